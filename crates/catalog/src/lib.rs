@@ -1,0 +1,1 @@
+//! Tables, nodes and stamps, with placement as a pure plan.

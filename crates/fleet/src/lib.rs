@@ -1,0 +1,1 @@
+//! Generated turbines, a load driver and an answer checker: a client only.

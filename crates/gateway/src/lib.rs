@@ -1,0 +1,1 @@
+//! The client protocols: PostgreSQL, Flight SQL and HTTP.

@@ -1,0 +1,1 @@
+//! Tables, layouts, rows, stamps, ids and errors.

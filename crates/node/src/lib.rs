@@ -1,0 +1,1 @@
+//! One node: writes, stamps, fences, catching up and calls between peers.

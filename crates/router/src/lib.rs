@@ -1,0 +1,1 @@
+//! Which replica answers: cost and load as pure decisions.

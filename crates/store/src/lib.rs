@@ -1,0 +1,1 @@
+//! One replica on disk: apply, flush, merge and scan.
