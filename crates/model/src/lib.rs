@@ -1,1 +1,19 @@
-//! Tables, layouts, rows, stamps, ids and errors.
+//! The words that every other crate speaks: tables, layouts, rows, stamps, ids and errors.
+//!
+//! Nothing here does I/O or reads a clock.
+
+mod error;
+mod filter;
+mod id;
+mod report;
+mod rows;
+mod stamp;
+mod table;
+
+pub use error::{Error, ErrorKind, Result};
+pub use filter::{Filter, TagRange, TagSet, TimeRange};
+pub use id::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, WriteId};
+pub use report::{Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats};
+pub use rows::{Rows, Tag, TagColumn};
+pub use stamp::Stamp;
+pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableDefinition};

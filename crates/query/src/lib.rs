@@ -1,1 +1,15 @@
 //! SQL on DataFusion.
+//!
+//! A client's statements go to a [`Session`]. It answers settings itself, hands definitions and
+//! writes to the [`Cluster`], and hands queries to the node's one [`Engine`].
+
+mod cluster;
+pub mod dialect;
+mod engine;
+mod session;
+mod settings;
+
+pub use cluster::{Cluster, NodeReport, Snapshot};
+pub use engine::{Answer, Engine, EngineOptions, PreparedQuery};
+pub use session::Session;
+pub use settings::Settings;

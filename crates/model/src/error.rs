@@ -1,0 +1,186 @@
+//! The one error type that crosses crates, nodes and the wire to the client.
+
+use serde::{Deserialize, Serialize};
+
+/// The result of anything that a client may end up hearing about.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What went wrong, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// Decides the SQLSTATE, and whether another replica is worth asking.
+    pub kind: ErrorKind,
+    /// One sentence for a person.
+    pub message: String,
+    /// What to do, where the kind's own advice is not specific enough.
+    pub hint: Option<String>,
+}
+
+/// The kinds of failure that a caller can act on differently.
+///
+/// A failed write is [`OutcomeUnknown`](Self::OutcomeUnknown) if any part of it may be saved.
+/// Every other kind means that nothing was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// No majority, no leader or no replica could be reached in time.
+    Unavailable,
+    /// A queue or a limit is full.
+    Overloaded,
+    /// A disk has no room.
+    DiskFull,
+    /// A query needs more memory than it may have.
+    OutOfMemory,
+    /// A write may be saved wholly, in part or not at all, and may still land.
+    OutcomeUnknown,
+    /// Text that does not parse as its column's type.
+    InvalidText,
+    /// Bytes that do not decode as their column's type.
+    InvalidBinary,
+    /// `COPY` data that does not have the shape of its format.
+    BadCopyFormat,
+    /// A number that does not fit its type.
+    NumberOutOfRange,
+    /// A row older than the retention or too far ahead.
+    TimeOutOfRange,
+    /// A division by zero.
+    DivisionByZero,
+    /// An option, a setting or an argument with a value that it cannot take.
+    InvalidParameter,
+    /// Any other bad input.
+    BadData,
+    /// A null in the primary key.
+    NullKey,
+    /// A message, a statement or a value that is over a documented limit.
+    TooLarge,
+    /// SQL that does not parse.
+    Syntax,
+    /// SQL that parses but cannot be planned.
+    InvalidQuery,
+    /// No such table.
+    UndefinedTable,
+    /// No such column.
+    UndefinedColumn,
+    /// No such function.
+    UndefinedFunction,
+    /// No such setting or layout.
+    UndefinedObject,
+    /// A table of that name exists.
+    DuplicateTable,
+    /// A `CREATE TABLE` that breaks a rule of the data model.
+    InvalidTableDefinition,
+    /// Something that Trefoil does not do.
+    Unsupported,
+    /// Something that Trefoil will not do, such as touching the server's files.
+    Forbidden,
+    /// A write while the connection is pinned to a snapshot.
+    ReadOnly,
+    /// A `ROLLBACK` that comes too late.
+    InvalidTransaction,
+    /// A snapshot below the horizon.
+    SnapshotTooOld,
+    /// The client cancelled, or its time ran out.
+    Cancelled,
+    /// The client broke the wire protocol.
+    Protocol,
+    /// Stored bytes fail their checksum or their digest.
+    Corrupt,
+    /// The operating system failed a read or a write.
+    Io,
+    /// A bug.
+    Internal,
+}
+
+impl ErrorKind {
+    /// An error of this kind.
+    pub fn error(self, message: impl Into<String>) -> Error {
+        Error { kind: self, message: message.into(), hint: None }
+    }
+
+    /// The code that PostgreSQL clients see.
+    pub fn sqlstate(self) -> &'static str {
+        match self {
+            Self::Unavailable => "57P03",
+            Self::Overloaded => "53000",
+            Self::DiskFull => "53100",
+            Self::OutOfMemory => "53200",
+            Self::OutcomeUnknown => "40003",
+            Self::InvalidText => "22P02",
+            Self::InvalidBinary => "22P03",
+            Self::BadCopyFormat => "22P04",
+            Self::NumberOutOfRange => "22003",
+            Self::TimeOutOfRange => "22008",
+            Self::DivisionByZero => "22012",
+            Self::InvalidParameter => "22023",
+            Self::BadData => "22000",
+            Self::NullKey => "23502",
+            Self::TooLarge => "54000",
+            Self::Syntax => "42601",
+            Self::InvalidQuery => "42000",
+            Self::UndefinedTable => "42P01",
+            Self::UndefinedColumn => "42703",
+            Self::UndefinedFunction => "42883",
+            Self::UndefinedObject => "42704",
+            Self::DuplicateTable => "42P07",
+            Self::InvalidTableDefinition => "42P16",
+            Self::Unsupported => "0A000",
+            Self::Forbidden => "42501",
+            Self::ReadOnly => "25006",
+            Self::InvalidTransaction => "25000",
+            Self::SnapshotTooOld => "72000",
+            Self::Cancelled => "57014",
+            Self::Protocol => "08P01",
+            Self::Corrupt => "XX001",
+            Self::Io => "58030",
+            Self::Internal => "XX000",
+        }
+    }
+
+    /// Whether the fault lies with one replica, so that another may succeed where it failed.
+    pub fn is_local_to_a_replica(self) -> bool {
+        matches!(self, Self::Unavailable | Self::Overloaded | Self::Corrupt | Self::Io)
+    }
+
+    fn advice(self) -> &'static str {
+        match self {
+            Self::Unavailable => {
+                "Nothing was saved. Try again; `trefoil status` shows what is down."
+            }
+            Self::Overloaded => "Nothing was saved. Wait a moment and try again.",
+            Self::DiskFull => "Nothing was saved. Make room on the node's disk and try again.",
+            Self::OutOfMemory => "Narrow the query, or give the nodes more query memory.",
+            Self::OutcomeUnknown => "Send the same rows again: that duplicates nothing.",
+            Self::SnapshotTooOld => "Take a new snapshot with SELECT trefoil_snapshot().",
+            Self::ReadOnly => "RESET trefoil.snapshot first.",
+            Self::Cancelled => "Send the statement again if you still want it.",
+            Self::TooLarge => "Send it in smaller pieces.",
+            Self::Corrupt | Self::Io => "Check the node's disk and log, and run `trefoil verify`.",
+            Self::Internal => "This is a bug in Trefoil. Please report it, with the node's log.",
+            _ => "Correct the statement or its data, and send it again.",
+        }
+    }
+}
+
+impl Error {
+    /// The same error, with its own advice.
+    pub fn with_hint(self, hint: impl Into<String>) -> Self {
+        Self { hint: Some(hint.into()), ..self }
+    }
+
+    /// The same error, saying first where it happened.
+    pub fn context(self, place: impl std::fmt::Display) -> Self {
+        Self { message: format!("{place}: {}", self.message), ..self }
+    }
+
+    /// What to do about it.
+    pub fn advice(&self) -> &str {
+        self.hint.as_deref().unwrap_or(self.kind.advice())
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        let full = error.kind() == std::io::ErrorKind::StorageFull;
+        if full { ErrorKind::DiskFull } else { ErrorKind::Io }.error(error.to_string())
+    }
+}

@@ -1,0 +1,87 @@
+//! The part of a `WHERE` clause that a replica can answer from its index: time and tags.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeBounds};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Tag;
+
+/// Selects the rows that lie in `time` and whose tags are all in their sets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Filter {
+    /// The times wanted.
+    pub time: TimeRange,
+    /// The values wanted of each restricted tag, by the column's position in the table.
+    pub tags: BTreeMap<usize, TagSet>,
+}
+
+/// The microseconds from `first` to `last`, both included. The default is all of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TimeRange {
+    /// The earliest time in the range.
+    pub first: i64,
+    /// The latest time in the range.
+    pub last: i64,
+}
+
+impl Default for TimeRange {
+    fn default() -> Self {
+        Self { first: i64::MIN, last: i64::MAX }
+    }
+}
+
+impl TimeRange {
+    /// Whether no time lies in the range.
+    pub fn is_empty(self) -> bool {
+        self.first > self.last
+    }
+
+    /// Whether `time` lies in the range.
+    pub fn contains(self, time: i64) -> bool {
+        self.first <= time && time <= self.last
+    }
+
+    /// The times that lie in both ranges.
+    pub fn intersect(self, other: Self) -> Self {
+        Self { first: self.first.max(other.first), last: self.last.min(other.last) }
+    }
+
+    /// Whether some time lies in both ranges.
+    pub fn overlaps(self, other: Self) -> bool {
+        !self.intersect(other).is_empty()
+    }
+}
+
+/// An interval of one tag's values.
+pub type TagRange = (Bound<Tag>, Bound<Tag>);
+
+/// Some of one tag's values: the union of any number of intervals, in any order.
+///
+/// Equality, `IN`, `<>`, comparisons and `LIKE` prefixes all come to this.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TagSet(pub Vec<TagRange>);
+
+impl TagSet {
+    /// Exactly these values.
+    pub fn of(values: impl IntoIterator<Item = Tag>) -> Self {
+        let point = |tag: Tag| (Bound::Included(tag.clone()), Bound::Included(tag));
+        Self(values.into_iter().map(point).collect())
+    }
+
+    /// Whether `tag` is in the set.
+    pub fn contains(&self, tag: &Tag) -> bool {
+        self.0.iter().any(|range| range.contains(tag))
+    }
+
+    /// The values of the set, if it is a list of single values.
+    pub fn points(&self) -> Option<Vec<&Tag>> {
+        self.0
+            .iter()
+            .map(|range| match range {
+                (Bound::Included(low), Bound::Included(high)) if low == high => Some(low),
+                _ => None,
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,107 @@
+//! Names for things, and places in a log. Each is its own type so that none can stand in for another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// A node, numbered from 1.
+    NodeId(u32)
+}
+number! {
+    /// A table. A name can be used again after `DROP TABLE`; an id never is.
+    TableId(u64)
+}
+number! {
+    /// One shard of one time window of one table, and the Raft group that holds its log.
+    PartitionId(u64)
+}
+number! {
+    /// An entry's place in a log, from 1.
+    LogIndex(u64)
+}
+number! {
+    /// A Raft term.
+    Term(u64)
+}
+
+impl PartitionId {
+    /// The Raft group that replicates the catalog.
+    pub const CATALOG: Self = Self(0);
+}
+
+/// A node as a member of Raft groups.
+///
+/// A node that lost its disk has forgotten its votes, so it comes back as a new incarnation, which
+/// no group mistakes for the old one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId {
+    /// Where the member runs.
+    pub node: NodeId,
+    /// How many disks the node had before this one.
+    pub incarnation: u32,
+}
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.node, self.incarnation)
+    }
+}
+
+/// An entry of a log. The default is the place before the first entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The entry's index.
+    pub index: LogIndex,
+    /// The term of the leader that appended it.
+    pub term: Term,
+}
+
+/// The end of a confirmed leader's log, noted after a query had its stamp.
+///
+/// Every write of the partition that is stamped at or before the query, and is ever saved, lies at
+/// or below this index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fence {
+    /// The leader's last index, which may not be committed yet.
+    pub index: LogIndex,
+    /// The leader's term.
+    pub term: Term,
+}
+
+impl Fence {
+    /// Whether a replica that has applied up to `applied` holds every write behind the fence.
+    ///
+    /// An entry of a later term does as well as the index: whatever the fenced leader appended
+    /// either precedes that entry or is lost for good.
+    pub fn is_passed_by(self, applied: LogPosition) -> bool {
+        applied.index >= self.index || applied.term > self.term
+    }
+}
+
+/// Names a write across the retries of its gateway, so that a replica applies it at most once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriteId {
+    /// Drawn at random each time a gateway starts.
+    pub writer: u64,
+    /// Counts the writer's writes.
+    pub sequence: u64,
+    /// The writer has stopped waiting for all its writes below this sequence. A replica forgets
+    /// them, and ignores any copy of them that arrives later.
+    pub settled_below: u64,
+}

@@ -1,0 +1,110 @@
+//! What a replica says about itself: to the router, to the `system` tables and to `verify`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LogIndex, NodeId, PartitionId, Result};
+
+/// What a scan of one replica would cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estimate {
+    /// The blocks that it would read, the buffer's included.
+    pub blocks: u64,
+    /// The rows in those blocks.
+    pub rows: u64,
+    /// About how many of those rows pass the filter.
+    pub matching_rows: u64,
+    /// All the blocks that the replica has.
+    pub total_blocks: u64,
+}
+
+/// The size and shape of a replica's data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStats {
+    /// The last entry applied.
+    pub applied: LogIndex,
+    /// The last entry whose effects are in files.
+    pub flushed: LogIndex,
+    /// Live rows.
+    pub rows: u64,
+    /// Rows not yet in a segment.
+    pub buffered_rows: u64,
+    /// Bytes on disk.
+    pub bytes: u64,
+    /// Distinct combinations of tags.
+    pub series: u64,
+    /// Segments.
+    pub segments: u64,
+    /// Segments that are still in another replica's order.
+    pub foreign_segments: u64,
+    /// The digest of the live rows, as kept while entries applied.
+    pub digest: u128,
+}
+
+/// How far a replica can be relied on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaState {
+    /// Whole, and in its own order.
+    Ready,
+    /// Whole, but some segments are still in the order of the peer that they were copied from.
+    Sorting,
+    /// Behind its log, and applying it.
+    CatchingUp,
+    /// Behind what is left of the log, and copying a peer's checkpoint.
+    Copying,
+    /// Out of service, for the reason given.
+    Failed(String),
+}
+
+impl ReplicaState {
+    /// The word in `system.replicas`.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Ready => "ready",
+            Self::Sorting => "sorting",
+            Self::CatchingUp => "catching_up",
+            Self::Copying => "copying",
+            Self::Failed(_) => "failed",
+        }
+    }
+}
+
+/// One replica, as its node sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// The partition that it is a copy of.
+    pub partition: PartitionId,
+    /// How far it can be relied on.
+    pub state: ReplicaState,
+    /// Whether it leads the partition's log.
+    pub leader: bool,
+    /// The first entry that its log still holds.
+    pub first_index: LogIndex,
+    /// The last entry that it knows to be committed.
+    pub committed: LogIndex,
+    /// Its data.
+    pub stats: ReplicaStats,
+}
+
+/// A replica's content, recomputed from its stored rows. Equal on all replicas at one log position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// Live rows.
+    pub rows: u64,
+    /// The digest of the live rows.
+    pub digest: u128,
+    /// The digest of what older snapshots depend on: the stamps and replaced rows above the horizon.
+    pub history: u128,
+}
+
+/// One replica's part in a `verify`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaAudit {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The node that holds the replica.
+    pub node: NodeId,
+    /// The log position at which it was asked, if the partition had a leader to choose one.
+    pub index: Option<LogIndex>,
+    /// What it found, or why it could not say.
+    pub outcome: Result<Audit>,
+}

@@ -1,0 +1,368 @@
+//! Tables: their columns, their layouts, and which partition a key belongs to.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::stamp::micros;
+use crate::{Error, ErrorKind, Filter, Result, Stamp, Tag, TimeRange};
+
+const MAX_COLUMNS: usize = 256;
+const MAX_SHARDS: u32 = 1024;
+const MAX_LAYOUTS: usize = 3;
+const MIN_WINDOW: Duration = Duration::from_secs(1);
+const MAX_WINDOW: Duration = Duration::from_secs(3660 * 86_400);
+/// How far ahead of the present a row may be.
+const MAX_LEAD: Duration = Duration::from_secs(3600);
+/// 0001-01-01: the oldest time of a table without retention, so that window arithmetic is safe.
+const DAWN: i64 = -62_135_596_800_000_000;
+
+/// The types that a column can have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ColumnType {
+    /// `timestamptz`: microseconds since 1970, UTC. Only the time column has it.
+    Timestamp,
+    /// `text`.
+    Text,
+    /// `smallint`.
+    Int16,
+    /// `integer`.
+    Int32,
+    /// `bigint`.
+    Int64,
+    /// `real`.
+    Float32,
+    /// `double precision`.
+    Float64,
+    /// `boolean`.
+    Boolean,
+}
+
+impl ColumnType {
+    /// The Arrow type in which the column is written and read.
+    pub fn arrow(self) -> DataType {
+        match self {
+            Self::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())),
+            Self::Text => DataType::Utf8View,
+            Self::Int16 => DataType::Int16,
+            Self::Int32 => DataType::Int32,
+            Self::Int64 => DataType::Int64,
+            Self::Float32 => DataType::Float32,
+            Self::Float64 => DataType::Float64,
+            Self::Boolean => DataType::Boolean,
+        }
+    }
+
+    /// The type's name in SQL.
+    pub fn sql_name(self) -> &'static str {
+        match self {
+            Self::Timestamp => "timestamptz",
+            Self::Text => "text",
+            Self::Int16 => "smallint",
+            Self::Int32 => "integer",
+            Self::Int64 => "bigint",
+            Self::Float32 => "real",
+            Self::Float64 => "double precision",
+            Self::Boolean => "boolean",
+        }
+    }
+
+    fn can_be_a_tag(self) -> bool {
+        matches!(self, Self::Text | Self::Int16 | Self::Int32 | Self::Int64)
+    }
+}
+
+/// A column of a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Its type.
+    pub ty: ColumnType,
+}
+
+/// What a column is to its table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnRole {
+    /// The time column.
+    Time,
+    /// The tag at this position of [`Table::tags`].
+    Tag(usize),
+    /// The value at this position of [`Table::values`].
+    Value(usize),
+}
+
+/// One physical order of a table's rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Layout {
+    /// The name that `EXPLAIN` and `trefoil.layout` use.
+    pub name: String,
+    /// Every key column, most significant first: those that were named, then the rest of the key.
+    pub order: Vec<usize>,
+}
+
+/// A `CREATE TABLE` as it was written, with columns by name and nothing checked.
+#[derive(Clone, Debug, Default)]
+pub struct TableDefinition {
+    /// The table's name.
+    pub name: String,
+    /// Its columns.
+    pub columns: Vec<Column>,
+    /// The time column and the tags.
+    pub primary_key: Vec<String>,
+    /// Each layout's name and leading columns. If empty, three are derived from the key.
+    pub layouts: Vec<(String, Vec<String>)>,
+    /// The tags whose hash picks the shard. If empty, all of them.
+    pub shard_by: Vec<String>,
+    /// Shards in each window; one by default.
+    pub shards: Option<u32>,
+    /// The time that one partition covers; a day by default.
+    pub time_window: Option<Duration>,
+    /// How long rows are kept; for ever by default.
+    pub retention: Option<Duration>,
+}
+
+/// A checked table definition. Columns are referred to by their position in `columns`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// The table's name.
+    pub name: String,
+    /// Its columns, as declared.
+    pub columns: Vec<Column>,
+    /// The time column.
+    pub time: usize,
+    /// The rest of the primary key, in the key's order. One combination of tags is a *series*.
+    pub tags: Vec<usize>,
+    /// The columns outside the key.
+    pub values: Vec<usize>,
+    /// One to three layouts. With fewer than three, replicas take them in turn.
+    pub layouts: Vec<Layout>,
+    /// The tags whose hash picks the shard.
+    pub shard_by: Vec<usize>,
+    /// Shards in each new window.
+    pub shards: u32,
+    /// The time that one partition covers.
+    pub time_window: Duration,
+    /// How long rows are kept, if not for ever.
+    pub retention: Option<Duration>,
+}
+
+impl Table {
+    /// Checks a definition, and fills in what it left out.
+    pub fn new(definition: TableDefinition) -> Result<Self> {
+        let TableDefinition { name, columns, .. } = &definition;
+        if columns.len() > MAX_COLUMNS {
+            return Err(invalid(format!("a table has at most {MAX_COLUMNS} columns")));
+        }
+        if let Some(twice) = first_repeat(columns.iter().map(|column| &column.name)) {
+            return Err(invalid(format!("column \"{twice}\" is declared twice")));
+        }
+
+        let key = resolve(columns, &definition.primary_key, "the primary key")?;
+        let time = time_column(columns, &key)?;
+        let tags: Vec<usize> = key.iter().copied().filter(|&column| column != time).collect();
+        if let Some(&tag) = tags.iter().find(|&&tag| !columns[tag].ty.can_be_a_tag()) {
+            let name = &columns[tag].name;
+            return Err(invalid(format!("key column \"{name}\" must be text or an integer")));
+        }
+
+        let mut shard_by = resolve(columns, &definition.shard_by, "shard_by")?;
+        if let Some(&column) = shard_by.iter().find(|column| !tags.contains(column)) {
+            let name = &columns[column].name;
+            return Err(invalid(format!("shard_by names \"{name}\", which is not a tag"))
+                .with_hint("Shard by columns of the primary key other than the time."));
+        }
+        if shard_by.is_empty() {
+            shard_by.clone_from(&tags);
+        }
+
+        let shards = definition.shards.unwrap_or(1);
+        let time_window = definition.time_window.unwrap_or(Duration::from_secs(86_400));
+        let out_of_range = |message: String| Err(ErrorKind::InvalidParameter.error(message));
+        if !(1..=MAX_SHARDS).contains(&shards) {
+            return out_of_range(format!("shards must be from 1 to {MAX_SHARDS}"));
+        }
+        if !(MIN_WINDOW..=MAX_WINDOW).contains(&time_window) {
+            return out_of_range("time_window must be from a second to ten years".into());
+        }
+        if definition.retention.is_some_and(|retention| retention.is_zero()) {
+            return out_of_range("retention must be longer than zero".into());
+        }
+
+        Ok(Self {
+            name: name.clone(),
+            values: (0..columns.len()).filter(|column| !key.contains(column)).collect(),
+            layouts: layouts(&definition, &key, time, &tags)?,
+            columns: columns.clone(),
+            time,
+            tags,
+            shard_by,
+            shards,
+            time_window,
+            retention: definition.retention,
+        })
+    }
+
+    /// The table's columns as Arrow fields. Only values can be null.
+    pub fn arrow_schema(&self) -> SchemaRef {
+        let field = |(position, column): (usize, &Column)| {
+            Field::new(&column.name, column.ty.arrow(), self.values.contains(&position))
+        };
+        Arc::new(Schema::new(self.columns.iter().enumerate().map(field).collect::<Vec<_>>()))
+    }
+
+    /// The position of the column with this name.
+    pub fn column(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// What the column at this position is to the table.
+    pub fn role(&self, column: usize) -> ColumnRole {
+        let among = |columns: &[usize]| columns.iter().position(|&other| other == column);
+        match (among(&self.tags), among(&self.values)) {
+            (Some(tag), _) => ColumnRole::Tag(tag),
+            (_, Some(value)) => ColumnRole::Value(value),
+            _ => ColumnRole::Time,
+        }
+    }
+
+    /// The window that holds `time`, which must be one that the table accepts.
+    pub fn window_of(&self, time: i64) -> TimeRange {
+        let length = micros(self.time_window);
+        let first = time - time.rem_euclid(length);
+        TimeRange { first, last: first + length - 1 }
+    }
+
+    /// The times that a row may have if it is written at `now`.
+    pub fn accepted_times(&self, now: Stamp) -> TimeRange {
+        let first = self.retention.map_or(DAWN, |retention| now.minus(retention).0.max(DAWN));
+        TimeRange { first, last: now.plus(MAX_LEAD).0 }
+    }
+
+    /// The shard, out of `shards`, of the rows whose `shard_by` tags have these values.
+    ///
+    /// Stored data depends on this function, so it can never change.
+    pub fn shard_of<'a>(tags: impl IntoIterator<Item = &'a Tag>, shards: u32) -> u32 {
+        let hash = tags.into_iter().fold(0u64, |hash, tag| {
+            let own = match tag {
+                Tag::Integer(integer) => xxh3_64(&integer.to_le_bytes()),
+                Tag::Text(text) => xxh3_64(text.as_bytes()),
+            };
+            hash.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(own)
+        });
+        (hash % u64::from(shards)) as u32
+    }
+
+    /// The shards, out of `shards`, that can hold rows which pass `filter`, in ascending order.
+    pub fn shards_matching(&self, filter: &Filter, shards: u32) -> Vec<u32> {
+        /// Beyond this many keys, nearly every shard is hit anyway.
+        const MAX_KEYS: usize = 4096;
+
+        let mut keys: Vec<Vec<&Tag>> = vec![Vec::new()];
+        for column in &self.shard_by {
+            let points = filter.tags.get(column).and_then(|set| set.points());
+            let Some(points) = points.filter(|points| points.len() * keys.len() <= MAX_KEYS) else {
+                return (0..shards).collect();
+            };
+            keys = keys
+                .iter()
+                .flat_map(|key| points.iter().map(|&tag| [key.as_slice(), &[tag]].concat()))
+                .collect();
+        }
+        let mut matching: Vec<u32> =
+            keys.into_iter().map(|key| Self::shard_of(key, shards)).collect();
+        matching.sort_unstable();
+        matching.dedup();
+        matching
+    }
+}
+
+fn invalid(message: String) -> Error {
+    ErrorKind::InvalidTableDefinition.error(message)
+}
+
+fn first_repeat<T: PartialEq>(items: impl IntoIterator<Item = T>) -> Option<T> {
+    let mut seen = Vec::new();
+    for item in items {
+        if seen.contains(&item) {
+            return Some(item);
+        }
+        seen.push(item);
+    }
+    None
+}
+
+/// The positions of the columns that `place` names.
+fn resolve(columns: &[Column], names: &[String], place: &str) -> Result<Vec<usize>> {
+    if let Some(twice) = first_repeat(names) {
+        return Err(invalid(format!("{place} names \"{twice}\" twice")));
+    }
+    let position = |name: &String| {
+        columns.iter().position(|column| &column.name == name).ok_or_else(|| {
+            ErrorKind::UndefinedColumn
+                .error(format!("column \"{name}\" named in {place} does not exist"))
+        })
+    };
+    names.iter().map(position).collect()
+}
+
+fn time_column(columns: &[Column], key: &[usize]) -> Result<usize> {
+    let mut times = (0..columns.len()).filter(|&at| columns[at].ty == ColumnType::Timestamp);
+    match (times.next(), times.next()) {
+        (Some(time), None) if key.contains(&time) => Ok(time),
+        _ => {
+            Err(invalid("a table needs exactly one timestamptz column, in its primary key".into())
+                .with_hint("Write PRIMARY KEY (time, ...) with the tags that tell series apart."))
+        }
+    }
+}
+
+fn layouts(
+    definition: &TableDefinition,
+    key: &[usize],
+    time: usize,
+    tags: &[usize],
+) -> Result<Vec<Layout>> {
+    let columns = &definition.columns;
+    let layout = |name: String, mut order: Vec<usize>| {
+        let rest: Vec<usize> = key.iter().copied().filter(|at| !order.contains(at)).collect();
+        order.extend(rest);
+        Layout { name, order }
+    };
+
+    if definition.layouts.is_empty() {
+        // Keys tend to run from the broadest tag to the finest, and queries to name either end.
+        let mut leading = vec![time];
+        leading.extend(tags.first().into_iter().chain(tags.last()));
+        leading.dedup();
+        let led_by = |first: usize| {
+            let order = if first == time { vec![time] } else { vec![first, time] };
+            layout(format!("by_{}", columns[first].name), order)
+        };
+        return Ok(leading.into_iter().map(led_by).collect());
+    }
+
+    if definition.layouts.len() > MAX_LAYOUTS {
+        return Err(invalid(format!("a table has at most {MAX_LAYOUTS} layouts, one a replica")));
+    }
+    if let Some(twice) = first_repeat(definition.layouts.iter().map(|(name, _)| name)) {
+        return Err(invalid(format!("layout \"{twice}\" is declared twice")));
+    }
+    let declared = |(name, named): &(String, Vec<String>)| {
+        if name == "auto" {
+            return Err(invalid("a layout cannot be called \"auto\"".into()));
+        }
+        let order = resolve(columns, named, &format!("layout \"{name}\""))?;
+        match order.iter().find(|column| !key.contains(column)) {
+            Some(&value) => Err(invalid(format!(
+                "layout \"{name}\" names \"{}\", which is not in the primary key",
+                columns[value].name
+            ))),
+            None => Ok(layout(name.clone(), order)),
+        }
+    };
+    definition.layouts.iter().map(declared).collect()
+}

@@ -1,0 +1,92 @@
+//! What SQL needs from the node that it runs on.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use tonic::transport::Channel;
+use trefoil_catalog::{Catalog, Partition};
+use trefoil_model::{
+    Fence, NodeId, PartitionId, ReplicaAudit, ReplicaReport, Result, Rows, Stamp, Table, TableId,
+};
+use trefoil_store::View;
+
+/// One consistent cut across all partitions.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    /// Exactly the writes stamped at or before this are in it.
+    pub stamp: Stamp,
+    /// A catalog that has every table and partition which those writes went to.
+    pub catalog: Arc<Catalog>,
+}
+
+/// One node, as it sees itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// Whether it is a voter of the catalog.
+    pub catalog_voter: bool,
+    /// Whether it leads the catalog.
+    pub catalog_leader: bool,
+    /// Seconds since its process started.
+    pub uptime_seconds: f64,
+    /// CPU-seconds that its process has used.
+    pub cpu_seconds: f64,
+    /// Its resident memory.
+    pub memory_bytes: u64,
+    /// The most resident memory that it has had.
+    pub peak_memory_bytes: u64,
+    /// Its replicas.
+    pub replicas: Vec<ReplicaReport>,
+}
+
+/// The cluster, as seen from one node.
+///
+/// Every method retries through elections by itself, and gives up within a bounded time.
+#[async_trait]
+pub trait Cluster: Send + Sync + 'static {
+    /// This node.
+    fn node(&self) -> NodeId;
+
+    /// This node's copy of the catalog, which may be a little old. It needs no majority.
+    fn catalog(&self) -> Arc<Catalog>;
+
+    /// A snapshot with every write that was acknowledged before this call, or the one at `pinned`.
+    /// A pinned stamp is refused if it has not been issued yet, or is below the horizon.
+    async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot>;
+
+    /// A fence for each partition, good for every snapshot that was taken before this call.
+    async fn fence(&self, partitions: &[Arc<Partition>]) -> Result<Vec<Fence>>;
+
+    /// This node's replica of a partition: once it has passed `fence`, or as it is now.
+    /// Fails with `Unavailable` if it is missing, or does not get there soon.
+    async fn view(&self, partition: PartitionId, fence: Option<Fence>) -> Result<View>;
+
+    /// A channel to the [`Engine::routes`](crate::Engine::routes) of a node. It connects when used,
+    /// reconnects by itself, and fails its calls if the node stops answering.
+    fn channel(&self, node: NodeId) -> Result<Channel>;
+
+    /// Whether a node has lately failed to answer, so that others should be tried first.
+    fn is_suspect(&self, node: NodeId) -> bool;
+
+    /// Creates a table. Fails with `DuplicateTable` if the name is taken.
+    async fn create_table(&self, table: Table) -> Result<()>;
+
+    /// Drops a table. Fails with `UndefinedTable` if there is none.
+    async fn drop_table(&self, name: &str) -> Result<()>;
+
+    /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one.
+    ///
+    /// `Ok` means that a majority holds every row durably. `OutcomeUnknown` means that some may be
+    /// saved. Any other error means that none is. Dropping the future does not stop the write.
+    async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Rows) -> Result<()>;
+
+    /// Has every replica that can be reached flush its buffer, and finish the merging that is due.
+    async fn checkpoint(&self) -> Result<()>;
+
+    /// Has every replica of these partitions recompute its content, all at one log position for
+    /// each partition. There is one result for each replica, including those that could not answer.
+    async fn verify(&self, partitions: &[Arc<Partition>]) -> Vec<ReplicaAudit>;
+
+    /// What each node of the catalog says about itself, or why it does not.
+    async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)>;
+}

@@ -1,0 +1,4 @@
+//! One client's connection.
+
+/// One client's connection.
+pub struct Session {}

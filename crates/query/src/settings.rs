@@ -1,0 +1,36 @@
+//! What a connection has `SET`, as far as queries are concerned.
+
+use std::time::Duration;
+
+use trefoil_model::Stamp;
+use trefoil_router::Policy;
+
+/// The settings that a query runs under.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// `trefoil.snapshot`: read at this stamp instead of a fresh one.
+    pub snapshot: Option<Stamp>,
+    /// `trefoil.max_staleness`: how old a snapshot may be. A fresh one always satisfies it.
+    pub max_staleness: Duration,
+    /// `trefoil.layout`: use only this layout, or fail.
+    pub layout: Option<String>,
+    /// `trefoil.routing`.
+    pub routing: Policy,
+    /// `trefoil.shortcuts`: whether summaries and result caches may stand in for a scan.
+    pub shortcuts: bool,
+    /// `TimeZone`: a name or an offset, as Arrow spells them.
+    pub time_zone: String,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            snapshot: None,
+            max_staleness: Duration::ZERO,
+            layout: None,
+            routing: Policy::default(),
+            shortcuts: true,
+            time_zone: "+00:00".into(),
+        }
+    }
+}
