@@ -3,6 +3,12 @@
 //! The [`Catalog`] is a deterministic state machine, replicated by a Raft group of its own and
 //! copied to every node. Nothing here touches a socket, a disk or a clock.
 
+mod change;
+mod placement;
+mod stamps;
 mod state;
 
-pub use state::{Catalog, NodeEntry, Partition, Placement, TableEntry, Window};
+pub use change::{Applicant, Change};
+pub use placement::{REPLICAS, ShardPlan, place};
+pub use stamps::{StampIssuer, majority_time};
+pub use state::{Addresses, Catalog, NodeEntry, Partition, Placement, TableEntry, Window};

@@ -15,6 +15,13 @@ pub struct Catalog {
     pub nodes: BTreeMap<NodeId, Arc<NodeEntry>>,
     /// Every table, including dropped ones that older snapshots can still read.
     pub tables: BTreeMap<TableId, Arc<TableEntry>>,
+    /// The nodes that should be the catalog's voters: the first three to join, or five.
+    pub voters: Vec<MemberId>,
+    /// No partition is placed until this many nodes have joined, so that a cluster which is still
+    /// forming does not settle for fewer replicas.
+    pub expected_nodes: usize,
+    /// How many partitions have ever been placed.
+    pub partitions_placed: u64,
     /// The last id given to a table or a partition.
     pub last_id: u64,
 }
@@ -26,14 +33,21 @@ pub struct NodeEntry {
     pub member: MemberId,
     /// The random id of its data directory.
     pub disk: u128,
-    /// Where its peers reach it, as `host:port`.
-    pub address: String,
-    /// Where PostgreSQL clients reach it.
-    pub postgres_address: String,
-    /// Where HTTP clients reach it.
-    pub http_address: String,
-    /// Where Flight SQL clients reach it.
-    pub flight_address: String,
+    /// Where it is reached.
+    pub addresses: Addresses,
+}
+
+/// Where a node is reached, each as `host:port`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    /// By other nodes.
+    pub peer: String,
+    /// By PostgreSQL clients.
+    pub postgres: String,
+    /// By HTTP clients.
+    pub http: String,
+    /// By Flight SQL clients.
+    pub flight: String,
 }
 
 /// A table and its partitions.
@@ -43,6 +57,8 @@ pub struct TableEntry {
     pub id: TableId,
     /// Its definition.
     pub table: Arc<Table>,
+    /// Tells a retry of the request that created it from another table of the same name.
+    pub request: u64,
     /// Snapshots from this stamp on see it...
     pub created: Stamp,
     /// ...and from this one on no longer do.
@@ -97,6 +113,13 @@ impl Catalog {
     /// The table that a snapshot at `stamp` knows by this name.
     pub fn table_at(&self, name: &str, stamp: Stamp) -> Option<&Arc<TableEntry>> {
         self.tables_at(stamp).find(|entry| entry.table.name == name)
+    }
+}
+
+impl Partition {
+    /// The nodes that hold its replicas.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().map(|replica| replica.member.node)
     }
 }
 

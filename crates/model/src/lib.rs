@@ -14,6 +14,6 @@ pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange};
 pub use id::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, WriteId};
 pub use report::{Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats};
-pub use rows::{Rows, Tag, TagColumn};
+pub use rows::{EncodedRows, Rows, Tag, TagColumn};
 pub use stamp::Stamp;
 pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableDefinition};

@@ -3,12 +3,16 @@
 //! Tags repeat heavily, so each tag column is a short dictionary and a code for each row. Splitting
 //! by shard, and finding a row's series, then look at each distinct string once.
 
+mod encode;
+mod import;
+mod split;
+
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::ArrayRef;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Table};
+pub use encode::EncodedRows;
 
 /// The value of a tag. Text orders by its bytes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,14 +59,6 @@ pub struct Rows {
 }
 
 impl Rows {
-    /// Takes the rows of batches that have the table's columns, in its order and of its Arrow
-    /// types. A text tag may also be `Utf8`, `LargeUtf8` or a dictionary of any of the three.
-    ///
-    /// Fails on a null key, naming its row (from 1) and column.
-    pub fn from_batches(_table: &Table, _batches: &[RecordBatch]) -> Result<Self> {
-        todo!()
-    }
-
     /// The number of rows.
     pub fn len(&self) -> usize {
         self.times.len()
@@ -73,3 +69,10 @@ impl Rows {
         self.times.is_empty()
     }
 }
+
+fn arrow_failure(error: arrow::error::ArrowError) -> crate::Error {
+    crate::ErrorKind::Internal.error(error.to_string())
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,256 @@
+//! The changes that the catalog's log carries, and what each does.
+//!
+//! A change whose outcome was lost is simply sent again, so every one is harmless the second time.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, Table, TableId};
+
+use crate::{Addresses, Catalog, NodeEntry, Partition, ShardPlan, TableEntry, Window};
+
+/// Every partition that is open has a running Raft group, so their number needs a bound.
+const MAX_PARTITIONS_PER_NODE: usize = 4096;
+
+/// A change to the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// Admits a node, or notes its new addresses.
+    Join(Applicant),
+    /// Creates a table.
+    CreateTable {
+        /// The table.
+        table: Arc<Table>,
+        /// Drawn at random, and the same in every retry.
+        request: u64,
+    },
+    /// Hides a table from later snapshots.
+    DropTable(TableId),
+    /// Forgets the tables that were dropped before the horizon.
+    ForgetDropped,
+    /// Creates the partitions of a window.
+    OpenWindow {
+        /// The table.
+        table: TableId,
+        /// Any time in the window.
+        time: i64,
+        /// Where each shard goes.
+        shards: Vec<ShardPlan>,
+    },
+}
+
+/// A node that asks to be in the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applicant {
+    /// The number that it wants, if it cares.
+    pub node: Option<NodeId>,
+    /// The random id of its data directory.
+    pub disk: u128,
+    /// Where it is reached.
+    pub addresses: Addresses,
+    /// How many nodes it knows the cluster to have, itself included.
+    pub expected_nodes: usize,
+}
+
+impl Catalog {
+    /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
+    pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
+        match change {
+            Change::Join(applicant) => self.join(applicant)?,
+            Change::CreateTable { table, request } => self.create_table(stamp, table, *request)?,
+            Change::DropTable(table) => {
+                Arc::make_mut(self.table_mut(*table)?).dropped.get_or_insert(stamp);
+            }
+            Change::ForgetDropped => self.tables.retain(|_, entry| !entry.is_forgettable(stamp)),
+            Change::OpenWindow { table, time, shards } => {
+                self.open_window(*table, *time, shards)?;
+            }
+        }
+        self.version += 1;
+        Ok(())
+    }
+
+    /// The node that has this data directory.
+    pub fn node_with_disk(&self, disk: u128) -> Option<&Arc<NodeEntry>> {
+        self.nodes.values().find(|entry| entry.disk == disk)
+    }
+
+    fn join(&mut self, applicant: &Applicant) -> Result<()> {
+        let member = self.identify(applicant)?;
+        let addresses = applicant.addresses.clone();
+        self.nodes
+            .insert(member.node, NodeEntry { member, disk: applicant.disk, addresses }.into());
+        self.expected_nodes = self.expected_nodes.max(applicant.expected_nodes);
+
+        let wanted = if self.nodes.len() >= 5 { 5 } else { 3 };
+        for entry in self.nodes.values() {
+            let votes = self.voters.iter().any(|voter| voter.node == entry.member.node);
+            if !votes && self.voters.len() < wanted {
+                self.voters.push(entry.member);
+            }
+        }
+        Ok(())
+    }
+
+    /// Who an applicant is: a node that is known by its disk, the successor of the one whose address
+    /// it has, or a new one.
+    fn identify(&self, applicant: &Applicant) -> Result<MemberId> {
+        if let Some(known) = self.node_with_disk(applicant.disk) {
+            return Ok(known.member);
+        }
+        let peer = &applicant.addresses.peer;
+        if let Some(old) = self.nodes.values().find(|entry| entry.addresses.peer == *peer) {
+            return Ok(MemberId { incarnation: old.member.incarnation + 1, ..old.member });
+        }
+        let unused = NodeId(self.nodes.keys().next_back().map_or(1, |last| last.0 + 1));
+        let node = applicant.node.unwrap_or(unused);
+        match self.nodes.get(&node) {
+            None => Ok(MemberId { node, incarnation: 0 }),
+            Some(holder) => Err(ErrorKind::InvalidParameter
+                .error(format!("node {node} is already at {}", holder.addresses.peer))
+                .with_hint("Give this node another id, or none.")),
+        }
+    }
+
+    fn create_table(&mut self, stamp: Stamp, table: &Arc<Table>, request: u64) -> Result<()> {
+        if self.tables.values().any(|entry| entry.request == request) {
+            return Ok(());
+        }
+        if self.table_at(&table.name, stamp).is_some() {
+            return Err(
+                ErrorKind::DuplicateTable.error(format!("table \"{}\" already exists", table.name))
+            );
+        }
+        self.last_id += 1;
+        let entry = TableEntry {
+            id: TableId(self.last_id),
+            table: table.clone(),
+            request,
+            created: stamp,
+            dropped: None,
+            windows: Default::default(),
+        };
+        self.tables.insert(entry.id, entry.into());
+        Ok(())
+    }
+
+    fn open_window(&mut self, table: TableId, time: i64, shards: &[ShardPlan]) -> Result<()> {
+        let existing: usize = self.tables.values().map(|entry| entry.partitions().count()).sum();
+        let room = MAX_PARTITIONS_PER_NODE * (self.nodes.len() / crate::REPLICAS).max(1);
+        let first_id = self.last_id + 1;
+
+        let entry = self.table_mut(table)?;
+        let time = entry.table.window_of(time);
+        if entry.windows.contains_key(&time.first) {
+            return Ok(());
+        }
+        if existing + shards.len() > room {
+            return Err(ErrorKind::Overloaded
+                .error(format!("this cluster has room for {room} partitions"))
+                .with_hint("Use a longer time_window or fewer shards, or add nodes."));
+        }
+        let partition = |(shard, plan): (usize, &ShardPlan)| {
+            Arc::new(Partition {
+                id: PartitionId(first_id + shard as u64),
+                table,
+                time,
+                shard: shard as u32,
+                replicas: plan.replicas.clone(),
+                preferred_leader: plan.leader,
+            })
+        };
+        let partitions = shards.iter().enumerate().map(partition).collect();
+        Arc::make_mut(entry).windows.insert(time.first, Window { time, partitions }.into());
+        self.last_id += shards.len() as u64;
+        self.partitions_placed += shards.len() as u64;
+        Ok(())
+    }
+
+    fn table_mut(&mut self, table: TableId) -> Result<&mut Arc<TableEntry>> {
+        let entry = self.tables.get_mut(&table);
+        entry.ok_or_else(|| ErrorKind::UndefinedTable.error("the table has been dropped"))
+    }
+}
+
+impl TableEntry {
+    /// Whether no snapshot that can still be read at `now` sees the table.
+    pub fn is_forgettable(&self, now: Stamp) -> bool {
+        self.dropped.is_some_and(|dropped| dropped < now.horizon())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use trefoil_model::{Column, ColumnType, TableDefinition};
+
+    use super::*;
+
+    fn join(catalog: &mut Catalog, address: &str, disk: u128) -> MemberId {
+        let addresses = Addresses { peer: address.into(), ..Addresses::default() };
+        let applicant = Applicant { node: None, disk, addresses, expected_nodes: 1 };
+        catalog.apply(Stamp(0), &Change::Join(applicant)).unwrap();
+        catalog.node_with_disk(disk).unwrap().member
+    }
+
+    fn create(request: u64) -> Change {
+        let table = Table::new(TableDefinition {
+            name: "t".into(),
+            columns: vec![Column { name: "time".into(), ty: ColumnType::Timestamp }],
+            primary_key: vec!["time".into()],
+            ..TableDefinition::default()
+        });
+        Change::CreateTable { table: table.unwrap().into(), request }
+    }
+
+    #[test]
+    fn the_catalog_has_three_voters_and_five_from_five_nodes_up() {
+        let mut catalog = Catalog::default();
+        let voters = (1..=7).map(|node| {
+            join(&mut catalog, &format!("host{node}"), node);
+            catalog.voters.len()
+        });
+        assert_eq!(voters.collect::<Vec<_>>(), [1, 2, 3, 3, 5, 5, 5]);
+    }
+
+    #[test]
+    fn a_node_with_a_new_disk_is_a_new_incarnation_and_inherits_no_vote() {
+        let mut catalog = Catalog::default();
+        let old = join(&mut catalog, "a", 1);
+        assert_eq!(join(&mut catalog, "moved", 1), old);
+        let new = join(&mut catalog, "moved", 2);
+        assert_eq!(new, MemberId { node: old.node, incarnation: 1 });
+        assert!(!catalog.voters.contains(&new));
+    }
+
+    #[test]
+    fn a_retried_create_succeeds_but_a_second_table_of_the_name_does_not() {
+        let mut catalog = Catalog::default();
+        catalog.apply(Stamp(1), &create(7)).unwrap();
+        catalog.apply(Stamp(2), &create(7)).unwrap();
+        assert_eq!(catalog.tables.len(), 1);
+
+        let before = catalog.clone();
+        assert_eq!(
+            catalog.apply(Stamp(3), &create(8)).unwrap_err().kind,
+            ErrorKind::DuplicateTable
+        );
+        assert_eq!(catalog, before);
+    }
+
+    #[test]
+    fn a_dropped_table_serves_older_snapshots_until_the_horizon_passes() {
+        let mut catalog = Catalog::default();
+        catalog.apply(Stamp(10), &create(1)).unwrap();
+        catalog.apply(Stamp(20), &Change::DropTable(TableId(1))).unwrap();
+        catalog.apply(Stamp(30), &create(2)).unwrap();
+        let seen = [9, 10, 19, 20, 30].map(|at| catalog.table_at("t", Stamp(at)).map(|t| t.id.0));
+        assert_eq!(seen, [None, Some(1), Some(1), None, Some(2)]);
+
+        catalog.apply(Stamp(20).plus(Duration::from_secs(600)), &Change::ForgetDropped).unwrap();
+        assert_eq!(catalog.tables.len(), 2);
+        catalog.apply(Stamp(21).plus(Stamp::HORIZON_LAG), &Change::ForgetDropped).unwrap();
+        assert_eq!(catalog.tables.len(), 1);
+    }
+}

@@ -1,0 +1,134 @@
+//! Where a new window's replicas go.
+//!
+//! The busy partitions are those of the newest window, so each window is spread evenly by itself.
+//! Routing cannot absorb a mix of queries that favours one layout; giving every node the same share
+//! of *each* layout can.
+//!
+//! Nodes stand in a ring, and shards are dealt around it a lap at a time. A shard's replicas sit at
+//! fixed distances from one another, so a full lap gives every node one replica of each layout and
+//! one lead. The distances change from lap to lap, so that a node shares partitions with many others
+//! and its loss falls on all of them. A last, partial lap spaces its replicas a third of the ring
+//! apart, and starts where the previous window stopped, which evens out small tables too.
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{MemberId, NodeId};
+
+use crate::Placement;
+
+/// The replicas of a partition, in a cluster that has the nodes for them.
+pub const REPLICAS: usize = 3;
+
+/// Where one shard of a new window goes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardPlan {
+    /// Its replicas, each on a different node.
+    pub replicas: Vec<Placement>,
+    /// The node that should lead.
+    pub leader: NodeId,
+}
+
+/// Places the `shards` of a window of a table with this many `layouts`, after `placed` earlier
+/// partitions.
+///
+/// Nodes that are `away` are used only to make up three replicas, which they then catch up on.
+pub fn place(
+    up: &[MemberId],
+    away: &[MemberId],
+    shards: u32,
+    layouts: usize,
+    placed: u64,
+) -> Vec<ShardPlan> {
+    let missing = REPLICAS.saturating_sub(up.len());
+    let mut ring: Vec<MemberId> = up.iter().chain(away.iter().take(missing)).copied().collect();
+    ring.sort();
+    let (nodes, shards, placed) = (ring.len(), shards as usize, placed as usize);
+    assert!(nodes > 0, "a cluster has a node");
+
+    let plan = |shard: usize| {
+        let lap = shard / nodes;
+        let distances = if nodes < REPLICAS {
+            (0..nodes).collect()
+        } else if lap < shards / nodes {
+            lap_distances(nodes, placed / nodes + lap).to_vec()
+        } else {
+            (0..REPLICAS).map(|replica| replica * nodes / REPLICAS).collect()
+        };
+        let replica = |(replica, distance): (usize, usize)| Placement {
+            member: ring[(placed + shard + distance) % nodes],
+            layout: replica % layouts,
+        };
+        let replicas: Vec<Placement> = distances.into_iter().enumerate().map(replica).collect();
+        ShardPlan { leader: replicas[0].member.node, replicas }
+    };
+    (0..shards).map(plan).collect()
+}
+
+/// Three different distances below `nodes`. Successive laps meet new neighbours until none are left.
+fn lap_distances(nodes: usize, lap: usize) -> [usize; REPLICAS] {
+    let others = nodes - 1;
+    [0, 1 + 2 * lap % others, 1 + (2 * lap + 1) % others]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn members(nodes: impl IntoIterator<Item = u32>) -> Vec<MemberId> {
+        nodes.into_iter().map(|node| MemberId { node: NodeId(node), incarnation: 0 }).collect()
+    }
+
+    fn nodes_of(plan: &ShardPlan) -> BTreeSet<u32> {
+        plan.replicas.iter().map(|replica| replica.member.node.0).collect()
+    }
+
+    /// The gap between the busiest and the idlest node, in leads and in each layout.
+    fn widest_gap(nodes: u32, plans: &[ShardPlan]) -> usize {
+        let gap = |holder: &dyn Fn(&ShardPlan) -> NodeId| {
+            let count = |node| plans.iter().filter(|plan| holder(plan) == NodeId(node)).count();
+            (1..=nodes).map(count).max().unwrap() - (1..=nodes).map(count).min().unwrap()
+        };
+        let layouts = (0..3).map(|layout| gap(&|plan| plan.replicas[layout].member.node));
+        layouts.chain([gap(&|plan| plan.leader)]).max().unwrap()
+    }
+
+    #[test]
+    fn every_window_spreads_leads_and_each_layout_evenly() {
+        for (nodes, shards) in (3..14).flat_map(|nodes| (1..40).map(move |shards| (nodes, shards)))
+        {
+            for placed in [0, 5, 1234] {
+                let plans = place(&members(1..=nodes), &[], shards, 3, placed);
+                assert!(plans.iter().all(|plan| nodes_of(plan).len() == 3));
+                assert!(widest_gap(nodes, &plans) <= 1, "{shards} shards on {nodes} nodes");
+            }
+        }
+    }
+
+    #[test]
+    fn many_small_windows_even_out_together() {
+        let window = |placed: u64| place(&members(1..=7), &[], 2, 3, 2 * placed);
+        assert!(widest_gap(7, &(0..25).flat_map(window).collect::<Vec<_>>()) <= 1);
+    }
+
+    #[test]
+    fn a_node_shares_partitions_with_all_the_others() {
+        let plans = place(&members(1..=6), &[], 12, 3, 0);
+        let with_one = plans.iter().map(nodes_of).filter(|nodes| nodes.contains(&1));
+        assert_eq!(with_one.flatten().collect::<BTreeSet<_>>().len(), 6);
+    }
+
+    #[test]
+    fn absent_nodes_are_used_only_to_make_up_three_replicas() {
+        for (up, away, used) in [
+            (vec![1, 2, 4], vec![3], vec![1, 2, 4]),
+            (vec![1, 3], vec![2], vec![1, 2, 3]),
+            (vec![1, 2], vec![], vec![1, 2]),
+            (vec![1], vec![], vec![1]),
+        ] {
+            for plan in place(&members(up), &members(away), 4, 3, 0) {
+                assert_eq!(Vec::from_iter(nodes_of(&plan)), used);
+            }
+        }
+    }
+}

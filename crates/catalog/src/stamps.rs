@@ -1,0 +1,96 @@
+//! How the catalog's leader picks stamps.
+//!
+//! Stamps must increase across leaders without an fsync each. So a leader logs a *ceiling* a little
+//! ahead of the present and issues stamps only up to it, and its successor starts above the last
+//! ceiling in the log. Clocks decide how close stamps stay to the real time, and nothing else.
+
+use std::time::Duration;
+
+use trefoil_model::Stamp;
+
+/// How far ahead a ceiling is set, and so how far `now()` can jump when the leader changes.
+const LEASE: Duration = Duration::from_millis(1500);
+/// A ceiling is renewed while this much of it is left, so that a slow fsync delays no stamp.
+const RENEW_WITHIN: Duration = Duration::from_millis(1000);
+
+/// Issues the stamps of one leader's term.
+#[derive(Debug)]
+pub struct StampIssuer {
+    last: Stamp,
+}
+
+impl StampIssuer {
+    /// For a new leader that has applied every entry of earlier terms, and found this ceiling.
+    pub fn above(ceiling: Stamp) -> Self {
+        Self { last: ceiling }
+    }
+
+    /// The first of `count` consecutive new stamps, unless they would pass the committed `ceiling`.
+    pub fn issue(&mut self, count: u32, time: Stamp, ceiling: Stamp) -> Option<Stamp> {
+        let first = time.max(Stamp(self.last.0 + 1));
+        let last = Stamp(first.0 + i64::from(count) - 1);
+        (last <= ceiling).then(|| {
+            self.last = self.last.max(last);
+            first
+        })
+    }
+
+    /// The ceiling to log next, if the committed one is running out.
+    pub fn renewal(&self, time: Stamp, ceiling: Stamp) -> Option<Stamp> {
+        // Stamps that are ahead of the clocks advance one by one, and need little room. Giving them
+        // a whole lease would push `now()` further ahead with every change of leader.
+        let room = Duration::from_millis(100);
+        let is_low = ceiling < time.plus(RENEW_WITHIN) || ceiling < self.last.plus(room / 2);
+        is_low.then(|| time.plus(LEASE).max(self.last.plus(room)))
+    }
+}
+
+/// The latest time that a majority of all the `voters` has reached, if that many clocks are known.
+///
+/// A minority of wild clocks cannot push it ahead of every good one.
+pub fn majority_time(mut clocks: Vec<Stamp>, voters: usize) -> Option<Stamp> {
+    clocks.sort_unstable_by(|a, b| b.cmp(a));
+    clocks.get(voters / 2).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stamps_follow_the_clock_but_never_go_back_with_it() {
+        let mut issuer = StampIssuer::above(Stamp(100));
+        let mut issue = |count, time| issuer.issue(count, Stamp(time), Stamp(1000)).map(|s| s.0);
+        assert_eq!(issue(1, 50), Some(101));
+        assert_eq!(issue(3, 200), Some(200));
+        assert_eq!(issue(1, 150), Some(203));
+        assert_eq!(issue(2, 1000), None);
+        assert_eq!(issue(1, 1000), Some(1000));
+        assert_eq!(issue(1, 0), None);
+    }
+
+    #[test]
+    fn a_renewed_ceiling_makes_room_and_is_then_left_alone() {
+        for time in [Stamp(0), Stamp(60_000_000), Stamp(99_000_000)] {
+            let mut issuer = StampIssuer::above(Stamp(60_000_000));
+            let ceiling = issuer.renewal(time, Stamp(60_000_000)).unwrap();
+            assert!(issuer.issue(1000, time, ceiling).is_some());
+            assert_eq!(issuer.renewal(time, ceiling), None);
+        }
+    }
+
+    #[test]
+    fn one_wild_clock_does_not_move_the_time_ahead() {
+        for (clocks, voters, time) in [
+            (vec![10], 1, Some(10)),
+            (vec![10, 11, 9999], 3, Some(11)),
+            (vec![10, 11, -9999], 3, Some(10)),
+            (vec![10, 9999], 3, Some(10)),
+            (vec![9999], 3, None),
+            (vec![10, 9999, 9999], 5, Some(10)),
+        ] {
+            let clocks = clocks.into_iter().map(Stamp).collect();
+            assert_eq!(majority_time(clocks, voters), time.map(Stamp));
+        }
+    }
+}

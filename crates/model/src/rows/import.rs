@@ -1,0 +1,139 @@
+//! From Arrow batches to [`Rows`].
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_empty_array};
+use arrow::compute::{cast, concat};
+use arrow::datatypes::{DataType, Int64Type, TimestampMicrosecondType};
+use foldhash::HashMap;
+
+use super::{Rows, Tag, TagColumn, arrow_failure};
+use crate::{ErrorKind, Result, Table};
+
+impl Rows {
+    /// Takes the rows of batches that have the table's columns, in its order and of its Arrow
+    /// types. A text tag may also be `Utf8`, `LargeUtf8` or a dictionary of any of the three.
+    ///
+    /// Fails on a null key, naming its row (from 1) and column.
+    pub fn from_batches(table: &Table, batches: &[RecordBatch]) -> Result<Self> {
+        let mut times = Vec::with_capacity(batches.iter().map(RecordBatch::num_rows).sum());
+        let mut tags: Vec<TagCoder> = table.tags.iter().map(|_| TagCoder::default()).collect();
+        for batch in batches {
+            check(table, batch, times.len())?;
+            let time = batch.column(table.time).as_primitive::<TimestampMicrosecondType>();
+            times.extend_from_slice(time.values());
+            for (coder, &column) in tags.iter_mut().zip(&table.tags) {
+                coder.append(batch.column(column))?;
+            }
+        }
+
+        let value = |&column: &usize| -> Result<ArrayRef> {
+            let parts: Vec<&dyn Array> =
+                batches.iter().map(|batch| batch.column(column).as_ref()).collect();
+            if parts.is_empty() {
+                return Ok(new_empty_array(&table.columns[column].ty.arrow()));
+            }
+            concat(&parts).map_err(arrow_failure)
+        };
+        Ok(Self {
+            times,
+            tags: tags.into_iter().map(|coder| coder.column).collect(),
+            values: table.values.iter().map(value).collect::<Result<_>>()?,
+        })
+    }
+}
+
+/// A row of the wrong shape would stop every replica that applied it, so none gets past here.
+fn check(table: &Table, batch: &RecordBatch, rows_before: usize) -> Result<()> {
+    if batch.num_columns() != table.columns.len() {
+        let (got, wanted) = (batch.num_columns(), table.columns.len());
+        return Err(ErrorKind::BadData.error(format!("got {got} columns instead of {wanted}")));
+    }
+    for (position, (array, column)) in batch.columns().iter().zip(&table.columns).enumerate() {
+        let (got, wanted, name) = (array.data_type(), column.ty.arrow(), &column.name);
+        let text_tag = table.tags.contains(&position) && is_text(&wanted);
+        if *got != wanted && !(text_tag && is_text(got)) {
+            let wanted = column.ty.sql_name();
+            return Err(ErrorKind::BadData.error(format!("column {name} is {got}, not {wanted}")));
+        }
+        if !table.values.contains(&position)
+            && let Some(nulls) = array.logical_nulls().filter(|nulls| nulls.null_count() > 0)
+        {
+            let row = rows_before + nulls.iter().take_while(|&valid| valid).count() + 1;
+            return Err(ErrorKind::NullKey
+                .error(format!("row {row}, column {name}: a primary key column cannot be null")));
+        }
+    }
+    Ok(())
+}
+
+fn is_text(ty: &DataType) -> bool {
+    match ty {
+        DataType::Dictionary(_, values) => values.is_string(),
+        plain => plain.is_string(),
+    }
+}
+
+/// Builds a [`TagColumn`] from arrays that have no nulls.
+#[derive(Default)]
+struct TagCoder {
+    column: TagColumn,
+    texts: HashMap<std::sync::Arc<str>, u32>,
+    integers: HashMap<i64, u32>,
+}
+
+impl TagCoder {
+    fn append(&mut self, array: &ArrayRef) -> Result<()> {
+        if array.is_empty() {
+            return Ok(());
+        }
+        if array.data_type().is_integer() {
+            let wide = cast(array, &DataType::Int64).map_err(arrow_failure)?;
+            for &integer in wide.as_primitive::<Int64Type>().values() {
+                let code = self.integer(integer);
+                self.column.codes.push(code);
+            }
+            return Ok(());
+        }
+
+        let dictionary = array.as_any_dictionary_opt();
+        let texts = dictionary.map_or(array, |dictionary| dictionary.values());
+        let texts = cast(texts, &DataType::Utf8View).map_err(arrow_failure)?;
+        let texts = texts.as_string_view();
+        if let Some(dictionary) = dictionary {
+            let mut codes = vec![None; texts.len()];
+            for key in dictionary.normalized_keys() {
+                let code = *codes[key].get_or_insert_with(|| self.text(texts.value(key)));
+                self.column.codes.push(code);
+            }
+        } else {
+            // Rows come in runs of one tag, and equal views are equal strings.
+            let mut run = None;
+            for (row, &view) in texts.views().iter().enumerate() {
+                let code = match run {
+                    Some((same, code)) if same == view => code,
+                    _ => self.text(texts.value(row)),
+                };
+                run = Some((view, code));
+                self.column.codes.push(code);
+            }
+        }
+        Ok(())
+    }
+
+    fn text(&mut self, text: &str) -> u32 {
+        if let Some(&code) = self.texts.get(text) {
+            return code;
+        }
+        let (code, text) = (self.texts.len() as u32, std::sync::Arc::<str>::from(text));
+        self.column.dictionary.push(Tag::Text(text.clone()));
+        self.texts.insert(text, code);
+        code
+    }
+
+    fn integer(&mut self, integer: i64) -> u32 {
+        let dictionary = &mut self.column.dictionary;
+        *self.integers.entry(integer).or_insert_with(|| {
+            dictionary.push(Tag::Integer(integer));
+            dictionary.len() as u32 - 1
+        })
+    }
+}

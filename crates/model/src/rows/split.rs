@@ -1,0 +1,86 @@
+//! Splitting a statement's rows by partition. Rows keep their order, so the last of a key still wins.
+
+use std::collections::BTreeMap;
+
+use arrow::array::{ArrayRef, AsArray, UInt32Array};
+use arrow::compute::take;
+
+use super::{Rows, TagColumn};
+use crate::{ColumnRole, Table, TimeRange};
+
+impl Rows {
+    /// The windows that the rows fall in, oldest first. The table must accept their times.
+    pub fn windows(&self, table: &Table) -> Vec<TimeRange> {
+        let mut windows = BTreeMap::new();
+        let mut current: Option<TimeRange> = None;
+        for &time in &self.times {
+            if !current.is_some_and(|window| window.contains(time)) {
+                let window = *current.insert(table.window_of(time));
+                windows.insert(window.first, window);
+            }
+        }
+        windows.into_values().collect()
+    }
+
+    /// The rows of each partition, by its window's first microsecond and its shard.
+    /// `shards_of` says how many shards the window that starts at a given time has.
+    pub fn split(self, table: &Table, shards_of: impl Fn(i64) -> u32) -> Vec<((i64, u32), Self)> {
+        let shard_by: Vec<&TagColumn> = (table.shard_by.iter())
+            .map(|&column| match table.role(column) {
+                ColumnRole::Tag(tag) => &self.tags[tag],
+                _ => unreachable!("shard_by names only tags"),
+            })
+            .collect();
+
+        let mut partitions: BTreeMap<(i64, u32), Vec<u32>> = BTreeMap::new();
+        let mut start = 0;
+        while start < self.len() {
+            let window = table.window_of(self.times[start]);
+            let goes_with_start = |&row: &usize| {
+                window.contains(self.times[row])
+                    && shard_by.iter().all(|tag| tag.codes[row] == tag.codes[start])
+            };
+            let end = start + (start..self.len()).take_while(goes_with_start).count();
+            let key = shard_by.iter().map(|tag| &tag.dictionary[tag.codes[start] as usize]);
+            let shard = Table::shard_of(key, shards_of(window.first));
+            partitions.entry((window.first, shard)).or_default().extend(start as u32..end as u32);
+            start = end;
+        }
+
+        if let (1, Some(&only)) = (partitions.len(), partitions.keys().next()) {
+            return vec![(only, self)];
+        }
+        partitions.into_iter().map(|(partition, rows)| (partition, self.take(rows))).collect()
+    }
+
+    fn take(&self, rows: Vec<u32>) -> Self {
+        let times = rows.iter().map(|&row| self.times[row as usize]).collect();
+        let tags = self.tags.iter().map(|tag| tag.take(&rows)).collect();
+        let rows = UInt32Array::from(rows);
+        let value = |array: &ArrayRef| -> ArrayRef {
+            let taken = take(array, &rows, None).expect("the rows are in range");
+            // Views would otherwise drag the other partitions' text into this one's log.
+            match taken.as_string_view_opt() {
+                Some(texts) => std::sync::Arc::new(texts.gc()),
+                None => taken,
+            }
+        };
+        Self { times, tags, values: self.values.iter().map(value).collect() }
+    }
+}
+
+impl TagColumn {
+    /// These rows, with a dictionary of only what they use.
+    fn take(&self, rows: &[u32]) -> Self {
+        let mut dictionary = Vec::new();
+        let mut recoded = vec![None; self.dictionary.len()];
+        let code = |&row: &u32| {
+            let old = self.codes[row as usize] as usize;
+            *recoded[old].get_or_insert_with(|| {
+                dictionary.push(self.dictionary[old].clone());
+                dictionary.len() as u32 - 1
+            })
+        };
+        Self { codes: rows.iter().map(code).collect(), dictionary }
+    }
+}

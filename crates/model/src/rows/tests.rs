@@ -1,0 +1,109 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{
+    ArrayRef, AsArray, DictionaryArray, Float64Array, Int32Array, RecordBatch, StringArray,
+    StringViewArray, TimestampMicrosecondArray,
+};
+use arrow::datatypes::{Float64Type, Int8Type};
+use proptest::prelude::*;
+
+use crate::{Column, ColumnType, ErrorKind, Filter, Rows, Table, TableDefinition, Tag, TagSet};
+
+type Row = (i64, String, i32, Option<u64>);
+
+fn table() -> Table {
+    let column = |name: &str, ty| Column { name: name.into(), ty };
+    Table::new(TableDefinition {
+        name: "meters".into(),
+        columns: vec![
+            column("time", ColumnType::Timestamp),
+            column("site", ColumnType::Text),
+            column("meter", ColumnType::Int32),
+            column("value", ColumnType::Float64),
+        ],
+        primary_key: vec!["time".into(), "site".into(), "meter".into()],
+        shard_by: vec!["site".into()],
+        time_window: Some(Duration::from_secs(1)),
+        ..TableDefinition::default()
+    })
+    .unwrap()
+}
+
+fn batch(rows: &[Row], site: ArrayRef) -> RecordBatch {
+    let time = TimestampMicrosecondArray::from_iter_values(rows.iter().map(|row| row.0));
+    let value = Float64Array::from_iter(rows.iter().map(|row| row.3.map(f64::from_bits)));
+    let columns: [(&str, ArrayRef); 4] = [
+        ("time", Arc::new(time.with_timezone("+00:00"))),
+        ("site", site),
+        ("meter", Arc::new(Int32Array::from_iter_values(rows.iter().map(|row| row.2)))),
+        ("value", Arc::new(value)),
+    ];
+    RecordBatch::try_from_iter(columns).unwrap()
+}
+
+fn listed(rows: &Rows) -> Vec<Row> {
+    let tag = |tag: usize, row: usize| {
+        rows.tags[tag].dictionary[rows.tags[tag].codes[row] as usize].to_string()
+    };
+    let values = rows.values[0].as_primitive::<Float64Type>().iter().enumerate();
+    values
+        .map(|(at, value)| {
+            (rows.times[at], tag(0, at), tag(1, at).parse().unwrap(), value.map(f64::to_bits))
+        })
+        .collect()
+}
+
+proptest! {
+    #[test]
+    fn each_row_reaches_its_partition_in_order_and_bit_for_bit(
+        sent in prop::collection::vec(
+            (-2_000_000..2_000_000i64, "[a-c]{0,2}(x{20})?", -3..3, any::<Option<u64>>()),
+            0..60,
+        ),
+    ) {
+        let table = table();
+        let (first, second) = sent.split_at(sent.len() / 2);
+        let coded: DictionaryArray<Int8Type> = first.iter().map(|row| row.1.as_str()).collect();
+        let plain = StringViewArray::from_iter_values(second.iter().map(|row| &row.1));
+        let batches = [batch(first, Arc::new(coded)), batch(second, Arc::new(plain))];
+        let rows = Rows::from_batches(&table, &batches).unwrap();
+        prop_assert_eq!(listed(&rows), sent.clone());
+
+        let windows = rows.windows(&table);
+        let mut arrived = 0;
+        for ((window, shard), part) in rows.split(&table, |_| 4) {
+            let belongs = |row: &&Row| {
+                let site = TagSet::of([Tag::from(row.1.as_str())]);
+                let filter = Filter { tags: [(1, site)].into(), ..Filter::default() };
+                table.window_of(row.0).first == window
+                    && table.shards_matching(&filter, 4) == [shard]
+            };
+            let expected: Vec<Row> = sent.iter().filter(belongs).cloned().collect();
+            prop_assert_eq!(listed(&part.encode().unwrap().decode().unwrap()), expected);
+            prop_assert!(windows.iter().any(|range| range.first == window));
+            arrived += part.len();
+        }
+        prop_assert_eq!(arrived, sent.len());
+    }
+}
+
+#[test]
+fn a_null_key_is_reported_with_its_row_and_column() {
+    let rows = vec![(0, String::new(), 0, None); 2];
+    let good = batch(&rows, Arc::new(StringArray::from(vec!["a", "b"])));
+    let bad = batch(&rows, Arc::new(StringArray::from(vec![Some("a"), None])));
+    let error = Rows::from_batches(&table(), &[good, bad]).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::NullKey);
+    assert!(error.message.starts_with("row 4, column site"), "{error}");
+}
+
+#[test]
+fn a_flipped_bit_is_noticed_before_decoding() {
+    let sent = batch(&[(7, "a".into(), 1, Some(2))], Arc::new(StringArray::from(vec!["a"])));
+    let encoded = Rows::from_batches(&table(), &[sent]).unwrap().encode().unwrap();
+    let mut bytes = postcard::to_stdvec(&encoded).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    let damaged: crate::EncodedRows = postcard::from_bytes(&bytes).unwrap();
+    assert_eq!(damaged.decode().unwrap_err().kind, ErrorKind::Corrupt);
+}
