@@ -1,3 +1,104 @@
-//! A column store whose three replicas hold the same rows in three orders.
+//! The `trefoil` command: run a node, run a cluster on one host, and look at either.
+//!
+//! Only `node` and `inspect` touch the engine. The other commands start processes and speak SQL
+//! to them, as any user could.
 
-fn main() {}
+#[macro_use]
+mod display;
+
+mod bench;
+mod claim;
+mod client;
+mod demo;
+mod inspect;
+mod local;
+mod node;
+mod settings;
+mod signal;
+mod status;
+mod up;
+mod verify;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use console::style;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A column store whose three replicas hold the same rows in three orders.
+#[derive(Parser)]
+#[command(version, after_help = "New here? Try `trefoil demo`.")]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a local cluster with history and a live fleet, and show the three layouts at work.
+    Demo(demo::Options),
+    /// Run a cluster of node processes on this host, in the foreground.
+    Up(up::Options),
+    /// Run one node.
+    Node(node::Options),
+    /// Show a cluster's nodes, tables and replicas.
+    Status(client::Options),
+    /// Have every replica recompute its digest, and compare them. Exits 0 only if all agree.
+    Verify(client::Options),
+    /// Load a cluster with a generated fleet and its dashboards, and check the answers.
+    Bench(Box<trefoil_fleet::BenchOptions>),
+    /// Show the order, blocks and rows of segments as they are stored.
+    Inspect(inspect::Options),
+}
+
+fn main() -> ExitCode {
+    raise_open_files_limit();
+    match run(Cli::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("{} {error:#}", style("error:").for_stderr().red().bold());
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Demo(options) => on_all_cores(demo::run(options)),
+        Command::Up(options) => on_this_thread(up::run(options)),
+        Command::Node(options) => on_this_thread(node::run(options)),
+        Command::Status(options) => on_this_thread(status::run(options)),
+        Command::Verify(options) => on_this_thread(verify::run(options)),
+        Command::Bench(options) => on_all_cores(bench::run(*options)),
+        Command::Inspect(options) => inspect::run(options),
+    }
+}
+
+fn on_this_thread(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+fn on_all_cores(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(command);
+    // After Ctrl-C, rows that are still being generated are not worth waiting for.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Every connection and segment takes a descriptor, and shells often allow only 1,024.
+fn raise_open_files_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    /// The most that macOS grants, although it reports no hard limit.
+    const WITHOUT_HARD_LIMIT: u64 = 10_240;
+
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let wanted = maximum.unwrap_or(WITHOUT_HARD_LIMIT);
+    if current.is_some_and(|current| current < wanted) {
+        // If this is refused, the old limit may still be enough.
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum });
+    }
+}

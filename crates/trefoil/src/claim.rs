@@ -1,0 +1,73 @@
+//! Taking what only one process may have: a directory, or a port.
+//!
+//! The operating system gives both back when their holder dies, however it dies, so there is no
+//! stale lock to clean up. Dying takes a moment, though, and a restart often follows `kill -9` at
+//! once. So a claim waits briefly before it gives up.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::net::TcpListener;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+
+use crate::settings::{Ports, Service};
+
+/// How long a process that has just been killed may take to let go.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Connections that may wait to be accepted. Every dashboard reconnects when a peer dies.
+const BACKLOG: i32 = 4096;
+
+/// A directory that no other Trefoil process can claim until this is dropped.
+pub struct Directory {
+    _locked: File,
+}
+
+/// Creates the directory if need be and claims it, unless another process has.
+pub async fn directory(path: &Path) -> Result<Option<Directory>> {
+    let attempt = || {
+        std::fs::create_dir_all(path)?;
+        let directory = File::open(path)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Some(Directory { _locked: directory })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    };
+    patiently(attempt).await.with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Listens on a node's port for `service`.
+pub async fn port(ports: Ports, service: Service) -> Result<TcpListener> {
+    let address = ports.of(service);
+    let attempt = || match TcpListener::bind(address) {
+        Ok(listener) => {
+            rustix::net::listen(&listener, BACKLOG)?;
+            listener.set_nonblocking(true)?;
+            Ok(Some(listener))
+        }
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => Ok(None),
+        Err(error) => Err(error),
+    };
+    let cannot = || format!("cannot listen for {} on {address}", service.name());
+    match patiently(attempt).await.with_context(cannot)? {
+        Some(listener) => Ok(listener),
+        None => bail!(
+            "{}: port {} is already in use. Stop what is using it, or choose another --base-port",
+            cannot(),
+            address.port()
+        ),
+    }
+}
+
+async fn patiently<T>(attempt: impl Fn() -> io::Result<Option<T>>) -> io::Result<Option<T>> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt()? {
+            None if Instant::now() < deadline => tokio::time::sleep(PATIENCE / 100).await,
+            outcome => return Ok(outcome),
+        }
+    }
+}

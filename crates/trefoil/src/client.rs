@@ -1,0 +1,108 @@
+//! Asking a running cluster, over the PostgreSQL protocol like any other client.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio_postgres::types::Type;
+use tokio_postgres::{NoTls, SimpleQueryMessage};
+
+/// Covers the handshake too: the port of a paused node still accepts connections.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The flags of the commands that report on a cluster.
+#[derive(clap::Args)]
+pub struct Options {
+    /// Any node of the cluster
+    #[arg(long, env = "TREFOIL_URL", default_value = "postgres://trefoil@127.0.0.1:5432/trefoil")]
+    pub url: String,
+
+    /// Print JSON instead of text
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// A query's answer, as the text that `psql` would show.
+#[derive(Default)]
+pub struct Answer {
+    /// The names of its columns.
+    pub columns: Vec<String>,
+    /// Its rows, with `None` for null.
+    pub rows: Vec<Vec<Option<String>>>,
+}
+
+/// A connection to one node.
+pub struct Client(tokio_postgres::Client);
+
+impl Client {
+    /// Connects, as user `trefoil` unless the URL names another.
+    pub async fn connect(url: &str) -> Result<Self> {
+        let mut config: tokio_postgres::Config =
+            url.parse().context("--url should look like postgres://trefoil@host:port/trefoil")?;
+        if config.get_user().is_none() {
+            config.user("trefoil");
+        }
+        // The URL may hold a password, so errors name only the place.
+        let place = url.rsplit('@').next().unwrap_or(url);
+        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(NoTls));
+        let (client, connection) = connecting
+            .await
+            .map_err(|_| anyhow!("no answer in {CONNECT_TIMEOUT:?}"))
+            .and_then(|connected| connected.map_err(explain))
+            .with_context(|| format!("cannot reach a node at {place}"))?;
+        tokio::spawn(connection);
+        Ok(Self(client))
+    }
+
+    /// Runs one statement.
+    pub async fn run(&self, sql: &str) -> Result<Answer> {
+        let mut answer = Answer::default();
+        for message in self.0.simple_query(sql).await.map_err(explain)? {
+            match message {
+                SimpleQueryMessage::RowDescription(columns) => {
+                    answer.columns = columns.iter().map(|column| column.name().into()).collect();
+                }
+                SimpleQueryMessage::Row(row) => {
+                    answer.rows.push((0..row.len()).map(|i| row.get(i).map(Into::into)).collect());
+                }
+                _ => {}
+            }
+        }
+        Ok(answer)
+    }
+
+    /// Runs a query, and gives each row as a JSON object with a field for each column.
+    pub async fn records(&self, sql: &str) -> Result<Vec<Value>> {
+        let described = self.0.prepare(sql).await.map_err(explain)?;
+        let record = |row: Vec<Option<String>>| {
+            let fields = described.columns().iter().zip(row);
+            fields.map(|(column, text)| (column.name(), to_json(column.type_(), text))).collect()
+        };
+        Ok(self.run(sql).await?.rows.into_iter().map(record).collect())
+    }
+}
+
+/// Picks from each of [`Client::records`] the columns that `T` has fields for.
+pub fn typed<T: DeserializeOwned>(records: &[Value]) -> Result<Vec<T>> {
+    let rows = records.iter().map(T::deserialize).collect::<Result<_, _>>();
+    rows.context("the node's answer has an unexpected shape; is it another version of Trefoil?")
+}
+
+fn to_json(ty: &Type, text: Option<String>) -> Value {
+    let Some(text) = text else { return Value::Null };
+    match *ty {
+        Type::BOOL => Value::Bool(text.starts_with('t')),
+        Type::INT2 | Type::INT4 | Type::INT8 | Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC => {
+            text.parse().map_or(Value::String(text), Value::Number)
+        }
+        _ => Value::String(text),
+    }
+}
+
+/// The driver shows the server's errors as "db error", with the message tucked away.
+fn explain(error: tokio_postgres::Error) -> anyhow::Error {
+    let Some(error) = error.as_db_error() else { return error.into() };
+    let hint = error.hint().map(|hint| format!("\n{hint}")).unwrap_or_default();
+    anyhow!("{} (SQLSTATE {}){hint}", error.message(), error.code().code())
+}

@@ -1,0 +1,170 @@
+//! `trefoil node`: the process around one node.
+//!
+//! It claims the data directory and the ports before anything else, so that a second copy started
+//! by mistake leaves no trace: not in the data, and not in the running node's pid file.
+//!
+//! Stopping saves nothing, because everything acknowledged is already durable. Every restart
+//! therefore takes the path that a restart after a crash takes, and that path is never rusty.
+
+use std::fs::File;
+use std::io::IsTerminal;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use tracing::{error, info, warn};
+use tracing_subscriber::EnvFilter;
+use trefoil_gateway::Listeners;
+use trefoil_node::{Config, Node};
+
+use crate::settings::{Ports, Service, Settings};
+use crate::signal::StopRequests;
+use crate::{claim, display};
+
+/// Libraries report their routine at `info`, which would bury ours.
+const DEFAULT_LOG_FILTER: &str = "warn,trefoil=info";
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A TOML file of the settings below, with underscores for dashes. Flags override it.
+    #[arg(long, env = "TREFOIL_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+
+    #[command(flatten)]
+    settings: Settings,
+
+    /// Die with the parent process, which holds the other end of standard input.
+    #[arg(long, hide = true)]
+    tethered: bool,
+}
+
+pub async fn run(options: Options) -> Result<()> {
+    if options.tethered {
+        die_with_parent()?;
+    }
+    let mut stop = StopRequests::listen()?;
+    let from_file = options.config.as_deref().map(Settings::read).transpose()?;
+    let settings = options.settings.or(from_file.unwrap_or_default());
+    let (config, ports) = (settings.config()?, settings.ports()?);
+
+    let Some(_data_dir) = claim::directory(&config.data_dir).await? else {
+        bail!("{} is in use by a node that is still running", config.data_dir.display());
+    };
+    let peers = claim::port(ports, Service::Peer).await?;
+    let clients = Listeners {
+        postgres: claim::port(ports, Service::Postgres).await?,
+        http: claim::port(ports, Service::Http).await?,
+        flight: claim::port(ports, Service::Flight).await?,
+    };
+    if let Some(file) = &settings.pid_file {
+        write_pid(file).with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    start_logging(settings.log_file.as_deref())?;
+    announce(&config, ports);
+
+    // The process ends from inside this `select`, so that the node is never dropped and the claims
+    // are held for as long as any of its threads can run.
+    let mut serving = std::pin::pin!(serve(config, peers, clients));
+    tokio::select! {
+        signal = stop.next() => {
+            info!("stopping on {signal}");
+            std::process::exit(0)
+        }
+        Err(failure) = &mut serving => {
+            error!("the node cannot go on: {failure:#}");
+            if settings.log_file.is_some() && !options.tethered {
+                eprintln!("error: {failure:#}");
+            }
+            std::process::exit(1)
+        }
+    }
+}
+
+/// Starts the node and serves its clients until either fails.
+async fn serve(
+    config: Config,
+    peers: std::net::TcpListener,
+    clients: Listeners,
+) -> Result<std::convert::Infallible> {
+    // Starting blocks, for as long as it takes to find the cluster, and builds runtimes of its own.
+    let (started, starting) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().name("start".into()).spawn(move || {
+        let _ = started.send(Node::start(config, peers));
+    })?;
+    let node: &Node = Box::leak(Box::new(starting.await.context("starting panicked")??));
+
+    let gateway = node.query_runtime().spawn(trefoil_gateway::serve(node.engine(), clients));
+    info!("serving clients");
+    tokio::select! {
+        failure = node.failed() => Err(failure.into()),
+        ended = gateway => {
+            ended?.context("the gateway failed")?;
+            bail!("the gateway stopped")
+        }
+    }
+}
+
+fn announce(config: &Config, ports: Ports) {
+    info!(
+        version = env!("CARGO_PKG_VERSION"),
+        pid = std::process::id(),
+        data_dir = %config.data_dir.display(),
+        postgres = config.advertise.postgres,
+        peer = config.advertise.peer,
+        "starting"
+    );
+    if config.join.iter().all(|peer| *peer == config.advertise.peer)
+        && let Some(warning) = display::redundancy_warning(1)
+    {
+        warn!("until others join it, {warning}");
+    }
+    let ip = ports.of(Service::Peer).ip();
+    if !ip.is_loopback() {
+        warn!("listening on {ip} without authentication: keep these ports on a trusted network");
+    }
+}
+
+/// Replaces the file in one step, so that a reader never finds it empty.
+fn write_pid(file: &Path) -> std::io::Result<()> {
+    let draft = file.with_added_extension("new");
+    std::fs::write(&draft, format!("{}\n", std::process::id()))?;
+    std::fs::rename(draft, file)
+}
+
+fn start_logging(file: Option<&Path>) -> Result<()> {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    // A full disk must not turn each message into a panic.
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
+    match file {
+        None => {
+            logger.with_ansi(std::io::stderr().is_terminal()).with_writer(std::io::stderr).init()
+        }
+        Some(file) => logger.with_ansi(false).with_writer(Arc::new(open_log(file)?)).init(),
+    }
+    std::panic::set_hook(Box::new(|panic| {
+        let thread = std::thread::current();
+        let backtrace = std::backtrace::Backtrace::force_capture();
+        error!("thread '{}' {panic}\n{backtrace}", thread.name().unwrap_or("unnamed"));
+    }));
+    Ok(())
+}
+
+/// Opens a node's log for appending.
+pub fn open_log(file: &Path) -> Result<File> {
+    let opened = File::options().create(true).append(true).open(file);
+    opened.with_context(|| format!("cannot write {}", file.display()))
+}
+
+/// Ends this process when its parent ends, even by `kill -9`.
+fn die_with_parent() -> Result<()> {
+    // Linux can do it even while this process is paused.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+
+    // The pipe works everywhere, and also if the parent died before the line above.
+    std::thread::Builder::new().name("tether".into()).spawn(|| {
+        let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        std::process::exit(1)
+    })?;
+    Ok(())
+}

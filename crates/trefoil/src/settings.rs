@@ -1,0 +1,313 @@
+//! A node's settings. A flag overrides the environment, which overrides the file.
+//!
+//! One struct defines all three, so `query_memory` in the file is `--query-memory` on the command
+//! line and `TREFOIL_QUERY_MEMORY` in the environment.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use trefoil_model::NodeId;
+use trefoil_node::{Addresses, Config};
+
+/// The PostgreSQL port of a node, or of a local cluster's first node, unless one is given.
+pub const DEFAULT_BASE_PORT: u16 = 5432;
+
+/// Where a node keeps its state, or `up` its nodes, unless told otherwise.
+pub const DEFAULT_DIR: &str = "trefoil-data";
+
+/// What a node can be told. Whatever is absent has a default.
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// This node's number [default: the next free one]
+    #[arg(long, env = "TREFOIL_ID")]
+    pub id: Option<NonZeroU32>,
+
+    /// Where all of the node's state is kept [default: trefoil-data]
+    #[arg(long, env = "TREFOIL_DATA_DIR", value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+
+    /// The address to listen on [default: 127.0.0.1]
+    #[arg(long, env = "TREFOIL_LISTEN", value_name = "IP")]
+    pub listen: Option<IpAddr>,
+
+    /// The PostgreSQL port; HTTP, Flight SQL and peers take the next three [default: 5432]
+    #[arg(long, env = "TREFOIL_BASE_PORT", value_name = "PORT")]
+    pub base_port: Option<u16>,
+
+    /// The name by which peers and clients reach this node [default: the listen address]
+    #[arg(long, env = "TREFOIL_ADVERTISE", value_name = "HOST")]
+    pub advertise: Option<String>,
+
+    /// Peer addresses of a few nodes of the cluster. Give every node the same list: the first one
+    /// on it founds the cluster. With no list, this node founds one of its own.
+    #[arg(long, env = "TREFOIL_JOIN", value_name = "HOST:PORT", value_delimiter = ',')]
+    pub join: Vec<String>,
+
+    /// Threads for queries [default: one for each core]
+    #[arg(long, env = "TREFOIL_THREADS", value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+
+    /// Memory for all running queries together, such as 4GiB
+    #[arg(long, env = "TREFOIL_QUERY_MEMORY", value_name = "SIZE")]
+    pub query_memory: Option<Size>,
+
+    /// Log to keep for a follower that is away. One that misses more copies a checkpoint instead.
+    #[arg(long, env = "TREFOIL_LOG_TAIL", value_name = "SIZE")]
+    pub log_tail: Option<Size>,
+
+    /// A file to write the process id to at each start
+    #[arg(long, env = "TREFOIL_PID_FILE", value_name = "FILE")]
+    pub pid_file: Option<PathBuf>,
+
+    /// A file to append messages to, filtered by RUST_LOG [default: standard error]
+    #[arg(long, env = "TREFOIL_LOG_FILE", value_name = "FILE")]
+    pub log_file: Option<PathBuf>,
+}
+
+impl Settings {
+    /// The variables that say which node this is. They cannot be meant for several nodes at once.
+    pub const IDENTITY_VARIABLES: [&str; 8] = [
+        "TREFOIL_ID",
+        "TREFOIL_DATA_DIR",
+        "TREFOIL_LISTEN",
+        "TREFOIL_BASE_PORT",
+        "TREFOIL_ADVERTISE",
+        "TREFOIL_JOIN",
+        "TREFOIL_PID_FILE",
+        "TREFOIL_LOG_FILE",
+    ];
+
+    /// Reads a TOML file. Its relative paths start from the folder that it is in.
+    pub fn read(file: &Path) -> Result<Self> {
+        let cannot_read = || format!("cannot read {}", file.display());
+        let text = std::fs::read_to_string(file).with_context(cannot_read)?;
+        let mut settings: Self = toml::from_str(&text).with_context(cannot_read)?;
+        let folder = file.parent().unwrap_or(Path::new(""));
+        settings.data_dir.get_or_insert_with(|| DEFAULT_DIR.into());
+        let paths = [&mut settings.data_dir, &mut settings.pid_file, &mut settings.log_file];
+        paths.into_iter().flatten().for_each(|path| *path = folder.join(&path));
+        Ok(settings)
+    }
+
+    /// These settings, and `fallback`'s where these say nothing.
+    pub fn or(self, fallback: Self) -> Self {
+        Self {
+            id: self.id.or(fallback.id),
+            data_dir: self.data_dir.or(fallback.data_dir),
+            listen: self.listen.or(fallback.listen),
+            base_port: self.base_port.or(fallback.base_port),
+            advertise: self.advertise.or(fallback.advertise),
+            join: if self.join.is_empty() { fallback.join } else { self.join },
+            threads: self.threads.or(fallback.threads),
+            query_memory: self.query_memory.or(fallback.query_memory),
+            log_tail: self.log_tail.or(fallback.log_tail),
+            pid_file: self.pid_file.or(fallback.pid_file),
+            log_file: self.log_file.or(fallback.log_file),
+        }
+    }
+
+    /// Where the node's state is kept.
+    pub fn data_dir(&self) -> &Path {
+        self.data_dir.as_deref().unwrap_or(Path::new(DEFAULT_DIR))
+    }
+
+    /// Where the node listens.
+    pub fn ports(&self) -> Result<Ports> {
+        let ip = self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into());
+        Ports::new(ip, self.base_port.unwrap_or(DEFAULT_BASE_PORT).into())
+    }
+
+    /// What the node itself needs to know, checked.
+    pub fn config(&self) -> Result<Config> {
+        let ports = self.ports()?;
+        let host = match &self.advertise {
+            Some(host) => host.clone(),
+            None if ports.ip.is_unspecified() => bail!(
+                "a node that listens on {} needs --advertise, the name by which others reach it",
+                ports.ip
+            ),
+            None => ports.ip.to_string(),
+        };
+        let host = if host.parse::<Ipv6Addr>().is_ok() { format!("[{host}]") } else { host };
+        ensure!(!has_port(&host), "--advertise takes a host name without a port, not {host}");
+        let advertised = |service| format!("{host}:{}", ports.of(service).port());
+
+        let join: Vec<_> = self.join.iter().filter(|peer| !peer.is_empty()).cloned().collect();
+        if let Some(peer) = join.iter().find(|peer| !has_port(peer)) {
+            bail!("--join takes host:port, where the port is a node's base port + 3, not {peer}");
+        }
+        Ok(Config {
+            id: self.id.map(|id| NodeId(id.get())),
+            data_dir: self.data_dir().to_owned(),
+            advertise: Addresses {
+                postgres: advertised(Service::Postgres),
+                http: advertised(Service::Http),
+                flight: advertised(Service::Flight),
+                peer: advertised(Service::Peer),
+            },
+            join,
+            query_memory_bytes: self.query_memory.map(|size| size.0.try_into()).transpose()?,
+            threads: self.threads.map(NonZeroUsize::get),
+            log_tail_bytes: self.log_tail.map(|size| size.0),
+        })
+    }
+}
+
+fn has_port(address: &str) -> bool {
+    address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+}
+
+/// What a node listens for, in the order of its ports.
+#[derive(Clone, Copy, Debug)]
+pub enum Service {
+    Postgres,
+    Http,
+    Flight,
+    Peer,
+}
+
+impl Service {
+    /// All of them, in the order of their ports.
+    pub const ALL: [Self; 4] = [Self::Postgres, Self::Http, Self::Flight, Self::Peer];
+
+    /// Its name, for people.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Postgres => "PostgreSQL",
+            Self::Http => "HTTP",
+            Self::Flight => "Flight SQL",
+            Self::Peer => "peers",
+        }
+    }
+}
+
+/// A node's four consecutive ports.
+#[derive(Clone, Copy, Debug)]
+pub struct Ports {
+    ip: IpAddr,
+    base: u16,
+}
+
+impl Ports {
+    /// The ports from `base` on, if there is room for all of them.
+    pub fn new(ip: IpAddr, base: usize) -> Result<Self> {
+        let last = base + Service::ALL.len() - 1;
+        ensure!(base > 0 && last <= u16::MAX.into(), "ports {base} to {last} do not all exist");
+        Ok(Self { ip, base: base as u16 })
+    }
+
+    /// Where the node listens for `service`.
+    pub fn of(self, service: Service) -> SocketAddr {
+        SocketAddr::new(self.ip, self.base + service as u16)
+    }
+
+    /// The URL by which a client on this host reaches the node.
+    pub fn url(self) -> String {
+        format!("postgres://trefoil@{}/trefoil", self.of(Service::Postgres))
+    }
+}
+
+/// A number of bytes, written as `512MiB`, `4GB` or `1048576`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "toml::Value", into = "String")]
+pub struct Size(u64);
+
+impl Size {
+    const UNITS: [(&str, u64); 9] = [
+        ("TiB", 1 << 40),
+        ("TB", 1_000_000_000_000),
+        ("GiB", 1 << 30),
+        ("GB", 1_000_000_000),
+        ("MiB", 1 << 20),
+        ("MB", 1_000_000),
+        ("KiB", 1 << 10),
+        ("kB", 1_000),
+        ("B", 1),
+    ];
+}
+
+impl FromStr for Size {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let digits = text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len());
+        let (number, unit) = text.split_at(digits);
+        let unit = if unit.is_empty() { "B" } else { unit.trim() };
+        let unit = Self::UNITS.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit));
+        unit.and_then(|&(_, scale)| number.parse::<u64>().ok()?.checked_mul(scale))
+            .map(Self)
+            .ok_or_else(|| format!("{text} is not a size such as 512MiB or 4GiB"))
+    }
+}
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let whole = Self::UNITS.into_iter().find(|&(_, scale)| self.0.is_multiple_of(scale));
+        let (unit, scale) = whole.expect("the last unit is one byte");
+        write!(f, "{}{unit}", self.0 / scale)
+    }
+}
+
+impl TryFrom<toml::Value> for Size {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        value.as_str().map_or_else(|| value.to_string().parse(), str::parse)
+    }
+}
+
+impl From<Size> for String {
+    fn from(size: Size) -> Self {
+        size.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn settings(text: &str) -> Settings {
+        toml::from_str(text).unwrap()
+    }
+
+    #[test]
+    fn sizes_are_read_in_any_unit_and_written_in_the_largest_whole_one() {
+        for (text, written) in [("1024", "1KiB"), ("4 gib", "4GiB"), ("1500MB", "1500MB")] {
+            assert_eq!(text.parse::<Size>().unwrap().to_string(), written);
+        }
+        for text in ["", "MiB", "-1", "1.5GiB", "4 cows", "99999999999TiB"] {
+            assert!(text.parse::<Size>().is_err(), "{text}");
+        }
+        assert_eq!(settings("log_tail = 2048"), settings("log_tail = '2KiB'"));
+    }
+
+    #[test]
+    fn a_misspelt_setting_is_an_error() {
+        assert!(toml::from_str::<Settings>("thread = 4").is_err());
+    }
+
+    #[test]
+    fn flags_override_only_what_they_name() {
+        let merged = settings("threads = 2").or(settings("threads = 8\njoin = ['a:1']"));
+        assert_eq!(merged, settings("threads = 2\njoin = ['a:1']"));
+    }
+
+    #[test]
+    fn a_node_advertises_its_listen_address_unless_that_is_every_address() {
+        let peer = |text| settings(text).config().map(|config| config.advertise.peer).ok();
+        assert_eq!(peer("base_port = 100").unwrap(), "127.0.0.1:103");
+        assert_eq!(peer("base_port = 100\nlisten = '::1'").unwrap(), "[::1]:103");
+        assert_eq!(peer("base_port = 9\nlisten = '0.0.0.0'\nadvertise = 'db'").unwrap(), "db:12");
+        for wrong in
+            ["listen = '0.0.0.0'", "advertise = 'a:1'", "base_port = 65533", "join = ['a']"]
+        {
+            assert_eq!(peer(wrong), None, "{wrong}");
+        }
+    }
+}
