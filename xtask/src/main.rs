@@ -1,3 +1,116 @@
-//! Development tasks.
+//! Development tasks, run as `cargo xtask TASK`.
+//!
+//! `test` runs the Rust tests and then the tests in `tests/`, which drive real processes from
+//! Python. Whatever those need is installed under `target/`, and nothing anywhere else.
 
-fn main() {}
+use std::env;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result, ensure};
+
+const USAGE: &str = "\
+usage: cargo xtask test             run every test
+       cargo xtask test ARGS...     run only tests/, with these arguments for pytest (-k verify)
+
+TREFOIL_BIN names a binary for tests/ to run, instead of building one.";
+
+/// As fast as a release build, with assertions. See the workspace's `Cargo.toml`.
+const PROFILE: &str = "checked";
+
+const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \
+                            (on Debian or Ubuntu: apt install python3-venv)";
+
+fn main() -> ExitCode {
+    let arguments: Vec<_> = env::args().skip(1).collect();
+    let outcome = match arguments.split_first() {
+        Some((task, rest)) if task == "test" => test(rest),
+        _ => {
+            eprintln!("{USAGE}");
+            return ExitCode::from(2);
+        }
+    };
+    outcome
+        .inspect_err(|error| eprintln!("error: {error:#}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+fn test(pytest_arguments: &[String]) -> Result<()> {
+    // First, so that a missing Python is found before a long build and not after it.
+    let python = install_python_packages()?;
+
+    let given = env::var_os("TREFOIL_BIN").map(std::path::absolute).transpose()?;
+    if pytest_arguments.is_empty() {
+        run(cargo("test").arg("--no-fail-fast"))?;
+    }
+    let binary = match given {
+        Some(binary) => binary,
+        None => {
+            // Naming the tests too resolves the same features as `cargo test` does. Without that,
+            // one dev-dependency could have DataFusion compiled a second time.
+            run(cargo("build").args(["--bins", "--tests"]))?;
+            target().join(PROFILE).join("trefoil")
+        }
+    };
+    run(Command::new(python)
+        .args(["-m", "pytest"])
+        .args(pytest_arguments)
+        .current_dir(root().join("tests"))
+        .env("TREFOIL_BIN", binary))
+}
+
+/// Makes sure that `target/venv` holds exactly `tests/requirements.txt`, and returns its Python.
+fn install_python_packages() -> Result<PathBuf> {
+    let venv = target().join("venv");
+    let python = venv.join("bin/python");
+    let (wanted, installed) = (root().join("tests/requirements.txt"), venv.join("installed.txt"));
+    if python.exists() && fs::read(&installed).ok() == Some(fs::read(&wanted)?) {
+        return Ok(python);
+    }
+
+    let recent_enough = "import sys; sys.exit(sys.version_info < (3, 11))";
+    let found = Command::new("python3").args(["-c", recent_enough]).status();
+    ensure!(found.is_ok_and(|status| status.success()), NEEDS_PYTHON);
+    run(Command::new("python3").args(["-m", "venv", "--clear"]).arg(&venv))
+        .context(NEEDS_PYTHON)?;
+    run(Command::new(&python)
+        .args(["-m", "pip", "install", "--quiet", "--disable-pip-version-check", "--requirement"])
+        .arg(&wanted))?;
+    fs::copy(wanted, installed)?;
+    Ok(python)
+}
+
+fn cargo(verb: &str) -> Command {
+    let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    command.args([verb, "--workspace", "--profile", PROFILE]).current_dir(root());
+    command.env("CARGO_TARGET_DIR", target());
+    // `cargo run` describes this package in the environment. Some build scripts watch those
+    // variables, and would run again after every build that did not come through here.
+    for (name, _) in env::vars_os() {
+        if name
+            .to_str()
+            .is_some_and(|n| n.starts_with("CARGO_PKG_") || n.starts_with("CARGO_MANIFEST_"))
+        {
+            command.env_remove(name);
+        }
+    }
+    command
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let words = [command.get_program()].into_iter().chain(command.get_args());
+    let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    eprintln!("$ {line}");
+    let status = command.status().with_context(|| format!("cannot run `{line}`"))?;
+    ensure!(status.success(), "`{line}` failed ({status})");
+    Ok(())
+}
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is a folder of the workspace")
+}
+
+fn target() -> PathBuf {
+    root().join(env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into()))
+}
