@@ -1,0 +1,83 @@
+"""The fixtures that give a test its clusters, and clean up after it."""
+
+import contextlib
+
+import pytest
+
+from harness import Cluster, ports
+from harness.command import BINARY
+
+LOG_LINES_SHOWN = 40
+
+#: The clusters that this process has open. It runs one test at a time.
+_open = []
+
+
+@contextlib.contextmanager
+def _cluster(dir, nodes, **options):
+    with ports.claim() as base_port:
+        cluster = Cluster(dir, base_port, nodes, **options)
+        _open.append(cluster)
+        try:
+            yield cluster
+        finally:
+            _open.remove(cluster)
+            cluster.close()
+
+
+@pytest.fixture
+def unstarted(tmp_path):
+    """`unstarted(nodes=3)` is a folder and ports for a cluster, which the test starts itself."""
+    with contextlib.ExitStack() as stack:
+
+        def make(nodes=3, **options):
+            dir = tmp_path / f"cluster-{len(_open)}"
+            return stack.enter_context(_cluster(dir, nodes, **options))
+
+        yield make
+
+
+@pytest.fixture
+def up(unstarted):
+    """`up(nodes=6, log_tail="1KiB")` runs `trefoil up` with those flags, until it is ready."""
+    return lambda nodes=3, **options: unstarted(nodes, **options).start()
+
+
+@pytest.fixture
+def cluster(up):
+    """Three nodes with no tables, for this test alone."""
+    return up()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """Three nodes for all of a file's tests, which must leave them running."""
+    with _cluster(tmp_path_factory.mktemp("shared"), 3) as cluster:
+        yield cluster.start()
+
+
+def pytest_configure():
+    if not BINARY.exists():
+        raise pytest.UsageError(f"there is no {BINARY}: run `cargo xtask test`, or set TREFOIL_BIN")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call():
+    """A panic fails the test, even if the cluster got over it."""
+    result = yield
+    for cluster in _open:
+        for name, log in cluster.logs().items():
+            if (panic := log.find("panicked at")) >= 0:
+                pytest.fail(f"{name} {log[panic : panic + 4000]}", pytrace=False)
+    return result
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    report = yield
+    if report.failed:
+        for cluster in _open:
+            for name, log in cluster.logs().items():
+                tail = "\n".join(log.splitlines()[-LOG_LINES_SHOWN:])
+                report.sections.append((f"log of {name} in {cluster.dir}", tail))
+    return report

@@ -1,0 +1,13 @@
+"""Real Trefoil processes, for tests. See ../README.md."""
+
+import pytest
+
+pytest.register_assert_rewrite("harness.cluster", "harness.command", "harness.load")
+
+from . import readings
+from .cluster import Cluster, Node
+from .command import trefoil
+from .load import Load
+from .waiting import PATIENCE, eventually, wait_until
+
+__all__ = ["PATIENCE", "Cluster", "Load", "Node", "eventually", "readings", "trefoil", "wait_until"]

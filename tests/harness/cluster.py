@@ -1,0 +1,220 @@
+"""A cluster run by `trefoil up`, and the things that can be done to its nodes."""
+
+import contextlib
+import fcntl
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import psycopg
+from psycopg.rows import namedtuple_row
+
+from .command import spawn, trefoil
+from .waiting import PATIENCE, wait_until
+
+
+class Node:
+    """Node `number` of a cluster, whether or not it is running."""
+
+    def __init__(self, cluster, number):
+        self.number = number
+        self.dir = cluster.dir / f"node-{number}"
+        self.data = self.dir / "data"
+        self.port = cluster.base_port + 4 * (number - 1)
+        self.http_port, self.flight_port, self.peer_port = range(self.port + 1, self.port + 4)
+        self.url = f"postgres://trefoil@127.0.0.1:{self.port}/trefoil"
+        self._cluster = cluster
+
+    def __repr__(self):
+        return f"node {self.number}"
+
+    def connect(self, **options):
+        """A new psycopg connection, whose rows are named tuples."""
+        defaults = {"autocommit": True, "row_factory": namedtuple_row, "connect_timeout": PATIENCE}
+        return psycopg.connect(self.url, **defaults | options)
+
+    def sql(self, statement, parameters=None, **settings):
+        """Runs a statement on a new connection, with `layout="by_time"` for `SET trefoil.layout`."""
+        with self.connect() as connection:
+            for name, value in settings.items():
+                connection.execute(f"SET trefoil.{name} = {value!r}")
+            cursor = connection.execute(statement, parameters)
+            return cursor.fetchall() if cursor.description else None
+
+    def value(self, query, parameters=None, **settings):
+        """The one value of the one row of a query."""
+        [[value]] = self.sql(query, parameters, **settings)
+        return value
+
+    @property
+    def pid(self):
+        return int((self.dir / "pid").read_text())
+
+    def log(self):
+        return text_of(self.dir / "log")
+
+    def is_running(self):
+        """A node holds a lock on its data for as long as it lives, even while it is paused."""
+        if not self.data.exists():
+            return False
+        folder = os.open(self.data, os.O_RDONLY)
+        try:
+            fcntl.flock(folder, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            return False
+        except BlockingIOError:
+            return True
+        finally:
+            os.close(folder)
+
+    def kill(self, how=signal.SIGKILL):
+        """Ends the process, and waits until it has gone."""
+        self._cluster.kill([self], how)
+
+    def start(self, *arguments, env=None):
+        """Starts it by hand, from its config file unless given arguments, and waits for its ports."""
+        self.dir.mkdir(parents=True, exist_ok=True)
+        arguments = arguments or ("--config", self.dir / "config.toml")
+        process = spawn("node", *arguments, output=self.dir / "log", env=env)
+        self._cluster.processes.append(process)
+
+        def has_started():
+            assert process.poll() is None, f"{self} exited with {process.returncode}"
+            return text_of(self.dir / "pid").strip() == str(process.pid)
+
+        wait_until(has_started, f"{self} has written its pid")
+        return process
+
+    @contextlib.contextmanager
+    def paused(self):
+        """Freezes the process. Unlike a dead one, it keeps its sockets open and never answers."""
+        os.kill(self.pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.pid, signal.SIGCONT)
+
+
+class Cluster:
+    """The nodes in one folder. `options` are flags of `trefoil up`, such as `log_tail="1KiB"`."""
+
+    def __init__(self, dir, base_port, nodes, **options):
+        self.dir = Path(dir)
+        self.dir.mkdir(parents=True, exist_ok=True)
+        self.base_port = base_port
+        self.nodes = [Node(self, number) for number in range(1, nodes + 1)]
+        self.options = {"threads": 4} | options
+        #: The latest `trefoil up`.
+        self.up = None
+        #: Every process that was started, so that none outlives the test.
+        self.processes = []
+
+    def node(self, number):
+        return self.nodes[number - 1]
+
+    def running(self):
+        return [node for node in self.nodes if node.is_running()]
+
+    def start(self):
+        """Runs `trefoil up`, which starts or resumes the cluster, until it says that it is ready."""
+        options = {"nodes": len(self.nodes), "dir": self.dir, "base_port": self.base_port}
+        flags = [f"--{k.replace('_', '-')}={v}" for k, v in (options | self.options).items()]
+        earlier = len(self.output())
+        self.up = spawn("up", *flags, output=self.dir / "up.log")
+        self.processes.append(self.up)
+
+        def is_ready():
+            assert self.up.poll() is None, f"up exited:\n{self.output()}"
+            return any(line.startswith("ready") for line in self.output()[earlier:].splitlines())
+
+        wait_until(is_ready, "up is ready")
+        return self
+
+    def stop(self, how=signal.SIGTERM):
+        """Stops `trefoil up`, and returns its exit code."""
+        self.up.send_signal(how)
+        return self.up.wait(PATIENCE)
+
+    def kill(self, nodes, how=signal.SIGKILL):
+        """Ends these nodes at the same moment, and waits until they have gone."""
+        for node in nodes:
+            os.kill(node.pid, how)
+        wait_until(lambda: not any(node.is_running() for node in nodes), f"{nodes} have ended")
+
+    def close(self):
+        for process in self.processes:
+            process.terminate()
+        for process in self.processes:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(10)
+            process.kill()
+            process.wait()
+
+    def output(self):
+        """All that `trefoil up` has printed."""
+        return text_of(self.dir / "up.log")
+
+    def logs(self):
+        return {"up": self.output()} | {repr(node): node.log() for node in self.nodes}
+
+    # These go through the first node that is running.
+
+    @property
+    def url(self):
+        return self.running()[0].url
+
+    def connect(self, **options):
+        return self.running()[0].connect(**options)
+
+    def sql(self, statement, parameters=None, **settings):
+        return self.running()[0].sql(statement, parameters, **settings)
+
+    def value(self, query, parameters=None, **settings):
+        return self.running()[0].value(query, parameters, **settings)
+
+    def replicas(self, table="readings"):
+        """The table's rows of `system.replicas`."""
+        return [r for r in self.sql("SELECT * FROM system.replicas") if r.table_name == table]
+
+    def catalog_leader(self):
+        query = "SELECT node FROM system.nodes WHERE catalog_leader"
+        return self.node(wait_until(lambda: self.sql(query), "the catalog has a leader")[0].node)
+
+    def settle(self):
+        """Waits until every replica is `ready`, and has applied all that its peers have."""
+        replicas = []
+
+        def is_settled():
+            replicas[:] = self.sql("SELECT * FROM system.replicas")
+            positions = {(r.partition, r.applied_index) for r in replicas}
+            level = len(positions) == len({r.partition for r in replicas})
+            return level and all(r.state == "ready" for r in replicas)
+
+        try:
+            wait_until(is_settled, "every replica is ready and level with its peers")
+        except TimeoutError as error:
+            error.add_note("\n".join(map(str, replicas)))
+            raise
+
+    def verify(self, check=True):
+        """Runs `trefoil verify`, and returns its finding for each replica."""
+        done = trefoil("verify", "--url", self.url, "--json", check=check)
+        assert done.stdout, done.stderr
+        report = json.loads(done.stdout)
+        all_agreed = all(replica["outcome"] == "ok" for replica in report["replicas"])
+        assert (done.returncode == 0) == report["ok"] == all_agreed
+        return report["replicas"]
+
+    def folder_of(self, replica):
+        """Where a row of `system.replicas` keeps its files."""
+        return self.node(replica.node).data / "replicas" / str(replica.partition)
+
+    def inspect(self, replica, rows=0):
+        """What `trefoil inspect` says of each of a replica's segments."""
+        done = trefoil("inspect", self.folder_of(replica), "--json", "--rows", rows)
+        return json.loads(done.stdout)
+
+
+def text_of(file):
+    return file.read_text(errors="replace") if file.exists() else ""

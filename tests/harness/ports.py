@@ -1,0 +1,34 @@
+"""Blocks of ports that no other test is using, even one in another process or checkout.
+
+A block is claimed by listening on its last port. All blocks lie below the ephemeral range, so that
+no outgoing connection can take the port of a node while it is down.
+"""
+
+import contextlib
+import socket
+
+BLOCK = 50
+BLOCKS = range(17000, 20000, BLOCK)
+
+
+@contextlib.contextmanager
+def claim():
+    """Yields the first of `BLOCK - 1` free ports."""
+    for base in BLOCKS:
+        try:
+            token = socket.create_server(("127.0.0.1", base + BLOCK - 1))
+        except OSError:
+            continue
+        with token:
+            if all(is_free(port) for port in range(base, base + BLOCK - 1)):
+                yield base
+                return
+    raise RuntimeError(f"no free block of ports in {BLOCKS}")
+
+
+def is_free(port):
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+        return True
+    except OSError:
+        return False

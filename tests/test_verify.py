@@ -1,0 +1,116 @@
+"""`trefoil verify` passes when replicas agree, and only when it has seen that they do."""
+
+import shutil
+from pathlib import Path
+
+from harness import Load, eventually, readings, trefoil, wait_until
+from harness.readings import grid
+
+ROWS = grid(200)
+FORGED = [ROWS[0]._replace(value=ROWS[0].value + 0.1), *ROWS[1:]]
+
+
+def load(cluster, rows):
+    """Makes `readings` hold these rows in one segment, and returns its `by_sensor` replica."""
+    cluster.sql(readings.create(shards=1))
+    readings.copy(cluster, rows)
+    cluster.sql("CHECKPOINT")
+    [replica] = [r for r in cluster.replicas() if r.rows and r.layout == "by_sensor"]
+    return replica
+
+
+def segment_of(cluster, replica):
+    [segment] = cluster.inspect(replica)
+    return Path(segment["path"])
+
+
+def forge(cluster, into):
+    """Has the cluster itself write a replica with one wrong value, and keeps a copy of its files."""
+    replica = load(cluster, FORGED)
+    shutil.copytree(cluster.folder_of(replica), into)
+    segment = into / segment_of(cluster, replica).relative_to(cluster.folder_of(replica))
+    cluster.sql("DROP TABLE readings")
+    return segment
+
+
+def faults(cluster):
+    findings = cluster.verify(check=False)
+    return {(f["partition"], f["node"]): f["outcome"] for f in findings if f["outcome"] != "ok"}
+
+
+def test_verify_compares_all_replicas_at_one_position_while_writes_go_on(cluster):
+    cluster.sql(readings.create())
+    totals = []
+    with Load(cluster.nodes) as writers:
+        for round in range(6):
+            writers.advance()
+            findings = cluster.verify()
+            contents = {(f["partition"], f["log_index"], f["rows"], f["digest"]) for f in findings}
+            assert 3 * len(contents) == len(findings)
+            totals.append(sum(f["rows"] for f in findings))
+            if round % 2:
+                cluster.sql("CHECKPOINT")
+    assert totals == sorted(set(totals))
+    assert "all agree" in trefoil("verify", "--url", cluster.url).stdout
+
+
+def test_verify_fails_when_a_replica_cannot_be_compared(cluster):
+    replica = load(cluster, ROWS)
+    cluster.node(replica.node).kill()
+    eventually(lambda: readings.read(cluster))
+
+    found = faults(cluster)
+    assert found[replica.partition, replica.node] == "not_compared"
+    text = trefoil("verify", "--url", cluster.url, check=False)
+    assert text.returncode == 1 and "not compared" in text.stderr
+
+
+def test_verify_finds_a_flipped_byte_even_in_a_block_that_was_just_read(cluster):
+    replica = load(cluster, ROWS)
+    assert readings.read(cluster, layout="by_sensor") == sorted(ROWS)
+    cluster.verify()
+
+    segment = segment_of(cluster, replica)
+    with open(segment, "r+b") as file:
+        file.seek(segment.stat().st_size // 2)
+        [byte] = file.read(1)
+        file.seek(-1, 1)
+        file.write(bytes([byte ^ 1]))
+
+    assert faults(cluster) == {(replica.partition, replica.node): "corrupt"}
+    for node in cluster.nodes:
+        query = "SELECT * FROM readings WHERE sensor IN ('x001', 'x002') ORDER BY 1, 2, 3, 4, 5, 6"
+        assert node.sql(query) == sorted(r for r in ROWS if r.sensor in ("x001", "x002"))
+
+
+def test_verify_finds_a_segment_that_is_well_formed_but_wrong(cluster, tmp_path):
+    forged = forge(cluster, tmp_path / "forged")
+    replica = load(cluster, ROWS)
+    segment, victim = segment_of(cluster, replica), cluster.node(replica.node)
+    victim.kill()
+    shutil.copy(forged, segment)
+    victim.start()
+
+    def is_found():
+        return faults(cluster) == {(replica.partition, replica.node): "corrupt"}
+
+    eventually(lambda: readings.read(victim))
+    wait_until(is_found, "verify blames that replica, and only that one")
+    assert readings.read(victim) == sorted(ROWS)
+
+
+def test_verify_finds_a_replica_that_agrees_with_itself_but_not_with_its_peers(cluster, tmp_path):
+    forge(cluster, tmp_path / "forged")
+    replica = load(cluster, ROWS)
+    # The forged files must not claim a later place in the log than the real ones have reached.
+    for second in range(200, 205):
+        readings.copy(cluster, grid(range(second, second + 1)))
+    cluster.settle()
+    victim = cluster.node(replica.node)
+    victim.kill()
+    shutil.rmtree(cluster.folder_of(replica))
+    shutil.copytree(tmp_path / "forged", cluster.folder_of(replica))
+    victim.start()
+    cluster.settle()
+
+    assert faults(cluster)[replica.partition, replica.node] == "mismatch"
