@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
+use anyhow::{Result, ensure};
+use serde::{Serialize, Serializer};
 
 /// The options of `trefoil bench`. A profile sets every size; the other flags override it.
 #[derive(Clone, Debug, clap::Args)]
@@ -85,4 +86,55 @@ pub enum Ingest {
     Flight,
     /// Binary COPY through the PostgreSQL protocol
     Copy,
+}
+
+/// The options that decide a run's load, with the profile's sizes filled in.
+#[derive(Clone, Debug, Serialize)]
+pub struct Setup {
+    pub profile: Profile,
+    pub scenario: Scenario,
+    pub seed: u64,
+    pub turbines: usize,
+    pub sites: usize,
+    pub shards: usize,
+    pub panel_rate: f64,
+    pub ingest: Ingest,
+    #[serde(rename = "history_seconds", serialize_with = "as_seconds")]
+    pub history: Duration,
+    #[serde(rename = "warmup_seconds", serialize_with = "as_seconds")]
+    pub warmup: Duration,
+    #[serde(rename = "duration_seconds", serialize_with = "as_seconds")]
+    pub duration: Duration,
+}
+
+impl Setup {
+    pub fn new(options: &BenchOptions) -> Result<Self> {
+        let (turbines, sites, shards, panel_rate, hours) = match options.profile {
+            Profile::Shard => (1_000, 72, 12, 300.0, 1),
+            Profile::Wide => (40_000, 400, 64, 1_200.0, 1),
+            Profile::Deep => (40, 24, 4, 300.0, 90 * 24),
+        };
+        let turbines = options.turbines.unwrap_or(turbines);
+        let setup = Self {
+            profile: options.profile,
+            scenario: options.scenario,
+            // Short enough to type, and for any reader of JSON to hold.
+            seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            turbines,
+            sites: options.sites.unwrap_or(sites.min(turbines)),
+            shards: options.shards.unwrap_or(shards),
+            panel_rate: options.panel_rate.unwrap_or(panel_rate),
+            ingest: options.ingest,
+            history: options.history.unwrap_or(Duration::from_secs(hours * 3_600)),
+            warmup: options.warmup,
+            duration: options.duration,
+        };
+        ensure!((0.0..=1e5).contains(&setup.panel_rate), "--panel-rate is from 0 to 100,000");
+        ensure!(setup.duration >= Duration::from_secs(1), "--duration is at least a second");
+        Ok(setup)
+    }
+}
+
+fn as_seconds<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64(duration.as_secs_f64())
 }

@@ -1,0 +1,131 @@
+//! The fleet behind `trefoil demo`: the benchmark's data, with nothing timed or checked.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::sync::Mutex;
+
+use crate::client::{self, Cluster, Ingester, Pool};
+use crate::clock::{self, Micros, SECOND};
+use crate::data::{Fleet, MODELS, REGIONS};
+use crate::options::Ingest;
+use crate::writers::{self, Writers};
+
+/// Fixed, so that a demo that is started again continues the same fleet.
+const SEED: u64 = 1;
+const SHARDS: usize = 4;
+const TURBINES_PER_SITE: usize = 8;
+
+/// The size of the demo's fleet.
+#[derive(Clone, Debug, clap::Args)]
+pub struct DemoOptions {
+    /// Turbines in the fleet
+    #[arg(long, default_value_t = 200)]
+    pub turbines: usize,
+    /// How much of the past to load first
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "30m")]
+    pub history: Duration,
+}
+
+/// A query that shows what one layout is for.
+#[derive(Clone, Debug)]
+pub struct Example {
+    /// What it asks, in a few words.
+    pub title: String,
+    /// The layout that should serve it.
+    pub layout: &'static str,
+    /// The query.
+    pub sql: String,
+}
+
+/// A small fleet that writes to the table `readings`.
+pub struct Demo {
+    fleet: Arc<Fleet>,
+    writers: Mutex<Writers>,
+}
+
+impl Demo {
+    /// Connects to any node, and creates `readings` unless it is there.
+    pub async fn connect(url: &str, options: &DemoOptions) -> Result<Self> {
+        let sites = options.turbines.div_ceil(TURBINES_PER_SITE).clamp(1, 400);
+        let fleet = Arc::new(Fleet::new(SEED, options.turbines, sites)?);
+        let cluster = Cluster::discover(url).await?;
+        let pool = Pool::new(cluster.clone(), 1);
+
+        let mut start = (clock::now() - clock::micros(options.history)).max(0);
+        if !client::create_readings(&pool, SHARDS, options.history).await? {
+            let sql =
+                format!("SELECT max(time) FROM readings WHERE time >= '{}'", clock::iso(start));
+            if let Some(newest) = pool.ask(&sql).await?.scalar().and_then(clock::parse) {
+                // When the last demo stopped, some sites may have been a write behind the others.
+                start = start.max(newest - writers::stride(&fleet));
+            }
+        }
+        let ingester = Ingester::new(cluster, fleet.clone(), Ingest::Flight)?;
+        let writers = Mutex::new(Writers::new(fleet.clone(), ingester, start / SECOND));
+        Ok(Self { fleet, writers })
+    }
+
+    /// Loads whatever the table lacks of the history, up to the present, with a progress bar on
+    /// standard error. Returns the number of rows sent.
+    pub async fn load_history(&mut self) -> Result<u64> {
+        let rows = AtomicU64::new(0);
+        let loading = self.writers.get_mut().load_history(|receipt| {
+            rows.fetch_add(receipt.saved.rows as u64, Ordering::Relaxed);
+        });
+        loading.await?;
+        Ok(rows.into_inner())
+    }
+
+    /// Writes every site's batch each second, until this future is dropped. It outlasts a lost node,
+    /// and ends only on an error that ten minutes of sending again do not cure.
+    pub async fn keep_writing(&self) -> Result<Infallible> {
+        self.writers.lock().await.run(Micros::MAX, drop).await?;
+        unreachable!("deliveries fall due for ever")
+    }
+
+    /// About how many rows the fleet writes each second.
+    pub fn rows_per_second(&self) -> u64 {
+        writers::rows_in(&self.fleet, SECOND)
+    }
+
+    /// Three queries, one for each layout.
+    pub fn examples(&self) -> [Example; 3] {
+        let turbine = &self.fleet.turbines[0];
+        let (region, model) =
+            (REGIONS[self.fleet.sites[turbine.site].region], MODELS[turbine.model]);
+        [
+            Example {
+                title: "Every reading of five seconds, five minutes ago, by region".to_owned(),
+                layout: "by_time",
+                sql: "SELECT region, count(DISTINCT turbine) AS turbines, count(*) AS readings \
+                      FROM readings \
+                      WHERE time BETWEEN now() - interval '305 seconds' AND now() - interval '5 minutes' \
+                      GROUP BY region ORDER BY region"
+                    .to_owned(),
+            },
+            Example {
+                title: format!("The {model} turbines of the {region} region, over ten minutes"),
+                layout: "by_region",
+                sql: format!(
+                    "SELECT turbine, count(*) AS readings, max(time) AS last_heard FROM readings \
+                     WHERE region = '{region}' AND model = '{model}' \
+                     AND time > now() - interval '10 minutes' \
+                     GROUP BY turbine ORDER BY turbine LIMIT 8"
+                ),
+            },
+            Example {
+                title: "One sensor across the fleet: mean power, by five minutes".to_owned(),
+                layout: "by_sensor",
+                sql: "SELECT date_bin(interval '5 minutes', time, timestamptz '1970-01-01T00:00:00Z') \
+                      AS bucket, avg(value) AS kw FROM readings \
+                      WHERE sensor = 'active_power_01' AND time > now() - interval '30 minutes' \
+                      GROUP BY bucket ORDER BY bucket"
+                    .to_owned(),
+            },
+        ]
+    }
+}
