@@ -1,0 +1,76 @@
+//! What the driver asks of a disk, be it the write-ahead log or a simulated one.
+
+use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{LogPosition, PartitionId, Result};
+
+use crate::cache::weight;
+use crate::membership::Membership;
+
+/// A term, and whom the member has voted for in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub term: u64,
+    pub vote: u64,
+}
+
+/// All that a member keeps besides its entries. It is written whole, with every change to them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub ballot: Ballot,
+    /// The entry before the first that is kept.
+    pub base: LogPosition,
+    /// May trail, as it is not worth an fsync. But it never trails what came with the last entry,
+    /// so a member that holds a change of membership knows that the one before is committed.
+    pub commit: u64,
+    pub last: u64,
+    pub membership: Membership,
+    /// Entries up to `base` were skipped, and nobody has said yet how they left the membership.
+    pub membership_in_doubt: bool,
+}
+
+/// One group's share of a batch.
+#[derive(Clone, Debug)]
+pub(crate) struct Update {
+    pub group: PartitionId,
+    /// Every entry written before is void.
+    pub reset: bool,
+    /// These replace whatever is there from the first of them on.
+    pub entries: Vec<Entry>,
+    /// Entries up to its base can go.
+    pub record: Record,
+}
+
+/// What one fsync makes durable, all of it or none.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Batch {
+    pub updates: Vec<Update>,
+    pub removals: Vec<PartitionId>,
+}
+
+/// Reads what batches have written. Any thread may, while another writes.
+pub(crate) trait Disk {
+    fn record(&self, group: PartitionId) -> Result<Option<Record>>;
+
+    fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>>;
+
+    /// The entries of `from..=to` up to the first that is missing, and within `max_bytes`.
+    fn entries(
+        &self,
+        group: PartitionId,
+        from: u64,
+        to: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in from..=to {
+            let Some(entry) = self.entry(group, index)? else { break };
+            bytes += weight(&entry);
+            if bytes > max_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,42 @@
+//! When a member stands for election.
+//!
+//! raft-rs would draw its timeouts from the thread's generator, which no simulation can replay. So
+//! its own are set out of reach, and these, from the driver's seed, are used instead.
+//!
+//! Time is counted in the ticks that the driver has really run. A process that was paused does not
+//! make up for them, so it hears from its leaders before it gives up on them.
+
+use raft::StateRole;
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+pub(crate) const HEARTBEAT_TICKS: usize = 2;
+/// For this long after hearing from its leader, a member helps nobody to replace it. A leader that
+/// hears from no majority in as long steps down.
+pub(crate) const ELECTION_TICKS: usize = 12;
+const LONGEST_TICKS: usize = 20;
+pub(crate) const NEVER: usize = usize::MAX / 2;
+
+/// How long a member waits, in ticks, drawn anew each time it stands.
+pub(crate) struct Patience {
+    for_leader: usize,
+    for_pre_votes: usize,
+}
+
+impl Patience {
+    pub fn draw(rng: &mut SmallRng) -> Self {
+        Self {
+            for_leader: rng.random_range(ELECTION_TICKS + 1..=LONGEST_TICKS),
+            for_pre_votes: rng.random_range(HEARTBEAT_TICKS..=2 * HEARTBEAT_TICKS),
+        }
+    }
+
+    pub fn has_run_out(&self, role: StateRole, waited: usize) -> bool {
+        match role {
+            StateRole::Leader => false,
+            // A pre-vote disturbs nobody, and the others may only now be giving up on the leader.
+            StateRole::PreCandidate => waited >= self.for_pre_votes,
+            StateRole::Follower | StateRole::Candidate => waited >= self.for_leader,
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! The handle on one group, for its leader's callers and for its state machine.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use tokio::sync::{oneshot, watch};
+use trefoil_model::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term};
+
+use crate::budget::{Budget, Permit, Reply};
+use crate::cache::Cache;
+use crate::driver::{Input, Running};
+use crate::lead::Request;
+use crate::threads::{Inbox, closed};
+use crate::wal::Wal;
+use crate::{Log, Status};
+
+/// Keeps a batch well below the 2 GiB that raft-engine can write at once.
+const LARGEST_ENTRY: usize = 256 << 20;
+
+/// What it takes to start a group.
+#[derive(Clone, Debug)]
+pub struct GroupSpec {
+    /// The group.
+    pub id: PartitionId,
+    /// The voters that the group was founded with: the same list on every member, also on one that
+    /// is added later and is not in it. The log keeps track of changes since.
+    pub founders: Vec<MemberId>,
+    /// Stands for election at once in a new group, and is handed the lead whenever it is fit.
+    pub preferred_leader: Option<NodeId>,
+    /// The last entry that the state machine holds durably.
+    pub applied: LogPosition,
+}
+
+/// A committed entry.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    /// Where it is in the log.
+    pub position: LogPosition,
+    /// What was proposed. Empty for the log's own entries.
+    pub data: Bytes,
+}
+
+/// Why a proposal or a fence failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// This member does not lead in that term. Nothing was appended, or ever will be.
+    #[error("not the leader")]
+    NotLeader,
+    /// Too much is waiting for a majority already, or the entry is over 256 MiB. Nothing was
+    /// appended.
+    #[error("the log is overloaded")]
+    Overloaded,
+    /// The entry was appended, and the lead was lost. It may or may not commit.
+    #[error("the lead was lost before the entry committed")]
+    Unknown,
+}
+
+/// A handle on one running group. Requests reach the driver in the order of the calls, whether or
+/// not their futures are polled, and every future resolves once the lead is lost.
+#[derive(Clone)]
+pub struct Group {
+    id: PartitionId,
+    status: watch::Receiver<Status>,
+    cache: Arc<Cache>,
+    /// Weak, so that the directory is free again as soon as the log is dropped.
+    wal: Weak<Wal>,
+    inbox: Inbox,
+    proposals: Budget,
+    requests: Budget,
+}
+
+impl Group {
+    pub(crate) fn new(log: &Log, id: PartitionId, Running { status, cache }: Running) -> Self {
+        Self {
+            id,
+            status,
+            cache,
+            wal: Arc::downgrade(&log.wal),
+            inbox: log.threads.inbox.clone(),
+            proposals: log.proposals.clone(),
+            requests: log.requests.clone(),
+        }
+    }
+
+    /// Follows the group's status. The channel closes after the group has stopped. Do not hold on to
+    /// a borrow of it, which would make the driver wait.
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.status.clone()
+    }
+
+    /// Appends an entry if this member leads in `term`. Resolves once a majority has fsynced it.
+    pub fn propose(
+        &self,
+        term: Term,
+        data: Bytes,
+    ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
+        let permit = self.proposals.take(data.len()).filter(|_| data.len() <= LARGEST_ENTRY);
+        self.request(term, permit, |reply| Request::Propose(data, reply), Failure::Unknown)
+    }
+
+    /// Notes the last index, after every earlier proposal, if this member leads in `term`. Resolves
+    /// once a majority has confirmed, after this call, that it still does. Costs no fsync.
+    pub fn fence(&self, term: Term) -> BoxFuture<'static, Result<Fence, Failure>> {
+        self.request(term, self.requests.take(0), Request::Fence, Failure::NotLeader)
+    }
+
+    fn request<T: Send + 'static>(
+        &self,
+        term: Term,
+        permit: Option<Permit>,
+        request: impl FnOnce(Reply<T>) -> Request,
+        if_unanswered: Failure,
+    ) -> BoxFuture<'static, Result<T, Failure>> {
+        let Some(permit) = permit else { return ready(Err(Failure::Overloaded)).boxed() };
+        let (reply, outcome) = Reply::new(permit);
+        if !self.send(Input::Request(self.id, term, request(reply)), None) {
+            return ready(Err(Failure::NotLeader)).boxed();
+        }
+        outcome.map(|outcome| outcome.unwrap_or(Err(if_unanswered))).boxed()
+    }
+
+    /// A handle on a group that has stopped must not reach one started later under the same id.
+    fn send(&self, input: Input, permit: Option<Permit>) -> bool {
+        self.status.has_changed().is_ok() && self.inbox.send(input, permit)
+    }
+
+    /// Committed entries from `from` on: as many as fit `max_bytes`, but at least one if there is
+    /// one. May read the disk, on the caller's thread. Fails if `from` has been dropped.
+    pub fn read(&self, from: LogIndex, max_bytes: usize) -> Result<Vec<Entry>> {
+        let wal = self.wal.upgrade().ok_or_else(closed)?;
+        let entries = self.cache.read(&*wal, self.id, from.0, max_bytes);
+        if let Some(why) = &self.status.borrow().stopped {
+            return Err(why.clone());
+        }
+        let entry = |entry: raft::eraftpb::Entry| Entry {
+            position: LogPosition { index: LogIndex(entry.index), term: Term(entry.term) },
+            data: entry.data,
+        };
+        Ok(entries?.into_iter().map(entry).collect())
+    }
+
+    /// Says that the state machine holds everything up to `index` durably, so that the log may drop
+    /// it. A bounded tail is kept for followers that are a little behind.
+    pub fn release(&self, index: LogIndex) {
+        self.hint(Input::Release(self.id, index));
+    }
+
+    /// Says that the state machine has durably installed a checkpoint. Once this resolves, the log
+    /// carries on after `position`, or else the status asks for a later checkpoint.
+    pub async fn restore(&self, position: LogPosition) -> Result<()> {
+        let (reply, outcome) = oneshot::channel();
+        self.send(Input::Restore(self.id, position, reply), None);
+        outcome.await.map_err(|_| self.status.borrow().stopped.clone().unwrap_or_else(closed))?
+    }
+
+    /// Asks the leader in `term` to make `member` a voter: first a learner, and a voter once it has
+    /// caught up. Does nothing elsewhere. Repeat it until the status shows the result.
+    pub fn add_voter(&self, term: Term, member: MemberId) {
+        self.hint(Input::AddVoter(self.id, term, member));
+    }
+
+    /// Sends what will be said again, and so can be dropped when the inbox is full.
+    fn hint(&self, input: Input) {
+        if let Some(permit) = self.requests.take(0) {
+            self.send(input, Some(permit));
+        }
+    }
+}

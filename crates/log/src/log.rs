@@ -1,0 +1,103 @@
+//! A node's handle on all its groups.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result};
+
+use crate::budget::Budget;
+use crate::driver::Input;
+use crate::packet::Packet;
+use crate::threads::{Threads, closed, without_panic};
+use crate::wal::Wal;
+use crate::{Group, GroupSpec, Lane, Options, Transport};
+
+/// Room for control packets, fences and the like, which entries cannot crowd out.
+const CONTROL_BYTES: usize = 64 << 20;
+
+/// A node's Raft groups. Dropping it stops them, and waits for the write in progress.
+pub struct Log {
+    pub(crate) threads: Threads,
+    pub(crate) wal: Arc<Wal>,
+    pub(crate) proposals: Budget,
+    pub(crate) requests: Budget,
+    bulk_packets: Budget,
+    control_packets: Budget,
+}
+
+impl Log {
+    /// Opens or creates the write-ahead log in `dir`. No group runs until it is started.
+    pub fn open(
+        dir: &Path,
+        me: MemberId,
+        options: Options,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self> {
+        // raft-engine asserts on some kinds of damage.
+        let wal = Arc::new(without_panic(|| Wal::open(dir, &options))?);
+        Ok(Self {
+            proposals: Budget::new(options.backlog_bytes),
+            requests: Budget::new(CONTROL_BYTES),
+            bulk_packets: Budget::new(options.backlog_bytes),
+            control_packets: Budget::new(CONTROL_BYTES),
+            threads: Threads::spawn(me, options, &wal, transport)?,
+            wal,
+        })
+    }
+
+    /// Takes a packet from a peer, and checks it on the caller's thread. It is dropped if it is
+    /// damaged, is for another incarnation of this node, or finds the inbox full; and so are
+    /// messages for groups that are not running here.
+    pub fn receive(&self, packet: Bytes) {
+        let bytes = packet.len();
+        let Some(packet) = Packet::decode(packet) else {
+            return tracing::debug!(bytes, "dropped a malformed packet");
+        };
+        let budget = match packet.lane() {
+            Lane::Control => &self.control_packets,
+            Lane::Bulk => &self.bulk_packets,
+        };
+        if let Some(permit) = budget.take(bytes) {
+            self.threads.inbox.send(Input::Packet(packet), Some(permit));
+        }
+    }
+
+    /// Starts a group from what the disk holds of it, or afresh. If it runs already, this is
+    /// [`Group::restore`] and another handle.
+    pub async fn start(&self, spec: GroupSpec) -> Result<Group> {
+        let id = spec.id;
+        if spec.founders.is_empty() {
+            return Err(ErrorKind::InvalidParameter.error(format!("group {id} has no founders")));
+        }
+        let running = self.ask(|reply| Input::Start(spec, reply)).await;
+        Ok(Group::new(self, id, running.map_err(|error| error.context(format!("group {id}")))?))
+    }
+
+    /// Stops a group, if it runs, and deletes its log for good.
+    pub async fn remove(&self, id: PartitionId) -> Result<()> {
+        self.ask(|reply| Input::Remove(id, reply)).await
+    }
+
+    /// Resolves if the log fails, as when a write or an fsync does. All its groups have then
+    /// stopped, and the node should exit. It never resolves for a log that is simply dropped.
+    pub fn failed(&self) -> BoxFuture<'static, Error> {
+        let mut failure = self.threads.failure.clone();
+        async move {
+            match failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone()) {
+                Some(error) => error,
+                None => std::future::pending().await,
+            }
+        }
+        .boxed()
+    }
+
+    async fn ask<T>(&self, input: impl FnOnce(oneshot::Sender<Result<T>>) -> Input) -> Result<T> {
+        let (reply, outcome) = oneshot::channel();
+        self.threads.inbox.send(input(reply), None);
+        outcome.await.map_err(|_| self.threads.failure.borrow().clone().unwrap_or_else(closed))?
+    }
+}

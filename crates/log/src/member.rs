@@ -1,0 +1,441 @@
+//! This node's member of one group: raft-rs, and what surrounds it.
+//!
+//! Inputs only change memory. `finish_round` then sends, answers and publishes whatever follows from
+//! them, and the driver collects an update whenever the disk is free. New entries stay with raft-rs
+//! until then, so all that arrives during one fsync shares the next.
+//!
+//! Checkpoints travel outside the log. A leader that lacks the entries a follower needs only says
+//! where its log begins, and the follower asks its state machine to get that far by other means.
+
+use std::sync::Arc;
+
+use raft::eraftpb::{self, MessageType};
+use raft::{Config, INVALID_ID, Raft, StateRole};
+use rand::rngs::SmallRng;
+use tokio::sync::watch;
+use trefoil_model::{
+    Error, ErrorKind, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term,
+};
+
+use crate::cache::Cache;
+use crate::disk::{Ballot, Update};
+use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS, NEVER, Patience};
+use crate::gate::{Gate, Saved, is_acknowledgement};
+use crate::lead::{Lead, Request};
+use crate::membership::{member_id, raft_id};
+use crate::packet::{Message, Note, Outbox};
+use crate::storage::Storage;
+use crate::truncation::{self, Marks};
+use crate::{Failure, GroupSpec, Options, Status, trace};
+
+/// An append holds this much, or one entry.
+pub(crate) const APPEND_BYTES: usize = 1 << 20;
+/// How many appends may be on their way to one follower.
+const APPENDS_IN_FLIGHT: usize = 32;
+
+/// What all the members on a node share.
+pub(crate) struct Context {
+    pub me: MemberId,
+    pub options: Options,
+    pub rng: SmallRng,
+    pub outbox: Outbox,
+}
+
+pub(crate) struct Member {
+    group: PartitionId,
+    preferred: Option<NodeId>,
+    raft: Raft<Storage>,
+    patience: Patience,
+    lead: Option<Lead>,
+    gate: Gate,
+    saved_ballot: Ballot,
+    is_fetching: bool,
+    /// The state machine holds the entries up to here durably.
+    released: u64,
+    /// So does the log of every member, as the leader last said.
+    everyone_has: u64,
+    /// The latest entry that is said to be committed. It may not have arrived yet.
+    announced: LogPosition,
+    /// Where the leader's log begins, if that is beyond this one.
+    leaders_base: Option<u64>,
+    status: watch::Sender<Status>,
+}
+
+fn new_raft(id: u64, storage: Storage) -> Result<Raft<Storage>> {
+    let config = Config {
+        id,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        election_tick: ELECTION_TICKS,
+        min_election_tick: NEVER,
+        max_election_tick: NEVER + 1,
+        pre_vote: true,
+        check_quorum: true,
+        max_size_per_msg: APPEND_BYTES as u64,
+        max_inflight_msgs: APPENDS_IN_FLIGHT,
+        skip_bcast_commit: true,
+        ..Config::default()
+    };
+    Raft::new(&config, storage, &trace::logger()).map_err(internal)
+}
+
+fn internal(error: raft::Error) -> Error {
+    ErrorKind::Internal.error(format!("Raft refused the group's state: {error}"))
+}
+
+impl Member {
+    pub fn start(spec: &GroupSpec, storage: Storage, context: &mut Context) -> Result<Self> {
+        let mut member = Self {
+            group: spec.id,
+            preferred: spec.preferred_leader,
+            saved_ballot: storage.record().ballot,
+            raft: new_raft(raft_id(context.me), storage)?,
+            patience: Patience::draw(&mut context.rng),
+            lead: None,
+            gate: Gate::default(),
+            is_fetching: false,
+            released: 0,
+            everyone_has: 0,
+            announced: LogPosition::default(),
+            leaders_base: None,
+            status: watch::Sender::default(),
+        };
+        member.restore(spec.applied)?;
+        member.apply()?;
+
+        let voters = &member.raft.store().record().membership.voters;
+        let preferred = voters.iter().find(|voter| Some(voter.node) == member.preferred);
+        if *voters == [context.me] || preferred == Some(&context.me) {
+            member.stand(context);
+        } else if let Some(preferred) = preferred.filter(|_| member.raft.term == 0) {
+            context.outbox.note(spec.id, raft_id(*preferred), Note::Started);
+        }
+        Ok(member)
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.status.subscribe()
+    }
+
+    pub fn cache(&self) -> Arc<Cache> {
+        self.raft.store().cache.clone()
+    }
+
+    fn ballot(&self) -> Ballot {
+        Ballot { term: self.raft.term, vote: self.raft.vote }
+    }
+
+    fn may_stand(&self) -> bool {
+        let log = &self.raft.raft_log;
+        self.raft.promotable()
+            && !log.store.record().membership_in_doubt
+            && self.released >= log.store.base()
+            && self.ballot() == self.saved_ballot
+            && log.persisted == log.last_index()
+    }
+
+    fn stand(&mut self, context: &mut Context) {
+        if self.may_stand() {
+            self.patience = Patience::draw(&mut context.rng);
+            self.raft.election_elapsed = 0;
+            self.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
+        }
+    }
+
+    fn step(&mut self, message: eraftpb::Message) {
+        self.raft
+            .step(message)
+            .expect("raft-rs refuses only proposals, which do not come this way");
+    }
+
+    /// The lead, with raft-rs to act on, if this member leads in `term`.
+    fn lead_in(&mut self, term: u64) -> Option<(&mut Lead, &mut Raft<Storage>)> {
+        let lead = self.lead.as_mut().filter(|lead| lead.is_current(&self.raft))?;
+        (self.raft.term == term).then_some((lead, &mut self.raft))
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        self.raft.tick();
+        if self.patience.has_run_out(self.raft.state, self.raft.election_elapsed) {
+            self.stand(context);
+        }
+        let released = self.released.min(self.raft.raft_log.applied);
+        let mut marks = Marks { released, everyone: self.everyone_has, everyone_answering: None };
+        if let Some((lead, raft)) = self.lead_in(self.raft.term) {
+            lead.tick(raft);
+            marks.everyone = lead.everyone_has(raft);
+            marks.everyone_answering = lead.everyone_answering_has(raft);
+        }
+        if let Some(index) = truncation::cut(self.raft.store(), marks, &context.options) {
+            self.raft.mut_store().truncate_through(index);
+        }
+    }
+
+    pub fn request(&mut self, term: Term, request: Request) {
+        match self.lead_in(term.0) {
+            Some((lead, raft)) if lead.is_established(raft) => lead.request(raft, request),
+            _ => request.refuse(Failure::NotLeader),
+        }
+    }
+
+    pub fn add_voter(&mut self, term: Term, member: MemberId) {
+        if let Some((lead, raft)) = self.lead_in(term.0) {
+            lead.add_voter(raft, member);
+        }
+    }
+
+    pub fn release(&mut self, index: LogIndex) {
+        self.released = self.released.max(index.0);
+    }
+
+    /// Lines the log up with a state machine that durably holds everything up to `position`.
+    ///
+    /// Nothing here waits for the disk: after a crash, starting the group does it all again.
+    pub fn restore(&mut self, position: LogPosition) -> Result<()> {
+        let (index, term) = (position.index.0, position.term.0);
+        let log = &self.raft.raft_log;
+        if index < log.store.base() {
+            // The status will ask for a checkpoint.
+        } else if index <= log.last_index() && log.match_term(index, term) {
+            self.raft.raft_log.commit_to(index);
+        } else if index <= log.committed || (log.store.was_always_alone() && self.raft.promotable())
+        {
+            let message =
+                format!("the log lacks entry {index} of term {term}, which has been applied");
+            return Err(ErrorKind::Corrupt.error(message));
+        } else {
+            // The log ends before a committed entry or contradicts it, so nothing that it holds
+            // beyond can ever commit.
+            let ballot = if term > self.raft.term {
+                Ballot { term, vote: INVALID_ID }
+            } else {
+                self.ballot()
+            };
+            let mut storage = std::mem::take(self.raft.mut_store());
+            storage.reset(position, ballot);
+            self.raft = new_raft(self.raft.id, storage)?;
+        }
+        self.released = index;
+        self.leaders_base = None;
+        Ok(())
+    }
+
+    pub fn receive(&mut self, from: u64, message: Message, context: &mut Context) -> Result<()> {
+        match message {
+            Message::Raft(message) => self.receive_raft(*message, context),
+            Message::Note(note) => self.receive_note(from, note, context),
+        }
+    }
+
+    fn receive_raft(&mut self, mut message: eraftpb::Message, context: &mut Context) -> Result<()> {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgSnapshot, MsgTimeoutNow};
+        let is_current = message.term >= self.raft.term;
+        if self.raft.store().record().membership_in_doubt {
+            match message.msg_type {
+                MsgHeartbeat => context.outbox.note(self.group, message.from, Note::AskMembership),
+                // It cannot stand, so it must not get ahead of those who can.
+                MsgAppend | MsgSnapshot => return Ok(()),
+                _ => {}
+            }
+        }
+        match message.msg_type {
+            MsgHeartbeat if is_current && message.commit > self.raft.raft_log.last_index() => {
+                return Err(ErrorKind::Corrupt.error(format!(
+                    "this member acknowledged entry {} but its log ends at {}: its disk has lost writes",
+                    message.commit,
+                    self.raft.raft_log.last_index()
+                )));
+            }
+            MsgHeartbeat if is_current => self.everyone_has = message.index,
+            MsgTimeoutNow if !self.may_stand() => return Ok(()),
+            MsgSnapshot => {
+                // As an empty append, it is acknowledged if this log reaches that far after all.
+                let base = message.take_snapshot().take_metadata();
+                let log = &self.raft.raft_log;
+                let reaches = base.index < log.committed || log.match_term(base.index, base.term);
+                if reaches {
+                    (message.msg_type, message.commit) = (MsgAppend, base.index);
+                    (message.index, message.log_term) = (base.index, base.term);
+                } else {
+                    self.leaders_base = self.leaders_base.max(is_current.then_some(base.index));
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        if self.lead_in(message.term).is_none_or(|(lead, raft)| lead.hear(raft, &message)) {
+            self.step(message);
+        }
+        Ok(())
+    }
+
+    fn receive_note(&mut self, from: u64, note: Note, context: &mut Context) -> Result<()> {
+        let record = self.raft.store().record();
+        match note {
+            Note::Confirm { term, round } if self.raft.term <= term => {
+                context.outbox.note(self.group, from, Note::Confirmed { term, round });
+            }
+            Note::Confirmed { term, round } => {
+                if let Some((lead, _)) = self.lead_in(term) {
+                    lead.fences.answer(from, round);
+                }
+            }
+            Note::Committed(position) if position.index > self.announced.index => {
+                self.announced = position
+            }
+            Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
+            Note::Started => self.raft.ping(),
+            Note::AskMembership if !record.membership_in_doubt => {
+                let (as_of, membership) = (self.raft.raft_log.applied, record.membership.clone());
+                context.outbox.note(self.group, from, Note::Membership { as_of, membership });
+            }
+            Note::Membership { as_of, membership }
+                if record.membership_in_doubt && as_of >= record.base.index.0 =>
+            {
+                membership.adopt(&mut self.raft).map_err(internal)?;
+                self.raft.mut_store().amend().membership_in_doubt = false;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn has_update(&self) -> bool {
+        let log = &self.raft.raft_log;
+        !log.unstable_entries().is_empty()
+            || log.store.is_amended()
+            || self.ballot() != log.store.record().ballot
+    }
+
+    /// All that has changed since the last update, which must be on disk by now.
+    pub fn take_update(&mut self) -> Update {
+        let ballot = self.ballot();
+        let log = &mut self.raft.raft_log;
+        let entries = log.unstable_entries().to_vec();
+        if let Some(last) = entries.last() {
+            log.stable_entries(last.index, last.term);
+        }
+        log.store.update(self.group, ballot, log.committed, entries)
+    }
+
+    pub fn saved(&mut self, update: &Update) {
+        if self.saved_ballot != update.record.ballot && self.raft.state == StateRole::Candidate {
+            // Its requests for votes leave only now.
+            self.raft.election_elapsed = 0;
+        }
+        self.saved_ballot = update.record.ballot;
+        if let Some(last) = update.entries.last() {
+            self.raft.on_persist_entries(last.index, last.term);
+        }
+    }
+
+    pub fn evict_through(&self, index: u64) {
+        self.raft.store().cache.evict_through(index.min(self.raft.raft_log.persisted));
+    }
+
+    /// The entries to read back from the disk for a follower, if any and none are being read.
+    pub fn take_fetch(&mut self) -> Option<(u64, u64)> {
+        let from = self.raft.store().wanted.take().filter(|_| !self.is_fetching)?;
+        self.is_fetching = true;
+        Some((from, self.raft.raft_log.persisted))
+    }
+
+    pub fn fetched(&mut self, entries: Vec<eraftpb::Entry>) {
+        self.is_fetching = false;
+        if let Some((lead, raft)) = self.lead_in(self.raft.term).filter(|_| !entries.is_empty()) {
+            raft.mut_store().fetched = entries;
+            lead.replicate(raft);
+            raft.mut_store().fetched = Vec::new();
+        }
+    }
+
+    /// Puts the entries that are committed and on this disk into effect.
+    fn apply(&mut self) -> Result<()> {
+        if self.raft.state == StateRole::Follower {
+            // Two entries of one term are from one leader's log, so the earlier is committed too.
+            let index = self.announced.index.0.min(self.raft.raft_log.last_index());
+            self.raft.raft_log.maybe_commit(index, self.announced.term.0);
+        }
+        loop {
+            let index = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
+            let Some(change) = self.raft.mut_store().take_change(index) else {
+                self.raft.commit_apply(index);
+                return Ok(());
+            };
+            change.adopt(&mut self.raft).map_err(internal)?;
+        }
+    }
+
+    pub fn finish_round(&mut self, context: &mut Context) -> Result<()> {
+        self.apply()?;
+        let ended = self.lead.take_if(|lead| !lead.is_current(&self.raft));
+        if self.raft.state == StateRole::Leader && self.lead.is_none() {
+            tracing::debug!(group = %self.group, term = self.raft.term, "elected");
+            self.lead = Some(Lead::new(self.group, &self.raft, self.preferred, &context.options));
+        }
+        // Before anyone is answered, so that the status already agrees with the answer.
+        self.publish();
+        if let Some(lead) = ended {
+            lead.end(&self.raft);
+        }
+        if let Some(lead) = &mut self.lead {
+            lead.finish_round(&mut self.raft, &mut context.outbox);
+        }
+
+        let saved = Saved {
+            ballot: self.ballot() == self.saved_ballot,
+            index: self.raft.raft_log.persisted,
+        };
+        for mut message in
+            self.gate.pass(std::mem::take(&mut self.raft.msgs), self.raft.term, saved)
+        {
+            if let Some(lead) = &mut self.lead {
+                lead.say(&mut self.raft, &mut message);
+            } else if is_acknowledgement(&message) {
+                message.log_term = self.raft.raft_log.term(message.index).unwrap_or(0);
+            }
+            context.outbox.raft(self.group, message);
+        }
+        Ok(())
+    }
+
+    fn publish(&self) {
+        let (raft, log) = (&self.raft, &self.raft.raft_log);
+        let (base, membership) = (log.store.base(), &log.store.record().membership);
+        let own_gap = (self.released < base).then_some(base);
+        let leaders_gap = self.leaders_base.filter(|base| *base > log.committed);
+        log.store.cache.set_readable(base, log.applied);
+        self.status.send_if_modified(|status| {
+            let members_changed =
+                status.voters != membership.voters || status.learners != membership.learners;
+            if members_changed {
+                (status.voters, status.learners) =
+                    (membership.voters.clone(), membership.learners.clone());
+            }
+            let leader = (raft.leader_id != INVALID_ID).then(|| member_id(raft.leader_id).node);
+            let leading = self.lead.as_ref().is_some_and(|lead| lead.is_established(raft));
+            members_changed
+                | set(&mut status.term, Term(raft.term))
+                | set(&mut status.leader, leader)
+                | set(&mut status.leading, leading)
+                | set(&mut status.first_index, LogIndex(base + 1))
+                | set(&mut status.committed, LogIndex(log.applied))
+                | set(&mut status.needs_checkpoint, own_gap.max(leaders_gap).map(LogIndex))
+        });
+    }
+
+    /// Says why in the status, and answers everyone who waits.
+    pub fn stop(self, why: Error) {
+        self.status.send_modify(|status| {
+            (status.leader, status.leading, status.needs_checkpoint) = (None, false, None);
+            status.stopped = Some(why);
+        });
+        if let Some(lead) = self.lead {
+            lead.end(&self.raft);
+        }
+    }
+}
+
+/// Says whether that was a change.
+fn set<T: PartialEq + Copy>(field: &mut T, value: T) -> bool {
+    std::mem::replace(field, value) != value
+}

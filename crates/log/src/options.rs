@@ -1,0 +1,52 @@
+//! Timing and limits.
+
+use std::time::Duration;
+
+use crate::election::ELECTION_TICKS;
+
+const MIB: usize = 1 << 20;
+
+/// Timing and limits. Every queue of bytes admits one item of any size while it has room.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long a follower goes without its leader before it may stand for election. It stands
+    /// within five thirds of this. Heartbeats come six times as often, and the preferred leader is
+    /// handed the lead once it has kept up for five times as long.
+    pub election_timeout: Duration,
+    /// How many bytes of released entries a group keeps for a member that is away. A leader keeps
+    /// eight times as much for one that is back and catching up.
+    pub tail_bytes: usize,
+    /// The same limit, in entries.
+    pub tail_entries: u64,
+    /// Bytes of one group that may wait for a majority before it refuses proposals.
+    pub uncommitted_bytes: usize,
+    /// Bytes of all groups that may wait in each of three places: for a majority, for the driver
+    /// and for the disk.
+    pub backlog_bytes: usize,
+    /// Bytes of recent entries, of all groups, that stay in memory once they are on disk.
+    pub cache_bytes: usize,
+    /// The size at which old files of the write-ahead log are deleted, after moving what is still
+    /// needed out of them.
+    pub wal_bytes: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            election_timeout: Duration::from_millis(600),
+            tail_bytes: 32 * MIB,
+            tail_entries: 1 << 16,
+            uncommitted_bytes: 64 * MIB,
+            backlog_bytes: 256 * MIB,
+            cache_bytes: 64 * MIB,
+            wal_bytes: 512 * MIB,
+        }
+    }
+}
+
+impl Options {
+    /// The driver's unit of time.
+    pub(crate) fn tick(&self) -> Duration {
+        (self.election_timeout / ELECTION_TICKS as u32).max(Duration::from_millis(1))
+    }
+}

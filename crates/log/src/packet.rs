@@ -1,0 +1,254 @@
+//! What members say to each other, and how a round's messages to one peer become a packet.
+//!
+//! ```text
+//! packet = version:u8 from:u64 to:u64 frame* crc32:u32
+//! frame  = group:u64 kind:u8 length:u32 body      (protobuf for Raft's messages, postcard for notes)
+//! ```
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, BufMut, Bytes};
+use protobuf::Message as _;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+use trefoil_model::{LogPosition, MemberId, PartitionId};
+
+use crate::Lane;
+use crate::membership::{Membership, member_id, raft_id};
+
+const VERSION: u8 = 1;
+const RAFT: u8 = 0;
+const NOTE: u8 = 1;
+/// More than a frame needs besides the data of its entries, but for a rare membership.
+const FRAME_BYTES: usize = 96;
+/// A packet takes no further message once it is this large.
+const PACKET_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Message {
+    Raft(Box<eraftpb::Message>),
+    Note(Note),
+}
+
+/// The messages that are ours rather than Raft's. None depends on the sender's disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// A leader with fences waiting asks whether the receiver has seen a term after `term`.
+    Confirm { term: u64, round: u64 },
+    /// It has not.
+    Confirmed { term: u64, round: u64 },
+    /// This entry is committed.
+    Committed(LogPosition),
+    /// The sender has just started a new group, and may have missed a request for its vote.
+    Started,
+    /// The sender has skipped entries, which may have changed the membership.
+    AskMembership,
+    /// The membership once all entries up to `as_of` have taken effect.
+    Membership { as_of: u64, membership: Membership },
+}
+
+impl Message {
+    fn lane(&self) -> Lane {
+        match self {
+            // An empty append too, or it would overtake the entries before it and be rejected.
+            Self::Raft(message) if message.msg_type == MessageType::MsgAppend => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+
+    /// The bytes of the entries that it carries.
+    pub fn payload(&self) -> usize {
+        match self {
+            Self::Raft(message) => message.entries.iter().map(crate::cache::weight).sum(),
+            Self::Note(_) => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Packet {
+    pub from: MemberId,
+    pub to: MemberId,
+    pub messages: Vec<(PartitionId, Message)>,
+}
+
+impl Packet {
+    pub fn lane(&self) -> Lane {
+        self.messages.first().map_or(Lane::Control, |(_, message)| message.lane())
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let frames = self.messages.iter().map(|(_, message)| FRAME_BYTES + message.payload());
+        let mut out = Vec::with_capacity(FRAME_BYTES + frames.sum::<usize>());
+        out.put_u8(VERSION);
+        out.put_u64_le(raft_id(self.from));
+        out.put_u64_le(raft_id(self.to));
+        for (group, message) in &self.messages {
+            out.put_u64_le(group.0);
+            match message {
+                Message::Raft(message) => {
+                    out.put_u8(RAFT);
+                    out.put_u32_le(message.compute_size());
+                    message.write_to_vec(&mut out).expect("a vector has room");
+                }
+                Message::Note(note) => {
+                    let body = postcard::to_stdvec(note).expect("numbers serialise");
+                    out.put_u8(NOTE);
+                    out.put_u32_le(body.len() as u32);
+                    out.put_slice(&body);
+                }
+            }
+        }
+        out.put_u32_le(crc32fast::hash(&out));
+        out.into()
+    }
+
+    /// Entries share the packet's memory. Gives nothing for bytes that no member would have sent.
+    pub fn decode(mut bytes: Bytes) -> Option<Self> {
+        let checksum = bytes.split_off(bytes.len().checked_sub(4)?).get_u32_le();
+        if checksum != crc32fast::hash(&bytes) || bytes.try_get_u8().ok()? != VERSION {
+            return None;
+        }
+        let (from, to) = (bytes.try_get_u64_le().ok()?, bytes.try_get_u64_le().ok()?);
+        let mut messages = Vec::new();
+        while bytes.has_remaining() {
+            let group = PartitionId(bytes.try_get_u64_le().ok()?);
+            let kind = bytes.try_get_u8().ok()?;
+            let length = bytes.try_get_u32_le().ok()? as usize;
+            let body = (length <= bytes.len()).then(|| bytes.split_to(length))?;
+            let message = match kind {
+                RAFT => eraftpb::Message::parse_from_carllerche_bytes(&body)
+                    .ok()
+                    .filter(|message| (message.from, message.to) == (from, to))
+                    .filter(is_well_formed)
+                    .map(|message| Message::Raft(Box::new(message))),
+                NOTE => postcard::from_bytes(&body).ok().map(Message::Note),
+                _ => None,
+            };
+            messages.push((group, message?));
+        }
+        Some(Self { from: member_id(from), to: member_id(to), messages })
+    }
+}
+
+/// raft-rs trusts its input: it takes term 0 for a local order, and panics on a gap in entries.
+fn is_well_formed(message: &eraftpb::Message) -> bool {
+    use MessageType::*;
+    let is_between_peers = matches!(
+        message.msg_type,
+        MsgAppend
+            | MsgAppendResponse
+            | MsgHeartbeat
+            | MsgHeartbeatResponse
+            | MsgRequestPreVote
+            | MsgRequestPreVoteResponse
+            | MsgRequestVote
+            | MsgRequestVoteResponse
+            | MsgSnapshot
+            | MsgTimeoutNow
+    );
+    let follows =
+        |(entry, n): (&eraftpb::Entry, u64)| message.index.checked_add(n) == Some(entry.index);
+    is_between_peers && message.term > 0 && message.entries.iter().zip(1..).all(follows)
+}
+
+/// Collects the messages of one round, by peer and lane.
+#[derive(Default)]
+pub(crate) struct Outbox(BTreeMap<(u64, Lane), Vec<(PartitionId, Message)>>);
+
+impl Outbox {
+    pub fn raft(&mut self, group: PartitionId, message: eraftpb::Message) {
+        self.push(group, message.to, Message::Raft(Box::new(message)));
+    }
+
+    pub fn note(&mut self, group: PartitionId, to: u64, note: Note) {
+        self.push(group, to, Message::Note(note));
+    }
+
+    fn push(&mut self, group: PartitionId, to: u64, message: Message) {
+        self.0.entry((to, message.lane())).or_default().push((group, message));
+    }
+
+    pub fn take_packets(&mut self, from: MemberId) -> Vec<Packet> {
+        let mut packets = Vec::new();
+        for ((to, _), messages) in std::mem::take(&mut self.0) {
+            let mut messages = messages.into_iter().peekable();
+            while messages.peek().is_some() {
+                let mut packet = Packet { from, to: member_id(to), messages: Vec::new() };
+                let mut bytes = 0;
+                while let Some(next) = messages.next_if(|_| bytes < PACKET_BYTES) {
+                    bytes += FRAME_BYTES + next.1.payload();
+                    packet.messages.push(next);
+                }
+                packets.push(packet);
+            }
+        }
+        packets
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FROM: u64 = 1 << 32;
+    const TO: u64 = 2 << 32;
+
+    fn append(first: u64, bytes: usize) -> eraftpb::Message {
+        let entry =
+            eraftpb::Entry { index: first, data: vec![7; bytes].into(), ..Default::default() };
+        eraftpb::Message {
+            msg_type: MessageType::MsgAppend,
+            from: FROM,
+            to: TO,
+            term: 3,
+            index: 4,
+            entries: vec![entry].into(),
+            ..Default::default()
+        }
+    }
+
+    fn encoded(message: eraftpb::Message) -> Bytes {
+        let mut outbox = Outbox::default();
+        outbox.raft(PartitionId(9), message);
+        outbox.take_packets(member_id(FROM))[0].encode()
+    }
+
+    #[test]
+    fn a_round_is_one_control_packet_and_bounded_bulk_packets() {
+        let mut outbox = Outbox::default();
+        for group in (0..6).map(PartitionId) {
+            outbox.raft(group, append(5, 1 << 20));
+            outbox.note(group, TO, Note::Confirm { term: 3, round: 1 });
+        }
+        let packets = outbox.take_packets(member_id(FROM));
+        let shape: Vec<_> = packets.iter().map(|p| (p.lane(), p.messages.len())).collect();
+        assert_eq!(shape, [(Lane::Control, 6), (Lane::Bulk, 4), (Lane::Bulk, 2)]);
+        for packet in packets {
+            assert!(Packet::decode(packet.encode()) == Some(packet));
+        }
+    }
+
+    #[test]
+    fn a_cut_or_flipped_packet_is_dropped() {
+        let good = encoded(append(5, 10));
+        assert!(Packet::decode(good.clone()).is_some());
+        for at in 0..good.len() {
+            let mut flipped = good.to_vec();
+            flipped[at] ^= 1;
+            assert_eq!(Packet::decode(flipped.into()), None);
+            assert_eq!(Packet::decode(good.slice(..at)), None);
+        }
+    }
+
+    #[test]
+    fn messages_that_raft_would_trust_wrongly_are_dropped() {
+        let gap = append(6, 0);
+        let no_term = eraftpb::Message { term: 0, ..append(5, 0) };
+        let local = eraftpb::Message { msg_type: MessageType::MsgPropose, ..append(5, 0) };
+        let forged = eraftpb::Message { from: TO, ..append(5, 0) };
+        for message in [gap, no_term, local, forged] {
+            assert_eq!(Packet::decode(encoded(message)), None);
+        }
+    }
+}

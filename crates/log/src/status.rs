@@ -1,0 +1,28 @@
+//! What a member tells the world about its group.
+
+use trefoil_model::{Error, LogIndex, MemberId, NodeId, Term};
+
+/// What a member knows of its group.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The current term.
+    pub term: Term,
+    /// Whom it takes for the leader.
+    pub leader: Option<NodeId>,
+    /// Whether it leads, and has committed an entry of its own term.
+    pub leading: bool,
+    /// The first entry that the log still holds.
+    pub first_index: LogIndex,
+    /// The last entry that is committed and can be read here.
+    pub committed: LogIndex,
+    /// The voters.
+    pub voters: Vec<MemberId>,
+    /// Members that receive the log but do not vote yet.
+    pub learners: Vec<MemberId>,
+    /// Set while the entries that the state machine needs next are gone, from the leader's log or
+    /// from this one: it must get a checkpoint at or above this index from a peer, then call
+    /// [`Group::restore`](crate::Group::restore).
+    pub needs_checkpoint: Option<LogIndex>,
+    /// Why the member has stopped for good, if it has. It then neither votes nor acknowledges.
+    pub stopped: Option<Error>,
+}

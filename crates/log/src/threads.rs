@@ -1,0 +1,199 @@
+//! Runs the driver against a real clock, disk and network.
+//!
+//! The driver's thread does nothing that takes long. Four others do: one writes batches, one reads
+//! old entries, one deletes old files, and one copies entries into packets. If any of them fails or
+//! panics (raft-engine panics on a failed fsync), the driver stops every group, for good.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use trefoil_model::{Error, ErrorKind, MemberId, Result};
+
+use crate::budget::Permit;
+use crate::disk::Batch;
+use crate::driver::{Driver, Input, Read};
+use crate::packet::Packet;
+use crate::wal::Wal;
+use crate::{Lane, Options, Transport};
+
+/// A round ends after this many inputs, so that a flood cannot hold back the answers.
+const INPUTS_PER_ROUND: usize = 512;
+/// Beyond this many, packets that wait to be encoded are dropped, as the network may.
+const QUEUED_PACKETS: usize = 1024;
+/// raft-engine moves a busy group's entries after nine purges in which they were not released.
+const TICKS_PER_PURGE: u32 = 100;
+
+enum Event {
+    /// With the room that it takes in the inbox.
+    Input(Input, Option<Permit>),
+    Failed(Error),
+    Close,
+}
+
+/// The way to the driver. Senders bound what they put in with a budget, or by waiting for an answer.
+#[derive(Clone)]
+pub(crate) struct Inbox(Sender<Event>);
+
+impl Inbox {
+    /// Says whether the driver was still there.
+    pub fn send(&self, input: Input, permit: Option<Permit>) -> bool {
+        self.0.send(Event::Input(input, permit)).is_ok()
+    }
+}
+
+pub(crate) fn closed() -> Error {
+    ErrorKind::Unavailable.error("the log has stopped")
+}
+
+/// Dropping this stops the threads and waits for them.
+pub(crate) struct Threads {
+    pub inbox: Inbox,
+    pub failure: watch::Receiver<Option<Error>>,
+    handles: Vec<JoinHandle<()>>,
+}
+
+/// The driver's ends of the channels to the other threads, which end when these are dropped.
+struct Outlets {
+    transport: Arc<dyn Transport>,
+    batches: Sender<Batch>,
+    reads: Sender<Read>,
+    bulk: SyncSender<Packet>,
+    _purger: Sender<()>,
+}
+
+impl Threads {
+    pub fn spawn(
+        me: MemberId,
+        options: Options,
+        wal: &Arc<Wal>,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self> {
+        let (inbox, events) = mpsc::channel();
+        let (report, failure) = watch::channel(None);
+        let mut threads = Self { inbox: Inbox(inbox), failure, handles: Vec::new() };
+        let tick = options.tick();
+
+        let (batches, queue) = mpsc::channel();
+        let disk = wal.clone();
+        threads.assist("log-writer", move |inbox| {
+            for batch in queue {
+                disk.write(&batch)?;
+                inbox.send(Input::Saved(batch), None);
+            }
+            Ok(())
+        })?;
+
+        let (reads, queue) = mpsc::channel::<Read>();
+        let disk = wal.clone();
+        threads.assist("log-reader", move |inbox| {
+            queue.iter().all(|read| inbox.send(read.perform(&*disk), None));
+            Ok(())
+        })?;
+
+        let (_purger, end) = mpsc::channel();
+        let disk = wal.clone();
+        threads.assist("log-purger", move |_| {
+            while end.recv_timeout(tick * TICKS_PER_PURGE) == Err(RecvTimeoutError::Timeout) {
+                disk.purge()?;
+            }
+            Ok(())
+        })?;
+
+        let (bulk, queue) = mpsc::sync_channel::<Packet>(QUEUED_PACKETS);
+        let network = transport.clone();
+        threads.assist("log-sender", move |_| {
+            queue
+                .iter()
+                .for_each(|packet| network.send(packet.to.node, Lane::Bulk, packet.encode()));
+            Ok(())
+        })?;
+
+        let outlets = Outlets { transport, batches, reads, bulk, _purger };
+        threads.assist("log-driver", move |_| {
+            let mut driver = Driver::new(me, options, rand::random());
+            let failure = without_panic(|| drive(&mut driver, &events, &outlets, tick)).err();
+            drop(events);
+            if let Some(error) = &failure {
+                tracing::error!("the log has failed, and all its groups stop: {error}");
+            }
+            report.send_replace(failure.clone());
+            driver.stop(&failure.unwrap_or_else(closed));
+            Ok(())
+        })?;
+        Ok(threads)
+    }
+
+    fn assist(
+        &mut self,
+        name: &str,
+        work: impl FnOnce(&Inbox) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let inbox = self.inbox.clone();
+        self.handles.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
+            if let Err(error) = without_panic(|| work(&inbox)) {
+                let _ = inbox.0.send(Event::Failed(error));
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        let _ = self.inbox.0.send(Event::Close);
+        // A transport may hold the last reference to the log, and let go of it on one of these.
+        if self.handles.iter().all(|handle| handle.thread().id() != thread::current().id()) {
+            self.handles.drain(..).for_each(|handle| drop(handle.join()));
+        }
+    }
+}
+
+pub(crate) fn without_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given");
+        Err(ErrorKind::Internal.error(format!("the log panicked: {text}")))
+    })
+}
+
+fn drive(
+    driver: &mut Driver,
+    events: &Receiver<Event>,
+    outlets: &Outlets,
+    tick: Duration,
+) -> Result<()> {
+    let mut next_tick = Instant::now() + tick;
+    loop {
+        let first = events.recv_timeout(next_tick.saturating_duration_since(Instant::now()));
+        for event in first.into_iter().chain(events.try_iter()).take(INPUTS_PER_ROUND) {
+            match event {
+                Event::Input(input, _permit) => driver.handle(input),
+                Event::Failed(error) => return Err(error),
+                Event::Close => return Ok(()),
+            }
+        }
+        let now = Instant::now();
+        if now >= next_tick {
+            // Missed ticks are not made up for: the silence was this process's, not its peers'.
+            next_tick = now + tick;
+            driver.handle(Input::Tick);
+        }
+
+        // A thread that is gone has put its failure in the inbox.
+        let output = driver.finish_round();
+        output.batch.into_iter().for_each(|batch| drop(outlets.batches.send(batch)));
+        output.reads.into_iter().for_each(|read| drop(outlets.reads.send(read)));
+        for packet in output.packets {
+            match packet.lane() {
+                Lane::Control => {
+                    outlets.transport.send(packet.to.node, Lane::Control, packet.encode())
+                }
+                Lane::Bulk => drop(outlets.bulk.try_send(packet)),
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The write-ahead log that all groups share, on raft-engine.
+//!
+//! A batch is one checksummed record and one fsync, and the next begins only after it. So a crash
+//! can tear only the last record, which nobody has been told of, and recovery drops that.
+//!
+//! But raft-engine takes any damage in its last file for such a tear, and drops everything after it.
+//! To tell the two apart, batches are numbered, and after each fsync the number goes to a small
+//! file of its own, the *mark*. A log that ends before its mark has lost acknowledged writes, and is
+//! refused. The mark is not synced, so two things stay undetected: damage to the last seconds of
+//! writes together with a loss of power, and a whole directory put back from an old copy.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use raft::eraftpb::Entry;
+use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
+use trefoil_model::{Error, ErrorKind, PartitionId, Result};
+
+use crate::Options;
+use crate::disk::{Batch, Disk, Record};
+
+const RECORD: &[u8] = b"record";
+const SEQUENCE: &[u8] = b"sequence";
+/// raft-engine files every key under a group.
+const NO_GROUP: u64 = u64::MAX;
+const FILES: u64 = 16;
+/// A read fails if its file is deleted after the entry was looked up. It is elsewhere by then.
+const READ_ATTEMPTS: usize = 3;
+
+struct Entries;
+
+impl MessageExt for Entries {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+pub(crate) struct Wal {
+    engine: Engine,
+    mark: File,
+    /// The number of the last batch. Only one thread writes.
+    sequence: AtomicU64,
+}
+
+fn failure(error: raft_engine::Error) -> Error {
+    use raft_engine::Error::{Codec, Corruption, Io, Protobuf, TryAgain};
+    match error {
+        Io(error) => Error::from(error),
+        TryAgain(message) => ErrorKind::DiskFull.error(message),
+        Corruption(_) | Codec(_) | Protobuf(_) => ErrorKind::Corrupt.error(error.to_string()),
+        _ => ErrorKind::Io.error(error.to_string()),
+    }
+    .context("the write-ahead log")
+}
+
+/// The number and its complement, so that a torn or empty mark reads as none.
+fn encode_mark(sequence: u64) -> [u8; 16] {
+    (u128::from(!sequence) << 64 | u128::from(sequence)).to_le_bytes()
+}
+
+fn decode_mark(bytes: &[u8]) -> Option<u64> {
+    let sequence = u64::from_le_bytes(*bytes.first_chunk()?);
+    (bytes == encode_mark(sequence)).then_some(sequence)
+}
+
+impl Wal {
+    pub fn open(dir: &Path, options: &Options) -> Result<Self> {
+        let not_text =
+            || ErrorKind::InvalidParameter.error(format!("{} is not valid UTF-8", dir.display()));
+        std::fs::create_dir_all(dir)?;
+        // raft-engine syncs the directory, but not its name.
+        File::open(dir.join(".."))?.sync_all()?;
+        let file_bytes = (options.wal_bytes as u64 / FILES).max(4096);
+        let engine = Engine::open(Config {
+            dir: dir.to_str().ok_or_else(not_text)?.to_owned(),
+            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            // Entries arrive compressed.
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize(file_bytes),
+            purge_threshold: ReadableSize(file_bytes * FILES),
+            enable_log_recycle: false,
+            ..Config::default()
+        })
+        .map_err(failure)?;
+
+        let path = dir.join("mark");
+        let mark = File::options().create(true).write(true).truncate(false).open(&path)?;
+        let marked = decode_mark(&std::fs::read(&path)?).unwrap_or(0);
+        let sequence =
+            engine.get(NO_GROUP, SEQUENCE).and_then(|bytes| decode_mark(&bytes)).unwrap_or(0);
+        if sequence < marked {
+            return Err(ErrorKind::Corrupt.error(format!(
+                "the write-ahead log in {} ends at batch {sequence}, but batch {marked} had been saved",
+                dir.display()
+            )));
+        }
+        let wal = Self { engine, mark, sequence: sequence.into() };
+        // A process that was killed may have left its last batch readable, but not yet durable.
+        wal.write(&Batch::default())?;
+        Ok(wal)
+    }
+
+    /// Returns once the batch is durable. After an error, nothing more may be written.
+    pub fn write(&self, batch: &Batch) -> Result<()> {
+        let mut out = LogBatch::default();
+        for update in &batch.updates {
+            let group = update.group.0;
+            if update.reset {
+                out.add_command(group, Command::Clean);
+            }
+            out.add_entries::<Entries>(group, &update.entries).map_err(failure)?;
+            let index = update.record.base.index.0 + 1;
+            if self.engine.first_index(group).is_some_and(|first| first < index) {
+                out.add_command(group, Command::Compact { index });
+            }
+            let record = postcard::to_stdvec(&update.record).expect("numbers serialise");
+            out.put(group, RECORD.to_vec(), record).map_err(failure)?;
+        }
+        batch.removals.iter().for_each(|group| out.add_command(group.0, Command::Clean));
+
+        let mark = encode_mark(self.sequence.fetch_add(1, Ordering::Relaxed) + 1);
+        out.put(NO_GROUP, SEQUENCE.to_vec(), mark.to_vec()).map_err(failure)?;
+        self.engine.write(&mut out, true).map_err(failure)?;
+        Ok(self.mark.write_all_at(&mark, 0)?)
+    }
+
+    /// Deletes old files if there are too many, after moving what is still needed out of them.
+    pub fn purge(&self) -> Result<()> {
+        self.engine.purge_expired_files().map(drop).map_err(failure)
+    }
+}
+
+impl Disk for Wal {
+    fn record(&self, group: PartitionId) -> Result<Option<Record>> {
+        let unreadable =
+            |error| ErrorKind::Corrupt.error(format!("the log's record is unreadable: {error}"));
+        let bytes = self.engine.get(group.0, RECORD);
+        bytes.map(|bytes| postcard::from_bytes(&bytes).map_err(unreadable)).transpose()
+    }
+
+    fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
+        let read = || self.engine.get_entry::<Entries>(group.0, index);
+        (1..READ_ATTEMPTS).fold(read(), |outcome, _| outcome.or_else(|_| read())).map_err(failure)
+    }
+}

@@ -1,0 +1,5 @@
+//! The log on its real threads and raft-engine, with nodes joined by calls instead of sockets.
+
+mod cluster;
+mod recovery;
+mod replication;
