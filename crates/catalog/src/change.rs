@@ -7,10 +7,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, Table, TableId};
 
-use crate::{Addresses, Catalog, NodeEntry, Partition, ShardPlan, TableEntry, Window};
+use crate::{Addresses, Catalog, NodeEntry, Partition, REPLICAS, ShardPlan, TableEntry, Window};
 
-/// Every partition that is open has a running Raft group, so their number needs a bound.
-const MAX_PARTITIONS_PER_NODE: usize = 4096;
+/// Every replica has a running Raft group, so their number needs a bound.
+const MAX_REPLICAS_PER_NODE: usize = 4096;
 
 /// A change to the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +75,18 @@ impl Catalog {
         self.nodes.values().find(|entry| entry.disk == disk)
     }
 
+    /// Fails unless the cluster can take this many more partitions.
+    pub fn check_room(&self, more: usize) -> Result<()> {
+        let existing: usize = self.tables.values().map(|entry| entry.partitions().count()).sum();
+        let room = MAX_REPLICAS_PER_NODE * self.nodes.len().max(REPLICAS) / REPLICAS;
+        if existing + more <= room {
+            return Ok(());
+        }
+        Err(ErrorKind::Overloaded
+            .error(format!("{more} more partitions would pass this cluster's limit of {room}"))
+            .with_hint("Use a longer time_window or fewer shards, or add nodes."))
+    }
+
     fn join(&mut self, applicant: &Applicant) -> Result<()> {
         let member = self.identify(applicant)?;
         let addresses = applicant.addresses.clone();
@@ -135,20 +147,13 @@ impl Catalog {
     }
 
     fn open_window(&mut self, table: TableId, time: i64, shards: &[ShardPlan]) -> Result<()> {
-        let existing: usize = self.tables.values().map(|entry| entry.partitions().count()).sum();
-        let room = MAX_PARTITIONS_PER_NODE * (self.nodes.len() / crate::REPLICAS).max(1);
-        let first_id = self.last_id + 1;
-
         let entry = self.table_mut(table)?;
         let time = entry.table.window_of(time);
         if entry.windows.contains_key(&time.first) {
             return Ok(());
         }
-        if existing + shards.len() > room {
-            return Err(ErrorKind::Overloaded
-                .error(format!("this cluster has room for {room} partitions"))
-                .with_hint("Use a longer time_window or fewer shards, or add nodes."));
-        }
+        self.check_room(shards.len())?;
+        let first_id = self.last_id + 1;
         let partition = |(shard, plan): (usize, &ShardPlan)| {
             Arc::new(Partition {
                 id: PartitionId(first_id + shard as u64),
@@ -160,7 +165,8 @@ impl Catalog {
             })
         };
         let partitions = shards.iter().enumerate().map(partition).collect();
-        Arc::make_mut(entry).windows.insert(time.first, Window { time, partitions }.into());
+        let window = Arc::new(Window { time, partitions });
+        Arc::make_mut(self.table_mut(table)?).windows.insert(time.first, window);
         self.last_id += shards.len() as u64;
         self.partitions_placed += shards.len() as u64;
         Ok(())

@@ -1,32 +1,159 @@
 //! One node: writes, stamps, fences, catching up and calls between peers.
-#![allow(unused_variables, clippy::todo)]
+//!
+//! This crate ties the catalog, the log, the store and the query engine together, and knows nothing
+//! of clients' protocols. [`Node::start`] only builds the parts and introduces them to each other.
+//!
+//! A write goes from `write` to `replica::lead` on its partition's leader, through the log, to
+//! `replica::apply` on each replica. A query gets its stamp from `catalog::client`, its fences from
+//! `fence`, and its rows from `replica`.
 
+mod catalog;
+mod cluster;
 mod config;
+mod disk;
+mod fence;
+mod join;
+mod net;
+mod replica;
+mod report;
+mod threads;
+mod verify;
+mod vital;
+mod write;
 
-pub use config::Config;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tokio::runtime::Handle;
 pub use trefoil_catalog::Addresses;
+use trefoil_log::Log;
+use trefoil_model::{Error, Result};
+use trefoil_query::{Engine, EngineOptions};
 
-/// A running node. Dropping it stops it.
-pub struct Node {}
+use crate::catalog::client::CatalogClient;
+use crate::catalog::copy::CatalogCopy;
+use crate::catalog::oracle::Oracle;
+use crate::catalog::voter::Voter;
+use crate::cluster::ClusterHandle;
+pub use crate::config::Config;
+use crate::disk::Disk;
+use crate::join::Identity;
+use crate::net::call::Handlers;
+use crate::net::door::Door;
+use crate::net::leaders::Leaders;
+use crate::net::packets::Outbox;
+use crate::net::peers::Peers;
+use crate::replica::host::{Host, Workshop};
+use crate::threads::Threads;
+use crate::vital::Vitals;
+use crate::write::Writer;
+
+const DEFAULT_QUERY_MEMORY_BYTES: usize = 1 << 30;
+
+/// A running node. It has no orderly way to stop: its process just ends.
+pub struct Node {
+    engine: Arc<Engine>,
+    vitals: Vitals,
+    threads: Threads,
+}
 
 impl Node {
     /// Opens the data directory, joins the cluster if need be, and starts serving peers.
-    pub fn start(config: Config, peers: std::net::TcpListener) -> trefoil_model::Result<Self> {
-        todo!()
+    ///
+    /// Blocks, so it must be called outside any runtime. A node that has joined before does not
+    /// wait for any other.
+    pub fn start(config: Config, peers: TcpListener) -> Result<Self> {
+        let all_cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = config.threads.unwrap_or_else(all_cores).max(1);
+        let threads = Threads::start(cores)?;
+        let vitals = Vitals::default();
+        let engine = threads.control.block_on(assemble(config, peers, &threads, cores, &vitals))?;
+        Ok(Self { engine, vitals, threads })
     }
 
     /// Its query engine.
-    pub fn engine(&self) -> std::sync::Arc<trefoil_query::Engine> {
-        todo!()
+    pub fn engine(&self) -> Arc<Engine> {
+        self.engine.clone()
     }
 
     /// The runtime on which to serve clients.
-    pub fn query_runtime(&self) -> &tokio::runtime::Handle {
-        todo!()
+    pub fn query_runtime(&self) -> &Handle {
+        &self.threads.queries
     }
 
     /// Resolves if the node cannot go on.
-    pub async fn failed(&self) -> trefoil_model::Error {
-        todo!()
+    pub async fn failed(&self) -> Error {
+        self.vitals.failed().await
     }
+}
+
+async fn assemble(
+    config: Config,
+    listener: TcpListener,
+    threads: &Threads,
+    cores: usize,
+    vitals: &Vitals,
+) -> Result<Arc<Engine>> {
+    let disk = Arc::new(Disk::open(&config.data_dir)?);
+    let applicant = join::applicant(&config, &disk)?;
+    let known = Identity::load(&disk)?;
+    let door = Door::open(listener, known.map(|identity| identity.cluster))?;
+    let identity = match known {
+        Some(identity) => identity,
+        None => join::enter(&config, &disk, &applicant).await?,
+    };
+    door.belong_to(identity.cluster);
+
+    let copy = CatalogCopy::load(&disk)?;
+    let peers =
+        Peers::new(identity.member, identity.cluster, copy.watch(), threads.queries.clone());
+    let leaders = Leaders::new(peers.clone());
+    let mut log_options = trefoil_log::Options::default();
+    if let Some(bytes) = config.log_tail_bytes {
+        log_options.tail_bytes = bytes as usize;
+    }
+    let log = Log::open(&disk.log(), identity.member, log_options, Outbox::new(peers.clone()))?;
+    vitals.spawn("the log", log.failed().map(Err));
+    let log = Arc::new(log);
+
+    let mut handlers = Handlers::default();
+    let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
+    let oracle = Oracle::serve(voter.clone(), &mut handlers);
+    let catalog = CatalogClient::start(copy.clone(), leaders.clone(), &mut handlers, vitals);
+    let workshop = Workshop::new(peers.clone(), disk.clone(), threads, cores);
+    let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
+    verify::serve(&host, &mut handlers);
+    report::serve(voter.clone(), host.clone(), &mut handlers);
+    let calls = peers.serve(handlers).routes();
+
+    let voter_log = log.clone();
+    vitals.spawn("the catalog's voter", async move {
+        let group = voter.take_seat(&voter_log).await?;
+        tokio::select! {
+            outcome = voter.keep_applying(&group) => outcome,
+            () = oracle.run(&group) => Ok(()),
+        }
+    });
+    vitals.spawn("saving the catalog", copy.clone().keep_saving(disk.clone()));
+
+    let writer = Writer::new(catalog.clone(), leaders.clone());
+    let cluster = ClusterHandle { catalog: catalog.clone(), leaders, host, writer };
+    let options = EngineOptions {
+        memory_bytes: config.query_memory_bytes.unwrap_or(DEFAULT_QUERY_MEMORY_BYTES),
+        threads: cores,
+        spill_dir: disk.scratch(),
+    };
+    let (engine, queries) = {
+        let _on_query_threads = threads.queries.enter();
+        let engine = Engine::new(Arc::new(cluster), options)?;
+        (engine.clone(), engine.routes())
+    };
+    door.serve(peers, log, calls, (queries, &threads.queries));
+
+    let announcing = tokio::spawn(async move { catalog.announce(&applicant).await });
+    if known.is_none() {
+        threads::finish(announcing).await;
+    }
+    Ok(engine)
 }

@@ -1,0 +1,144 @@
+//! This node's copy of the catalog. It only ever moves forward, and changes travel as differences.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use trefoil_catalog::{Catalog, Change};
+use trefoil_model::{Result, Stamp};
+
+use crate::disk::Disk;
+use crate::threads::blocking;
+
+/// A node that is further behind than this gets the whole catalog.
+const REMEMBERED_CHANGES: usize = 256;
+const FILE: &str = "catalog";
+
+/// What brings a copy up to date.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Update {
+    /// The changes that follow version `after`. Often none.
+    Changes {
+        after: u64,
+        changes: Vec<(Stamp, Change)>,
+    },
+    Whole(Arc<Catalog>),
+}
+
+pub(crate) struct CatalogCopy {
+    current: watch::Sender<Arc<Catalog>>,
+    /// The changes that led up to `current`, which changes only under this lock.
+    recent: Mutex<VecDeque<(Stamp, Change)>>,
+}
+
+pub(crate) fn save(disk: &Disk, catalog: &Catalog) -> Result<()> {
+    disk.save(FILE, catalog)
+}
+
+impl CatalogCopy {
+    pub fn load(disk: &Disk) -> Result<Arc<Self>> {
+        Ok(Self::new(disk.load(FILE)?.unwrap_or_default()))
+    }
+
+    fn new(catalog: Catalog) -> Arc<Self> {
+        Arc::new(Self { current: watch::Sender::new(catalog.into()), recent: Mutex::default() })
+    }
+
+    pub fn get(&self) -> Arc<Catalog> {
+        self.current.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.current.subscribe()
+    }
+
+    /// What a copy at `version` lacks of this one.
+    pub fn since(&self, version: u64) -> Update {
+        let recent = self.recent.lock();
+        let current = self.get();
+        let missing = current.version.saturating_sub(version) as usize;
+        match recent.len().checked_sub(missing) {
+            Some(known) => Update::Changes {
+                after: version,
+                changes: recent.range(known..).cloned().collect(),
+            },
+            None => Update::Whole(current),
+        }
+    }
+
+    /// Takes whatever is new in an update that was made for this version or an earlier one.
+    pub fn accept(&self, update: Update) {
+        let mut recent = self.recent.lock();
+        let mut catalog = self.get();
+        let before = catalog.version;
+        match update {
+            Update::Whole(whole) if whole.version > before => {
+                recent.clear();
+                catalog = whole;
+            }
+            Update::Whole(_) => {}
+            Update::Changes { after, changes } => {
+                let known = before.checked_sub(after).expect("an update leaves no gap");
+                for (stamp, change) in changes.into_iter().skip(known as usize) {
+                    let applied = Arc::make_mut(&mut catalog).apply(stamp, &change);
+                    applied.expect("a change does to every copy what it did to the first");
+                    recent.push_back((stamp, change));
+                }
+                let surplus = recent.len().saturating_sub(REMEMBERED_CHANGES);
+                recent.drain(..surplus);
+            }
+        }
+        if catalog.version > before {
+            self.current.send_replace(catalog);
+        }
+    }
+
+    /// Keeps the file close behind. It is only a head start after a restart, so nothing waits for it.
+    pub async fn keep_saving(self: Arc<Self>, disk: Arc<Disk>) -> Result<()> {
+        let mut changes = self.watch();
+        changes.mark_changed();
+        while changes.changed().await.is_ok() {
+            let (disk, catalog) = (disk.clone(), changes.borrow_and_update().clone());
+            if let Err(error) = blocking(move || save(&disk, &catalog)).await {
+                tracing::warn!("cannot save the catalog: {error}");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                changes.mark_changed();
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn advance(copy: &CatalogCopy, versions: usize) {
+        let changes = vec![(Stamp(1), Change::ForgetDropped); versions];
+        copy.accept(Update::Changes { after: copy.get().version, changes });
+    }
+
+    #[test]
+    fn updates_may_overlap_and_arrive_in_any_order() {
+        let (ahead, behind) =
+            (CatalogCopy::new(Catalog::default()), CatalogCopy::new(Catalog::default()));
+        advance(&ahead, 2);
+        let early = ahead.since(0);
+        advance(&ahead, 3);
+        behind.accept(ahead.since(0));
+        behind.accept(early);
+        assert_eq!(behind.get().version, 5);
+        assert!(matches!(ahead.since(4), Update::Changes { changes, .. } if changes.len() == 1));
+    }
+
+    #[test]
+    fn a_copy_that_is_far_behind_gets_the_whole_catalog() {
+        let ahead = CatalogCopy::new(Catalog::default());
+        advance(&ahead, REMEMBERED_CHANGES + 1);
+        assert!(matches!(ahead.since(0), Update::Whole(_)));
+        assert!(matches!(ahead.since(1), Update::Changes { .. }));
+    }
+}

@@ -1,0 +1,10 @@
+//! The catalog, as a node takes part in it.
+//!
+//! Every node keeps a [copy], and is a [client] of the catalog's leader. A few nodes are also
+//! [voters](voter), which apply the catalog's log, and the one that leads them is the [oracle]: it
+//! issues the stamps and makes the changes.
+
+pub(crate) mod client;
+pub(crate) mod copy;
+pub(crate) mod oracle;
+pub(crate) mod voter;

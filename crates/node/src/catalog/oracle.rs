@@ -1,0 +1,275 @@
+//! The catalog's leader: issues stamps, and changes the catalog.
+//!
+//! One task does both, a batch of requests at a time. For each batch it first confirms with a
+//! quorum that it still leads, so no other leader can have issued a later stamp before the requests
+//! arrived. A change gets a stamp too, and no further stamp is issued until it has been applied:
+//! whoever is given a stamp is given every change below it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use trefoil_catalog::{Catalog, Change, StampIssuer, majority_time, place};
+use trefoil_log::{Failure, Group};
+use trefoil_model::{ErrorKind, MemberId, Stamp, TableId, Term};
+
+use super::copy::Update;
+use super::voter::{Command, State, Voter};
+use crate::net::call::{Call, Handlers};
+use crate::net::leaders::{Rebuff, leading_term};
+use crate::net::peers::Ping;
+
+/// Each node has one request for stamps under way at a time.
+const QUEUE: usize = 4096;
+const CHORES_EVERY: Duration = Duration::from_millis(100);
+const LONGEST_WATCH: Duration = Duration::from_secs(5);
+
+/// A request to the catalog's leader, from a node whose copy is at `version`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Petition {
+    pub version: u64,
+    pub wish: Wish,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Wish {
+    /// This many consecutive stamps.
+    Stamps(u32),
+    Change(Change),
+    /// The partitions of the window that holds `time`, wherever the leader sees fit.
+    Window {
+        table: TableId,
+        time: i64,
+    },
+}
+
+impl Call for Petition {
+    /// The first stamp, and what brings the copy up to it.
+    type Reply = Result<(Stamp, Update), Rebuff>;
+    const NAME: &'static str = "petition";
+}
+
+/// Waits a while for the catalog to move past `version`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Watch {
+    pub version: u64,
+}
+
+impl Call for Watch {
+    type Reply = Result<Update, Rebuff>;
+    const NAME: &'static str = "watch-catalog";
+}
+
+struct Request {
+    stamps: u32,
+    change: Option<Change>,
+    reply: oneshot::Sender<Result<Stamp, Rebuff>>,
+}
+
+/// Takes petitions, and turns them away unless this node leads the catalog.
+pub(crate) struct Oracle {
+    voter: Arc<Voter>,
+    requests: mpsc::Sender<Request>,
+}
+
+/// The task behind an [`Oracle`].
+pub(crate) struct OracleTask {
+    voter: Arc<Voter>,
+    requests: mpsc::Receiver<Request>,
+}
+
+impl Oracle {
+    pub fn serve(voter: Arc<Voter>, handlers: &mut Handlers) -> OracleTask {
+        let (sender, requests) = mpsc::channel(QUEUE);
+        let oracle = Arc::new(Self { voter: voter.clone(), requests: sender });
+        handlers.serve(&oracle, Self::petition);
+        handlers.serve(&oracle, Self::watch);
+        OracleTask { voter, requests }
+    }
+
+    fn check_leading(&self) -> Result<Term, Rebuff> {
+        leading_term(self.voter.group.get().ok_or(Rebuff::NotLeader(None))?)
+    }
+
+    async fn petition(self: Arc<Self>, petition: Petition) -> Result<(Stamp, Update), Rebuff> {
+        self.check_leading()?;
+        let (stamps, change) = match petition.wish {
+            Wish::Stamps(count) => (count, None),
+            Wish::Change(change) => (1, Some(change)),
+            Wish::Window { table, time } => (1, Some(self.plan_window(table, time).await?)),
+        };
+        let (reply, replied) = oneshot::channel();
+        let request = Request { stamps, change, reply };
+        self.requests.send(request).await.map_err(|_| Rebuff::NotLeader(None))?;
+        let stamp = replied.await.map_err(|_| Rebuff::Deposed)??;
+        Ok((stamp, self.voter.copy.since(petition.version)))
+    }
+
+    /// Anyone who is ahead may answer, since the caller may not even have heard of the leader.
+    async fn watch(self: Arc<Self>, Watch { version }: Watch) -> Result<Update, Rebuff> {
+        let mut catalog = self.voter.copy.watch();
+        if catalog.borrow().version <= version {
+            self.check_leading()?;
+            let moved = catalog.wait_for(|catalog| catalog.version > version);
+            let _ = tokio::time::timeout(LONGEST_WATCH, moved).await;
+        }
+        Ok(self.voter.copy.since(version))
+    }
+
+    async fn plan_window(&self, table: TableId, time: i64) -> Result<Change, Rebuff> {
+        let catalog = self.voter.copy.get();
+        let (joined, expected) = (catalog.nodes.len(), catalog.expected_nodes);
+        if joined < expected {
+            let waiting = format!("only {joined} of the first {expected} nodes have joined");
+            return Err(Rebuff::Refused(ErrorKind::Unavailable.error(waiting)));
+        }
+        // A new leader's copy may lack the table for a moment yet.
+        let definition = &catalog.tables.get(&table).ok_or(Rebuff::NotLeader(None))?.table;
+
+        let members: Vec<MemberId> = catalog.nodes.values().map(|entry| entry.member).collect();
+        let pings = members.iter().map(|member| self.voter.peers.call(member.node, &Ping));
+        let (mut up, mut away) = (Vec::new(), Vec::new());
+        for (&member, answer) in members.iter().zip(join_all(pings).await) {
+            if answer.is_ok() { &mut up } else { &mut away }.push(member);
+        }
+        let layouts = definition.layouts.len();
+        let shards = place(&up, &away, definition.shards, layouts, catalog.partitions_placed);
+        Ok(Change::OpenWindow { table, time, shards })
+    }
+}
+
+impl OracleTask {
+    pub async fn run(mut self, group: &Group) {
+        let mut chores = tokio::time::interval(CHORES_EVERY);
+        chores.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut reign: Option<Reign> = None;
+        let mut batch = Vec::new();
+        loop {
+            let chores_due = tokio::select! {
+                _ = self.requests.recv_many(&mut batch, QUEUE) => false,
+                _ = chores.tick() => true,
+            };
+            let outcome = async {
+                // Followers read the clocks too, so that the readings are there when one is elected.
+                let time = self.time(group);
+                let term = leading_term(group)?;
+                let reign = match reign.take_if(|reign| reign.term == term) {
+                    Some(current) => reign.insert(current),
+                    None => reign.insert(Reign::begin(&self.voter, group, term).await?),
+                };
+                let time = time.ok_or(Rebuff::NotLeader(None))?;
+                if chores_due {
+                    return reign.do_chores(time).await;
+                }
+                group.fence(term).await.map_err(|failure| Rebuff::of(failure, group))?;
+                let time = self.time(group).unwrap_or(time);
+                for request in batch.drain(..) {
+                    let outcome = reign.serve(request.stamps, request.change, time).await;
+                    let _ = request.reply.send(outcome);
+                }
+                Ok(())
+            };
+            if let Err(rebuff) = outcome.await {
+                batch.drain(..).for_each(|request| _ = request.reply.send(Err(rebuff.clone())));
+            }
+        }
+    }
+
+    fn time(&self, group: &Group) -> Option<Stamp> {
+        let voters = group.status().borrow().voters.clone();
+        let clocks = voters.iter().filter_map(|voter| self.voter.peers.clock(voter.node));
+        majority_time(clocks.collect(), voters.len())
+    }
+}
+
+/// One term as leader.
+struct Reign {
+    voter: Arc<Voter>,
+    group: Group,
+    term: Term,
+    issuer: StampIssuer,
+    /// The highest ceiling proposed so far.
+    proposed: Stamp,
+    /// Set once an entry's fate is unknown. It may be a change that later stamps would have to show.
+    deposed: bool,
+}
+
+impl Reign {
+    async fn begin(voter: &Arc<Voter>, group: &Group, term: Term) -> Result<Self, Rebuff> {
+        let ceiling = wait_for(voter, |state| state.applied.term >= term).await.ceiling;
+        tracing::info!("leading the catalog in term {term}");
+        let issuer = StampIssuer::above(ceiling);
+        Ok(Self {
+            voter: voter.clone(),
+            group: group.clone(),
+            term,
+            issuer,
+            proposed: ceiling,
+            deposed: false,
+        })
+    }
+
+    async fn serve(
+        &mut self,
+        stamps: u32,
+        change: Option<Change>,
+        time: Stamp,
+    ) -> Result<Stamp, Rebuff> {
+        let stamp = self.issue(stamps, time).await?;
+        if let Some(change) = change {
+            let mut trial = Catalog::clone(&self.voter.state.borrow().catalog);
+            trial.apply(stamp, &change).map_err(Rebuff::Refused)?;
+            self.commit(Command::Change(stamp, change)).await?;
+        }
+        Ok(stamp)
+    }
+
+    async fn issue(&mut self, count: u32, time: Stamp) -> Result<Stamp, Rebuff> {
+        loop {
+            let state = self.voter.state.borrow().clone();
+            // A successor starts above the ceilings of this term, and may already have raised them.
+            if self.deposed || state.applied.term != self.term {
+                return Err(Rebuff::NotLeader(None));
+            }
+            if let Some(first) = self.issuer.issue(count, time, state.ceiling) {
+                return Ok(first);
+            }
+            let needed = state.ceiling.plus(Duration::from_micros(count.into()));
+            let ceiling = self.issuer.renewal(time, state.ceiling).unwrap_or(needed);
+            // Losing the lead over a ceiling leaves the request itself undone.
+            self.commit(Command::Ceiling(ceiling)).await.map_err(|_| Rebuff::NotLeader(None))?;
+        }
+    }
+
+    async fn commit(&mut self, command: Command) -> Result<(), Rebuff> {
+        let proposal = self.group.propose(self.term, command.encode()).await;
+        self.deposed |= proposal == Err(Failure::Unknown);
+        let index = proposal.map_err(|failure| Rebuff::of(failure, &self.group))?;
+        wait_for(&self.voter, |state| state.applied.index >= index).await;
+        Ok(())
+    }
+
+    async fn do_chores(&mut self, time: Stamp) -> Result<(), Rebuff> {
+        if let Some(ceiling) = self.issuer.renewal(time, self.proposed) {
+            self.proposed = ceiling;
+            // Not waited for: stamps go on under the old ceiling meanwhile.
+            drop(self.group.propose(self.term, Command::Ceiling(ceiling).encode()));
+        }
+        let catalog = self.voter.state.borrow().catalog.clone();
+        let seated = self.group.status().borrow().voters.clone();
+        for &voter in catalog.voters.iter().filter(|voter| !seated.contains(voter)) {
+            self.group.add_voter(self.term, voter);
+        }
+        if catalog.tables.values().any(|entry| entry.is_forgettable(time)) {
+            self.serve(1, Some(Change::ForgetDropped), time).await?;
+        }
+        Ok(())
+    }
+}
+
+async fn wait_for(voter: &Voter, condition: impl FnMut(&State) -> bool) -> State {
+    let mut state = voter.state.subscribe();
+    state.wait_for(condition).await.expect("the voter holds the sender").clone()
+}

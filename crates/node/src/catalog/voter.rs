@@ -1,0 +1,180 @@
+//! A voter of the catalog: applies the catalog's log.
+//!
+//! The whole state is small, so now and then it is saved as one file, together with the position
+//! that it covers, and the log is let go behind it. That file is also the checkpoint that a new or
+//! long absent voter copies.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use trefoil_catalog::{Catalog, Change};
+use trefoil_log::{Entry, Group, GroupSpec, Log};
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Stamp};
+
+use super::copy::{CatalogCopy, Update};
+use crate::disk::Disk;
+use crate::net::call::{Call, Handlers};
+use crate::net::lane::Lane;
+use crate::net::leaders::why_stopped;
+use crate::net::peers::Peers;
+use crate::threads::blocking;
+
+const FILE: &str = "voter";
+const SAVE_EVERY_ENTRIES: u64 = 1000;
+const READ_BYTES: usize = 1 << 20;
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// An entry of the catalog's log.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Command {
+    /// Lets the leader issue stamps up to here.
+    Ceiling(Stamp),
+    Change(Stamp, Change),
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("commands always serialise").into()
+    }
+}
+
+/// What the log comes to, up to `applied`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct State {
+    pub applied: LogPosition,
+    pub ceiling: Stamp,
+    pub catalog: Arc<Catalog>,
+}
+
+/// Asks a voter for its state.
+#[derive(Serialize, Deserialize)]
+struct CopyState;
+
+impl Call for CopyState {
+    type Reply = State;
+    const NAME: &'static str = "copy-catalog";
+    const LANE: Lane = Lane::Bulk;
+}
+
+/// This node's seat among the catalog's voters, which stays empty on most nodes.
+pub(crate) struct Voter {
+    pub(super) group: OnceLock<Group>,
+    pub(super) state: watch::Sender<State>,
+    pub(super) copy: Arc<CatalogCopy>,
+    pub(super) peers: Arc<Peers>,
+    disk: Arc<Disk>,
+}
+
+impl Voter {
+    pub fn new(
+        disk: Arc<Disk>,
+        copy: Arc<CatalogCopy>,
+        peers: Arc<Peers>,
+        handlers: &mut Handlers,
+    ) -> Result<Arc<Self>> {
+        let state: State = disk.load(FILE)?.unwrap_or_default();
+        copy.accept(Update::Whole(state.catalog.clone()));
+        let state = watch::Sender::new(state);
+        let voter = Arc::new(Self { group: OnceLock::new(), state, copy, peers, disk });
+        handlers.serve(&voter, |voter, CopyState| async move { voter.state.borrow().clone() });
+        Ok(voter)
+    }
+
+    /// Whether this node votes in the catalog's group, and whether it leads it.
+    pub fn role(&self) -> (bool, bool) {
+        let Some(group) = self.group.get() else { return (false, false) };
+        let status = group.status().borrow().clone();
+        (status.voters.contains(&self.peers.me), status.leading)
+    }
+
+    /// Waits until the catalog names this node a voter, and starts its member of the group.
+    pub async fn take_seat(&self, log: &Log) -> Result<Group> {
+        let me = self.peers.me;
+        let mut catalog = self.copy.watch();
+        // Only the founder ever has a catalog without voters. It will be the first of them.
+        let seated =
+            |catalog: &Arc<Catalog>| catalog.voters.is_empty() || catalog.voters.contains(&me);
+        let founder = catalog.wait_for(seated).await.map(|catalog| catalog.voters.first().copied());
+        let applied = self.state.borrow().applied;
+        let spec = GroupSpec {
+            id: PartitionId::CATALOG,
+            founders: vec![founder.expect("the copy is held here").unwrap_or(me)],
+            preferred_leader: None,
+            applied,
+        };
+        let group = log.start(spec).await?;
+        Ok(self.group.get_or_init(|| group).clone())
+    }
+
+    pub async fn keep_applying(&self, group: &Group) -> Result<()> {
+        let mut status = group.status();
+        let mut saved = self.state.borrow().applied.index;
+        loop {
+            let now = status.borrow_and_update().clone();
+            let applied = self.state.borrow().applied.index;
+            if let Some(at_least) = now.needs_checkpoint {
+                self.copy_state(group, at_least).await?;
+            } else if applied.0 >= saved.0 + SAVE_EVERY_ENTRIES {
+                saved = applied;
+                let state = self.state.borrow().clone();
+                match self.save(state).await {
+                    Ok(()) => group.release(applied),
+                    Err(error) => tracing::warn!("cannot save the catalog's state: {error}"),
+                }
+            } else if applied < now.committed {
+                let reader = group.clone();
+                let entries = blocking(move || reader.read(LogIndex(applied.0 + 1), READ_BYTES));
+                entries.await?.iter().try_for_each(|entry| self.apply(entry))?;
+            } else if status.changed().await.is_err() {
+                return Err(why_stopped(group));
+            }
+        }
+    }
+
+    fn apply(&self, entry: &Entry) -> Result<()> {
+        let mut state = self.state.borrow().clone();
+        state.applied = entry.position;
+        if !entry.data.is_empty() {
+            let command = postcard::from_bytes(&entry.data).map_err(|error| {
+                ErrorKind::Corrupt.error(format!("entry {}: {error}", entry.position.index))
+            })?;
+            match command {
+                Command::Ceiling(ceiling) => state.ceiling = state.ceiling.max(ceiling),
+                Command::Change(stamp, change) => {
+                    let after = state.catalog.version;
+                    // The leader tried it first. If it fails after all, it does so on every voter.
+                    if Arc::make_mut(&mut state.catalog).apply(stamp, &change).is_ok() {
+                        self.copy.accept(Update::Changes { after, changes: vec![(stamp, change)] });
+                    }
+                }
+            }
+        }
+        // After the copy, so that whoever sees the entry applied finds the copy up to date.
+        self.state.send_replace(state);
+        Ok(())
+    }
+
+    async fn copy_state(&self, group: &Group, at_least: LogIndex) -> Result<()> {
+        for voter in &self.copy.get().voters {
+            if let Ok(state) = self.peers.call(voter.node, &CopyState).await
+                && state.applied.index >= at_least.max(self.state.borrow().applied.index)
+            {
+                self.save(state.clone()).await?;
+                self.copy.accept(Update::Whole(state.catalog.clone()));
+                let position = state.applied;
+                self.state.send_replace(state);
+                return group.restore(position).await;
+            }
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
+        Ok(())
+    }
+
+    async fn save(&self, state: State) -> Result<()> {
+        let disk = self.disk.clone();
+        blocking(move || disk.save(FILE, &state)).await
+    }
+}

@@ -1,0 +1,147 @@
+//! The cluster as SQL sees it: each of [`Cluster`]'s methods, handed to the part that does it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::future::join_all;
+use tonic::transport::Channel;
+use trefoil_catalog::{Catalog, Change, Partition};
+use trefoil_model::{
+    ErrorKind, Fence, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId,
+};
+use trefoil_query::{Cluster, NodeReport, Snapshot};
+use trefoil_store::View;
+
+use crate::catalog::client::CatalogClient;
+use crate::fence::fence_all;
+use crate::net::leaders::Leaders;
+use crate::replica::host::Host;
+use crate::replica::upkeep::Tidy;
+use crate::report::Report;
+use crate::threads::finish;
+use crate::verify::verify;
+use crate::write::Writer;
+
+/// How long a query waits for one replica to pass its fence, before it may try another.
+const FENCE_PATIENCE: Duration = Duration::from_secs(3);
+const VERIFIED_AT_ONCE: usize = 16;
+
+pub(crate) struct ClusterHandle {
+    pub catalog: Arc<CatalogClient>,
+    pub leaders: Arc<Leaders>,
+    pub host: Arc<Host>,
+    pub writer: Arc<Writer>,
+}
+
+#[async_trait]
+impl Cluster for ClusterHandle {
+    fn node(&self) -> NodeId {
+        self.leaders.peers.me.node
+    }
+
+    fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.copy.get()
+    }
+
+    async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot> {
+        let fresh = self.catalog.stamps(1).await?;
+        Ok(Snapshot { stamp: stamp_to_read_at(pinned, fresh)?, catalog: self.catalog() })
+    }
+
+    async fn fence(&self, partitions: &[Arc<Partition>]) -> Result<Vec<Fence>> {
+        fence_all(&self.leaders, partitions).await.into_iter().collect()
+    }
+
+    async fn view(&self, partition: PartitionId, fence: Option<Fence>) -> Result<View> {
+        self.host.replica(partition).await?.view(fence, FENCE_PATIENCE).await
+    }
+
+    fn channel(&self, node: NodeId) -> Result<Channel> {
+        Ok(self.leaders.peers.query_channel(node)?)
+    }
+
+    fn is_suspect(&self, node: NodeId) -> bool {
+        self.leaders.peers.is_suspect(node)
+    }
+
+    async fn create_table(&self, table: Table) -> Result<()> {
+        self.catalog
+            .change(Change::CreateTable { table: table.into(), request: rand::random() })
+            .await
+    }
+
+    async fn drop_table(&self, name: &str) -> Result<()> {
+        let Snapshot { stamp, catalog } = self.snapshot(None).await?;
+        let entry = catalog.table_at(name, stamp).ok_or_else(|| {
+            ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"))
+        })?;
+        self.catalog.change(Change::DropTable(entry.id)).await
+    }
+
+    async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Rows) -> Result<()> {
+        finish(tokio::spawn(self.writer.clone().write(snapshot.stamp, table, rows))).await
+    }
+
+    async fn checkpoint(&self) -> Result<()> {
+        let Snapshot { stamp, catalog } = self.snapshot(None).await?;
+        let partitions: Vec<_> =
+            catalog.tables_at(stamp).flat_map(|entry| entry.partitions().cloned()).collect();
+        let mut work: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+        for (partition, fence) in partitions.iter().zip(fence_all(&self.leaders, &partitions).await)
+        {
+            let Ok(fence) = fence else { continue };
+            for node in partition.nodes() {
+                work.entry(node).or_default().push((partition.id, fence));
+            }
+        }
+        let tidy =
+            async |(node, partitions)| self.leaders.peers.call(node, &Tidy(partitions)).await;
+        join_all(work.into_iter().map(tidy)).await.into_iter().flatten().collect()
+    }
+
+    async fn verify(&self, partitions: &[Arc<Partition>]) -> Vec<ReplicaAudit> {
+        let each: Vec<_> =
+            partitions.iter().map(|p| verify(self.leaders.clone(), p.clone())).collect();
+        futures::stream::iter(each).buffered(VERIFIED_AT_ONCE).concat().await
+    }
+
+    async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)> {
+        let nodes: Vec<NodeId> = self.catalog().nodes.keys().copied().collect();
+        let ask =
+            async |node| (node, self.leaders.peers.call(node, &Report).await.map_err(Into::into));
+        join_all(nodes.into_iter().map(ask)).await
+    }
+}
+
+/// Any stamp up to a fresh one is a fixed cut, since every later write is stamped above that.
+fn stamp_to_read_at(pinned: Option<Stamp>, fresh: Stamp) -> Result<Stamp> {
+    match pinned {
+        None => Ok(fresh),
+        Some(stamp) if stamp > fresh => Err(ErrorKind::InvalidParameter
+            .error(format!("snapshot {stamp} has not been issued"))
+            .with_hint("Use a stamp from SELECT trefoil_snapshot().")),
+        Some(stamp) if stamp < fresh.horizon() => {
+            Err(ErrorKind::SnapshotTooOld.error(format!("snapshot {stamp} is too old")))
+        }
+        Some(stamp) => Ok(stamp),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pinned_stamp_must_be_issued_and_is_good_for_ten_minutes() {
+        let fresh = Stamp(1_000_000_000_000);
+        let ago = |seconds| fresh.minus(Duration::from_secs(seconds));
+        let read = |pinned| stamp_to_read_at(pinned, fresh).map_err(|error| error.kind);
+        assert_eq!(read(None), Ok(fresh));
+        assert_eq!(read(Some(ago(600))), Ok(ago(600)));
+        assert_eq!(read(Some(ago(3600))), Err(ErrorKind::SnapshotTooOld));
+        assert_eq!(read(Some(Stamp(fresh.0 + 1))), Err(ErrorKind::InvalidParameter));
+    }
+}

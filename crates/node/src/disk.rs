@@ -1,0 +1,125 @@
+//! The data directory.
+//!
+//! ```text
+//! lock          held while the node runs
+//! disk          the directory's random id, drawn before the node first joins
+//! identity      its cluster and its name there, once it has joined
+//! catalog       its latest copy of the catalog, to find its peers and replicas after a restart
+//! voter         on a voter of the catalog: its state machine, as of a position in its log
+//! log/          the write-ahead log of all its Raft groups
+//! replicas/N/   its replica of partition N
+//! scratch/      checkpoints on their way in, and queries' spills; emptied at each start
+//! ```
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trefoil_model::{Error, ErrorKind, Result};
+
+/// The last byte is the version of the small files' contents.
+const MAGIC: &[u8; 8] = b"trefoil\x01";
+
+/// A data directory that no other process is using.
+pub(crate) struct Disk {
+    root: PathBuf,
+    _lock: File,
+}
+
+impl Disk {
+    pub fn open(root: &Path) -> Result<Self> {
+        let at_root = |error: io::Error| Error::from(error).context(root.display());
+        fs::create_dir_all(root).map_err(at_root)?;
+        let lock = File::create(root.join("lock")).map_err(at_root)?;
+        lock.try_lock().map_err(|_| {
+            ErrorKind::Io
+                .error(format!("another node is running on {}", root.display()))
+                .with_hint("Stop it, or give this node a data directory of its own.")
+        })?;
+        let disk = Self { root: root.to_owned(), _lock: lock };
+        remove_dir_if_present(&disk.scratch()).map_err(at_root)?;
+        for dir in [disk.scratch(), disk.replicas()] {
+            fs::create_dir_all(dir).map_err(at_root)?;
+        }
+        Ok(disk)
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.root.join("log")
+    }
+
+    pub fn replicas(&self) -> PathBuf {
+        self.root.join("replicas")
+    }
+
+    pub fn scratch(&self) -> PathBuf {
+        self.root.join("scratch")
+    }
+
+    /// Replaces a small file, atomically and durably.
+    pub fn save(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let body = postcard::to_stdvec(value).expect("small files always serialise");
+        let (path, draft) = (self.root.join(name), self.root.join(format!("{name}.new")));
+        let write = || {
+            let mut file = File::create(&draft)?;
+            file.write_all(&[&MAGIC[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat())?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(&self.root)?.sync_all()
+        };
+        write().map_err(|error| Error::from(error).context(path.display()))
+    }
+
+    /// Reads what [`save`](Self::save) wrote, if it ever did.
+    pub fn load<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let path = self.root.join(name);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            outcome => outcome.map_err(|error| Error::from(error).context(path.display()))?,
+        };
+        let parse = || {
+            let (checksum, body) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+            let intact = crc32fast::hash(body) == u32::from_le_bytes(*checksum);
+            postcard::from_bytes(intact.then_some(body)?).ok()
+        };
+        parse().map(Some).ok_or_else(|| {
+            ErrorKind::Corrupt
+                .error(format!("{} is damaged, or from another version", path.display()))
+        })
+    }
+}
+
+pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_file_is_an_error_and_not_a_missing_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(dir.path()).unwrap();
+        assert_eq!(disk.load::<u32>("number"), Ok(None));
+        disk.save("number", &7u32).unwrap();
+        assert_eq!(disk.load("number"), Ok(Some(7u32)));
+
+        let mut bytes = fs::read(dir.path().join("number")).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(dir.path().join("number"), bytes).unwrap();
+        assert_eq!(disk.load::<u32>("number").unwrap_err().kind, ErrorKind::Corrupt);
+    }
+
+    #[test]
+    fn two_nodes_cannot_share_a_directory() {
+        let dir = tempfile::tempdir().unwrap();
+        let _first = Disk::open(dir.path()).unwrap();
+        assert!(Disk::open(dir.path()).is_err());
+    }
+}

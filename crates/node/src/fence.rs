@@ -1,0 +1,41 @@
+//! Fencing the partitions that a query reads.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use trefoil_catalog::Partition;
+use trefoil_model::{Fence, NodeId, Result};
+
+use crate::net::leaders::{Electorate, Leaders};
+use crate::replica::lead::{PlaceFence, PlaceFences};
+
+/// Fences each partition, with one call to each node that is thought to lead some of them. Those
+/// that it turns out not to lead are then followed up one by one.
+pub(crate) async fn fence_all(
+    leaders: &Leaders,
+    partitions: &[Arc<Partition>],
+) -> Vec<Result<Fence>> {
+    let electorates: Vec<Electorate> = partitions.iter().map(|p| Electorate::from(&**p)).collect();
+    let mut by_leader: HashMap<NodeId, Vec<usize>> = HashMap::new();
+    for (at, electorate) in electorates.iter().enumerate() {
+        by_leader.entry(leaders.guess(electorate)).or_default().push(at);
+    }
+
+    let finish = async |at: usize, placed: Option<Fence>| match placed {
+        Some(fence) => (at, Ok(fence)),
+        None => {
+            let fence = leaders.ask(&electorates[at], &PlaceFence(partitions[at].id)).await;
+            (at, fence.map_err(|unconfirmed| unconfirmed.error))
+        }
+    };
+    let ask = async |(node, led): (NodeId, Vec<usize>)| {
+        let call = PlaceFences(led.iter().map(|&at| partitions[at].id).collect());
+        let mut placed = leaders.peers.call(node, &call).await.unwrap_or_default();
+        placed.resize(led.len(), None);
+        join_all(led.into_iter().zip(placed).map(|(at, placed)| finish(at, placed))).await
+    };
+    let mut fences: Vec<_> = join_all(by_leader.into_iter().map(ask)).await.concat();
+    fences.sort_by_key(|&(at, _)| at);
+    fences.into_iter().map(|(_, fence)| fence).collect()
+}

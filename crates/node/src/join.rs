@@ -1,0 +1,126 @@
+//! How a node with an empty disk comes to be in a cluster.
+//!
+//! It asks its seeds which cluster they are in, and applies to the first that has one. Only the
+//! first seed may found a cluster, and only once every other seed has said that it has none: if the
+//! founder later loses its disk, it finds the old cluster instead of starting a rival.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::{Applicant, Catalog, REPLICAS};
+use trefoil_model::{ErrorKind, MemberId, NodeId, Result};
+
+use crate::Config;
+use crate::catalog::client::Join;
+use crate::catalog::copy;
+use crate::disk::Disk;
+use crate::net::call::{self, Call};
+use crate::net::lane::{self, ClusterId, Greeting};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Says what it is waiting for about every five seconds.
+const ROUNDS_BETWEEN_COMPLAINTS: u64 = 50;
+
+/// Who a node is. It never changes while the node keeps its disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub cluster: ClusterId,
+    pub member: MemberId,
+}
+
+impl Identity {
+    pub fn load(disk: &Disk) -> Result<Option<Self>> {
+        let identity = disk.load("identity")?;
+        if identity.is_some() && !disk.log().is_dir() {
+            return Err(ErrorKind::Corrupt
+                .error(format!(
+                    "{} is missing, and with it this node's votes",
+                    disk.log().display()
+                ))
+                .with_hint("Restore it, or empty the whole data directory to join afresh."));
+        }
+        Ok(identity)
+    }
+}
+
+/// What this node tells the catalog about itself.
+pub(crate) fn applicant(config: &Config, disk: &Disk) -> Result<Applicant> {
+    // Saved before it is used, so that a node which crashes while joining is known next time.
+    let id = match disk.load("disk")? {
+        Some(id) => id,
+        None => {
+            let id = rand::random();
+            disk.save("disk", &id)?;
+            id
+        }
+    };
+    let expected_nodes = if may_found(config) { config.join.len().clamp(1, REPLICAS) } else { 1 };
+    Ok(Applicant { node: config.id, disk: id, addresses: config.advertise.clone(), expected_nodes })
+}
+
+/// Joins or founds a cluster, however long its seeds take to appear, and saves the result.
+pub(crate) async fn enter(config: &Config, disk: &Disk, applicant: &Applicant) -> Result<Identity> {
+    let (identity, catalog) = find_cluster(config, applicant).await?;
+    std::fs::create_dir_all(disk.log())?;
+    copy::save(disk, &catalog)?;
+    disk.save("identity", &identity)?;
+    Ok(identity)
+}
+
+fn may_found(config: &Config) -> bool {
+    config.join.first().is_none_or(|first| *first == config.advertise.peer)
+}
+
+async fn find_cluster(config: &Config, applicant: &Applicant) -> Result<(Identity, Catalog)> {
+    let seeds: Vec<&String> =
+        config.join.iter().filter(|&seed| *seed != config.advertise.peer).collect();
+    for round in 1.. {
+        let answers = join_all(seeds.iter().map(|seed| which_cluster(seed))).await;
+        if may_found(config) && answers.iter().all(|answer| matches!(answer, Ok(None))) {
+            tracing::info!("founding a new cluster");
+            let member = MemberId { node: config.id.unwrap_or(NodeId(1)), incarnation: 0 };
+            let identity = Identity { cluster: ClusterId(rand::random()), member };
+            return Ok((identity, Catalog::default()));
+        }
+
+        let mut obstacles = Vec::new();
+        for (seed, answer) in seeds.iter().zip(answers) {
+            let outcome = match answer {
+                Ok(Some(cluster)) => apply(seed, cluster, applicant).await,
+                Ok(None) => Err(ErrorKind::Unavailable.error("it has no cluster yet")),
+                Err(error) => Err(ErrorKind::Unavailable.error(error.to_string())),
+            };
+            match outcome {
+                Err(error) if error.kind != ErrorKind::InvalidParameter => {
+                    obstacles.push(format!("{seed}: {error}"));
+                }
+                joined_or_turned_down => return joined_or_turned_down,
+            }
+        }
+        if round % ROUNDS_BETWEEN_COMPLAINTS == 0 {
+            tracing::warn!("still waiting to join ({})", obstacles.join("; "));
+        }
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+    unreachable!("the rounds never run out")
+}
+
+async fn which_cluster(seed: &str) -> std::io::Result<Option<ClusterId>> {
+    let ask = async { lane::hear(&mut lane::dial(seed, Greeting::WhichCluster).await?).await };
+    tokio::time::timeout(ASK_TIMEOUT, ask).await?
+}
+
+async fn apply(
+    seed: &str,
+    cluster: ClusterId,
+    applicant: &Applicant,
+) -> Result<(Identity, Catalog)> {
+    let greeting = Greeting::Open { cluster, lane: Join::LANE, from: None, to: None };
+    let catalog = call::send(lane::channel(seed, greeting), &Join(applicant.clone())).await??;
+    let entry = catalog.node_with_disk(applicant.disk);
+    let member = entry.ok_or_else(|| ErrorKind::Unavailable.error("it did not list us"))?.member;
+    tracing::info!("joined as node {} through {seed}", member.node);
+    Ok((Identity { cluster, member }, catalog))
+}

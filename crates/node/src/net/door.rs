@@ -1,0 +1,136 @@
+//! The peer port: hears each connection's greeting, and hands it to whoever serves its lane.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+use tokio_stream::StreamExt;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::service::Routes;
+use tonic::transport::Server;
+use trefoil_log::Log;
+
+use super::lane::{self, ClusterId, Greeting, Lane};
+use super::packets;
+use super::peers::Peers;
+
+const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+const BACKLOG: usize = 256;
+
+/// Open from a node's first moment, because the founder of a cluster must hear that the other nodes
+/// have none. Lanes wait until the node is ready for them.
+#[derive(Default)]
+pub(crate) struct Door {
+    cluster: OnceLock<ClusterId>,
+    lanes: watch::Sender<Option<Arc<Lanes>>>,
+}
+
+struct Lanes {
+    peers: Arc<Peers>,
+    log: Arc<Log>,
+    calls: mpsc::Sender<std::net::TcpStream>,
+    queries: mpsc::Sender<std::net::TcpStream>,
+}
+
+impl Door {
+    /// Starts answering on `listener`, for a node that already belongs to `cluster` or to none.
+    pub fn open(
+        listener: std::net::TcpListener,
+        cluster: Option<ClusterId>,
+    ) -> io::Result<Arc<Self>> {
+        listener.set_nonblocking(true)?;
+        let door = Arc::new(Self::default());
+        if let Some(cluster) = cluster {
+            door.belong_to(cluster);
+        }
+        tokio::spawn(door.clone().keep_accepting(TcpListener::from_std(listener)?));
+        Ok(door)
+    }
+
+    pub fn belong_to(&self, cluster: ClusterId) {
+        assert_eq!(*self.cluster.get_or_init(|| cluster), cluster);
+    }
+
+    /// Serves `calls` on this runtime, and `queries` on theirs.
+    pub fn serve(
+        &self,
+        peers: Arc<Peers>,
+        log: Arc<Log>,
+        calls: Routes,
+        queries: (Routes, &Handle),
+    ) {
+        let calls = serve_on(&Handle::current(), calls);
+        let queries = serve_on(queries.1, queries.0);
+        self.lanes.send_replace(Some(Arc::new(Lanes { peers, log, calls, queries })));
+    }
+
+    async fn keep_accepting(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((stream, caller)) => {
+                    let greeted =
+                        tokio::time::timeout(GREETING_TIMEOUT, self.clone().greet(stream));
+                    tokio::spawn(async move {
+                        match greeted.await {
+                            Ok(Err(error)) if error.kind() == io::ErrorKind::Other => {
+                                tracing::warn!("turned {caller} away from the peer port: {error}");
+                            }
+                            _ => {}
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!("cannot accept a peer's connection: {error}");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    async fn greet(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let Greeting::Open { cluster, lane, from, to } = lane::hear(&mut stream).await? else {
+            return lane::say(&mut stream, &self.cluster.get()).await;
+        };
+        let mut ready = self.lanes.subscribe();
+        let lanes = ready.wait_for(Option::is_some).await.map_err(io::Error::other)?.clone();
+        let lanes = lanes.expect("it was waited for");
+        if self.cluster.get() != Some(&cluster) {
+            return Err(io::Error::other("it belongs to another cluster"));
+        }
+        if to.is_some_and(|to| to != lanes.peers.me) {
+            // Its catalog is behind, and it is looking for whoever had this address before.
+            return Ok(());
+        }
+        if let Some(from) = from {
+            lanes.peers.heard_from(from.node);
+        }
+        let server = match lane {
+            Lane::Control | Lane::Bulk => &lanes.calls,
+            Lane::Query => &lanes.queries,
+            Lane::Log => {
+                tokio::spawn(packets::receive(stream, lanes.log.clone()));
+                return Ok(());
+            }
+        };
+        server.send(stream.into_std()?).await.map_err(io::Error::other)
+    }
+}
+
+/// Serves `routes` on `runtime`, to the connections sent to the returned channel.
+fn serve_on(runtime: &Handle, routes: Routes) -> mpsc::Sender<std::net::TcpStream> {
+    let (sender, connections) = mpsc::channel(BACKLOG);
+    let incoming = ReceiverStream::new(connections).map(TcpStream::from_std);
+    let server = Server::builder()
+        .initial_stream_window_size(lane::STREAM_WINDOW)
+        .initial_connection_window_size(lane::CONNECTION_WINDOW)
+        .max_frame_size(lane::FRAME_SIZE)
+        // Cancelling is routine between peers, and must not be mistaken for an attack.
+        .http2_max_pending_accept_reset_streams(Some(1 << 16))
+        .http2_keepalive_interval(Some(Duration::from_secs(10)));
+    runtime.spawn(server.serve_with_incoming(routes, incoming));
+    sender
+}

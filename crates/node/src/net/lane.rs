@@ -1,0 +1,91 @@
+//! Opening a connection to a peer.
+
+use std::io;
+use std::time::Duration;
+
+use hyper_util::rt::TokioIo;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tonic::transport::{Channel, Endpoint};
+use trefoil_model::MemberId;
+
+/// The last byte is the version of everything that nodes send each other.
+const MAGIC: [u8; 8] = *b"trefoil\x01";
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// HTTP/2 windows: large enough that a write or a batch of results needs no round trip for credit.
+pub(crate) const STREAM_WINDOW: u32 = 4 << 20;
+pub(crate) const CONNECTION_WINDOW: u32 = 1 << 30;
+pub(crate) const FRAME_SIZE: u32 = 1 << 20;
+
+/// Drawn at random by the node that founds a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClusterId(pub u128);
+
+/// What a connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    /// Small calls that someone is waiting for: stamps, fences, pings.
+    Control,
+    /// Large calls: writes and checkpoints.
+    Bulk,
+    /// The query engines' own services, on the query threads.
+    Query,
+    /// Raft packets, one way.
+    Log,
+}
+
+/// The first thing said on a connection.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Greeting {
+    /// Asks for the node's cluster, if it has one yet. The connection carries nothing else.
+    WhichCluster,
+    /// Opens a lane. A node that is still joining knows neither its own name nor its seed's.
+    Open { cluster: ClusterId, lane: Lane, from: Option<MemberId>, to: Option<MemberId> },
+}
+
+/// Connects to a peer and greets it.
+pub(crate) async fn dial(address: &str, greeting: Greeting) -> io::Result<TcpStream> {
+    let mut stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    stream.set_nodelay(true)?;
+    say(&mut stream, &greeting).await?;
+    Ok(stream)
+}
+
+/// An HTTP/2 channel over a lane. It dials when first used, and again after a failure.
+pub(crate) fn channel(address: &str, greeting: Greeting) -> Channel {
+    let address = address.to_owned();
+    let connector = tower::service_fn(move |_| {
+        let address = address.clone();
+        async move { dial(&address, greeting).await.map(TokioIo::new) }
+    });
+    Endpoint::from_static("http://peer")
+        .initial_stream_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .max_frame_size(FRAME_SIZE)
+        .http2_keep_alive_interval(Duration::from_secs(1))
+        .keep_alive_timeout(Duration::from_secs(4))
+        .connect_with_connector_lazy(connector)
+}
+
+/// Sends one short message, outside any lane.
+pub(crate) async fn say(stream: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
+    let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
+    let length = u8::try_from(body.len()).map_err(io::Error::other)?;
+    stream.write_all(&[&MAGIC[..], &[length], &body].concat()).await
+}
+
+/// Receives what [`say`] sent, and not a byte more.
+pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut TcpStream) -> io::Result<T> {
+    let mut magic = [0; MAGIC.len()];
+    stream.read_exact(&mut magic).await?;
+    if magic != MAGIC {
+        return Err(io::Error::other(
+            "the other end is not a peer port of this version of Trefoil",
+        ));
+    }
+    let mut body = vec![0; stream.read_u8().await?.into()];
+    stream.read_exact(&mut body).await?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}

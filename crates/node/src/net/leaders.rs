@@ -1,0 +1,189 @@
+//! Finding the leader of a group, and staying with a request through an election.
+//!
+//! The catalog does not know who leads. Each node remembers who last did, and follows the hints of
+//! members that turn it away.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::{Catalog, Partition};
+use trefoil_log::{Failure, Group};
+use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Term};
+
+use super::call::Call;
+use super::peers::Peers;
+
+/// How long a request looks for a leader: several elections' worth.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(40);
+/// The memory of leaders is only a shortcut, so it is simply emptied when it reaches this size.
+const MAX_REMEMBERED: usize = 1 << 16;
+
+/// Why a member did not do what was asked of its group's leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Rebuff {
+    /// It does not lead, and did nothing. It may know who does.
+    NotLeader(Option<NodeId>),
+    /// It appended the request and then lost the lead.
+    Deposed,
+    /// It did nothing, and trying again at once would not help.
+    Refused(Error),
+}
+
+impl Rebuff {
+    pub fn of(failure: Failure, group: &Group) -> Self {
+        match failure {
+            Failure::NotLeader => Self::NotLeader(group.status().borrow().leader),
+            Failure::Unknown => Self::Deposed,
+            Failure::Overloaded => Self::Refused(ErrorKind::Overloaded.error(failure.to_string())),
+        }
+    }
+}
+
+/// The term in which this node leads a group, if it does.
+pub(crate) fn leading_term(group: &Group) -> Result<Term, Rebuff> {
+    let status = group.status();
+    let status = status.borrow();
+    if status.leading { Ok(status.term) } else { Err(Rebuff::NotLeader(status.leader)) }
+}
+
+/// Why a group's status will never change again.
+pub(crate) fn why_stopped(group: &Group) -> Error {
+    let stopped = group.status().borrow().stopped.clone();
+    stopped.unwrap_or_else(|| ErrorKind::Unavailable.error("its log has been closed"))
+}
+
+/// A request that no leader confirmed.
+#[derive(Clone, Debug)]
+pub(crate) struct Unconfirmed {
+    /// Whether some attempt may take effect all the same.
+    pub maybe_done: bool,
+    pub error: Error,
+}
+
+impl Unconfirmed {
+    /// The error for a request that changes something.
+    pub fn into_outcome(self) -> Error {
+        if !self.maybe_done {
+            return self.error;
+        }
+        ErrorKind::OutcomeUnknown.error(format!("the outcome is unknown: {}", self.error))
+    }
+}
+
+/// A group's members, the likeliest leader first.
+pub(crate) struct Electorate {
+    group: PartitionId,
+    nodes: Vec<NodeId>,
+}
+
+impl From<&Partition> for Electorate {
+    fn from(partition: &Partition) -> Self {
+        let mut nodes: Vec<NodeId> = partition.nodes().collect();
+        nodes.sort_by_key(|&node| node != partition.preferred_leader);
+        Self { group: partition.id, nodes }
+    }
+}
+
+impl From<&Catalog> for Electorate {
+    fn from(catalog: &Catalog) -> Self {
+        let nodes = catalog.voters.iter().map(|voter| voter.node).collect();
+        Self { group: PartitionId::CATALOG, nodes }
+    }
+}
+
+/// This node's guesses at who leads each group.
+pub(crate) struct Leaders {
+    pub peers: Arc<Peers>,
+    guesses: Mutex<HashMap<PartitionId, NodeId>>,
+}
+
+impl Leaders {
+    pub fn new(peers: Arc<Peers>) -> Arc<Self> {
+        Arc::new(Self { peers, guesses: Mutex::default() })
+    }
+
+    /// Whom to ask first.
+    pub fn guess(&self, electorate: &Electorate) -> NodeId {
+        let remembered = self.guesses.lock().get(&electorate.group).copied();
+        // Before the catalog has its first node, the only member can be this one.
+        remembered.or(electorate.nodes.first().copied()).unwrap_or(self.peers.me.node)
+    }
+
+    /// Has the group's leader answer a call, which must be safe to repeat.
+    pub async fn ask<T, C>(&self, electorate: &Electorate, call: &C) -> Result<T, Unconfirmed>
+    where
+        C: Call<Reply = Result<T, Rebuff>>,
+    {
+        let deadline = Instant::now() + PATIENCE;
+        let (mut maybe_done, mut pause) = (false, Duration::ZERO);
+        let mut node = self.guess(electorate);
+        loop {
+            let mut hint = None;
+            match self.peers.call(node, call).await {
+                Ok(Ok(reply)) => {
+                    self.remember(electorate.group, node);
+                    return Ok(reply);
+                }
+                Ok(Err(Rebuff::Refused(error))) => return Err(Unconfirmed { maybe_done, error }),
+                Ok(Err(Rebuff::NotLeader(leader))) => hint = leader,
+                Ok(Err(Rebuff::Deposed)) => maybe_done = true,
+                Err(failure) => maybe_done |= failure.maybe_received,
+            }
+            if Instant::now() > deadline {
+                return Err(Unconfirmed { maybe_done, error: electorate.has_no_leader() });
+            }
+            let hint = hint.filter(|&leader| !self.peers.is_suspect(leader));
+            node = electorate.next(node, hint);
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
+            }
+            pause = (pause * 2).clamp(Duration::from_millis(1), LONGEST_PAUSE);
+        }
+    }
+
+    fn remember(&self, group: PartitionId, leader: NodeId) {
+        let mut guesses = self.guesses.lock();
+        if guesses.len() >= MAX_REMEMBERED {
+            guesses.clear();
+        }
+        guesses.insert(group, leader);
+    }
+}
+
+impl Electorate {
+    /// Whom to ask after `asked`: whom it named, or else the next member in turn.
+    fn next(&self, asked: NodeId, hint: Option<NodeId>) -> NodeId {
+        let after = self.nodes.iter().skip_while(|&&node| node != asked).nth(1);
+        let in_turn = after.or(self.nodes.first()).copied().unwrap_or(asked);
+        hint.filter(|&leader| leader != asked && self.nodes.contains(&leader)).unwrap_or(in_turn)
+    }
+
+    fn has_no_leader(&self) -> Error {
+        let group = match self.group {
+            PartitionId::CATALOG => "the catalog".to_owned(),
+            partition => format!("partition {partition}"),
+        };
+        let nodes: Vec<String> = self.nodes.iter().map(NodeId::to_string).collect();
+        let nodes = nodes.join(", ");
+        ErrorKind::Unavailable.error(format!("{group} has no majority among nodes {nodes}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hints_are_followed_and_otherwise_every_member_gets_its_turn() {
+        let electorate = Electorate { group: PartitionId(1), nodes: [4, 2, 6].map(NodeId).into() };
+        for (asked, hint, next) in
+            [(4, None, 2), (6, None, 4), (4, Some(6), 6), (2, Some(2), 6), (2, Some(9), 6)]
+        {
+            assert_eq!(electorate.next(NodeId(asked), hint.map(NodeId)), NodeId(next));
+        }
+    }
+}

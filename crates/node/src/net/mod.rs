@@ -1,0 +1,12 @@
+//! How nodes talk to each other.
+//!
+//! A node has one port for its peers. Each connection opens with a [greeting](lane) that says which
+//! cluster it belongs to and which *lane* it is, so that a stamp never queues behind a checkpoint,
+//! nor a heartbeat behind a scan.
+
+pub(crate) mod call;
+pub(crate) mod door;
+pub(crate) mod lane;
+pub(crate) mod leaders;
+pub(crate) mod packets;
+pub(crate) mod peers;

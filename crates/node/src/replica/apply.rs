@@ -1,0 +1,80 @@
+//! From the log to the store.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use trefoil_log::Entry;
+use trefoil_model::{ErrorKind, LogIndex, Result};
+use trefoil_store::Write;
+
+use super::host::Workshop;
+use super::{Command, Replica};
+use crate::net::leaders::why_stopped;
+use crate::threads::blocking;
+
+const READ_BYTES: usize = 4 << 20;
+/// A marked view pins files, so one that nobody comes for is let go.
+const MARKS_KEPT: usize = 16;
+const MARKS_KEPT_FOR: Duration = Duration::from_secs(60);
+
+impl Replica {
+    /// Applies committed entries for as long as the store can take them.
+    pub(super) async fn keep_applying(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+        let mut status = self.group.status();
+        let mut flushes = self.flushes.subscribe();
+        loop {
+            let now = status.borrow_and_update().clone();
+            flushes.mark_unchanged();
+            if let Some(at_least) = now.needs_checkpoint {
+                self.copy_checkpoint(at_least, workshop).await?;
+            } else if self.store.applied().index >= now.committed {
+                status.changed().await.map_err(|_| why_stopped(&self.group))?;
+            } else if self.store.is_full() {
+                let _ = flushes.changed().await;
+            } else {
+                let replica = self.clone();
+                blocking(move || replica.apply_some()).await?;
+            }
+        }
+    }
+
+    fn apply_some(&self) -> Result<()> {
+        let next = LogIndex(self.store.applied().index.0 + 1);
+        for entry in self.group.read(next, READ_BYTES)? {
+            self.apply(&entry)
+                .map_err(|error| error.context(format!("entry {}", entry.position.index)))?;
+            self.progress.send_modify(|progress| progress.applied = entry.position);
+        }
+        Ok(())
+    }
+
+    fn apply(&self, Entry { position, data }: &Entry) -> Result<()> {
+        if data.is_empty() {
+            return self.store.apply(*position, None);
+        }
+        match postcard::from_bytes(data)
+            .map_err(|error| ErrorKind::Corrupt.error(error.to_string()))?
+        {
+            Command::Write { id, stamp, rows } => {
+                self.store.apply(*position, Some(&Write { id, stamp, rows: rows.decode()? }))
+            }
+            Command::Verify => {
+                self.store.apply(*position, None)?;
+                let mut marked = self.marked.lock();
+                if marked.len() == MARKS_KEPT {
+                    marked.pop_front();
+                }
+                marked.push_back((self.store.view(), Instant::now()));
+                Ok(())
+            }
+        }
+    }
+
+    /// Lets go of the marked views that nobody came for.
+    pub(super) async fn keep_dropping_marks(&self) {
+        loop {
+            tokio::time::sleep(MARKS_KEPT_FOR).await;
+            self.marked.lock().retain(|(_, taken)| taken.elapsed() < MARKS_KEPT_FOR);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! What a partition's leader does: stamps writes and appends them, and places fences.
+//!
+//! One task takes the requests, a batch at a time, and that alone keeps the protocol's rules:
+//!
+//! - A write gets its stamp after it has reached the leader, and is appended in the term in which
+//!   the stamp was asked for, or not at all. One batch is stamped at a time, so the log is in
+//!   stamp order.
+//! - A fence comes after the writes of earlier batches, which were already waiting for stamps. It
+//!   need not wait for those of its own batch: they have yet to ask, and so will be stamped above
+//!   the query, which had its stamp before it sent for the fence.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use trefoil_log::Failure;
+use trefoil_model::{EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Stamp, Term, WriteId};
+
+use super::host::Host;
+use super::{Command, Replica};
+use crate::catalog::client::CatalogClient;
+use crate::net::call::{Call, Handlers};
+use crate::net::lane::Lane;
+use crate::net::leaders::{Rebuff, leading_term};
+
+const QUEUE: usize = 1024;
+/// The encoded rows that a leader admits ahead of what its own store has applied.
+const UNAPPLIED_BYTES: usize = 16 << 20;
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Saves one write. The reply comes once a majority holds it durably.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Save {
+    pub partition: PartitionId,
+    pub id: WriteId,
+    pub rows: EncodedRows,
+}
+
+impl Call for Save {
+    type Reply = Result<(), Rebuff>;
+    const NAME: &'static str = "save";
+    const LANE: Lane = Lane::Bulk;
+    const TIMEOUT: Duration = Duration::from_secs(30);
+}
+
+/// Fences one partition.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlaceFence(pub PartitionId);
+
+impl Call for PlaceFence {
+    type Reply = Result<Fence, Rebuff>;
+    const NAME: &'static str = "fence";
+}
+
+/// Fences those of several partitions that the node leads.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlaceFences(pub Vec<PartitionId>);
+
+impl Call for PlaceFences {
+    type Reply = Vec<Option<Fence>>;
+    const NAME: &'static str = "fences";
+}
+
+/// Marks a position of the log for `verify`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Mark(pub PartitionId);
+
+impl Call for Mark {
+    type Reply = Result<LogIndex, Rebuff>;
+    const NAME: &'static str = "mark";
+}
+
+pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    async fn fence(host: Arc<Host>, PlaceFence(partition): PlaceFence) -> Result<Fence, Rebuff> {
+        let replica = host.member_of(partition)?;
+        replica.request(Request::Fence).await
+    }
+
+    handlers.serve(host, fence);
+    handlers.serve(host, |host, PlaceFences(partitions)| {
+        let fence = |partition| fence(host.clone(), PlaceFence(partition)).map(Result::ok);
+        join_all(partitions.into_iter().map(fence))
+    });
+    handlers.serve(host, |host, save: Save| async move {
+        host.member_of(save.partition)?.save(save.id, save.rows).await
+    });
+    handlers.serve(host, |host, Mark(partition)| async move {
+        let group = &host.member_of(partition)?.group;
+        let proposal = group.propose(leading_term(group)?, Command::Verify.encode());
+        proposal.await.map_err(|failure| Rebuff::of(failure, group))
+    });
+}
+
+/// Receives a request's future once the log has it, so that the task need not wait for the outcome.
+type Ticket<T> = oneshot::Sender<Result<BoxFuture<'static, Result<T, Failure>>, Rebuff>>;
+
+pub(super) enum Request {
+    Write(PendingWrite),
+    Fence(Ticket<Fence>),
+}
+
+pub(super) struct PendingWrite {
+    id: WriteId,
+    rows: EncodedRows,
+    ticket: Ticket<LogIndex>,
+}
+
+/// The way in to a replica's leading task.
+pub(super) struct Inbox {
+    requests: mpsc::Sender<Request>,
+    unapplied_bytes: Arc<Semaphore>,
+}
+
+impl Inbox {
+    pub fn new() -> (Self, mpsc::Receiver<Request>) {
+        let (requests, waiting) = mpsc::channel(QUEUE);
+        (Self { requests, unapplied_bytes: Semaphore::new(UNAPPLIED_BYTES).into() }, waiting)
+    }
+}
+
+impl Replica {
+    async fn save(self: Arc<Self>, id: WriteId, rows: EncodedRows) -> Result<(), Rebuff> {
+        leading_term(&self.group)?;
+        // Damaged rows would stop every replica that tried to apply them.
+        rows.check().map_err(Rebuff::Refused)?;
+        let size = rows.size().min(UNAPPLIED_BYTES) as u32;
+        let admission = self.inbox.unapplied_bytes.clone().acquire_many_owned(size);
+        let Ok(Ok(share)) = tokio::time::timeout(ADMISSION_TIMEOUT, admission).await else {
+            let full = format!("partition {} cannot keep up with its writes", self.partition.id);
+            return Err(Rebuff::Refused(ErrorKind::Overloaded.error(full)));
+        };
+
+        let index =
+            self.request(|ticket| Request::Write(PendingWrite { id, rows, ticket })).await?;
+        tokio::spawn(async move {
+            let _ = self.wait_until(|applied| applied.index >= index, Duration::MAX).await;
+            drop(share);
+        });
+        Ok(())
+    }
+
+    async fn request<T>(&self, request: impl FnOnce(Ticket<T>) -> Request) -> Result<T, Rebuff> {
+        let (ticket, taken) = oneshot::channel();
+        self.inbox.requests.send(request(ticket)).await.map_err(|_| Rebuff::NotLeader(None))?;
+        let outcome = taken.await.map_err(|_| Rebuff::NotLeader(None))??;
+        outcome.await.map_err(|failure| Rebuff::of(failure, &self.group))
+    }
+
+    pub(super) async fn keep_leading(
+        &self,
+        mut waiting: mpsc::Receiver<Request>,
+        catalog: &CatalogClient,
+    ) {
+        let mut batch = Vec::new();
+        while waiting.recv_many(&mut batch, QUEUE).await > 0 {
+            let term = leading_term(&self.group);
+            let mut writes = Vec::new();
+            for request in batch.drain(..) {
+                match request {
+                    Request::Write(write) => writes.push(write),
+                    Request::Fence(ticket) => {
+                        let _ = ticket.send(term.clone().map(|term| self.group.fence(term)));
+                    }
+                }
+            }
+            if writes.is_empty() {
+                continue;
+            }
+
+            let stamped = async { self.stamp(term?, writes.len() as u32, catalog).await }.await;
+            for (nth, PendingWrite { id, rows, ticket }) in (0..).zip(writes) {
+                let append = |(term, first): (Term, Stamp)| {
+                    let stamp = Stamp(first.0 + nth);
+                    self.group.propose(term, Command::Write { id, stamp, rows }.encode())
+                };
+                let _ = ticket.send(stamped.clone().map(append));
+            }
+        }
+    }
+
+    /// Gets stamps for `count` writes. Meanwhile it checks that a majority is still there: without
+    /// one, writes that were never appended can be refused outright instead of left in doubt.
+    async fn stamp(
+        &self,
+        term: Term,
+        count: u32,
+        catalog: &CatalogClient,
+    ) -> Result<(Term, Stamp), Rebuff> {
+        let stamps = async { catalog.stamps(count).await.map_err(Rebuff::Refused) };
+        let majority =
+            async { self.group.fence(term).await.map_err(|f| Rebuff::of(f, &self.group)) };
+        let (first, _) = tokio::try_join!(stamps, majority)?;
+        Ok((term, first))
+    }
+}

@@ -1,0 +1,135 @@
+//! A running replica: a store, its member of the partition's Raft group, and the tasks between them.
+//!
+//! - [lead] stamps writes and appends them, and places fences, while this member leads;
+//! - [apply] feeds committed entries to the store;
+//! - [upkeep] flushes and merges, and lets the log go behind what is flushed;
+//! - [transfer] copies a peer's checkpoint when the log has gone too far ahead;
+//! - [host] starts and removes replicas as the catalog says.
+
+mod apply;
+pub(crate) mod host;
+pub(crate) mod lead;
+pub(crate) mod transfer;
+pub(crate) mod upkeep;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use trefoil_catalog::Partition;
+use trefoil_log::Group;
+use trefoil_model::{
+    EncodedRows, Error, ErrorKind, Fence, LogIndex, LogPosition, ReplicaReport, ReplicaState,
+    Result, Stamp, WriteId,
+};
+use trefoil_store::View;
+
+/// A replica this many entries behind its own log no longer calls itself ready.
+const CATCHING_UP_BEYOND: u64 = 64;
+
+/// An entry of a partition's log.
+#[derive(Serialize, Deserialize)]
+enum Command {
+    Write {
+        id: WriteId,
+        stamp: Stamp,
+        rows: EncodedRows,
+    },
+    /// Marks the position at which every replica is about to be audited.
+    Verify,
+}
+
+impl Command {
+    fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("commands always serialise").into()
+    }
+}
+
+pub(crate) struct Replica {
+    partition: Arc<Partition>,
+    store: trefoil_store::Replica,
+    group: Group,
+    progress: watch::Sender<Progress>,
+    inbox: lead::Inbox,
+    /// Raised after each flush, which is what merging and a full buffer wait for.
+    flushes: watch::Sender<()>,
+    /// The views at recent `Verify` entries, and when each was taken.
+    marked: Mutex<VecDeque<(View, Instant)>>,
+}
+
+#[derive(Clone, Default)]
+struct Progress {
+    applied: LogPosition,
+    /// Why the store is not following the log, if it is not: `Copying` or `Failed`.
+    setback: Option<ReplicaState>,
+}
+
+impl Replica {
+    /// The replica once it has passed `fence`, or as it is now.
+    pub async fn view(&self, fence: Option<Fence>, patience: Duration) -> Result<View> {
+        let passed = |applied| fence.is_none_or(|fence| fence.is_passed_by(applied));
+        self.wait_until(passed, patience).await?;
+        Ok(self.store.view())
+    }
+
+    /// The replica as it was at the `Verify` entry at `index`.
+    pub async fn marked_view(&self, index: LogIndex, patience: Duration) -> Result<View> {
+        self.wait_until(|applied| applied.index >= index, patience).await?;
+        let mut marked = self.marked.lock();
+        let found = marked.iter().position(|(view, _)| view.position().index == index);
+        let view = found.and_then(|at| marked.remove(at)).map(|(view, _)| view);
+        view.ok_or_else(|| self.unavailable("has already moved past the position to compare"))
+    }
+
+    pub fn report(&self) -> ReplicaReport {
+        let (status, stats) = (self.group.status().borrow().clone(), self.store.stats());
+        let behind = status.committed.0.saturating_sub(stats.applied.0) > CATCHING_UP_BEYOND;
+        let state = match self.progress.borrow().setback.clone() {
+            Some(setback) => setback,
+            None if behind || status.leader.is_none() => ReplicaState::CatchingUp,
+            None if stats.foreign_segments > 0 => ReplicaState::Sorting,
+            None => ReplicaState::Ready,
+        };
+        ReplicaReport {
+            partition: self.partition.id,
+            state,
+            leader: status.leading,
+            first_index: status.first_index,
+            committed: status.committed,
+            stats,
+        }
+    }
+
+    async fn wait_until(
+        &self,
+        reached: impl Fn(LogPosition) -> bool,
+        patience: Duration,
+    ) -> Result<()> {
+        let mut progress = self.progress.subscribe();
+        let settled = progress.wait_for(|now| now.setback.is_some() || reached(now.applied));
+        let Ok(Ok(now)) = tokio::time::timeout(patience, settled).await else {
+            return Err(self.unavailable("is too far behind its log"));
+        };
+        match &now.setback {
+            None => Ok(()),
+            Some(ReplicaState::Failed(why)) => Err(self.unavailable(&format!("has failed: {why}"))),
+            Some(_) => Err(self.unavailable("is copying a checkpoint")),
+        }
+    }
+
+    fn unavailable(&self, why: &str) -> Error {
+        ErrorKind::Unavailable
+            .error(format!("the replica of partition {} {why}", self.partition.id))
+    }
+
+    /// Takes the store out of service. The member keeps voting, since its log is unharmed.
+    fn fail(&self, error: &Error) {
+        tracing::error!("the replica of partition {} has failed: {error}", self.partition.id);
+        self.progress
+            .send_modify(|now| now.setback = Some(ReplicaState::Failed(error.to_string())));
+    }
+}

@@ -1,0 +1,86 @@
+//! A node's three sets of threads.
+//!
+//! Heartbeats, stamps and fences must never wait for a scan or a sort, or a heavy query would cause
+//! an election. So each kind of work has a runtime to itself. (The log's driver has its own threads.)
+
+use std::io;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Semaphore;
+
+/// DataFusion recurses over plans and expressions.
+const QUERY_STACK_BYTES: usize = 8 << 20;
+
+pub(crate) struct Threads {
+    /// Peers, stamps and fences: many small tasks that never compute for long.
+    pub control: Handle,
+    /// Clients and queries.
+    pub queries: Handle,
+    /// Merges and audits, at a lower priority than everything else.
+    pub background: Handle,
+    runtimes: Vec<Runtime>,
+}
+
+impl Threads {
+    pub fn start(cores: usize) -> io::Result<Self> {
+        let runtime = |name: &str, workers: usize| {
+            let mut builder = Builder::new_multi_thread();
+            builder.enable_all().thread_name(name).worker_threads(workers);
+            builder
+        };
+        let control = runtime("control", (cores / 4).clamp(2, 4)).build()?;
+        let queries = runtime("query", cores).thread_stack_size(QUERY_STACK_BYTES).build()?;
+        let background = runtime("background", 1).on_thread_start(step_aside).build()?;
+        Ok(Self {
+            control: control.handle().clone(),
+            queries: queries.handle().clone(),
+            background: background.handle().clone(),
+            runtimes: vec![control, queries, background],
+        })
+    }
+}
+
+impl Drop for Threads {
+    /// Nothing needs to be finished: a node survives being killed at any moment.
+    fn drop(&mut self) {
+        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Only Linux has a priority for each thread; elsewhere this would lower the whole process.
+fn step_aside() {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(5);
+    }
+}
+
+/// Runs blocking jobs of one kind, a few at a time. That bounds their memory as well.
+pub(crate) struct Pool {
+    runtime: Handle,
+    slots: std::sync::Arc<Semaphore>,
+}
+
+impl Pool {
+    pub fn new(runtime: &Handle, slots: usize) -> Self {
+        Self { runtime: runtime.clone(), slots: Semaphore::new(slots).into() }
+    }
+
+    pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
+        finish(self.runtime.spawn_blocking(move || (job(), slot).0)).await
+    }
+}
+
+/// Runs a job that computes or waits for the disk, off the async threads of the current runtime.
+pub(crate) async fn blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    finish(tokio::task::spawn_blocking(job)).await
+}
+
+/// Waits for a task, and shares its fate.
+pub(crate) async fn finish<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(outcome) => outcome,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_shutting_down)) => std::future::pending().await,
+    }
+}

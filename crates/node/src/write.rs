@@ -1,0 +1,194 @@
+//! A statement's rows, from the node that took them to their partitions' leaders.
+//!
+//! The rows are split into one write for each partition, and all are sent at once. A write is sent
+//! again until a leader confirms it, always under the same [`WriteId`], so that a late copy can never
+//! undo a correction that came after it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use trefoil_catalog::{Partition, TableEntry};
+use trefoil_model::{EncodedRows, ErrorKind, Result, Rows, Stamp, TableId, TimeRange, WriteId};
+
+use crate::catalog::client::CatalogClient;
+use crate::net::call::MAX_MESSAGE_BYTES;
+use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
+use crate::replica::lead::Save;
+use crate::threads::blocking;
+
+const WRITES_AT_ONCE: usize = 256;
+/// Fewer rows than this are encoded in less time than it takes to find a thread for it.
+const ENCODE_IN_PLACE_BELOW: usize = 4096;
+/// How long before a window ends, at most, the next one is opened.
+const OPEN_AHEAD: Duration = Duration::from_secs(600);
+
+pub(crate) struct Writer {
+    catalog: Arc<CatalogClient>,
+    leaders: Arc<Leaders>,
+    ledger: Mutex<Ledger>,
+    /// One window is opened at a time, so that a crowd of writers asks for it once.
+    opening: tokio::sync::Mutex<()>,
+}
+
+impl Writer {
+    pub fn new(catalog: Arc<CatalogClient>, leaders: Arc<Leaders>) -> Arc<Self> {
+        let ledger = Mutex::new(Ledger { writer: rand::random(), ..Ledger::default() });
+        Arc::new(Self { catalog, leaders, ledger, opening: Default::default() })
+    }
+
+    /// Saves rows whose times the table accepts at `now`.
+    pub async fn write(self: Arc<Self>, now: Stamp, table: TableId, rows: Rows) -> Result<()> {
+        let entry = self.table(table)?;
+        let windows = rows.windows(&entry.table);
+        let entry = self.open_windows(entry, &windows).await?;
+        self.open_ahead(&entry, &windows, now);
+
+        let total = rows.len();
+        let writes = if total < ENCODE_IN_PLACE_BELOW {
+            encode(&entry, rows)?
+        } else {
+            blocking(move || encode(&entry, rows)).await?
+        };
+        let save = |(partition, count, rows)| self.clone().save(partition, count, rows);
+        let outcomes = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
+        outcome_of_statement(outcomes.collect().await, total)
+    }
+
+    fn table(&self, table: TableId) -> Result<Arc<TableEntry>> {
+        let entry = self.catalog.copy.get().tables.get(&table).cloned();
+        entry.ok_or_else(|| ErrorKind::UndefinedTable.error("the table has been dropped"))
+    }
+
+    /// The table once it has all these windows.
+    async fn open_windows(
+        &self,
+        mut entry: Arc<TableEntry>,
+        windows: &[TimeRange],
+    ) -> Result<Arc<TableEntry>> {
+        let mut missing = windows.to_vec();
+        missing.retain(|window| !entry.windows.contains_key(&window.first));
+        if missing.is_empty() {
+            return Ok(entry);
+        }
+        // Checked as a whole, so that a statement which cannot fit does not use up the room.
+        self.catalog.copy.get().check_room(missing.len() * entry.table.shards as usize)?;
+        for window in missing {
+            let _turn = self.opening.lock().await;
+            if !self.table(entry.id)?.windows.contains_key(&window.first) {
+                self.catalog.open_window(entry.id, window.first).await?;
+            }
+            entry = self.table(entry.id)?;
+        }
+        Ok(entry)
+    }
+
+    /// Opens the next window while the present one is being written, so that midnight is no event.
+    fn open_ahead(self: &Arc<Self>, entry: &Arc<TableEntry>, written: &[TimeRange], now: Stamp) {
+        let table = &entry.table;
+        let soon = table.window_of(now.plus(OPEN_AHEAD.min(table.time_window / 4)).0);
+        if written.contains(&table.window_of(now.0))
+            && !entry.windows.contains_key(&soon.first)
+            && self.opening.try_lock().is_ok()
+        {
+            let (writer, entry) = (self.clone(), entry.clone());
+            // If it fails, the first write that needs the window will try again, and hear why.
+            tokio::spawn(async move { writer.open_windows(entry, &[soon]).await });
+        }
+    }
+
+    /// Returns the number of rows saved.
+    async fn save(
+        self: Arc<Self>,
+        partition: Arc<Partition>,
+        count: usize,
+        rows: EncodedRows,
+    ) -> Result<usize, Unconfirmed> {
+        let id = self.ledger.lock().begin();
+        let save = Save { partition: partition.id, id, rows };
+        let outcome = self.leaders.ask(&Electorate::from(&*partition), &save).await;
+        self.ledger.lock().settle(id);
+        outcome.map(|()| count)
+    }
+}
+
+/// One write for each partition: where it goes, how many rows it has, and the rows.
+fn encode(entry: &TableEntry, rows: Rows) -> Result<Vec<(Arc<Partition>, usize, EncodedRows)>> {
+    let partitions = |window: i64| &entry.windows[&window].partitions;
+    let write = |((window, shard), rows): ((i64, u32), Rows)| {
+        let encoded = rows.encode()?;
+        if encoded.size() > MAX_MESSAGE_BYTES / 2 {
+            return Err(ErrorKind::TooLarge.error("the statement's rows are too large for the log"));
+        }
+        Ok((partitions(window)[shard as usize].clone(), rows.len(), encoded))
+    };
+    let split = rows.split(&entry.table, |window| partitions(window).len() as u32);
+    split.into_iter().map(write).collect()
+}
+
+/// A statement is refused only if none of its writes can have been saved.
+fn outcome_of_statement(writes: Vec<Result<usize, Unconfirmed>>, rows: usize) -> Result<()> {
+    let saved: usize = writes.iter().flatten().sum();
+    let failures = writes.into_iter().filter_map(Result::err);
+    match failures.max_by_key(|failure| failure.maybe_done) {
+        None => Ok(()),
+        Some(failure) if saved == 0 => Err(failure.into_outcome()),
+        Some(failure) => Err(ErrorKind::OutcomeUnknown
+            .error(format!("at least {saved} of {rows} rows are saved, but {}", failure.error))),
+    }
+}
+
+/// Numbers this node's writes, and knows which of them it is still waiting for.
+#[derive(Default)]
+struct Ledger {
+    writer: u64,
+    next: u64,
+    waiting: BTreeSet<u64>,
+}
+
+impl Ledger {
+    fn begin(&mut self) -> WriteId {
+        let sequence = self.next;
+        self.next += 1;
+        self.waiting.insert(sequence);
+        let settled_below = *self.waiting.first().expect("one was just added");
+        WriteId { writer: self.writer, sequence, settled_below }
+    }
+
+    fn settle(&mut self, id: WriteId) {
+        self.waiting.remove(&id.sequence);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_statement_is_refused_only_if_nothing_can_have_been_saved() {
+        use ErrorKind::{OutcomeUnknown, Unavailable};
+        let failed = |maybe_done| Err(Unconfirmed { maybe_done, error: Unavailable.error("gone") });
+        for (writes, expected) in [
+            (vec![], None),
+            (vec![Ok(1), Ok(2)], None),
+            (vec![failed(false), failed(false)], Some(Unavailable)),
+            (vec![failed(true), failed(false)], Some(OutcomeUnknown)),
+            (vec![failed(false), Ok(2)], Some(OutcomeUnknown)),
+        ] {
+            assert_eq!(outcome_of_statement(writes, 3).err().map(|error| error.kind), expected);
+        }
+    }
+
+    #[test]
+    fn a_write_that_is_still_waited_for_is_never_declared_settled() {
+        let mut ledger = Ledger::default();
+        let (slow, quick) = (ledger.begin(), ledger.begin());
+        ledger.settle(quick);
+        let next = ledger.begin();
+        assert_eq!(next.settled_below, slow.sequence);
+        ledger.settle(slow);
+        assert_eq!(ledger.begin().settled_below, next.sequence);
+    }
+}
