@@ -1,0 +1,170 @@
+//! One value column in memory, in one form for every type.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, PrimitiveArray, StringViewBuilder,
+};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{Float32Type, Float64Type, Int16Type, Int32Type, Int64Type};
+use trefoil_model::{ColumnType, ErrorKind, Result, Table};
+
+/// A value of each of some rows.
+///
+/// A cell is 64 bits: an integer or a boolean sign-extended, a float's own bits, or the offset and
+/// length of some text. A null is zero. Floats are never handled as floats, so no NaN changes.
+#[derive(Clone, Debug)]
+pub struct Cells {
+    /// Which of [`Table::values`] this is.
+    pub value: usize,
+    pub ty: ColumnType,
+    pub bits: Vec<u64>,
+    /// Ends at the last null, so that a column without any pays nothing.
+    nulls: Vec<bool>,
+    text: Vec<u8>,
+}
+
+impl Cells {
+    pub fn new(table: &Table, value: usize) -> Self {
+        let ty = table.columns[table.values[value]].ty;
+        Self { value, ty, bits: Vec::new(), nulls: Vec::new(), text: Vec::new() }
+    }
+
+    /// An empty column like this one.
+    pub fn emptied(&self) -> Self {
+        Self { bits: Vec::new(), nulls: Vec::new(), text: Vec::new(), ..*self }
+    }
+
+    pub fn clear(&mut self) {
+        self.bits.clear();
+        self.nulls.clear();
+        self.text.clear();
+    }
+
+    pub fn has_nulls(&self) -> bool {
+        !self.nulls.is_empty()
+    }
+
+    #[inline]
+    pub fn is_null(&self, row: usize) -> bool {
+        self.nulls.get(row) == Some(&true)
+    }
+
+    pub fn set_null(&mut self, row: usize) {
+        if self.nulls.len() <= row {
+            self.nulls.resize(row + 1, false);
+        }
+        self.nulls[row] = true;
+        self.bits[row] = 0;
+    }
+
+    pub fn text(&self, row: usize) -> &[u8] {
+        let bits = self.bits[row];
+        &self.text[(bits >> 32) as usize..][..bits as u32 as usize]
+    }
+
+    pub fn text_bytes(&self) -> usize {
+        self.text.len()
+    }
+
+    pub fn push_text(&mut self, text: &[u8]) {
+        let end = u32::try_from(self.text.len() + text.len());
+        assert!(end.is_ok(), "buffers, segments and writes are all far below 4 GiB");
+        self.bits.push((self.text.len() as u64) << 32 | text.len() as u64);
+        self.text.extend_from_slice(text);
+    }
+
+    /// Whether a cell is bit for bit the same as one of `other`.
+    pub fn same(&self, row: usize, other: &Self, other_row: usize) -> bool {
+        self.is_null(row) == other.is_null(other_row)
+            && match self.ty {
+                ColumnType::Text => self.text(row) == other.text(other_row),
+                _ => self.bits[row] == other.bits[other_row],
+            }
+    }
+
+    /// Appends these rows of `other`.
+    pub fn extend(&mut self, other: &Self, rows: impl Iterator<Item = usize> + Clone) {
+        let start = self.bits.len();
+        match self.ty {
+            ColumnType::Text => rows.clone().for_each(|row| self.push_text(other.text(row))),
+            _ => self.bits.extend(rows.clone().map(|row| other.bits[row])),
+        }
+        if other.has_nulls() {
+            let nulls = (start..).zip(rows).filter(|&(_, row)| other.is_null(row));
+            nulls.for_each(|(at, _)| self.set_null(at));
+        }
+    }
+
+    /// Appends an array of the column's Arrow type.
+    pub fn extend_from_arrow(&mut self, array: &dyn Array) {
+        fn bits<T: ArrowPrimitiveType>(
+            array: &dyn Array,
+            of: fn(T::Native) -> u64,
+        ) -> impl Iterator<Item = u64> {
+            array.as_primitive::<T>().values().iter().map(move |&value| of(value))
+        }
+
+        let start = self.bits.len();
+        match self.ty {
+            ColumnType::Float64 => self.bits.extend(bits::<Float64Type>(array, f64::to_bits)),
+            ColumnType::Float32 => {
+                self.bits.extend(bits::<Float32Type>(array, |value| value.to_bits().into()));
+            }
+            ColumnType::Int64 => self.bits.extend(bits::<Int64Type>(array, |value| value as u64)),
+            ColumnType::Int32 => self.bits.extend(bits::<Int32Type>(array, |value| value as u64)),
+            ColumnType::Int16 => self.bits.extend(bits::<Int16Type>(array, |value| value as u64)),
+            ColumnType::Boolean => {
+                self.bits.extend(array.as_boolean().values().iter().map(u64::from));
+            }
+            ColumnType::Text => {
+                for text in array.as_string_view() {
+                    self.push_text(text.unwrap_or_default().as_bytes());
+                }
+            }
+            ColumnType::Timestamp => unreachable!("only the time column is a timestamp"),
+        }
+        if array.null_count() > 0 {
+            let nulls = (0..array.len()).filter(|&row| array.is_null(row));
+            nulls.for_each(|row| self.set_null(start + row));
+        }
+    }
+
+    pub fn into_arrow(mut self) -> Result<ArrayRef> {
+        fn array<T: ArrowPrimitiveType>(
+            bits: Vec<u64>,
+            nulls: Option<NullBuffer>,
+            of: impl Fn(u64) -> T::Native,
+        ) -> ArrayRef {
+            Arc::new(PrimitiveArray::<T>::new(bits.into_iter().map(of).collect(), nulls))
+        }
+
+        let nulls = self.has_nulls().then(|| {
+            self.nulls.resize(self.bits.len(), false);
+            self.nulls.iter().map(|null| !null).collect::<NullBuffer>()
+        });
+        Ok(match self.ty {
+            ColumnType::Float64 => array::<Float64Type>(self.bits, nulls, f64::from_bits),
+            ColumnType::Float32 => {
+                array::<Float32Type>(self.bits, nulls, |bits| f32::from_bits(bits as u32))
+            }
+            ColumnType::Int64 => array::<Int64Type>(self.bits, nulls, |bits| bits as i64),
+            ColumnType::Int32 => array::<Int32Type>(self.bits, nulls, |bits| bits as i32),
+            ColumnType::Int16 => array::<Int16Type>(self.bits, nulls, |bits| bits as i16),
+            ColumnType::Boolean => {
+                let values = self.bits.iter().map(|&bits| bits != 0).collect();
+                Arc::new(BooleanArray::new(values, nulls))
+            }
+            ColumnType::Text => {
+                let mut builder = StringViewBuilder::with_capacity(self.bits.len());
+                for row in 0..self.bits.len() {
+                    let text = str::from_utf8(self.text(row))
+                        .map_err(|_| ErrorKind::Corrupt.error("stored text is not UTF-8"))?;
+                    builder.append_option((!self.is_null(row)).then_some(text));
+                }
+                Arc::new(builder.finish())
+            }
+            ColumnType::Timestamp => unreachable!("only the time column is a timestamp"),
+        })
+    }
+}

@@ -1,0 +1,63 @@
+//! Copying a replica: one end pins its files, and the other adopts copies of them as they are.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use trefoil_model::{LogPosition, Result, Table};
+
+use crate::audit::audit;
+use crate::directory::{Directory, Kind, MANIFEST, StoredFile, failed, seal, unreadable};
+use crate::manifest::Manifest;
+use crate::version::Version;
+use crate::writers::Writers;
+
+/// The files of a replica at one log position. They stay on disk, unchanged, until it is dropped.
+pub struct Checkpoint {
+    /// A copy, since the replica's own is replaced at every flush.
+    manifest: StoredFile,
+    version: Version,
+}
+
+impl Checkpoint {
+    /// Pins the flushed part of `version`, given the writers as they then were.
+    pub(crate) fn new(directory: &Directory, version: &Version, writers: &Writers) -> Result<Self> {
+        let manifest = directory.claim(Kind::Checkpoint);
+        let bytes = seal(&Manifest::of(version, writers));
+        fs::write(&manifest.path, bytes).map_err(failed(&manifest.path))?;
+        Ok(Self { manifest, version: Version { buffer: Vec::new(), ..version.clone() } })
+    }
+
+    /// The last entry that the files cover.
+    pub fn position(&self) -> LogPosition {
+        self.version.flushed.position
+    }
+
+    /// The name that each file must have in the staging directory, and where to read it.
+    pub fn files(&self) -> Vec<(String, PathBuf)> {
+        let named = |file: &StoredFile| {
+            let name = file.path.file_name().unwrap_or_default().to_string_lossy();
+            (name.into_owned(), file.path.clone())
+        };
+        let manifest = (MANIFEST.to_owned(), self.manifest.path.clone());
+        self.version.files().map(named).chain([manifest]).collect()
+    }
+}
+
+/// Links the files in `staging` into `directory` under new numbers, durably, and checks every row
+/// of them. They are removed again unless a manifest comes to name them.
+pub(crate) fn adopt(
+    directory: &Directory,
+    staging: &Path,
+    table: &Arc<Table>,
+) -> Result<(Version, Writers)> {
+    let manifest = Manifest::read_of(&staging.join(MANIFEST), table)?;
+    let version = manifest.load(|kind, number| {
+        let (source, file) = (staging.join(kind.name(number)), directory.claim(kind));
+        fs::hard_link(&source, &file.path).map_err(unreadable(&source))?;
+        directory.sync(&File::open(&file.path).map_err(failed(&file.path))?, &file.path)?;
+        Ok(file)
+    })?;
+    audit(&version)?;
+    Ok((version, manifest.writers))
+}

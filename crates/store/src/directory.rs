@@ -1,0 +1,215 @@
+//! A replica's files: how they are named, made durable, checked and removed.
+//!
+//! Every file but the manifest has a number that is never used twice, and never changes once
+//! written. It is removed when the manifest no longer names it and its last reader has let go.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trefoil_model::{Error, ErrorKind, Result};
+
+use crate::wire::{Cursor, put_compressed};
+
+/// What every file begins with. The last byte is the version of the format.
+pub const MAGIC: [u8; 8] = *b"trefoil\x01";
+pub const MANIFEST: &str = "manifest";
+const NEXT_MANIFEST: &str = "manifest.next";
+
+/// The kinds of numbered file.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Segment,
+    Series,
+    /// A copy of the manifest, for a peer to fetch.
+    Checkpoint,
+}
+
+impl Kind {
+    pub fn name(self, number: u64) -> String {
+        let extension = match self {
+            Self::Segment => "segment",
+            Self::Series => "series",
+            Self::Checkpoint => "checkpoint",
+        };
+        format!("{number:08}.{extension}")
+    }
+
+    /// The number in `name`, if it is the name of a file of any kind.
+    fn number_in(name: &str) -> Option<u64> {
+        let number = name.split_once('.')?.0.parse().ok()?;
+        let kinds = [Self::Segment, Self::Series, Self::Checkpoint];
+        kinds.iter().any(|kind| kind.name(number) == name).then_some(number)
+    }
+}
+
+/// A claim on a numbered file. Dropping it removes the file, unless the manifest names it.
+pub struct StoredFile {
+    pub number: u64,
+    pub path: PathBuf,
+    in_manifest: AtomicBool,
+}
+
+impl StoredFile {
+    /// A file that the manifest in `dir` names.
+    pub fn listed(dir: &Path, kind: Kind, number: u64) -> Self {
+        Self { number, path: dir.join(kind.name(number)), in_manifest: true.into() }
+    }
+
+    pub fn set_in_manifest(&self, named: bool) {
+        self.in_manifest.store(named, Ordering::Relaxed);
+    }
+}
+
+impl Drop for StoredFile {
+    fn drop(&mut self) {
+        if !*self.in_manifest.get_mut() {
+            // What cannot be removed now is an orphan for the next open.
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+/// The directory that holds one replica.
+pub struct Directory {
+    pub path: PathBuf,
+    next_number: AtomicU64,
+    poison: OnceLock<Error>,
+}
+
+impl Directory {
+    /// Opens or creates the directory, and lists its numbered files.
+    pub fn open(path: &Path) -> Result<(Self, Vec<(u64, PathBuf)>)> {
+        fs::create_dir_all(path).map_err(failed(path))?;
+        let mut files = Vec::new();
+        for entry in fs::read_dir(path).map_err(failed(path))? {
+            let entry = entry.map_err(failed(path))?;
+            if let Some(number) = entry.file_name().to_str().and_then(Kind::number_in) {
+                files.push((number, entry.path()));
+            }
+        }
+        let next = files.iter().map(|(number, _)| number + 1).max().unwrap_or(1);
+        Ok((Self { path: path.into(), next_number: next.into(), poison: OnceLock::new() }, files))
+    }
+
+    /// Claims a name that no file has.
+    pub fn claim(&self, kind: Kind) -> StoredFile {
+        let file =
+            StoredFile::listed(&self.path, kind, self.next_number.fetch_add(1, Ordering::Relaxed));
+        file.set_in_manifest(false);
+        file
+    }
+
+    /// Fails if an earlier failure has left it unknown what the disk holds.
+    pub fn check_healthy(&self) -> Result<()> {
+        self.poison.get().map_or(Ok(()), |error| Err(error.clone()))
+    }
+
+    /// Makes a file or a directory durable.
+    ///
+    /// After a failed fsync the kernel may drop the pages and report success the next time, so a
+    /// failure poisons the directory: nothing more is written until it is opened again.
+    pub fn sync(&self, file: &File, path: &Path) -> Result<()> {
+        file.sync_all().map_err(|error| self.poisoned(path, &error))
+    }
+
+    /// Writes a whole file durably. Its name is durable only once the manifest has been replaced.
+    pub fn write(&self, path: &Path, bytes: &[u8]) -> Result<()> {
+        let mut file = File::create(path).map_err(failed(path))?;
+        file.write_all(bytes).map_err(failed(path))?;
+        self.sync(&file, path)
+    }
+
+    /// Replaces the manifest, atomically and durably. `new_files` says whether it names any file
+    /// that the last one did not. After a failure the old one stands, or the directory is poisoned.
+    pub fn replace_manifest(&self, bytes: &[u8], new_files: bool) -> Result<()> {
+        self.check_healthy()?;
+        let (next, manifest) = (self.path.join(NEXT_MANIFEST), self.path.join(MANIFEST));
+        let directory = File::open(&self.path).map_err(failed(&self.path))?;
+        self.write(&next, bytes)?;
+        if new_files {
+            self.sync(&directory, &self.path)?;
+        }
+        fs::rename(&next, &manifest).map_err(|error| self.poisoned(&manifest, &error))?;
+        self.sync(&directory, &self.path)
+    }
+
+    /// Makes the directory's own name durable.
+    pub fn sync_parent(&self) -> Result<()> {
+        let parent = self.path.join("..");
+        self.sync(&File::open(&parent).map_err(failed(&parent))?, &parent)
+    }
+
+    fn poisoned(&self, path: &Path, error: &io::Error) -> Error {
+        let message = format!("{} could not be made durable: {error}", path.display());
+        self.poison.get_or_init(|| ErrorKind::Io.error(message)).clone()
+    }
+}
+
+/// Says which file an operation failed on.
+pub fn failed(path: &Path) -> impl Fn(io::Error) -> Error + '_ {
+    move |error| Error::from(error).context(path.display())
+}
+
+/// As [`failed`], for reading a file that must be there, and whole.
+pub fn unreadable(path: &Path) -> impl Fn(io::Error) -> Error + '_ {
+    move |error| match error.kind() {
+        io::ErrorKind::NotFound => corrupt(path, "is missing"),
+        io::ErrorKind::UnexpectedEof => corrupt(path, "is cut short"),
+        _ => failed(path)(error),
+    }
+}
+
+pub fn corrupt(path: &Path, fault: &str) -> Error {
+    ErrorKind::Corrupt.error(format!("{} {fault}", path.display()))
+}
+
+pub fn check_magic(path: &Path, bytes: &[u8]) -> Result<()> {
+    if bytes.starts_with(&MAGIC) {
+        return Ok(());
+    }
+    Err(corrupt(path, "is damaged, or in a format that this version does not know"))
+}
+
+/// The bytes of a small file that holds `value`: the magic, the value compressed, and a checksum.
+pub fn seal(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = MAGIC.to_vec();
+    put_compressed(&mut bytes, &postcard::to_stdvec(value).expect("plain data serialises"));
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+/// Reads what [`seal`] made, and says how long the file is.
+pub fn unseal<T: DeserializeOwned>(path: &Path) -> Result<(T, u64)> {
+    let bytes = fs::read(path).map_err(unreadable(path))?;
+    check_magic(path, &bytes)?;
+    let decode = || {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then_some(())?;
+        let mut scratch = Vec::new();
+        let value = Cursor(body.get(MAGIC.len()..)?).compressed()?.expand(&mut scratch)?;
+        postcard::from_bytes(value.0).ok()
+    };
+    let value = decode().ok_or_else(|| corrupt(path, "fails its checksum"))?;
+    Ok((value, bytes.len() as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_saved_after_a_failed_fsync() {
+        let temp = tempfile::tempdir().unwrap();
+        let (directory, _) = Directory::open(temp.path()).unwrap();
+        // A pipe refuses fsync.
+        let pipe = File::from(std::os::fd::OwnedFd::from(io::pipe().unwrap().1));
+        assert!(directory.sync(&pipe, Path::new("pipe")).is_err());
+        assert_eq!(directory.replace_manifest(b"", false).unwrap_err().kind, ErrorKind::Io);
+        assert!(!temp.path().join(MANIFEST).exists());
+    }
+}

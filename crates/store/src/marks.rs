@@ -1,0 +1,109 @@
+//! Notes that rows which cannot be changed have been replaced.
+//!
+//! A mark names its row by key, not by position. That is enough, because a chunk or a segment holds
+//! at most one row of a key that was live when it was made. It is also what lets a flush or a merge
+//! run while writes go on: the marks made meanwhile move to its output as they are.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, Result, Stamp};
+
+use crate::bitset::BitSet;
+use crate::rowset::{Life, RowSet};
+
+/// The row of this time and series was replaced at this stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    pub time: i64,
+    pub series: u32,
+    pub until: Stamp,
+}
+
+/// The marks on one chunk or segment, sorted. Cheap to clone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Marks(Arc<[Mark]>);
+
+impl FromIterator<Mark> for Marks {
+    fn from_iter<I: IntoIterator<Item = Mark>>(marks: I) -> Self {
+        let mut marks: Vec<Mark> = marks.into_iter().collect();
+        marks.sort();
+        Self(marks.into())
+    }
+}
+
+impl Marks {
+    pub fn iter(&self) -> impl Iterator<Item = Mark> + '_ {
+        self.0.iter().copied()
+    }
+
+    /// The marks that had been made by `stamp`.
+    pub fn as_of(&self, stamp: Stamp) -> impl Iterator<Item = Mark> + '_ {
+        self.iter().filter(move |mark| mark.until <= stamp)
+    }
+
+    /// When the row with this key was replaced, if it is marked.
+    #[inline]
+    pub fn until(&self, time: i64, series: u32) -> Option<Stamp> {
+        let found = self.0.binary_search_by_key(&(time, series), |mark| (mark.time, mark.series));
+        found.ok().map(|at| self.0[at].until)
+    }
+
+    /// Whether the row with this key had been replaced by `stamp`.
+    #[inline]
+    pub fn hide(&self, time: i64, series: u32, stamp: Stamp) -> bool {
+        self.until(time, series).is_some_and(|until| until <= stamp)
+    }
+
+    /// The series that have a mark.
+    pub fn series(&self) -> BitSet {
+        let bound = self.iter().map(|mark| mark.series as usize + 1).max().unwrap_or(0);
+        BitSet::of(bound, self.iter().map(|mark| mark.series))
+    }
+
+    /// Writes the marks made by `stamp` into the lives of the rows that they are on, which are
+    /// those of `rows` from `start`.
+    pub fn absorb(&self, stamp: Stamp, rows: &mut RowSet, start: usize) -> Result<()> {
+        let expected = self.as_of(stamp).count();
+        if expected == 0 {
+            return Ok(());
+        }
+        let (marked, mut found) = (self.series(), 0);
+        for row in start..rows.len() {
+            if marked.contains(rows.series[row])
+                && let Some(until) = self.until(rows.times[row], rows.series[row])
+                && until <= stamp
+                && !rows.life_of(row).is_replaced()
+            {
+                rows.life[row] = rows.add_life(Life { until, ..rows.life_of(row) });
+                found += 1;
+            }
+        }
+        if found == expected {
+            return Ok(());
+        }
+        Err(ErrorKind::Corrupt.error(format!("{expected} replacements fit {found} stored rows")))
+    }
+}
+
+/// A chunk or a segment, with the marks that it had at one log position.
+pub struct Marked<T> {
+    pub data: Arc<T>,
+    pub marks: Marks,
+}
+
+impl<T> Marked<T> {
+    pub fn new(data: T) -> Self {
+        Self { data: Arc::new(data), marks: Marks::default() }
+    }
+
+    pub fn add(&mut self, marks: impl IntoIterator<Item = Mark>) {
+        self.marks = self.marks.iter().chain(marks).collect();
+    }
+}
+
+impl<T> Clone for Marked<T> {
+    fn clone(&self) -> Self {
+        Self { data: Arc::clone(&self.data), marks: self.marks.clone() }
+    }
+}

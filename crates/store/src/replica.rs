@@ -1,0 +1,349 @@
+//! A replica, and how applying, flushing and merging stay out of one another's way.
+//!
+//! Flushes and merges do their long work on a version that nobody can change, holding no lock that
+//! applying or scanning needs. Then they *commit*: they save a manifest, and make the same edit to
+//! the current version, handing the marks that were made meanwhile to their new segments.
+//!
+//! Locks are taken in the order in which the fields are declared.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use foldhash::HashSet;
+use parking_lot::{Mutex, RwLock};
+use trefoil_model::{Layout, LogPosition, ReplicaStats, Result, Stamp, Table};
+
+use crate::apply::Applier;
+use crate::checkpoint::{self, Checkpoint};
+use crate::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, failed, seal};
+use crate::manifest::Manifest;
+use crate::marks::Marked;
+use crate::policy::{self, Candidate};
+use crate::rewrite::Rewriter;
+use crate::segment::Segment;
+use crate::version::{SeriesFile, Version};
+use crate::writers::Writers;
+use crate::{Options, View, Write};
+
+/// One copy of a partition, in one layout. All methods may be called concurrently.
+pub struct Replica {
+    directory: Directory,
+    layout: Layout,
+    options: Options,
+    merging: Mutex<()>,
+    flushing: Mutex<()>,
+    /// Held for a commit: whoever has it knows that the current version's files are the manifest's.
+    saved: Mutex<Saved>,
+    /// Held by whoever changes the current version.
+    applier: Mutex<Applier>,
+    current: RwLock<Arc<Version>>,
+    wants_merge: AtomicBool,
+}
+
+/// What the disk holds besides the current version's files.
+struct Saved {
+    has_manifest: bool,
+    /// As of the last flush.
+    writers: Writers,
+}
+
+impl Replica {
+    /// Opens the replica in `dir`, as of its last flush, or creates an empty one.
+    pub fn open(dir: &Path, table: Arc<Table>, layout: Layout, options: Options) -> Result<Self> {
+        assert!(options.block_rows > 0 && options.segment_bytes > 0, "sizes are positive");
+        let (directory, files) = Directory::open(dir)?;
+        let path = dir.join(MANIFEST);
+        let has_manifest = path.try_exists().map_err(failed(&path))?;
+        let (version, writers) = if has_manifest {
+            let manifest = Manifest::read_of(&path, &table)?;
+            (
+                manifest.load(|kind, number| Ok(StoredFile::listed(dir, kind, number)))?,
+                manifest.writers,
+            )
+        } else if files.is_empty() {
+            (Version::empty(table), Writers::default())
+        } else {
+            return Err(corrupt(&path, "is missing"));
+        };
+
+        let listed: HashSet<u64> = version.files().map(|file| file.number).collect();
+        let mut orphans = files.iter().filter(|(number, _)| !listed.contains(number)).peekable();
+        if orphans.peek().is_some() {
+            // A process that died may have left this manifest in place but not yet durable.
+            directory.sync(&fs::File::open(dir).map_err(failed(dir))?, dir)?;
+            orphans.try_for_each(|(_, orphan)| fs::remove_file(orphan).map_err(failed(orphan)))?;
+        }
+
+        let replica = Self {
+            directory,
+            layout,
+            options,
+            merging: Mutex::default(),
+            flushing: Mutex::default(),
+            applier: Mutex::new(Applier::new(&version, writers.clone())),
+            saved: Mutex::new(Saved { has_manifest, writers }),
+            current: RwLock::new(Arc::new(version)),
+            wants_merge: AtomicBool::default(),
+        };
+        replica.reconsider_merging();
+        Ok(replica)
+    }
+
+    /// Applies the next entry of the log: a write, or one that only moves the position.
+    ///
+    /// An entry that has been applied already changes nothing, and neither does a failure.
+    pub fn apply(&self, position: LogPosition, write: Option<&Write>) -> Result<()> {
+        self.directory.check_healthy()?;
+        let mut applier = self.applier.lock();
+        let version = self.version();
+        if position.index <= version.applied.position.index {
+            return Ok(());
+        }
+        let change = write.map(|write| applier.resolve(&version, write, self.options.block_rows));
+        let change = change.transpose()?;
+        drop(version);
+
+        let mut current = self.current.write();
+        let version = Arc::make_mut(&mut current);
+        version.applied.position = position;
+        if let Some((write, change)) = write.zip(change) {
+            change.commit(version);
+            version.applied.stamp = write.stamp;
+            applier.writers.record(write.id);
+        }
+        Ok(())
+    }
+
+    /// The last entry applied.
+    pub fn applied(&self) -> LogPosition {
+        self.current.read().applied.position
+    }
+
+    /// The replica as it is now. Cheap, and unaffected by whatever happens next.
+    pub fn view(&self) -> View {
+        View(self.version())
+    }
+
+    /// Sizes and positions. Cheap.
+    pub fn stats(&self) -> ReplicaStats {
+        let version = self.version();
+        let segments = || version.segments.iter().map(|segment| &*segment.data);
+        let series_bytes = version.series_file.as_ref().map_or(0, |series| series.bytes);
+        ReplicaStats {
+            applied: version.applied.position.index,
+            flushed: version.flushed.position.index,
+            rows: version.applied.rows,
+            buffered_rows: version.buffer.iter().map(|chunk| chunk.data.rows.len() as u64).sum(),
+            bytes: segments().map(|segment| segment.index_extent.end()).sum::<u64>() + series_bytes,
+            series: version.dictionary.len() as u64,
+            segments: segments().count() as u64,
+            foreign_segments: segments().filter(|segment| self.is_foreign(segment)).count() as u64,
+            digest: version.applied.digest.0,
+        }
+    }
+
+    /// Whether the buffer is large enough to be worth a flush, whatever its age.
+    pub fn wants_flush(&self) -> bool {
+        self.current.read().buffer_bytes >= self.options.buffer_bytes
+    }
+
+    /// Whether flushing is so far behind that applying should wait for it.
+    pub fn is_full(&self) -> bool {
+        self.current.read().buffer_bytes / 2 >= self.options.buffer_bytes
+    }
+
+    /// Makes everything applied so far durable, and returns the position that it covers.
+    /// Applying and scanning go on meanwhile.
+    pub fn flush(&self) -> Result<LogPosition> {
+        self.directory.check_healthy()?;
+        let _flushing = self.flushing.lock();
+        let (frozen, writers) = {
+            let mut applier = self.applier.lock();
+            let version = self.version();
+            applier.frozen = version.buffer.len();
+            (version, applier.writers.clone())
+        };
+        let outcome = self.flush_frozen(&frozen, writers);
+        self.applier.lock().frozen = 0;
+        outcome.map(|()| frozen.applied.position)
+    }
+
+    fn flush_frozen(&self, frozen: &Version, writers: Writers) -> Result<()> {
+        if frozen.applied == frozen.flushed {
+            return Ok(());
+        }
+        let (mut segments, mut series_file) = (Vec::new(), frozen.series_file.clone());
+        if !frozen.buffer.is_empty() {
+            self.ensure_manifest(&mut self.saved.lock())?;
+            segments = self.rewriter(frozen, frozen.applied.stamp).flush(&frozen.buffer)?;
+            if series_file.as_ref().is_none_or(|file| file.series < frozen.dictionary.len()) {
+                let (bytes, series) = frozen.dictionary.to_file();
+                let file = self.directory.claim(Kind::Series);
+                self.directory.write(&file.path, &bytes)?;
+                series_file =
+                    Some(Arc::new(SeriesFile { file, series, bytes: bytes.len() as u64 }));
+            }
+        }
+        self.commit(Some(writers), |version, applier| {
+            let flushed: Vec<_> = version.buffer.drain(..frozen.buffer.len()).collect();
+            let marks = flushed.iter().flat_map(|chunk| chunk.marks.iter());
+            version.add_segments(&segments, frozen.applied.stamp, marks);
+            version.buffer_bytes -= frozen.buffer_bytes;
+            version.series_file.clone_from(&series_file);
+            version.flushed = frozen.applied;
+            if let Some(applier) = applier {
+                applier.frozen = 0;
+            }
+        })
+    }
+
+    /// Whether [`merge`](Self::merge) has anything to do. Cheap.
+    pub fn wants_merge(&self) -> bool {
+        self.wants_merge.load(Ordering::Relaxed)
+    }
+
+    /// Does one bounded piece of merging or re-sorting, and says whether there was any to do.
+    /// Applying, flushing and scanning go on meanwhile.
+    pub fn merge(&self) -> Result<bool> {
+        self.directory.check_healthy()?;
+        let _merging = self.merging.lock();
+        // The buffer is not needed, and should not outlive its flush.
+        let before = Version { buffer: Vec::new(), ..Version::clone(&self.version()) };
+        let Some(chosen) = self.next_merge(&before) else { return Ok(false) };
+        let inputs: Vec<&Marked<Segment>> = chosen.iter().map(|&at| &before.segments[at]).collect();
+        let outputs = self.rewriter(&before, before.flushed.stamp).merge(&inputs)?;
+
+        self.commit(None, |version, _| {
+            let is_input = |segment: &mut Marked<Segment>| {
+                inputs.iter().any(|input| Arc::ptr_eq(&input.data, &segment.data))
+            };
+            let merged: Vec<_> =
+                Arc::make_mut(&mut version.segments).extract_if(.., is_input).collect();
+            let marks = merged.iter().flat_map(|segment| segment.marks.iter());
+            version.add_segments(&outputs, before.flushed.stamp, marks);
+        })?;
+        Ok(true)
+    }
+
+    /// Flushes, and pins the files that make up the replica, for a peer to copy.
+    pub fn checkpoint(&self) -> Result<Checkpoint> {
+        self.flush()?;
+        let mut saved = self.saved.lock();
+        self.ensure_manifest(&mut saved)?;
+        Checkpoint::new(&self.directory, &self.version(), &saved.writers)
+    }
+
+    /// Replaces the whole replica, atomically and durably, by a peer's checkpoint whose files have
+    /// been copied into `staging`, a directory on the same file system. The files are checked first.
+    /// They keep the peer's order until merged. Earlier views stay readable.
+    ///
+    /// The caller removes `staging` afterwards, whatever the outcome.
+    pub fn install(&self, staging: &Path) -> Result<LogPosition> {
+        self.directory.check_healthy()?;
+        self.ensure_manifest(&mut self.saved.lock())?;
+        let (new, writers) = checkpoint::adopt(&self.directory, staging, &self.version().table)?;
+
+        let (_merging, _flushing) = (self.merging.lock(), self.flushing.lock());
+        self.commit(Some(writers.clone()), |version, applier| {
+            version.clone_from(&new);
+            if let Some(applier) = applier {
+                *applier = Applier::new(&new, writers.clone());
+            }
+        })?;
+        Ok(new.applied.position)
+    }
+
+    fn version(&self) -> Arc<Version> {
+        Arc::clone(&self.current.read())
+    }
+
+    fn rewriter<'a>(&'a self, version: &'a Version, stamp: Stamp) -> Rewriter<'a> {
+        let Self { directory, layout, options, .. } = self;
+        Rewriter { directory, layout, options, version, stamp }
+    }
+
+    /// A manifest comes before any other file, so that files without one mean damage.
+    fn ensure_manifest(&self, saved: &mut Saved) -> Result<()> {
+        if !saved.has_manifest {
+            let empty = Version::empty(Arc::clone(&self.version().table));
+            self.save(saved, &Manifest::of(&empty, &Writers::default()), false)?;
+        }
+        Ok(())
+    }
+
+    fn save(&self, saved: &mut Saved, manifest: &Manifest, new_files: bool) -> Result<()> {
+        if !saved.has_manifest {
+            self.directory.sync_parent()?;
+        }
+        self.directory.replace_manifest(&seal(manifest), new_files)?;
+        saved.has_manifest = true;
+        Ok(())
+    }
+
+    /// Makes an edit durable, and then visible.
+    ///
+    /// `edit` runs twice: on a copy, to find the manifest, and on the current version, with its
+    /// applier. Only entries are applied in between, and the manifest holds nothing of those.
+    fn commit(
+        &self,
+        writers: Option<Writers>,
+        edit: impl Fn(&mut Version, Option<&mut Applier>),
+    ) -> Result<()> {
+        let mut saved = self.saved.lock();
+        let before = self.version();
+        let mut after = Version::clone(&before);
+        edit(&mut after, None);
+        let numbers = |version: &Version| version.files().map(|file| file.number).collect();
+        let (old, new): (HashSet<u64>, HashSet<u64>) = (numbers(&before), numbers(&after));
+
+        let manifest = Manifest::of(&after, writers.as_ref().unwrap_or(&saved.writers));
+        let outcome = self.save(&mut saved, &manifest, !new.is_subset(&old));
+        // If it is unknown which manifest a crash would leave, the files of both must stay.
+        if outcome.is_ok() || self.directory.check_healthy().is_err() {
+            after.files().for_each(|file| file.set_in_manifest(true));
+        }
+        outcome?;
+        saved.writers = manifest.writers;
+        before.files().for_each(|file| file.set_in_manifest(new.contains(&file.number)));
+
+        {
+            let mut applier = self.applier.lock();
+            let mut version = Version::clone(&self.version());
+            edit(&mut version, Some(&mut applier));
+            *self.current.write() = Arc::new(version);
+        }
+        self.reconsider_merging();
+        Ok(())
+    }
+
+    fn is_foreign(&self, segment: &Segment) -> bool {
+        segment.index.layout.order != self.layout.order
+    }
+
+    /// The answer depends only on what is flushed, so it changes only at a commit.
+    fn reconsider_merging(&self) {
+        self.wants_merge.store(self.next_merge(&self.version()).is_some(), Ordering::Relaxed);
+    }
+
+    fn next_merge(&self, version: &Version) -> Option<Vec<usize>> {
+        let (stamp, slice) = (version.flushed.stamp, policy::slice_micros(&version.table));
+        let candidate = |segment: &Marked<Segment>| {
+            let index = &segment.data.index;
+            let all_expired = index.last_replaced <= stamp.horizon();
+            Candidate {
+                slice: index.time.first.div_euclid(slice),
+                stray: index.stray,
+                time: index.time.first.midpoint(index.time.last),
+                bytes: index.row_bytes,
+                rows: index.rows,
+                foreign: self.is_foreign(&segment.data),
+                marks: segment.marks.as_of(stamp).count() as u64,
+                expired_rows: if all_expired { index.replaced_rows } else { 0 },
+            }
+        };
+        let candidates: Vec<Candidate> = version.segments.iter().map(candidate).collect();
+        policy::next_merge(&candidates, self.options.segment_bytes as u64)
+    }
+}

@@ -1,0 +1,166 @@
+//! Rows in memory, as every part of the store passes them around.
+
+use trefoil_exact::Digest;
+use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
+
+use crate::cells::Cells;
+use crate::series::Dictionary;
+
+/// When a row was written, and when it was replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Life {
+    pub from: Stamp,
+    pub until: Stamp,
+}
+
+impl Life {
+    /// Stands for any stamp at or below the horizon: no snapshot can tell those apart.
+    pub const ALWAYS: Stamp = Stamp(i64::MIN);
+    /// The end of a row that has not been replaced.
+    pub const NEVER: Stamp = Stamp(i64::MAX);
+
+    pub fn starting(from: Stamp) -> Self {
+        Self { from, until: Self::NEVER }
+    }
+
+    pub fn is_replaced(self) -> bool {
+        self.until != Self::NEVER
+    }
+
+    #[inline]
+    pub fn covers(self, stamp: Stamp) -> bool {
+        self.from <= stamp && (stamp < self.until || !self.is_replaced())
+    }
+
+    /// What is left to know once the horizon is here: nothing, if no snapshot sees the row.
+    pub fn above(self, horizon: Stamp) -> Option<Self> {
+        let from = if self.from <= horizon { Self::ALWAYS } else { self.from };
+        (self.until > horizon).then_some(Self { from, ..self })
+    }
+}
+
+/// Rows in no particular order, column by column.
+#[derive(Clone, Debug)]
+pub struct RowSet {
+    pub series: Vec<u32>,
+    pub times: Vec<i64>,
+    /// Each row's position in `lives`. Empty in a scan's output, where every row is live.
+    pub life: Vec<u32>,
+    /// A whole write shares one life, so there are few.
+    pub lives: Vec<Life>,
+    /// All the table's values, or those that a scan wants.
+    pub values: Vec<Cells>,
+}
+
+impl RowSet {
+    /// No rows, with all of the table's values.
+    pub fn new(table: &Table) -> Self {
+        Self::of((0..table.values.len()).map(|value| Cells::new(table, value)).collect())
+    }
+
+    /// No rows, with these values.
+    pub fn of(values: Vec<Cells>) -> Self {
+        Self { series: Vec::new(), times: Vec::new(), life: Vec::new(), lives: Vec::new(), values }
+    }
+
+    /// No rows, with the same values as these.
+    pub fn emptied(&self) -> Self {
+        Self::of(self.values.iter().map(Cells::emptied).collect())
+    }
+
+    pub fn len(&self) -> usize {
+        self.series.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.series.clear();
+        self.times.clear();
+        self.life.clear();
+        self.lives.clear();
+        self.values.iter_mut().for_each(Cells::clear);
+    }
+
+    pub fn reserve(&mut self, rows: usize) {
+        self.series.reserve(rows);
+        self.times.reserve(rows);
+        self.values.iter_mut().for_each(|cells| cells.bits.reserve(rows));
+    }
+
+    /// The memory that `rows` such rows take, without their text.
+    pub fn fixed_bytes(&self, rows: usize) -> usize {
+        rows * (16 + 8 * self.values.len())
+    }
+
+    /// The memory that the rows take, as [`Options`](crate::Options) counts it.
+    pub fn bytes(&self) -> usize {
+        self.fixed_bytes(self.len()) + self.values.iter().map(Cells::text_bytes).sum::<usize>()
+    }
+
+    #[inline]
+    pub fn life_of(&self, row: usize) -> Life {
+        self.lives[self.life[row] as usize]
+    }
+
+    /// Adds a life for rows to refer to.
+    pub fn add_life(&mut self, life: Life) -> u32 {
+        if self.lives.last() != Some(&life) {
+            self.lives.push(life);
+        }
+        self.lives.len() as u32 - 1
+    }
+
+    /// Appends these rows of `other`, which has all the table's values, without their lives.
+    pub fn extend(&mut self, other: &Self, rows: impl Iterator<Item = usize> + Clone) {
+        self.series.extend(rows.clone().map(|row| other.series[row]));
+        self.times.extend(rows.clone().map(|row| other.times[row]));
+        for cells in &mut self.values {
+            cells.extend(&other.values[cells.value], rows.clone());
+        }
+    }
+
+    /// Appends all of `other`, lives included.
+    pub fn append(&mut self, other: &Self) {
+        self.extend(other, 0..other.len());
+        let shift = self.lives.len() as u32;
+        self.lives.extend(&other.lives);
+        self.life.extend(other.life.iter().map(|life| life + shift));
+    }
+
+    /// Whether a row's values are bit for bit those of a row of `other`.
+    pub fn same_values(&self, row: usize, other: &Self, other_row: usize) -> bool {
+        self.values.iter().zip(&other.values).all(|(own, other)| own.same(row, other, other_row))
+    }
+
+    /// The sum of these rows' digests, which depend on their tags, times and values alone.
+    ///
+    /// Replicas compare digests, so what is hashed can never change.
+    pub fn digest(&self, dictionary: &Dictionary, rows: impl IntoIterator<Item = usize>) -> Digest {
+        let series = dictionary.read();
+        let mut bytes = Vec::new();
+        let of_row = |row: usize| {
+            bytes.clear();
+            bytes.extend_from_slice(&series.hash(self.series[row]).to_le_bytes());
+            bytes.extend_from_slice(&self.times[row].to_le_bytes());
+            for cells in &self.values {
+                match cells.ty {
+                    ColumnType::Text => bytes.extend(Digest::of(cells.text(row)).0.to_le_bytes()),
+                    _ => bytes.extend_from_slice(&cells.bits[row].to_le_bytes()),
+                }
+            }
+            // All the above has one length, so the list of nulls cannot be mistaken for it.
+            for cells in self.values.iter().filter(|cells| cells.is_null(row)) {
+                bytes.push(cells.value as u8);
+            }
+            Digest::of(&bytes)
+        };
+        rows.into_iter().map(of_row).sum()
+    }
+}
+
+/// The least range that holds all of `times`.
+pub fn range_of(times: impl IntoIterator<Item = i64>) -> TimeRange {
+    times.into_iter().fold(TimeRange { first: i64::MAX, last: i64::MIN }, |range, time| TimeRange {
+        first: range.first.min(time),
+        last: range.last.max(time),
+    })
+}

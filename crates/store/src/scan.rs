@@ -1,0 +1,283 @@
+//! Views, and scans of them.
+//!
+//! A filter is resolved once, to a set of series. The block indexes then say which blocks could
+//! hold one of them in the time range. An estimate counts those blocks and a scan reads them, by
+//! the same code, so the router's figure is the true one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray};
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use trefoil_model::{
+    Audit, ColumnRole, ColumnType, Error, ErrorKind, Estimate, Filter, LogPosition, Result, Stamp,
+    TimeRange,
+};
+
+use crate::bitset::BitSet;
+use crate::cells::Cells;
+use crate::rowset::{Life, RowSet};
+use crate::segment::{Reader, Segment};
+use crate::series::{Ranking, Selection};
+use crate::version::Version;
+
+/// The blocks in a morsel.
+const MORSEL_BLOCKS: usize = 64;
+/// A batch ends with the block that brings it to this many rows or bytes.
+const BATCH_ROWS: usize = 6144;
+const BATCH_BYTES: usize = 4 << 20;
+
+/// Which rows a reader wants.
+pub struct Sieve {
+    /// Those that were live at this stamp,
+    pub stamp: Stamp,
+    /// lie in this range,
+    pub time: TimeRange,
+    /// and belong to one of these series, if any are named.
+    pub series: Option<Selection>,
+}
+
+impl Sieve {
+    fn new(version: &Version, stamp: Stamp, filter: &Filter) -> Self {
+        Self { stamp, time: filter.time, series: Selection::matching(&version.dictionary, filter) }
+    }
+
+    pub fn pruner<'a>(&'a self, version: &'a Version) -> Pruner<'a> {
+        Pruner { sieve: self, version, ranks: Vec::new() }
+    }
+}
+
+/// Finds the blocks that a sieve may want.
+pub struct Pruner<'a> {
+    sieve: &'a Sieve,
+    version: &'a Version,
+    /// The wanted ranks in each order met so far. There is one, unless some segments are foreign.
+    ranks: Vec<(Arc<Ranking>, BitSet)>,
+}
+
+impl Pruner<'_> {
+    pub fn blocks_of(&mut self, segment: &Segment) -> Vec<u32> {
+        let (time, order) = (self.sieve.time, &segment.index.layout.order);
+        if !segment.index.time.overlaps(time) {
+            return Vec::new();
+        }
+        let Some(selection) = &self.sieve.series else {
+            return segment.blocks_matching(time, None);
+        };
+        let at = self.ranks.iter().position(|(ranking, _)| ranking.order == *order);
+        let at = at.unwrap_or_else(|| {
+            let bounds = self.version.segments.iter().map(|other| other.data.index.series_bound);
+            let ranking =
+                self.version.dictionary.ranking(order, bounds.max().unwrap_or(0) as usize);
+            let ranks = selection.ranks(&ranking);
+            self.ranks.push((ranking, ranks));
+            self.ranks.len() - 1
+        });
+        let (ranking, ranks) = &self.ranks[at];
+        segment.blocks_matching(time, Some((ranking, ranks)))
+    }
+}
+
+/// Blocks to read.
+enum Piece {
+    /// Some blocks of the segment at this position.
+    Segment(usize, Vec<u32>),
+    /// The chunk at this position of the buffer.
+    Chunk(usize),
+}
+
+/// A replica at one log position.
+#[derive(Clone)]
+pub struct View(pub(crate) Arc<Version>);
+
+impl View {
+    /// The last entry that the view reflects.
+    pub fn position(&self) -> LogPosition {
+        self.0.applied.position
+    }
+
+    /// What a scan with this filter would read, from the indexes alone.
+    pub fn estimate(&self, filter: &Filter) -> Estimate {
+        let version = &self.0;
+        let sieve = Sieve::new(version, Life::NEVER, filter);
+        let mut estimate = Estimate::default();
+        for piece in self.pieces(&sieve) {
+            let (blocks, rows) = match piece {
+                Piece::Chunk(at) => (1, version.buffer[at].data.rows.len() as u64),
+                Piece::Segment(at, blocks) => {
+                    let all = &version.segments[at].data.index.blocks;
+                    let rows = blocks.iter().map(|&block| u64::from(all[block as usize].rows));
+                    (blocks.len() as u64, rows.sum())
+                }
+            };
+            estimate.blocks += blocks;
+            estimate.rows += rows;
+        }
+
+        // Suppose that rows are spread evenly over the series, and over each segment's time.
+        let segments = version.segments.iter().map(|segment| &segment.data.index);
+        let chunks =
+            version.buffer.iter().map(|chunk| (chunk.data.time, chunk.data.rows.len() as u64));
+        let in_time: f64 = (segments.clone().map(|index| (index.time, index.rows)).chain(chunks))
+            .filter(|(time, _)| time.overlaps(sieve.time))
+            .map(|(time, rows)| rows as f64 * length(time.intersect(sieve.time)) / length(time))
+            .sum();
+        let share = |series: Selection| series.len() as f64 / version.dictionary.len() as f64;
+        let matching = in_time * sieve.series.map_or(1.0, share);
+        estimate.matching_rows = (matching.ceil() as u64).min(estimate.rows);
+        estimate.total_blocks =
+            (segments.map(|index| index.blocks.len()).sum::<usize>() + version.buffer.len()) as u64;
+        estimate
+    }
+
+    /// Plans a scan of the rows that were live at `stamp` and pass `filter`, exactly.
+    ///
+    /// `columns` are positions in the table, in any order, possibly none. Batches have the
+    /// matching projection of [`Table::arrow_schema`](trefoil_model::Table::arrow_schema).
+    /// Refuses a stamp below the horizon.
+    pub fn scan(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Result<Vec<Morsel>> {
+        let horizon = self.0.applied.stamp.horizon();
+        if stamp < horizon {
+            let message = format!("snapshot {stamp} is older than the horizon, {horizon}");
+            return Err(ErrorKind::SnapshotTooOld.error(message));
+        }
+        let scan = Arc::new(Scan::new(&self.0, Sieve::new(&self.0, stamp, filter), columns)?);
+
+        let mut morsels: Vec<Morsel> = Vec::new();
+        let mut add = |piece: Piece, blocks: usize| {
+            if morsels.last().is_none_or(|last| last.blocks + blocks > MORSEL_BLOCKS) {
+                let scan = Arc::clone(&scan);
+                morsels.push(Morsel { scan, blocks: 0, pieces: VecDeque::new(), reading: None });
+            }
+            let morsel = morsels.last_mut().expect("one was just added if there was none");
+            morsel.blocks += blocks;
+            morsel.pieces.push_back(piece);
+        };
+        for piece in self.pieces(&scan.sieve) {
+            match piece {
+                Piece::Chunk(_) => add(piece, 1),
+                Piece::Segment(at, blocks) => {
+                    for blocks in blocks.chunks(MORSEL_BLOCKS) {
+                        add(Piece::Segment(at, blocks.to_vec()), blocks.len());
+                    }
+                }
+            }
+        }
+        Ok(morsels)
+    }
+
+    /// Recomputes the content from the files, bypassing every cache, and from the buffer. Fails
+    /// with `Corrupt` if a checksum is wrong or the result is not the digest that was kept.
+    pub fn audit(&self) -> Result<Audit> {
+        crate::audit::audit(&self.0)
+    }
+
+    fn pieces<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = Piece> + 'a {
+        let mut pruner = sieve.pruner(&self.0);
+        let segments = self.0.segments.iter().enumerate().filter_map(move |(at, segment)| {
+            let blocks = pruner.blocks_of(&segment.data);
+            (!blocks.is_empty()).then_some(Piece::Segment(at, blocks))
+        });
+        let chunks =
+            self.0.buffer.iter().enumerate().filter(|(_, chunk)| chunk.data.may_match(sieve));
+        segments.chain(chunks.map(|(at, _)| Piece::Chunk(at)))
+    }
+}
+
+fn length(time: TimeRange) -> f64 {
+    time.last.abs_diff(time.first) as f64 + 1.0
+}
+
+/// What the morsels of one scan share.
+struct Scan {
+    version: Arc<Version>,
+    sieve: Sieve,
+    schema: SchemaRef,
+    roles: Vec<ColumnRole>,
+    /// No rows, with the values that are wanted, each once.
+    blank: RowSet,
+}
+
+impl Scan {
+    fn new(version: &Arc<Version>, sieve: Sieve, columns: &[usize]) -> Result<Self> {
+        let table = &version.table;
+        let schema = Arc::new(table.arrow_schema().project(columns).map_err(bug)?);
+        let roles: Vec<ColumnRole> = columns.iter().map(|&column| table.role(column)).collect();
+        let values = (0..table.values.len()).filter(|&at| roles.contains(&ColumnRole::Value(at)));
+        let blank = RowSet::of(values.map(|value| Cells::new(table, value)).collect());
+        Ok(Self { version: Arc::clone(version), sieve, schema, roles, blank })
+    }
+
+    fn batch(&self, rows: RowSet) -> Result<RecordBatch> {
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        let times = TimestampMicrosecondArray::from(rows.times);
+        let times: ArrayRef = Arc::new(times.with_data_type(ColumnType::Timestamp.arrow()));
+        let values = rows.values.into_iter().map(|cells| Ok((cells.value, cells.into_arrow()?)));
+        let values = values.collect::<Result<Vec<(usize, ArrayRef)>>>()?;
+        let column = |role: &ColumnRole| match *role {
+            ColumnRole::Time => Ok(Arc::clone(&times)),
+            ColumnRole::Tag(tag) => self.version.dictionary.gather(tag, &rows.series),
+            ColumnRole::Value(value) => {
+                Ok(Arc::clone(&values[values.partition_point(|(at, _)| *at < value)].1))
+            }
+        };
+        let columns = self.roles.iter().map(column).collect::<Result<_, _>>().map_err(bug)?;
+        RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &options).map_err(bug)
+    }
+}
+
+fn bug(error: ArrowError) -> Error {
+    ErrorKind::Internal.error(error.to_string())
+}
+
+/// A piece of a scan that one thread reads: some hundred thousand rows, in batches of bounded size.
+pub struct Morsel {
+    scan: Arc<Scan>,
+    blocks: usize,
+    pieces: VecDeque<Piece>,
+    /// The position of the segment that is being read, and its reader.
+    reading: Option<(usize, Reader)>,
+}
+
+impl Morsel {
+    /// The blocks that reading it to the end reads.
+    pub fn blocks(&self) -> u64 {
+        self.blocks as u64
+    }
+
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        let Scan { version, sieve, blank, .. } = &*self.scan;
+        let mut rows = blank.emptied();
+        while rows.len() < BATCH_ROWS && rows.bytes() < BATCH_BYTES {
+            if let Some((at, reader)) = &mut self.reading
+                && reader.read(&version.segments[*at], sieve, &mut rows)?
+            {
+                continue;
+            }
+            self.reading = None;
+            match self.pieces.pop_front() {
+                Some(Piece::Chunk(at)) => version.buffer[at].read(sieve, &mut rows),
+                Some(Piece::Segment(at, blocks)) => {
+                    let Segment { index, file, .. } = &*version.segments[at].data;
+                    self.reading = Some((at, Reader::open(index, &file.path, blocks)?));
+                }
+                None => break,
+            }
+        }
+        (rows.len() > 0).then(|| self.scan.batch(rows)).transpose()
+    }
+}
+
+impl Iterator for Morsel {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let batch = self.next_batch();
+        if batch.is_err() {
+            self.pieces.clear();
+            self.reading = None;
+        }
+        batch.transpose()
+    }
+}

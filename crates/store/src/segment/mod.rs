@@ -1,0 +1,149 @@
+//! Segments: immutable files of rows in one layout's order.
+//!
+//! ```text
+//! magic | block ... | page ... | stamps | index
+//!
+//! block = spans' keys | spans' stamps | one section for each value column
+//! ```
+//!
+//! The manifest holds the checksum of the index, and the index that of everything else. Only the
+//! index stays in memory. A file is open only while someone reads it, and the rest is left to the
+//! operating system's cache.
+
+mod column;
+mod frame;
+mod page;
+mod read;
+mod spans;
+mod write;
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use trefoil_exact::Digest;
+use trefoil_model::{Layout, Result, Stamp, TimeRange};
+
+use crate::bitset::BitSet;
+use crate::directory::{MAGIC, StoredFile, check_magic, corrupt, unreadable};
+use crate::series::Ranking;
+pub use read::Reader;
+pub use write::Draft;
+
+/// A piece of a file, and its checksum.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub len: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
+}
+
+impl Extent {
+    pub fn end(self) -> u64 {
+        self.offset + u64::from(self.len)
+    }
+
+    fn check(self, bytes: &[u8], path: &Path) -> Result<()> {
+        if crc32fast::hash(bytes) == self.checksum {
+            return Ok(());
+        }
+        Err(corrupt(path, &format!("fails its checksum at byte {}", self.offset)))
+    }
+
+    fn read(self, file: &File, path: &Path) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.len as usize];
+        file.read_exact_at(&mut bytes, self.offset).map_err(unreadable(path))?;
+        self.check(&bytes, path)?;
+        Ok(bytes)
+    }
+}
+
+/// What the index knows of a block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub extent: Extent,
+    pub rows: u32,
+    pub time: TimeRange,
+    /// The first and last series of two stretches of ranks that between them hold every row. One
+    /// would say nothing of a block that ends one instant and begins the next.
+    pub series: [[u32; 2]; 2],
+}
+
+/// All that is known of a segment without reading it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Index {
+    /// The order of the rows, which need not be the replica's.
+    pub layout: Layout,
+    pub time: TimeRange,
+    /// Whether the rows are stragglers, far in time from those they were written with.
+    pub stray: bool,
+    /// All the rows, replaced or not.
+    pub rows: u64,
+    /// The digest of all the rows, replaced or not.
+    pub digest: Digest,
+    /// What the rows take in memory.
+    pub row_bytes: u64,
+    /// The rows that had been replaced when the segment was written.
+    pub replaced_rows: u64,
+    /// The stamp at which the last of those was.
+    pub last_replaced: Stamp,
+    /// The stamp of the newest row. A scan at or above it need not read stamps.
+    pub last_written: Stamp,
+    /// The series that have rows here.
+    pub ranks: u32,
+    /// Above every series that has rows here.
+    pub series_bound: u32,
+    pub blocks: Vec<Block>,
+    pages: Vec<Extent>,
+    stamps: Extent,
+}
+
+/// A segment file and its index.
+pub struct Segment {
+    pub file: StoredFile,
+    /// Where the index is, which is at the end.
+    pub index_extent: Extent,
+    pub index: Index,
+}
+
+impl Segment {
+    pub fn open(file: StoredFile, index_extent: Extent) -> Result<Self> {
+        let index = read_index(&file.path, index_extent)?;
+        Ok(Self { file, index_extent, index })
+    }
+
+    /// Checks again all that [`open`](Self::open) checked.
+    pub fn check_index(&self) -> Result<()> {
+        read_index(&self.file.path, self.index_extent).map(drop)
+    }
+
+    /// The blocks that may have rows in `time` and, if given, with one of some ranks.
+    pub fn blocks_matching(&self, time: TimeRange, ranks: Option<(&Ranking, &BitSet)>) -> Vec<u32> {
+        let has_series = |block: &Block| {
+            ranks.is_none_or(|(ranking, wanted)| {
+                let rank = |series: u32| ranking.ranks[series as usize];
+                block
+                    .series
+                    .iter()
+                    .any(|&[first, last]| wanted.any_between(rank(first), rank(last)))
+            })
+        };
+        let blocks = (0..).zip(&self.index.blocks);
+        let matching = blocks.filter(|(_, block)| block.time.overlaps(time) && has_series(block));
+        matching.map(|(at, _)| at).collect()
+    }
+}
+
+fn read_index(path: &Path, extent: Extent) -> Result<Index> {
+    let file = File::open(path).map_err(unreadable(path))?;
+    if file.metadata().map_err(unreadable(path))?.len() != extent.end() {
+        return Err(corrupt(path, "is not as long as it was written"));
+    }
+    let mut magic = [0; MAGIC.len()];
+    file.read_exact_at(&mut magic, 0).map_err(unreadable(path))?;
+    check_magic(path, &magic)?;
+    postcard::from_bytes(&extent.read(&file, path)?)
+        .map_err(|_| corrupt(path, "has an index that does not decode"))
+}

@@ -1,0 +1,137 @@
+//! The keys and lives of a block's rows.
+//!
+//! Series that report together lie together, so sorted rows fall into *spans*: one time, one life,
+//! and consecutive ranks. A block stores spans, not rows, and a scan accepts or rejects most spans
+//! whole. The step from one span to the next (so much later, so many ranks on) takes few distinct
+//! values, so each is written out once and is a byte after that.
+
+use foldhash::HashMap;
+use trefoil_model::Stamp;
+
+use super::page::PAGE_RANKS;
+use crate::rowset::Life;
+use crate::wire::{Compressed, put_compressed, put_signed, put_unsigned};
+
+/// The symbol for a step that is written out. The first so many of those get symbols of their own.
+const NEW_STEP: u8 = u8::MAX;
+
+/// Rows of one time and life, and of consecutive ranks within one page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    pub time: i64,
+    pub until: Stamp,
+    pub rank: u32,
+    pub len: u32,
+    /// The position of the rows' stamp among the segment's stamps.
+    pub stamp: u32,
+}
+
+impl Span {
+    #[inline]
+    pub fn page(&self) -> usize {
+        self.rank as usize / PAGE_RANKS
+    }
+
+    /// The span's ranks, counted from the start of its page.
+    #[inline]
+    pub fn slots(&self) -> std::ops::Range<usize> {
+        let first = self.rank as usize % PAGE_RANKS;
+        first..first + self.len as usize
+    }
+
+    /// Takes in the one row of `next`, if it continues the span.
+    #[inline]
+    pub fn try_extend(&mut self, next: &Self) -> bool {
+        let continues = next.rank == self.rank + self.len
+            && (next.time, next.stamp, next.until) == (self.time, self.stamp, self.until)
+            && next.page() == self.page();
+        self.len += u32::from(continues);
+        continues
+    }
+}
+
+/// Appends two sections: the keys, and the stamps, which few scans need.
+pub fn encode(spans: &[Span], out: &mut Vec<u8>) {
+    let mut keys = Vec::with_capacity(3 * spans.len());
+    put_unsigned(&mut keys, spans.len() as u64);
+    keys.extend(spans.iter().map(|span| (span.len - 1) as u8));
+
+    let mut symbols: HashMap<(i64, i64), u8> = HashMap::default();
+    let mut written_out = Vec::new();
+    let (mut time, mut rank) = (0, 0);
+    for span in spans {
+        let step = (span.time.wrapping_sub(time), i64::from(span.rank) - i64::from(rank));
+        (time, rank) = (span.time, span.rank + span.len);
+        let symbol = symbols.get(&step).copied().unwrap_or(NEW_STEP);
+        keys.push(symbol);
+        if symbol == NEW_STEP {
+            put_signed(&mut written_out, step.0);
+            put_signed(&mut written_out, step.1);
+            if symbols.len() < NEW_STEP.into() {
+                symbols.insert(step, symbols.len() as u8);
+            }
+        }
+    }
+    keys.extend(written_out);
+    for (at, span) in spans.iter().enumerate().filter(|(_, span)| span.until != Life::NEVER) {
+        put_unsigned(&mut keys, at as u64);
+        put_signed(&mut keys, span.until.0);
+    }
+    put_compressed(out, &keys);
+
+    let (mut stamps, mut previous) = (Vec::with_capacity(spans.len()), 0);
+    for span in spans {
+        put_signed(&mut stamps, i64::from(span.stamp) - previous);
+        previous = span.stamp.into();
+    }
+    put_compressed(out, &stamps);
+}
+
+/// Replaces `spans` by those of a block in a segment of `ranks` series, without their stamps.
+pub fn decode_keys(
+    section: Compressed,
+    ranks: u32,
+    scratch: &mut Vec<u8>,
+    spans: &mut Vec<Span>,
+) -> Option<()> {
+    let mut bytes = section.expand(scratch)?;
+    let count = bytes.size()?;
+    let (lens, symbols) = (bytes.bytes(count)?, bytes.bytes(count)?);
+
+    let (mut steps, mut known) = ([(0i64, 0u32); 256], 0);
+    let (mut time, mut rank) = (0i64, 0u32);
+    spans.clear();
+    spans.reserve(count);
+    for (&len, &symbol) in lens.iter().zip(symbols) {
+        let mut step = steps[usize::from(symbol)];
+        if symbol == NEW_STEP {
+            step = (bytes.signed()?, bytes.signed()? as u32);
+            steps[known] = step;
+            known = (known + 1).min(NEW_STEP.into());
+        }
+        (time, rank) = (time.wrapping_add(step.0), rank.wrapping_add(step.1));
+        let span = Span { time, until: Life::NEVER, rank, len: u32::from(len) + 1, stamp: 0 };
+        rank = rank.checked_add(span.len).filter(|&end| end <= ranks)?;
+        (span.slots().end <= PAGE_RANKS).then(|| spans.push(span))?;
+    }
+    while !bytes.0.is_empty() {
+        let span = spans.get_mut(bytes.size()?)?;
+        span.until = Stamp(bytes.signed()?);
+    }
+    Some(())
+}
+
+/// Fills in the stamps of `spans`, in a segment that has `stamps` of them.
+pub fn decode_stamps(
+    section: Compressed,
+    stamps: usize,
+    scratch: &mut Vec<u8>,
+    spans: &mut [Span],
+) -> Option<()> {
+    let (mut bytes, mut stamp) = (section.expand(scratch)?, 0u32);
+    for span in spans {
+        stamp = stamp.wrapping_add(bytes.signed()? as u32);
+        span.stamp = ((stamp as usize) < stamps).then_some(stamp)?;
+    }
+    Some(())
+}

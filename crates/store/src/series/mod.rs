@@ -1,0 +1,256 @@
+//! The series dictionary: one integer for each combination of tags.
+//!
+//! Each distinct value of a tag has a *code*, and a series is one code for each tag. Both are
+//! numbered as they first appear and never change, so the dictionary only grows and every view can
+//! share it: a series that is newer than a view simply has no rows there.
+
+mod ranking;
+mod selection;
+
+use std::hash::BuildHasher;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{ArrayRef, Int64Array, StringViewArray, UInt32Array};
+use arrow::compute::{cast, take};
+use arrow::error::ArrowError;
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use serde::{Deserialize, Serialize};
+use trefoil_exact::Digest;
+use trefoil_model::{ColumnType, Result, Rows, Table, Tag};
+
+use crate::directory::{corrupt, seal, unseal};
+pub use ranking::Ranking;
+pub use selection::Selection;
+
+/// Neither a code nor a series: not in the dictionary yet.
+const UNKNOWN: u32 = u32::MAX;
+
+/// The series of one replica, shared between its writer and its readers.
+pub struct Dictionary {
+    table: Arc<Table>,
+    series: RwLock<Series>,
+    /// The latest ranking in each order that has been asked for.
+    rankings: Mutex<Vec<Arc<Ranking>>>,
+}
+
+/// The dictionary's contents.
+#[derive(Default)]
+pub struct Series {
+    tags: Vec<TagValues>,
+    /// The codes of series 0, then of series 1, and so on.
+    codes: Vec<u32>,
+    /// A hash of each series' tags, which is the same on every replica.
+    hashes: Vec<u128>,
+    by_codes: HashTable<u32>,
+    hasher: RandomState,
+}
+
+/// The distinct values of one tag, by code.
+#[derive(Default)]
+struct TagValues {
+    values: Vec<Tag>,
+    codes: HashMap<Tag, u32>,
+    /// The series that have each value.
+    postings: Vec<Vec<u32>>,
+    /// `values` for scans to gather from, made when one needs it.
+    array: OnceLock<Result<ArrayRef, String>>,
+}
+
+/// A series file.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    series: u32,
+    values: Vec<Vec<Tag>>,
+    codes: Vec<u32>,
+}
+
+impl Dictionary {
+    pub fn new(table: Arc<Table>) -> Self {
+        let tags = table.tags.iter().map(|_| TagValues::default()).collect();
+        let series = RwLock::new(Series { tags, ..Series::default() });
+        Self { table, series, rankings: Mutex::default() }
+    }
+
+    /// Reads a series file, and says how long it is.
+    pub fn load(table: Arc<Table>, path: &Path) -> Result<(Self, u64)> {
+        let (stored, bytes): (Stored, u64) = unseal(path)?;
+        let width = table.tags.len();
+        let known = |(&code, values): (&u32, &Vec<Tag>)| (code as usize) < values.len();
+        if stored.values.len() != width
+            || stored.codes.len() != stored.series as usize * width
+            || !stored.codes.iter().zip(stored.values.iter().cycle()).all(known)
+        {
+            return Err(corrupt(path, "does not fit its table"));
+        }
+        let mut dictionary = Self::new(table);
+        let series = dictionary.series.get_mut();
+        for (tag, values) in series.tags.iter_mut().zip(&stored.values) {
+            for value in values {
+                tag.intern(value);
+            }
+        }
+        for id in 0..stored.series as usize {
+            series.add(&stored.codes[id * width..][..width]);
+        }
+        Ok((dictionary, bytes))
+    }
+
+    /// The bytes of a series file, and how many series it holds.
+    pub fn to_file(&self) -> (Vec<u8>, usize) {
+        let series = self.read();
+        let values = series.tags.iter().map(|tag| tag.values.clone()).collect();
+        let stored = Stored { series: series.len() as u32, values, codes: series.codes.clone() };
+        drop(series);
+        (seal(&stored), stored.series as usize)
+    }
+
+    /// Holds up the writer if it has a new series, so is for short uses, one at a time.
+    pub fn read(&self) -> RwLockReadGuard<'_, Series> {
+        self.series.read()
+    }
+
+    pub fn len(&self) -> usize {
+        self.read().len()
+    }
+
+    /// The series of each row, adding those that are new.
+    pub fn intern(&self, rows: &Rows) -> Vec<u32> {
+        let mut key = vec![0; rows.tags.len()];
+        let series = self.read();
+        let translations: Vec<Vec<u32>> = (series.tags.iter().zip(&rows.tags))
+            .map(|(tag, column)| column.dictionary.iter().map(|value| tag.code(value)).collect())
+            .collect();
+        let known = |row: usize| {
+            for ((code, column), translation) in key.iter_mut().zip(&rows.tags).zip(&translations) {
+                *code = translation[column.codes[row] as usize];
+            }
+            series.find(&key).unwrap_or(UNKNOWN)
+        };
+        let mut ids: Vec<u32> = (0..rows.len()).map(known).collect();
+        drop(series);
+
+        if ids.contains(&UNKNOWN) {
+            self.series.write().intern_unknown(rows, translations, &mut ids);
+        }
+        ids
+    }
+
+    /// The order of at least the first `series` series in a layout.
+    pub fn ranking(&self, order: &[usize], series: usize) -> Arc<Ranking> {
+        let usable = |ranking: &&Arc<Ranking>| ranking.order == order && ranking.len() >= series;
+        if let Some(ranking) = self.rankings.lock().iter().find(usable) {
+            return Arc::clone(ranking);
+        }
+        let ranking = Arc::new(Ranking::new(&self.table, order, &self.read()));
+        let mut rankings = self.rankings.lock();
+        rankings.retain(|other| other.order != order);
+        rankings.push(Arc::clone(&ranking));
+        ranking
+    }
+
+    /// The values of one of [`Table::tags`] for these series.
+    pub fn gather(&self, tag: usize, ids: &[u32]) -> Result<ArrayRef, ArrowError> {
+        let series = self.read();
+        let codes: Vec<u32> = ids.iter().map(|&id| series.code(id, tag)).collect();
+        let values = series.tags[tag].array(self.table.columns[self.table.tags[tag]].ty)?;
+        drop(series);
+        take(&values, &UInt32Array::from(codes), None)
+    }
+}
+
+impl Series {
+    pub fn len(&self) -> usize {
+        self.hashes.len()
+    }
+
+    #[inline]
+    pub fn hash(&self, id: u32) -> u128 {
+        self.hashes[id as usize]
+    }
+
+    #[inline]
+    pub fn code(&self, id: u32, tag: usize) -> u32 {
+        self.codes[id as usize * self.tags.len() + tag]
+    }
+
+    pub fn value(&self, id: u32, tag: usize) -> &Tag {
+        &self.tags[tag].values[self.code(id, tag) as usize]
+    }
+
+    #[inline]
+    fn find(&self, key: &[u32]) -> Option<u32> {
+        let same =
+            |&id: &u32| self.codes[id as usize * key.len()..].iter().zip(key).all(|(a, b)| a == b);
+        self.by_codes.find(self.hasher.hash_one(key), same).copied()
+    }
+
+    fn intern_unknown(&mut self, rows: &Rows, mut translations: Vec<Vec<u32>>, ids: &mut [u32]) {
+        let mut key = vec![0; self.tags.len()];
+        for (row, id) in ids.iter_mut().enumerate().filter(|(_, id)| **id == UNKNOWN) {
+            for (tag, column) in rows.tags.iter().enumerate() {
+                let sent = column.codes[row] as usize;
+                let code = &mut translations[tag][sent];
+                if *code == UNKNOWN {
+                    *code = self.tags[tag].intern(&column.dictionary[sent]);
+                }
+                key[tag] = *code;
+            }
+            *id = self.find(&key).unwrap_or_else(|| self.add(&key));
+        }
+    }
+
+    fn add(&mut self, key: &[u32]) -> u32 {
+        let id = self.len() as u32;
+        let mut bytes = Vec::new();
+        for (tag, &code) in self.tags.iter_mut().zip(key) {
+            tag.postings[code as usize].push(id);
+            match &tag.values[code as usize] {
+                Tag::Integer(integer) => bytes.extend(integer.to_le_bytes()),
+                Tag::Text(text) => {
+                    bytes.extend((text.len() as u64).to_le_bytes());
+                    bytes.extend(text.as_bytes());
+                }
+            }
+        }
+        self.hashes.push(Digest::of(&bytes).0);
+        self.codes.extend(key);
+        let hash_of =
+            |&id: &u32| self.hasher.hash_one(&self.codes[id as usize * key.len()..][..key.len()]);
+        self.by_codes.insert_unique(hash_of(&id), id, hash_of);
+        id
+    }
+}
+
+impl TagValues {
+    fn code(&self, value: &Tag) -> u32 {
+        self.codes.get(value).copied().unwrap_or(UNKNOWN)
+    }
+
+    fn intern(&mut self, value: &Tag) -> u32 {
+        *self.codes.entry(value.clone()).or_insert_with(|| {
+            self.values.push(value.clone());
+            self.postings.push(Vec::new());
+            self.array.take();
+            self.values.len() as u32 - 1
+        })
+    }
+
+    fn array(&self, ty: ColumnType) -> Result<ArrayRef, ArrowError> {
+        let build = || -> Result<ArrayRef, String> {
+            if ty == ColumnType::Text {
+                let texts = self.values.iter().map(Tag::to_string);
+                return Ok(Arc::new(StringViewArray::from_iter_values(texts)));
+            }
+            let integers = self.values.iter().map(|value| match value {
+                Tag::Integer(integer) => Some(*integer),
+                Tag::Text(_) => None,
+            });
+            cast(&integers.collect::<Int64Array>(), &ty.arrow()).map_err(|error| error.to_string())
+        };
+        self.array.get_or_init(build).clone().map_err(ArrowError::CastError)
+    }
+}

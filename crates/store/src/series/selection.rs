@@ -1,0 +1,80 @@
+//! From a filter on tags to the series that pass it.
+
+use trefoil_model::{ColumnRole, Filter, TagSet};
+
+use super::{Dictionary, Ranking, TagValues};
+use crate::bitset::BitSet;
+
+/// Some series, but in general not all.
+pub struct Selection {
+    ids: Vec<u32>,
+    members: BitSet,
+    /// Tags, each with the codes that a member can have there.
+    allowed: Vec<(usize, BitSet)>,
+}
+
+impl Selection {
+    /// The series that pass `filter`, or `None` if all do.
+    ///
+    /// Walks the postings of the most selective tag, and checks the others by code.
+    pub fn matching(dictionary: &Dictionary, filter: &Filter) -> Option<Self> {
+        let series = dictionary.read();
+        let restriction = |(&column, set): (&usize, &TagSet)| match dictionary.table.role(column) {
+            ColumnRole::Tag(tag) => (tag, codes_in(&series.tags[tag], set)),
+            _ => panic!("a filter restricts column {column}, which is not a tag"),
+        };
+        let mut allowed: Vec<(usize, BitSet)> = filter.tags.iter().map(restriction).collect();
+        let postings = |tag: usize, code: u32| &series.tags[tag].postings[code as usize];
+        allowed.sort_by_cached_key(|(tag, codes)| {
+            codes.iter().map(|code| postings(*tag, code).len()).sum::<usize>()
+        });
+
+        let ((tag, codes), others) = allowed.split_first()?;
+        let mut ids: Vec<u32> = Vec::new();
+        codes.iter().for_each(|code| ids.extend(postings(*tag, code)));
+        for (tag, codes) in others {
+            ids.retain(|&id| codes.contains(series.code(id, *tag)));
+        }
+        (ids.len() < series.len()).then(|| Self { allowed, ..Self::of(series.len(), ids) })
+    }
+
+    /// These series, out of `total`.
+    pub fn of(total: usize, ids: Vec<u32>) -> Self {
+        Self { members: BitSet::of(total, ids.iter().copied()), ids, allowed: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    #[inline]
+    pub fn contains(&self, id: u32) -> bool {
+        self.members.contains(id)
+    }
+
+    /// Whether a member might have these codes, of which only some are given.
+    pub fn admits(&self, codes: &[Option<u32>]) -> bool {
+        let allowed =
+            |(tag, set): &(usize, BitSet)| codes[*tag].is_none_or(|code| set.contains(code));
+        !self.ids.is_empty() && self.allowed.iter().all(allowed)
+    }
+
+    /// The ranks of those members that `ranking` knows.
+    pub fn ranks(&self, ranking: &Ranking) -> BitSet {
+        let ranks = self.ids.iter().filter_map(|&id| ranking.ranks.get(id as usize).copied());
+        BitSet::of(ranking.len(), ranks)
+    }
+}
+
+fn codes_in(tag: &TagValues, set: &TagSet) -> BitSet {
+    let bound = tag.values.len();
+    match set.points() {
+        Some(points) => {
+            BitSet::of(bound, points.iter().filter_map(|&at| tag.codes.get(at).copied()))
+        }
+        None => BitSet::of(
+            bound,
+            (0..bound as u32).filter(|&at| set.contains(&tag.values[at as usize])),
+        ),
+    }
+}

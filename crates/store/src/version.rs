@@ -1,0 +1,92 @@
+//! Everything that a replica holds at one moment.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_exact::Digest;
+use trefoil_model::{LogPosition, Stamp, Table};
+
+use crate::buffer::Chunk;
+use crate::directory::StoredFile;
+use crate::marks::{Mark, Marked};
+use crate::rowset::Life;
+use crate::segment::Segment;
+use crate::series::Dictionary;
+
+/// Where a replica stands in its log, and what it then holds. Equal on all replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub position: LogPosition,
+    /// The stamp of the last write.
+    pub stamp: Stamp,
+    /// Live rows.
+    pub rows: u64,
+    /// The digest of the live rows.
+    pub digest: Digest,
+}
+
+impl Default for Progress {
+    fn default() -> Self {
+        let (position, digest) = Default::default();
+        Self { position, stamp: Life::ALWAYS, rows: 0, digest }
+    }
+}
+
+/// The file that holds the dictionary's first so many series.
+pub struct SeriesFile {
+    pub file: StoredFile,
+    pub series: usize,
+    pub bytes: u64,
+}
+
+/// A replica's content. Changes copy it if a view has it, so no reader ever waits or sees one.
+#[derive(Clone)]
+pub struct Version {
+    pub table: Arc<Table>,
+    pub dictionary: Arc<Dictionary>,
+    /// Covers every series in `segments`.
+    pub series_file: Option<Arc<SeriesFile>>,
+    pub segments: Arc<Vec<Marked<Segment>>>,
+    /// Oldest first.
+    pub buffer: Vec<Marked<Chunk>>,
+    pub buffer_bytes: usize,
+    pub applied: Progress,
+    /// What the files cover: every row of `segments`, and the marks up to its stamp.
+    pub flushed: Progress,
+}
+
+impl Version {
+    pub fn empty(table: Arc<Table>) -> Self {
+        Self {
+            dictionary: Arc::new(Dictionary::new(Arc::clone(&table))),
+            table,
+            series_file: None,
+            segments: Arc::default(),
+            buffer: Vec::new(),
+            buffer_bytes: 0,
+            applied: Progress::default(),
+            flushed: Progress::default(),
+        }
+    }
+
+    /// The numbered files that the manifest names.
+    pub fn files(&self) -> impl Iterator<Item = &StoredFile> {
+        let series = self.series_file.iter().map(|series| &series.file);
+        series.chain(self.segments.iter().map(|segment| &segment.data.file))
+    }
+
+    /// Adds segments that were made from rows as they were known at `stamp`, and hands them those
+    /// of the rows' `marks` that came later. No two of them hold the same time.
+    pub fn add_segments(
+        &mut self,
+        segments: &[Arc<Segment>],
+        stamp: Stamp,
+        marks: impl Iterator<Item = Mark>,
+    ) {
+        let later: Vec<Mark> = marks.filter(|mark| mark.until > stamp).collect();
+        Arc::make_mut(&mut self.segments).extend(segments.iter().map(|segment| {
+            let own = later.iter().filter(|mark| segment.index.time.contains(mark.time));
+            Marked { data: Arc::clone(segment), marks: own.copied().collect() }
+        }));
+    }
+}

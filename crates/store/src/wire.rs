@@ -1,0 +1,122 @@
+//! The small pieces that files are made of: variable-length integers and sections of bytes.
+//!
+//! Reading returns `None` where the bytes make no sense. Whoever knows which file they came from
+//! turns that into an error.
+
+use std::cell::RefCell;
+
+use zstd::bulk::{Compressor, Decompressor};
+
+/// Below this, a compressed frame's own header eats the saving.
+const MIN_COMPRESSED: usize = 64;
+const ZSTD_LEVEL: i32 = 1;
+
+thread_local! {
+    // Setting up a context costs more than compressing a block with it.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+#[inline]
+pub fn put_unsigned(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+#[inline]
+pub fn put_signed(out: &mut Vec<u8>, value: i64) {
+    put_unsigned(out, ((value << 1) ^ (value >> 63)) as u64);
+}
+
+/// Appends bytes that a reader can step over.
+pub fn put_section(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_unsigned(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+/// Appends a section, compressed if that makes it smaller.
+pub fn put_compressed(out: &mut Vec<u8>, bytes: &[u8]) {
+    let compressed = (bytes.len() >= MIN_COMPRESSED)
+        .then(|| COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes).ok()))
+        .flatten()
+        .filter(|compressed| compressed.len() < bytes.len());
+    put_unsigned(out, bytes.len() as u64);
+    put_section(out, compressed.as_deref().unwrap_or(bytes));
+}
+
+/// Bytes that are yet to be read.
+#[derive(Clone, Copy)]
+pub struct Cursor<'a>(pub &'a [u8]);
+
+impl<'a> Cursor<'a> {
+    #[inline]
+    pub fn byte(&mut self) -> Option<u8> {
+        self.0.split_off_first().copied()
+    }
+
+    #[inline]
+    pub fn bytes(&mut self, len: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..len)
+    }
+
+    #[inline]
+    pub fn unsigned(&mut self) -> Option<u64> {
+        let (mut value, mut shift) = (0, 0);
+        loop {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f).checked_shl(shift)?;
+            if byte < 0x80 {
+                return Some(value);
+            }
+            shift += 7;
+        }
+    }
+
+    #[inline]
+    pub fn signed(&mut self) -> Option<i64> {
+        self.unsigned().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+    }
+
+    /// A length or a position. None is anywhere near 2^32.
+    #[inline]
+    pub fn size(&mut self) -> Option<usize> {
+        u32::try_from(self.unsigned()?).ok().map(|size| size as usize)
+    }
+
+    pub fn section(&mut self) -> Option<&'a [u8]> {
+        let len = self.size()?;
+        self.bytes(len)
+    }
+
+    /// Steps over what [`put_compressed`] wrote, leaving the choice to expand it for later.
+    pub fn compressed(&mut self) -> Option<Compressed<'a>> {
+        Some(Compressed { len: self.size()?, stored: self.section()? })
+    }
+}
+
+/// A section that may be compressed.
+#[derive(Clone, Copy)]
+pub struct Compressed<'a> {
+    len: usize,
+    stored: &'a [u8],
+}
+
+impl<'a> Compressed<'a> {
+    /// The original bytes, in `scratch` if they need a place.
+    pub fn expand<'b>(self, scratch: &'b mut Vec<u8>) -> Option<Cursor<'b>>
+    where
+        'a: 'b,
+    {
+        if self.stored.len() == self.len {
+            return Some(Cursor(self.stored));
+        }
+        scratch.clear();
+        scratch.reserve(self.len);
+        let len = DECOMPRESSOR.with_borrow_mut(|d| d.decompress_to_buffer(self.stored, scratch));
+        (len.ok()? == self.len).then_some(Cursor(scratch))
+    }
+}

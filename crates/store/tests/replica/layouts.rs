@@ -1,0 +1,121 @@
+//! That layouts are real: rows are stored in their order, and each suits its own queries.
+
+use rand::prelude::*;
+use trefoil_model::ColumnType::{Float64, Text, Timestamp};
+use trefoil_model::{Filter, TagSet, TimeRange};
+use trefoil_store::{Options, StoredRow, inspect};
+
+use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, stage, table};
+use crate::random::{Random, every_type};
+
+#[test]
+fn a_copy_keeps_its_peers_order_until_merged_and_then_has_its_own() {
+    let (table, mut random) = (every_type(), Random::new(1));
+    let mut model = Model::new(&table);
+    let options = Options { block_rows: 50, ..Options::default() };
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [peer, replica] = [0, 1].map(|at| open(dirs[at].path(), &table, at * 2, &options).unwrap());
+    (0..60).for_each(|_| random.write(&mut model));
+    model.catch_up(&peer);
+
+    let assert_stored_in = |order: [&str; 4]| {
+        let segments = inspect(dirs[1].path(), usize::MAX).unwrap();
+        assert!(segments.len() > 1);
+        for segment in segments {
+            let key = |row: &StoredRow| -> Vec<Cell> {
+                let cell = |(name, text): (&&str, String)| match *name {
+                    "b" | "c" => Cell::Integer(text.parse().unwrap()),
+                    _ => Cell::Text(text),
+                };
+                order.iter().zip(row.cells.iter().flatten().cloned()).map(cell).collect()
+            };
+            assert_eq!(segment.order, order);
+            assert_eq!(segment.stored_rows.len() as u64, segment.rows);
+            assert!(segment.stored_rows.iter().map(key).is_sorted());
+            let hour = |time: i64| time.div_euclid(3600 * SECOND);
+            assert_eq!(hour(segment.time.first), hour(segment.time.last));
+            assert_eq!(inspect(&segment.path, 0).unwrap()[0].rows, segment.rows);
+        }
+    };
+    replica.install(stage(&peer.checkpoint().unwrap()).path()).unwrap();
+    assert_stored_in(["time", "b", "a", "c"]);
+    assert_eq!(replica.stats().foreign_segments, replica.stats().segments);
+    while replica.merge().unwrap() {}
+    assert_stored_in(["c", "b", "time", "a"]);
+}
+
+/// Ten minutes of a small fleet, with gaps, clocks off the second, late batches and corrections.
+fn fleet() -> Model {
+    let columns = ["time", "region", "site", "model", "turbine", "sensor", "value"];
+    let types = [Timestamp, Text, Text, Text, Text, Text, Float64];
+    let layouts: [(_, &[_]); 3] = [
+        ("by_time", &["time", "site"]),
+        ("by_region", &["region", "model", "time"]),
+        ("by_sensor", &["sensor", "model", "time"]),
+    ];
+    let columns: Vec<_> = columns.into_iter().zip(types).collect();
+    let (mut model, mut rng) =
+        (Model::new(&table(&columns, 6, &layouts)), StdRng::seed_from_u64(0));
+    let row = |second: i64, site: i64, series: i64, value: f64| -> Row {
+        let (turbine, sensor) = (series / 16, series % 16);
+        let tags = [site % 2, site, (site / 2 + turbine) % 3, turbine, sensor];
+        let time = Cell::Integer(EPOCH + second * SECOND + site % 3 * 1234);
+        let tags = tags.map(|tag| Cell::Text(tag.to_string()));
+        [time].into_iter().chain(tags).chain([Cell::double(value)]).collect()
+    };
+    let mut late: Vec<Vec<Row>> = Vec::new();
+    for (second, site) in (0..600).flat_map(|second| (0..4).map(move |site| (second, site))) {
+        let present = (0..48).filter(|_| rng.random_bool(0.95));
+        let mut rows: Vec<Row> = present.map(|series| row(second, site, series, 1.0)).collect();
+        if rng.random_bool(0.02) {
+            rows.push(row(rng.random_range(0..=second), site, rng.random_range(0..48), 2.0));
+        }
+        if rng.random_bool(0.01) {
+            late.push(rows);
+            continue;
+        }
+        model.write(SECOND / 4, &rows);
+        if let Some(rows) = late.pop_if(|_| rng.random_bool(0.005)) {
+            model.write(1, &rows);
+        }
+    }
+    model
+}
+
+#[test]
+fn each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout() {
+    let model = fleet();
+    let options = Options { block_rows: 128, buffer_bytes: 100_000, segment_bytes: 1_000_000 };
+    let filter = |seconds: std::ops::Range<i64>, tags: &[usize]| Filter {
+        time: TimeRange {
+            first: EPOCH + seconds.start * SECOND,
+            last: EPOCH + seconds.end * SECOND,
+        },
+        tags: tags.iter().map(|&column| (column, TagSet::of(["1".into()]))).collect(),
+    };
+    let filters = [filter(300..303, &[]), filter(300..600, &[1, 3]), filter(0..600, &[5, 3])];
+
+    let mut blocks = [[0; 3]; 3];
+    for layout in 0..3 {
+        let dir = tempfile::tempdir().unwrap();
+        let replica = open(dir.path(), &model.table, layout, &options).unwrap();
+        for entries in 1..=model.log.len() {
+            model.apply(&replica, entries);
+            if replica.wants_flush() || entries == model.log.len() {
+                replica.flush().unwrap();
+                while replica.merge().unwrap() {}
+            }
+        }
+        for (filter, blocks) in filters.iter().zip(&mut blocks) {
+            model.check(&replica.view(), model.stamp(), filter, &[0, 4, 6]);
+            blocks[layout] = replica.view().estimate(filter).blocks;
+        }
+        // Stragglers must not stretch every segment over all of time.
+        let instant = replica.view().estimate(&filters[0]);
+        assert!(instant.blocks * 2 < instant.total_blocks, "{instant:?}");
+    }
+    for (own, blocks) in blocks.iter().enumerate() {
+        let mut others = (0..3).filter(|&other| other != own);
+        assert!(others.all(|other| blocks[other] * 2 > blocks[own] * 3), "{blocks:?}");
+    }
+}

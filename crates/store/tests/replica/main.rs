@@ -1,0 +1,8 @@
+//! A replica, tested through its public interface against a model that is too simple to be wrong.
+
+mod concurrency;
+mod damage;
+mod histories;
+mod layouts;
+mod model;
+mod random;

@@ -1,0 +1,240 @@
+//! What a replica should hold, kept as a plain map, and ways to hold a replica against it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::datatypes::*;
+use trefoil_model::{
+    Column, ColumnRole, ColumnType, Filter, LogIndex, LogPosition, Result, Rows, Stamp, Table,
+    TableDefinition, Tag, TagColumn, Term, WriteId,
+};
+use trefoil_store::{Checkpoint, Options, Replica, View, Write};
+
+pub const SECOND: i64 = 1_000_000;
+/// The start of an hour.
+pub const EPOCH: i64 = 1_800_000_000 * SECOND;
+
+/// A cell of any column. Floats are their bits, so that equal means bit for bit.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cell {
+    Null,
+    Integer(i64),
+    Text(String),
+}
+
+impl Cell {
+    pub fn double(value: f64) -> Self {
+        Self::Integer(value.to_bits() as i64)
+    }
+
+    pub fn integer(&self) -> Option<i64> {
+        if let Self::Integer(integer) = self { Some(*integer) } else { None }
+    }
+
+    pub fn tag(&self) -> Tag {
+        match self {
+            Self::Integer(integer) => Tag::Integer(*integer),
+            Self::Text(text) => text.as_str().into(),
+            Self::Null => panic!("keys are never null"),
+        }
+    }
+}
+
+/// A cell for each column of the table.
+pub type Row = Vec<Cell>;
+
+/// A table whose key is its first `key` columns.
+pub fn table(
+    columns: &[(&str, ColumnType)],
+    key: usize,
+    layouts: &[(&str, &[&str])],
+) -> Arc<Table> {
+    let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
+    let definition = TableDefinition {
+        name: "t".into(),
+        columns: columns.iter().map(|&(name, ty)| Column { name: name.into(), ty }).collect(),
+        primary_key: columns[..key].iter().map(|&(name, _)| name.into()).collect(),
+        layouts: layouts.iter().map(|&(name, order)| (name.into(), names(order))).collect(),
+        ..TableDefinition::default()
+    };
+    Arc::new(Table::new(definition).unwrap())
+}
+
+pub fn open(dir: &Path, table: &Arc<Table>, layout: usize, options: &Options) -> Result<Replica> {
+    let layout = table.layouts[layout % table.layouts.len()].clone();
+    Replica::open(dir, Arc::clone(table), layout, options.clone())
+}
+
+pub fn position(index: usize) -> LogPosition {
+    LogPosition { index: LogIndex(index as u64), term: Term(1) }
+}
+
+/// Copies a checkpoint's files into a new directory.
+pub fn stage(checkpoint: &Checkpoint) -> tempfile::TempDir {
+    let staging = tempfile::tempdir().unwrap();
+    for (name, path) in checkpoint.files() {
+        fs::copy(path, staging.path().join(name)).unwrap();
+    }
+    staging
+}
+
+/// A log of writes, and every version of every row that it makes.
+pub struct Model {
+    pub table: Arc<Table>,
+    pub log: Vec<Write>,
+    versions: BTreeMap<Row, Vec<(Stamp, Row)>>,
+}
+
+impl Model {
+    pub fn new(table: &Arc<Table>) -> Self {
+        Self { table: Arc::clone(table), log: Vec::new(), versions: BTreeMap::new() }
+    }
+
+    /// The stamp of the last of the first `entries` writes.
+    pub fn stamp_at(&self, entries: usize) -> Stamp {
+        self.log[..entries].last().map_or(Stamp(EPOCH), |write| write.stamp)
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.stamp_at(self.log.len())
+    }
+
+    /// Appends a write, stamped so many microseconds after the last.
+    pub fn write(&mut self, later: i64, rows: &[Row]) {
+        let stamp = Stamp(self.stamp().0 + later);
+        for row in rows {
+            let key = row[..=self.table.tags.len()].to_vec();
+            self.versions.entry(key).or_default().push((stamp, row.clone()));
+        }
+        let sequence = self.log.len() as u64;
+        let settled_below = sequence.saturating_sub(10);
+        let id = WriteId { writer: sequence % 3, sequence, settled_below };
+        self.log.push(Write { id, stamp, rows: to_rows(&self.table, rows) });
+    }
+
+    /// Appends a gateway's retry of an earlier write, which must change nothing.
+    pub fn retry(&mut self, entry: usize) {
+        self.log.push(Write { stamp: Stamp(self.stamp().0 + 1), ..self.log[entry].clone() });
+    }
+
+    /// Applies the log, up to its first `entries` writes.
+    pub fn apply(&self, replica: &Replica, entries: usize) {
+        for at in replica.applied().index.0 as usize..entries {
+            replica.apply(position(at + 1), Some(&self.log[at])).unwrap();
+        }
+    }
+
+    pub fn catch_up(&self, replica: &Replica) {
+        self.apply(replica, self.log.len());
+    }
+
+    /// What a scan should return, sorted.
+    pub fn expected(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Vec<Row> {
+        let live =
+            self.versions.values().filter_map(|all| all.iter().rfind(|(at, _)| *at <= stamp));
+        let passes = |row: &&Row| {
+            filter.time.contains(row[self.table.time].integer().unwrap())
+                && filter.tags.iter().all(|(&column, set)| set.contains(&row[column].tag()))
+        };
+        let project = |row: &Row| columns.iter().map(|&column| row[column].clone()).collect();
+        let mut rows: Vec<Row> = live.map(|(_, row)| row).filter(passes).map(project).collect();
+        rows.sort();
+        rows
+    }
+
+    /// Checks one scan, and that its estimate has the same blocks.
+    pub fn check(&self, view: &View, stamp: Stamp, filter: &Filter, columns: &[usize]) {
+        let reached = self.stamp_at(view.position().index.0 as usize);
+        let expected = self.expected(stamp.min(reached), filter, columns);
+        let found = scan(&self.table, view, stamp, filter, columns).unwrap();
+        let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
+        assert_eq!((difference, found.len()), (None, expected.len()), "{stamp} {filter:?}");
+
+        let morsels = view.scan(stamp, filter, columns).unwrap();
+        let estimate = view.estimate(filter);
+        assert_eq!(estimate.blocks, morsels.iter().map(|morsel| morsel.blocks()).sum::<u64>());
+        assert!(estimate.rows >= found.len() as u64 && estimate.blocks <= estimate.total_blocks);
+    }
+
+    /// Checks all of a view as it is now.
+    pub fn check_all(&self, view: &View) {
+        let columns: Vec<usize> = (0..self.table.columns.len()).collect();
+        self.check(view, self.stamp(), &Filter::default(), &columns);
+    }
+}
+
+/// What a scan returns, sorted.
+pub fn scan(
+    table: &Table,
+    view: &View,
+    stamp: Stamp,
+    filter: &Filter,
+    columns: &[usize],
+) -> Result<Vec<Row>> {
+    let mut rows: Vec<Row> = Vec::new();
+    for batch in view.scan(stamp, filter, columns)?.into_iter().flatten() {
+        let batch = batch?;
+        assert_eq!(*batch.schema(), table.arrow_schema().project(columns).unwrap());
+        let row = |row: usize| batch.columns().iter().map(|array| cell(array, row)).collect();
+        rows.extend((0..batch.num_rows()).map(row));
+    }
+    rows.sort();
+    Ok(rows)
+}
+
+fn cell(array: &ArrayRef, row: usize) -> Cell {
+    Cell::Integer(match array.data_type() {
+        _ if array.is_null(row) => return Cell::Null,
+        DataType::Utf8View => return Cell::Text(array.as_string_view().value(row).into()),
+        DataType::Boolean => array.as_boolean().value(row).into(),
+        DataType::Int16 => array.as_primitive::<Int16Type>().value(row).into(),
+        DataType::Int32 => array.as_primitive::<Int32Type>().value(row).into(),
+        DataType::Int64 => array.as_primitive::<Int64Type>().value(row),
+        DataType::Float32 => array.as_primitive::<Float32Type>().value(row).to_bits().into(),
+        DataType::Float64 => array.as_primitive::<Float64Type>().value(row).to_bits() as i64,
+        _ => array.as_primitive::<TimestampMicrosecondType>().value(row),
+    })
+}
+
+fn to_rows(table: &Table, rows: &[Row]) -> Rows {
+    let mut out = Rows { times: Vec::new(), tags: Vec::new(), values: Vec::new() };
+    for (column, Column { ty, .. }) in table.columns.iter().enumerate() {
+        let cells = rows.iter().map(|row| &row[column]);
+        match table.role(column) {
+            ColumnRole::Time => out.times = cells.filter_map(Cell::integer).collect(),
+            ColumnRole::Value(_) => out.values.push(array(*ty, cells)),
+            ColumnRole::Tag(_) => {
+                let mut codes = BTreeMap::new();
+                let mut tags = TagColumn::default();
+                for cell in cells {
+                    tags.codes.push(*codes.entry(cell).or_insert_with(|| {
+                        tags.dictionary.push(cell.tag());
+                        tags.dictionary.len() as u32 - 1
+                    }));
+                }
+                out.tags.push(tags);
+            }
+        }
+    }
+    out
+}
+
+fn array<'a>(ty: ColumnType, cells: impl Iterator<Item = &'a Cell> + Clone) -> ArrayRef {
+    let integers: Int64Array = cells.clone().map(Cell::integer).collect();
+    match ty {
+        ColumnType::Float64 => {
+            Arc::new(integers.unary::<_, Float64Type>(|n| f64::from_bits(n as u64)))
+        }
+        ColumnType::Float32 => {
+            Arc::new(integers.unary::<_, Float32Type>(|n| f32::from_bits(n as u32)))
+        }
+        ColumnType::Text => {
+            let text = |cell: &'a Cell| if let Cell::Text(text) = cell { Some(text) } else { None };
+            Arc::new(cells.map(text).collect::<StringViewArray>())
+        }
+        _ => arrow::compute::cast(&integers, &ty.arrow()).unwrap(),
+    }
+}
