@@ -314,3 +314,41 @@ fn text_is_read_exactly_and_anything_unexpected_is_refused() {
         assert!(parse(Bucket::FloorOfEpoch, &row).is_err());
     }
 }
+
+#[test]
+fn measure_the_search() {
+    let fleet = Fleet::new(5, 1000, 72).unwrap();
+    let (start, mut rows) = (cpu_time::ThreadTime::now(), 0);
+    for (index, site) in fleet.sites.iter().enumerate() {
+        let mut outbox = Outbox::new(FIRST_SECOND + 60);
+        for step in 1..=6 {
+            let due_by = (FIRST_SECOND + 60 + step * 80) * SECOND;
+            rows += fleet.rows(index, &outbox.take(site, due_by)).values.len();
+        }
+    }
+    println!("generated {:.1}M rows per CPU-s", rows as f64 / start.elapsed().as_secs_f64() / 1e6);
+    for latency in [20, 100, 300, 600, 1500] {
+        let mut world = World::new(1000, 72, latency * MILLISECOND);
+        world.writes.iter_mut().for_each(|write| write.rows.retain(|row| row.2 == 0));
+        for (wait, measures) in [(100, 2), (3000, 2), (100, 1), (3000, 1)] {
+            let span = Span { sent: NOW, done: NOW + wait * MILLISECOND };
+            let query = Query {
+                scope: Scope { sensors: Some(vec![0]), ..Scope::default() },
+                keys: vec![Key::Time(60, Bucket::DateBin)],
+                measures: [Measure::Avg, Measure::Count][..measures].to_vec(),
+                ..Query::default()
+            };
+            let (mut right, mut caught) = (0, 0);
+            for snapshot in 0..20 {
+                let chance = Chance::new(snapshot);
+                let stamp = |span: Span| chance.at(span.sent).dice().within(span.sent..span.done);
+                let mut answer = world.answer(&query, &world.table(|w| stamp(w.span) <= stamp(span)));
+                right += usize::from(world.judge(&query, span, answer.clone()) == Verdict::Right);
+                let cell = answer.cells.len() - measures;
+                answer.cells[cell] ^= 1;
+                caught += usize::from(matches!(world.judge(&query, span, answer), Verdict::Wrong(_)));
+            }
+            println!("write {latency} ms, panel {wait} ms, {measures} measures: {right} right, {caught} caught, of 20");
+        }
+    }
+}
