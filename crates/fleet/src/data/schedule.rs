@@ -117,7 +117,6 @@ impl Outbox {
 }
 
 /// The rows of one write, by column.
-#[derive(Default)]
 pub struct Rows {
     pub times: Vec<Micros>,
     /// Counted within the site.
@@ -129,7 +128,13 @@ pub struct Rows {
 impl Fleet {
     pub fn rows(&self, site_index: usize, deliveries: &[Delivery]) -> Rows {
         let site = &self.sites[site_index];
-        let mut rows = Rows::default();
+        let most = site.series() * deliveries.iter().filter(|d| !d.is_correction).count();
+        let mut rows = Rows {
+            times: Vec::with_capacity(most),
+            turbines: Vec::with_capacity(most),
+            sensors: Vec::with_capacity(most),
+            values: Vec::with_capacity(most),
+        };
         for &Delivery { second, is_correction, .. } in deliveries {
             let (series, version) = match is_correction {
                 true => (site.plan(second).corrected, Version::Corrected),
