@@ -97,35 +97,34 @@ impl Demo {
         let turbine = &self.fleet.turbines[0];
         let (region, model) =
             (REGIONS[self.fleet.sites[turbine.site].region], MODELS[turbine.model]);
+        let example = |layout, title: &str, lines: &[&str]| Example {
+            title: title.to_owned(),
+            layout,
+            sql: lines.join("\n"),
+        };
+        let by_time = [
+            "SELECT region, count(DISTINCT turbine) AS turbines, count(*) AS readings",
+            "FROM readings",
+            "WHERE time > now() - interval '10 seconds'",
+            "GROUP BY region ORDER BY region",
+        ];
+        let by_region = [
+            "SELECT sensor, min(value) AS least, max(value) AS greatest",
+            "FROM readings",
+            &format!("WHERE region = '{region}' AND model = '{model}'"),
+            "  AND time > now() - interval '10 minutes'",
+            "GROUP BY sensor ORDER BY sensor",
+        ];
+        let by_sensor = [
+            "SELECT site, avg(value) AS mean_kw",
+            "FROM readings",
+            "WHERE sensor = 'active_power_01'",
+            "GROUP BY site ORDER BY mean_kw DESC LIMIT 5",
+        ];
         [
-            Example {
-                title: "Every reading of five seconds, five minutes ago, by region".to_owned(),
-                layout: "by_time",
-                sql: "SELECT region, count(DISTINCT turbine) AS turbines, count(*) AS readings \
-                      FROM readings \
-                      WHERE time BETWEEN now() - interval '305 seconds' AND now() - interval '5 minutes' \
-                      GROUP BY region ORDER BY region"
-                    .to_owned(),
-            },
-            Example {
-                title: format!("The {model} turbines of the {region} region, over ten minutes"),
-                layout: "by_region",
-                sql: format!(
-                    "SELECT turbine, count(*) AS readings, max(time) AS last_heard FROM readings \
-                     WHERE region = '{region}' AND model = '{model}' \
-                     AND time > now() - interval '10 minutes' \
-                     GROUP BY turbine ORDER BY turbine LIMIT 8"
-                ),
-            },
-            Example {
-                title: "One sensor across the fleet: mean power, by five minutes".to_owned(),
-                layout: "by_sensor",
-                sql: "SELECT date_bin(interval '5 minutes', time, timestamptz '1970-01-01T00:00:00Z') \
-                      AS bucket, avg(value) AS kw FROM readings \
-                      WHERE sensor = 'active_power_01' AND time > now() - interval '30 minutes' \
-                      GROUP BY bucket ORDER BY bucket"
-                    .to_owned(),
-            },
+            example("by_time", "Every sensor of the fleet, in the last ten seconds", &by_time),
+            example("by_region", "One model in one region, in the last ten minutes", &by_region),
+            example("by_sensor", "One sensor of the fleet, over all of its history", &by_sensor),
         ]
     }
 }
