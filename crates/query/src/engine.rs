@@ -1,17 +1,34 @@
 //! Plans and runs queries.
-#![allow(unused_variables, clippy::todo)]
+//!
+//! A query takes one snapshot and is planned against it (`plan`). Its scans are fenced, routed and
+//! sent to replicas (`leaf`). What is left above them runs here, or in `stages` across nodes.
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::ScalarValue;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::stream::BoxStream;
 use trefoil_model::Result;
 
-use crate::{Cluster, Settings};
+use crate::bulk::Bulk;
+use crate::execution::Execution;
+use crate::failure::{contain, from_datafusion};
+use crate::leaf::{Dispatcher, LeafService, Scanner};
+use crate::plan::logical::{Needs, Planner};
+use crate::plan::parameters;
+use crate::plan::statement::{self, Wanted};
+use crate::plan::states::{States, ZoneStates};
+use crate::stages::Stages;
+use crate::system::{Queries, System};
+use crate::{Cluster, Settings, Snapshot, explain};
+
+/// How long the `system` tables wait for a current catalog, before making do with this node's.
+const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What a node gives its queries.
 #[derive(Clone, Debug)]
@@ -27,6 +44,11 @@ pub struct EngineOptions {
 /// A node's query engine.
 pub struct Engine {
     cluster: Arc<dyn Cluster>,
+    states: Arc<States>,
+    system: System,
+    pub(crate) dispatcher: Arc<Dispatcher>,
+    pub(crate) stages: Stages,
+    pub(crate) bulk: Arc<Bulk>,
 }
 
 /// A query that has been checked, and can be run any number of times.
@@ -48,7 +70,14 @@ pub struct Answer {
 impl Engine {
     /// An engine for this node.
     pub fn new(cluster: Arc<dyn Cluster>, options: EngineOptions) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self { cluster }))
+        let states = Arc::new(States::new(&options)?);
+        let bulk = Arc::new(Bulk::new(states.threads)?);
+        let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone());
+        let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner));
+        let stages = Stages::new(cluster.clone(), states.clone(), dispatcher.clone());
+        let queries = Arc::new(Queries::new(cluster.node()));
+        let system = System { cluster: cluster.clone(), queries };
+        Ok(Arc::new(Self { cluster, states, system, dispatcher, stages, bulk }))
     }
 
     /// The cluster that it runs on.
@@ -58,7 +87,8 @@ impl Engine {
 
     /// The services through which other nodes' engines reach this one.
     pub fn routes(self: &Arc<Self>) -> tonic::service::Routes {
-        todo!()
+        tonic::service::Routes::new(LeafService(self.dispatcher.clone()))
+            .add_service(self.stages.worker.clone().into_worker_server())
     }
 
     /// Checks a query (or an `EXPLAIN` of one), and finds the types of its parameters and columns.
@@ -69,7 +99,20 @@ impl Engine {
         declared: &[Option<DataType>],
         settings: &Settings,
     ) -> Result<PreparedQuery> {
-        todo!()
+        contain(async {
+            let (query, wanted) = statement::admit(statement)?;
+            let states = self.states.in_zone(&settings.time_zone)?;
+            let (mut plan, snapshot) = self.plan(query, declared, &states, settings).await?;
+            let planner = Planner::new(&states, &self.system, snapshot.as_ref());
+            let parameters = parameters::infer(&plan, declared).map_err(from_datafusion)?;
+            let types: Vec<_> = parameters.iter().cloned().map(Some).collect();
+            if types != declared {
+                plan = planner.plan(query, &types).map_err(from_datafusion)?;
+            }
+            let plan = planner.analyze(plan).map_err(from_datafusion)?;
+            Ok(PreparedQuery { parameters, schema: schema_of(&plan, wanted) })
+        })
+        .await
     }
 
     /// Takes a snapshot and starts a query (or an `EXPLAIN` of one). It need not be prepared first.
@@ -79,6 +122,57 @@ impl Engine {
         parameters: Vec<ScalarValue>,
         settings: &Settings,
     ) -> Result<Answer> {
-        todo!()
+        let (query, wanted) = statement::admit(statement)?;
+        let states = self.states.in_zone(&settings.time_zone)?;
+        let running = self.system.queries.begin(statement.to_string());
+        let (plan, stamp) = contain(async {
+            let types = parameters::types_of(&parameters);
+            let (plan, snapshot) = self.plan(query, &types, &states, settings).await?;
+            let planner = Planner::new(&states, &self.system, snapshot.as_ref());
+            let plan = parameters::bind(plan, &parameters).and_then(|plan| planner.optimize(plan));
+            Ok((plan.map_err(from_datafusion)?, snapshot.map(|snapshot| snapshot.stamp)))
+        })
+        .await
+        .inspect_err(|error| running.finish(Some(error)))?;
+
+        let schema = schema_of(&plan, wanted);
+        let (engine, settings) = (self.clone(), settings.clone());
+        let execution = Execution { engine, states, settings, stamp, plan, wanted, running };
+        let attempt = contain(execution.attempt()).await;
+        let attempt = attempt.inspect_err(|error| execution.running.finish(Some(error)))?;
+        Ok(Answer { schema, batches: execution.answer(attempt) })
     }
+
+    /// Plans a query, at a snapshot only if it needs one: `SELECT 1` works without a majority.
+    ///
+    /// Which it is shows by trying without. That costs little, since tables are looked up first.
+    async fn plan(
+        &self,
+        query: &ast::Statement,
+        types: &[Option<DataType>],
+        states: &ZoneStates,
+        settings: &Settings,
+    ) -> Result<(LogicalPlan, Option<Snapshot>)> {
+        let (unstamped, needs) = {
+            let planner = Planner::new(states, &self.system, None);
+            (planner.plan(query, types), planner.needs())
+        };
+        let snapshot = match needs {
+            Needs::Nothing => None,
+            Needs::Catalog => {
+                let snapshot = self.cluster.snapshot(settings.snapshot);
+                tokio::time::timeout(CATALOG_PATIENCE, snapshot).await.ok().and_then(Result::ok)
+            }
+            Needs::Snapshot => Some(self.cluster.snapshot(settings.snapshot).await?),
+        };
+        let plan = match &snapshot {
+            Some(snapshot) => Planner::new(states, &self.system, Some(snapshot)).plan(query, types),
+            None => unstamped,
+        };
+        Ok((plan.map_err(from_datafusion)?, snapshot))
+    }
+}
+
+fn schema_of(plan: &LogicalPlan, wanted: Wanted) -> SchemaRef {
+    if wanted == Wanted::Rows { plan.schema().inner().clone() } else { explain::schema() }
 }

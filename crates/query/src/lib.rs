@@ -3,13 +3,21 @@
 //! A client's statements go to a [`Session`]. It answers settings itself, hands definitions and
 //! writes to the [`Cluster`], and hands queries to the node's one [`Engine`].
 
+mod bulk;
 mod cluster;
 pub mod dialect;
 mod engine;
+mod execution;
+mod explain;
+mod failure;
+mod leaf;
+mod plan;
 mod session;
 mod settings;
+mod stages;
+mod system;
 
 pub use cluster::{Cluster, NodeReport, Snapshot};
 pub use engine::{Answer, Engine, EngineOptions, PreparedQuery};
 pub use session::Session;
-pub use settings::Settings;
+pub use settings::{Distribute, Settings};

@@ -18,8 +18,22 @@ pub struct Settings {
     pub routing: Policy,
     /// `trefoil.shortcuts`: whether summaries and result caches may stand in for a scan.
     pub shortcuts: bool,
+    /// `trefoil.distribute`.
+    pub distribute: Distribute,
     /// `TimeZone`: a name or an offset, as Arrow spells them.
     pub time_zone: String,
+}
+
+/// Whether joins, sorts and groupings run in stages across nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Distribute {
+    /// If they are large.
+    #[default]
+    Auto,
+    /// Whenever they can.
+    On,
+    /// Never: they run on the node that the client is connected to.
+    Off,
 }
 
 impl Default for Settings {
@@ -30,6 +44,7 @@ impl Default for Settings {
             layout: None,
             routing: Policy::default(),
             shortcuts: true,
+            distribute: Distribute::default(),
             time_zone: "+00:00".into(),
         }
     }

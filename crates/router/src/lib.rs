@@ -1,15 +1,13 @@
 //! Which replica answers: cost and load as pure decisions.
+//!
+//! Every replica of a partition gives the same answer, so nothing here can make a query wrong. It
+//! only decides how long the query takes. [`rank`] orders each partition's replicas, and [`Shape`]
+//! says which filters are alike enough to share their estimates.
 
-/// How to choose among a partition's replicas: the setting `trefoil.routing`.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize,
-)]
-pub enum Policy {
-    /// The replica that is predicted to finish first.
-    #[default]
-    Adaptive,
-    /// The replica that reads the fewest blocks, however busy its node is.
-    FewestBlocks,
-    /// Each replica in turn.
-    RoundRobin,
-}
+mod cost;
+mod rank;
+mod shape;
+
+pub use cost::{Load, NOTABLE_LAG};
+pub use rank::{Candidate, Policy, rank};
+pub use shape::Shape;

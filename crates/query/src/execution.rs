@@ -1,0 +1,193 @@
+//! One query, from its optimised plan to its last row.
+//!
+//! Leaves deal with most failures by themselves. Two are beyond them: a replica that is lost in the
+//! middle of a long reply, and a lost stage. Until the client has been sent a row, the whole query
+//! can be routed and run again, at the same snapshot, and nobody can tell.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use arrow::array::RecordBatch;
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use trefoil_model::{Error, ErrorKind, NodeId, Result, Stamp};
+
+use crate::explain::{self, Analysis};
+use crate::failure::{contain, from_datafusion};
+use crate::leaf::Route;
+use crate::plan::size::{self, Size};
+use crate::plan::statement::Wanted;
+use crate::plan::states::ZoneStates;
+use crate::plan::table;
+use crate::system::Running;
+use crate::{Distribute, Engine, Settings, bulk};
+
+const MAX_ATTEMPTS: usize = 3;
+
+type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+pub(crate) struct Execution {
+    pub engine: Arc<Engine>,
+    pub states: Arc<ZoneStates>,
+    pub settings: Settings,
+    pub stamp: Option<Stamp>,
+    pub plan: LogicalPlan,
+    pub wanted: Wanted,
+    pub running: Running,
+}
+
+/// One routing of a query, and the physical plan for it.
+pub(crate) struct Attempt {
+    routes: Vec<Arc<Route>>,
+    size: Size,
+    /// The nodes that run its stages, if it has any.
+    workers: Vec<NodeId>,
+    plan: Arc<dyn ExecutionPlan>,
+    task: Arc<TaskContext>,
+}
+
+impl Execution {
+    /// Routes the scans, and plans for the sizes that this reveals.
+    pub async fn attempt(&self) -> Result<Attempt> {
+        let scans = table::scans(&self.plan).map_err(from_datafusion)?;
+        let thorough = self.wanted != Wanted::Rows;
+        let mut routes = Vec::new();
+        for table::PlannedScan { table, filter, .. } in &scans {
+            let dispatcher = &self.engine.dispatcher;
+            routes.push(dispatcher.route(
+                &table.entry,
+                filter,
+                table.stamp,
+                &self.settings,
+                thorough,
+            ));
+        }
+        let routes = try_join_all(routes).await?;
+        self.running.note_plan(self.stamp, &routes);
+        let plan =
+            table::with_routes(self.plan.clone(), scans, &routes).map_err(from_datafusion)?;
+
+        let mut size = size::of(&plan, self.settings.distribute);
+        let workers = if size == Size::Staged { self.engine.stages.workers() } else { Vec::new() };
+        if workers.len() == 1 {
+            size = Size::Wide;
+        }
+        let staged;
+        let (state, task) = match size {
+            Size::Narrow => (&self.states.narrow, self.states.task.clone()),
+            Size::Wide => (&self.states.wide, self.states.task.clone()),
+            Size::Staged => {
+                let state = self.engine.stages.state(&self.states.zone, workers.clone());
+                staged = state.map_err(from_datafusion)?;
+                (&staged, staged.task_ctx())
+            }
+        };
+        let plan = state.query_planner().create_physical_plan(&plan, state).await;
+        Ok(Attempt { routes, size, workers, plan: plan.map_err(from_datafusion)?, task })
+    }
+
+    /// The answer: the query's rows, or the lines of its `EXPLAIN`.
+    pub fn answer(self, attempt: Attempt) -> Batches {
+        let cursor = Cursor { execution: self, attempt, attempts: 1, batches: None, sent: false };
+        let next = |mut cursor: Cursor| async move {
+            let batch = contain(cursor.next()).await;
+            let running = &cursor.execution.running;
+            match &batch {
+                Ok(Some(batch)) => running.note_rows(batch.num_rows()),
+                end => running.finish(end.as_ref().err()),
+            }
+            Ok(batch?.map(|batch| (batch, cursor)))
+        };
+        stream::try_unfold(cursor, next).boxed()
+    }
+}
+
+struct Cursor {
+    execution: Execution,
+    attempt: Attempt,
+    attempts: usize,
+    batches: Option<Batches>,
+    /// Whether any rows have left, after which there is no starting again.
+    sent: bool,
+}
+
+impl Cursor {
+    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        let analysis = match self.execution.wanted {
+            Wanted::Rows => return self.next_rows().await,
+            _ if self.sent => return Ok(None),
+            Wanted::Plan => None,
+            Wanted::Analysis => {
+                let (began, mut rows) = (Instant::now(), 0);
+                while let Some(batch) = self.next_rows().await? {
+                    rows += batch.num_rows() as u64;
+                }
+                Some(Analysis { rows, time: began.elapsed() })
+            }
+        };
+        self.sent = true;
+        explain::explain(&self.attempt.routes, &*self.attempt.plan, analysis).map(Some)
+    }
+
+    async fn next_rows(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            let batches = self.batches.get_or_insert_with(|| start(&self.attempt, &self.execution));
+            match batches.try_next().await {
+                Ok(Some(batch)) if batch.num_rows() == 0 => {}
+                Ok(batch) => {
+                    self.sent |= batch.is_some();
+                    return Ok(batch);
+                }
+                Err(error) => self.start_again(error).await?,
+            }
+        }
+    }
+
+    async fn start_again(&mut self, error: Error) -> Result<()> {
+        let Attempt { size, routes, workers, .. } = &self.attempt;
+        let curable = match size {
+            // A lost stage shows as any of several errors. Those of the query itself will recur.
+            Size::Staged => {
+                !matches!(error.kind, ErrorKind::OutOfMemory | ErrorKind::DivisionByZero)
+            }
+            _ => routes.iter().any(|route| route.tally.get().interrupted),
+        };
+        if self.sent || !curable || self.attempts == MAX_ATTEMPTS {
+            return Err(error);
+        }
+        tracing::info!(%error, "running a query again");
+        self.attempts += 1;
+        self.batches = None;
+        // The same workers would most likely fail in the same way. The gateway needs none.
+        if self.attempts == MAX_ATTEMPTS || *workers == self.execution.engine.stages.workers() {
+            self.execution.settings.distribute = Distribute::Off;
+        }
+        self.attempt = self.execution.attempt().await?;
+        Ok(())
+    }
+}
+
+fn start(attempt: &Attempt, execution: &Execution) -> Batches {
+    let (plan, task) = (attempt.plan.clone(), attempt.task.clone());
+    let batches = stream::once(async { execute_stream(plan, task) }).try_flatten();
+    let mut batches = batches.map_err(from_datafusion).boxed();
+    if attempt.size == Size::Narrow {
+        return batches;
+    }
+    // The end is sent as a message, so that a task which was stopped cannot pass for one that ended.
+    let sent = bulk::produce(execution.engine.bulk.handle(), |output| async move {
+        loop {
+            let batch = contain(batches.try_next()).await;
+            let is_last = !matches!(batch, Ok(Some(_)));
+            if output.send(batch).await.is_err() || is_last {
+                return;
+            }
+        }
+    });
+    let stopped = stream::iter([Err(ErrorKind::Unavailable.error("the node is stopping"))]);
+    sent.chain(stopped).scan((), |(), batch| std::future::ready(batch.transpose())).boxed()
+}

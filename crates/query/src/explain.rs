@@ -1,0 +1,126 @@
+//! `EXPLAIN`: for each scan what the router saw and chose, and then the plan.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use chrono::DateTime;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::display::DisplayableExecutionPlan;
+use datafusion_distributed::{DistributedExec, display_plan_ascii};
+use trefoil_model::{Filter, Result, Table, Tag, TagRange, TagSet};
+
+use crate::failure::from_arrow;
+use crate::leaf::Route;
+
+/// What running the query showed.
+pub(crate) struct Analysis {
+    pub rows: u64,
+    pub time: Duration,
+}
+
+pub(crate) fn schema() -> SchemaRef {
+    Arc::new(Schema::new(vec![Field::new("QUERY PLAN", DataType::Utf8, false)]))
+}
+
+pub(crate) fn explain(
+    routes: &[Arc<Route>],
+    plan: &dyn ExecutionPlan,
+    analysis: Option<Analysis>,
+) -> Result<RecordBatch> {
+    let mut lines = Vec::new();
+    for route in routes {
+        describe_scan(route, analysis.is_some(), &mut lines);
+    }
+    let (place, text) = match (plan.is::<DistributedExec>(), &analysis) {
+        (true, _) => ("in stages across nodes", display_plan_ascii(plan, false)),
+        (false, None) => {
+            ("on this node", DisplayableExecutionPlan::new(plan).indent(false).to_string())
+        }
+        (false, Some(_)) => {
+            ("on this node", DisplayableExecutionPlan::with_metrics(plan).indent(false).to_string())
+        }
+    };
+    lines.push(format!("plan, {place} (lines marked | run on the replicas)"));
+    let mut margin = "";
+    for line in text.lines().filter(|line| !line.trim().is_empty()) {
+        // A leaf cannot know how far it is indented, so its fragment is aligned with it here.
+        if line.starts_with("  | ") {
+            lines.push(format!("  {margin}{line}"));
+        } else {
+            margin = &line[..line.len() - line.trim_start_matches([' ', '│']).len()];
+            lines.push(format!("  {line}"));
+        }
+    }
+    if let Some(Analysis { rows, time }) = analysis {
+        lines.push(format!("rows: {rows}"));
+        lines.push(format!("time: {:.3} ms", time.as_secs_f64() * 1000.0));
+    }
+    RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))]).map_err(from_arrow)
+}
+
+fn describe_scan(route: &Route, analyzed: bool, lines: &mut Vec<String>) {
+    let (table, partitions) = (&route.entry.table, route.targets.len());
+    lines.push(format!("scan of {}", table.name));
+    lines.push(format!("  filter: {}", describe_filter(table, &route.filter)));
+    lines.push(format!("  partitions: {partitions} of {}", route.entry.partitions().count()));
+    for (layout, blocks) in table.layouts.iter().zip(&route.blocks) {
+        let (name, silent) = (&layout.name, partitions - blocks.len());
+        if !blocks.is_empty() || silent == 0 {
+            lines.push(format!("  {name}: {} blocks estimated", blocks.iter().sum::<u64>()));
+        }
+        if silent > 0 {
+            lines.push(format!("  {name}: no estimate for {silent} of the partitions"));
+        }
+    }
+    let read = route.tally.get();
+    let chosen: BTreeSet<usize> = match read.layouts.is_empty() {
+        true => route.targets.iter().map(|target| target.replicas[0].layout).collect(),
+        false => read.layouts,
+    };
+    lines.extend(chosen.iter().map(|&layout| format!("  chosen: {}", table.layouts[layout].name)));
+    if analyzed {
+        lines.push(format!("  blocks read: {}", read.blocks));
+    }
+}
+
+fn describe_filter(table: &Table, filter: &Filter) -> String {
+    if filter.time.is_empty() {
+        return "false".into();
+    }
+    let mut terms = Vec::new();
+    for (op, micros) in [(">=", filter.time.first), ("<=", filter.time.last)] {
+        // An open end is no date, and so is left out.
+        if let Some(time) = DateTime::from_timestamp_micros(micros) {
+            terms.push(format!("{} {op} '{time:?}'", table.columns[table.time].name));
+        }
+    }
+    for (&column, set) in &filter.tags {
+        terms.push(describe_set(&table.columns[column].name, set));
+    }
+    if terms.is_empty() { "none".into() } else { terms.join(" and ") }
+}
+
+fn describe_set(column: &str, set: &TagSet) -> String {
+    let literal = |tag: &Tag| match tag {
+        Tag::Integer(integer) => integer.to_string(),
+        Tag::Text(text) => format!("'{}'", text.replace('\'', "''")),
+    };
+    if let Some(points) = set.points() {
+        let points: Vec<_> = points.into_iter().map(literal).collect();
+        return format!("{column} in ({})", points.join(", "));
+    }
+    let end = |bound: &Bound<Tag>, op| match bound {
+        Bound::Included(tag) => Some(format!("{column} {op}= {}", literal(tag))),
+        Bound::Excluded(tag) => Some(format!("{column} {op} {}", literal(tag))),
+        Bound::Unbounded => None,
+    };
+    let range = |(low, high): &TagRange| {
+        let ends: Vec<_> = end(low, '>').into_iter().chain(end(high, '<')).collect();
+        if ends.is_empty() { "true".into() } else { ends.join(" and ") }
+    };
+    format!("({})", set.0.iter().map(range).collect::<Vec<_>>().join(" or "))
+}

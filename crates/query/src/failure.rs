@@ -1,0 +1,122 @@
+//! Errors on their way into and out of DataFusion, and panics turned into errors.
+
+use std::any::Any;
+use std::fmt;
+use std::panic::AssertUnwindSafe;
+
+use arrow::error::ArrowError;
+use datafusion::common::{DataFusionError, SchemaError};
+use futures::FutureExt;
+use trefoil_model::{Error, ErrorKind, Result};
+
+/// One of our errors inside one of DataFusion's. Between the stages of a distributed plan only its
+/// text survives, so the text is all of it.
+#[derive(Debug)]
+struct Carried(Error);
+
+impl fmt::Display for Carried {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&serde_json::to_string(&self.0).map_err(|_| fmt::Error)?)
+    }
+}
+
+impl std::error::Error for Carried {}
+
+/// Wraps an error so that [`from_datafusion`] gives it back unchanged, on any node.
+pub(crate) fn into_datafusion(error: Error) -> DataFusionError {
+    DataFusionError::External(Box::new(Carried(error)))
+}
+
+/// What a client should hear of a DataFusion error.
+pub(crate) fn from_datafusion(error: DataFusionError) -> Error {
+    classify(error.find_root())
+}
+
+/// What a client should hear of an Arrow error.
+pub(crate) fn from_arrow(error: ArrowError) -> Error {
+    from_datafusion(error.into())
+}
+
+fn classify(error: &DataFusionError) -> Error {
+    use DataFusionError as E;
+    match error {
+        E::External(inner) => external(inner.as_ref()),
+        E::ArrowError(inner, _) => arrow(inner),
+        E::Context(_, inner) | E::Diagnostic(_, inner) => classify(inner),
+        E::Shared(inner) => classify(inner),
+        E::Collection(errors) if !errors.is_empty() => classify(&errors[0]),
+        E::SQL(inner, _) => ErrorKind::Syntax.error(inner.to_string()),
+        E::NotImplemented(message) => ErrorKind::Unsupported.error(message),
+        E::Plan(message) if message.starts_with("Invalid function") => {
+            ErrorKind::UndefinedFunction.error(message)
+        }
+        E::Plan(message) => ErrorKind::InvalidQuery.error(message),
+        E::SchemaError(inner, _) => match **inner {
+            SchemaError::FieldNotFound { .. } => ErrorKind::UndefinedColumn,
+            _ => ErrorKind::InvalidQuery,
+        }
+        .error(inner.to_string()),
+        E::Configuration(message) => ErrorKind::InvalidParameter.error(message),
+        E::Execution(message) => ErrorKind::BadData.error(message),
+        E::ResourcesExhausted(message) => ErrorKind::OutOfMemory.error(message),
+        E::IoError(inner) => std::io::Error::new(inner.kind(), inner.to_string()).into(),
+        E::Internal(message) => ErrorKind::Internal.error(message),
+        other => ErrorKind::Internal.error(other.to_string()),
+    }
+}
+
+fn external(error: &(dyn std::error::Error + 'static)) -> Error {
+    if let Some(ours) = error.downcast_ref::<Error>() {
+        return ours.clone();
+    }
+    let text = error.to_string();
+    serde_json::from_str(&text).unwrap_or_else(|_| ErrorKind::BadData.error(text))
+}
+
+fn arrow(error: &ArrowError) -> Error {
+    use ArrowError as E;
+    match error {
+        E::ExternalError(inner) => external(inner.as_ref()),
+        E::DivideByZero => ErrorKind::DivisionByZero.error("division by zero"),
+        E::ArithmeticOverflow(message) => ErrorKind::NumberOutOfRange.error(message),
+        E::CastError(message) if message.starts_with("Can't cast value") => {
+            ErrorKind::NumberOutOfRange.error(message)
+        }
+        E::CastError(message) | E::ParseError(message) => ErrorKind::InvalidText.error(message),
+        E::NotYetImplemented(message) => ErrorKind::Unsupported.error(message),
+        E::MemoryError(message) => ErrorKind::OutOfMemory.error(message),
+        E::IoError(message, inner) => std::io::Error::new(inner.kind(), message.clone()).into(),
+        E::IpcError(message) => ErrorKind::Internal.error(message),
+        other => ErrorKind::BadData.error(other.to_string()),
+    }
+}
+
+/// Runs a part of one query, so that a panic in it fails that query alone.
+pub(crate) async fn contain<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    AssertUnwindSafe(work).catch_unwind().await.unwrap_or_else(|panic| Err(panicked(&*panic)))
+}
+
+fn panicked(panic: &(dyn Any + Send)) -> Error {
+    let message = panic.downcast_ref::<String>().map(String::as_str);
+    let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+    ErrorKind::Internal.error(format!("the query panicked: {message}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn our_errors_survive_being_reduced_to_text() {
+        let error = ErrorKind::SnapshotTooOld.error("too old").with_hint("Take another.");
+        let DataFusionError::External(inner) = into_datafusion(error.clone()) else { panic!() };
+        let sent = DataFusionError::External(inner.to_string().into()).context("in stage 2");
+        assert_eq!(from_datafusion(sent), error);
+    }
+
+    #[tokio::test]
+    async fn a_panic_becomes_an_error() {
+        let error = contain::<()>(async { panic!("oh no") }).await.unwrap_err();
+        assert_eq!(error, ErrorKind::Internal.error("the query panicked: oh no"));
+    }
+}

@@ -1,0 +1,220 @@
+//! The leaf as one of DataFusion's operators.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::common::stats::Precision;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, Statistics, internal_datafusion_err};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::stream::RecordBatchReceiverStreamBuilder;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
+};
+use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use serde::{Deserialize, Serialize};
+use trefoil_model::NodeId;
+
+use super::fetch::Fetch;
+use super::morsels::unordered;
+use super::route::{Dispatcher, Route, Target};
+use super::scanner::Scan;
+use super::tally::{Tally, TallyId};
+use super::{fragment, wire};
+use crate::failure::into_datafusion;
+
+/// Runs a fragment on one replica of each of some partitions, and yields all that they send.
+///
+/// What DataFusion calls an operator's partitions are *lanes* here, since that word is taken.
+#[derive(Clone, Debug)]
+pub(crate) struct LeafExec {
+    table: String,
+    scan: Arc<Scan>,
+    fragment: Arc<dyn ExecutionPlan>,
+    lanes: Vec<Vec<Target>>,
+    rows: u64,
+    properties: Arc<PlanProperties>,
+    dispatcher: Arc<Dispatcher>,
+    tally: Arc<Tally>,
+    /// Where the query's own tally is, if this leaf is part of a stage.
+    gateway: Option<(NodeId, TallyId)>,
+}
+
+impl LeafExec {
+    pub fn new(scan: Scan, fragment: Arc<dyn ExecutionPlan>, route: &Route, lanes: usize) -> Self {
+        // All that go to one node share a lane, and so one request.
+        let mut targets = vec![Vec::new(); lanes];
+        for target in &route.targets {
+            targets[target.replicas[0].node.0 as usize % lanes].push(target.clone());
+        }
+        Self {
+            table: route.entry.table.name.clone(),
+            scan: Arc::new(scan),
+            properties: unordered(fragment.schema(), lanes),
+            fragment,
+            lanes: targets,
+            rows: route.rows,
+            dispatcher: route.dispatcher.clone(),
+            tally: route.tally.clone(),
+            gateway: None,
+        }
+    }
+
+    pub(super) fn fragment(&self) -> &Arc<dyn ExecutionPlan> {
+        &self.fragment
+    }
+
+    pub(super) fn with_fragment(&self, fragment: Arc<dyn ExecutionPlan>) -> Self {
+        let properties = unordered(fragment.schema(), self.lanes.len());
+        Self { fragment, properties, ..self.clone() }
+    }
+
+    /// Deals the partitions out to `tasks` leaves, each to the task that `task_of` its chosen node.
+    pub fn split(&self, tasks: usize, task_of: impl Fn(NodeId) -> usize) -> Vec<Self> {
+        let gateway = (self.dispatcher.cluster.node(), self.dispatcher.tallies.share(&self.tally));
+        let lanes = vec![Vec::new(); self.lanes.len()];
+        let mut parts = vec![Self { lanes, gateway: Some(gateway), ..self.clone() }; tasks];
+        for target in self.lanes.iter().flatten() {
+            let lanes = &mut parts[task_of(target.replicas[0].node) % tasks].lanes;
+            let shortest = lanes.iter_mut().min_by_key(|lane| lane.len());
+            shortest.expect("a leaf has a lane").push(target.clone());
+        }
+        parts
+    }
+}
+
+impl DisplayAs for LeafExec {
+    fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut nodes: Vec<_> = self.lanes.iter().flatten().map(|t| t.replicas[0].node.0).collect();
+        let partitions = nodes.len();
+        nodes.sort_unstable();
+        nodes.dedup();
+        write!(f, "LeafExec: table={}, partitions={partitions}, nodes={nodes:?}", self.table)?;
+        let mut operator = Some(&self.fragment);
+        while let Some(next) = operator {
+            f.write_str("\n  | ")?;
+            next.fmt_as(format, f)?;
+            operator = next.children().pop();
+        }
+        Ok(())
+    }
+}
+
+impl ExecutionPlan for LeafExec {
+    fn name(&self) -> &str {
+        "LeafExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        _: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn statistics_from_inputs(
+        &self,
+        _: &[Arc<Statistics>],
+        _: &StatisticsArgs,
+    ) -> Result<Arc<Statistics>> {
+        let rows = Precision::Inexact(self.rows as usize);
+        Ok(Arc::new(Statistics::new_unknown(&self.schema()).with_num_rows(rows)))
+    }
+
+    fn execute(&self, lane: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let mut stream = RecordBatchReceiverStreamBuilder::new(self.schema(), 2);
+        let (targets, gateway) = (self.lanes[lane].clone(), self.gateway);
+        if targets.is_empty() {
+            return Ok(stream.build());
+        }
+        let fetch = Fetch {
+            dispatcher: self.dispatcher.clone(),
+            scan: self.scan.clone(),
+            fragment: fragment::encode(&self.fragment)?,
+            schema: self.schema(),
+            tally: if gateway.is_some() { Arc::default() } else { self.tally.clone() },
+            output: stream.tx(),
+        };
+        stream.spawn(async move {
+            fetch.run(targets).await.map_err(into_datafusion)?;
+            if let Some((node, id)) = gateway {
+                // Only figures are at stake, and if the gateway is gone, so is the query.
+                let _ = wire::report(&*fetch.dispatcher.cluster, node, id, fetch.tally.get()).await;
+            }
+            Ok(())
+        });
+        Ok(stream.build())
+    }
+}
+
+/// Ships a leaf to another node, as part of a stage.
+#[derive(Debug)]
+pub(crate) struct LeafCodec(pub Arc<Dispatcher>);
+
+#[derive(Serialize, Deserialize)]
+struct Shipped {
+    table: String,
+    scan: Arc<Scan>,
+    fragment: Bytes,
+    lanes: Vec<Vec<Target>>,
+    rows: u64,
+    gateway: Option<(NodeId, TallyId)>,
+}
+
+impl PhysicalExtensionCodec for LeafCodec {
+    fn try_encode(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        bytes: &mut Vec<u8>,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<()> {
+        let not_a_leaf = || internal_datafusion_err!("{} cannot be shipped", plan.name());
+        let LeafExec { table, scan, fragment, lanes, rows, gateway, .. } =
+            plan.downcast_ref::<LeafExec>().ok_or_else(not_a_leaf)?.clone();
+        let fragment = fragment::encode(&fragment)?;
+        postcard::to_io(&Shipped { table, scan, fragment, lanes, rows, gateway }, bytes)
+            .map(drop)
+            .map_err(|error| internal_datafusion_err!("a leaf does not encode: {error}"))
+    }
+
+    fn try_decode(
+        &self,
+        bytes: &[u8],
+        _: &[Arc<dyn ExecutionPlan>],
+        task: &TaskContext,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let Shipped { table, scan, fragment, lanes, rows, gateway } =
+            postcard::from_bytes(bytes)
+                .map_err(|error| internal_datafusion_err!("a leaf does not decode: {error}"))?;
+        let fragment = fragment::decode(&fragment, task, None, 1)?;
+        Ok(Arc::new(LeafExec {
+            table,
+            scan,
+            properties: unordered(fragment.schema(), lanes.len()),
+            fragment,
+            lanes,
+            rows,
+            dispatcher: self.0.clone(),
+            tally: Arc::default(),
+            gateway,
+        }))
+    }
+}

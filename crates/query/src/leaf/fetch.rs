@@ -1,0 +1,193 @@
+//! Gets each partition's rows from exactly one of its replicas, whichever others fail.
+//!
+//! A request covers all the partitions that go to one node, and its reply may mix them: a partial
+//! sum cannot be taken apart. So a reply is held back until its end says that it is whole, and is
+//! otherwise thrown away and asked for again, from the next replicas, at the same stamp and fences.
+//!
+//! Only so much can be held. A longer reply streams through, and if it then breaks off there is no
+//! resuming it, since another layout sends the rows in another order. That fails the leaf.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::mpsc;
+use trefoil_model::{ErrorKind, NodeId, Result};
+
+use super::morsels::relabel;
+use super::route::{Dispatcher, Target};
+use super::scanner::{Failure, Piece, Read, Scan, Summary};
+use super::tally::{Reading, Tally};
+use super::weather::Trouble;
+use super::wire;
+use crate::failure::from_datafusion;
+
+const MAX_HELD_BYTES: usize = 8 << 20;
+/// How often a request that is waiting looks whether its node has fallen under suspicion.
+const SUSPICION_CHECK: Duration = Duration::from_millis(50);
+
+/// One lane of a leaf.
+pub(super) struct Fetch {
+    pub dispatcher: Arc<Dispatcher>,
+    pub scan: Arc<Scan>,
+    pub fragment: Bytes,
+    pub schema: SchemaRef,
+    pub tally: Arc<Tally>,
+    pub output: mpsc::Sender<datafusion::common::Result<RecordBatch>>,
+}
+
+/// The part of a reply that has come so far.
+#[derive(Default)]
+struct Held {
+    batches: Vec<RecordBatch>,
+    bytes: usize,
+}
+
+impl Held {
+    fn is_streaming(&self) -> bool {
+        self.bytes > MAX_HELD_BYTES
+    }
+}
+
+impl Fetch {
+    /// Ends, since each failed request rules out at least one replica.
+    pub async fn run(&self, mut targets: Vec<Target>) -> Result<()> {
+        let mut requests = FuturesUnordered::new();
+        loop {
+            let mut by_node = BTreeMap::<NodeId, Vec<Target>>::new();
+            for target in targets {
+                by_node.entry(target.replicas[0].node).or_default().push(target);
+            }
+            for (node, targets) in by_node {
+                requests.push(self.request(node, targets));
+            }
+            let Some(unread) = requests.next().await else { return Ok(()) };
+            targets = unread?;
+        }
+    }
+
+    /// Reads `targets` from `node`, and returns those that must be asked for again.
+    async fn request(&self, node: NodeId, targets: Vec<Target>) -> Result<Vec<Target>> {
+        let mut held = Held::default();
+        match self.receive(node, &targets, &mut held).await {
+            Ok(Summary { blocks, load, lags }) => {
+                let weather = &self.dispatcher.weather;
+                weather.note_load(node, load);
+                weather
+                    .note_troubles(node, lags.into_iter().map(|(p, lag)| (p, Trouble::Lag(lag))));
+                let layouts = targets.iter().map(|target| target.replicas[0].layout).collect();
+                self.tally.add(Reading { blocks, layouts, interrupted: false });
+                self.pass_on(&mut held).await;
+                Ok(Vec::new())
+            }
+            Err(failure) => self.fall_back(node, targets, failure, &held),
+        }
+    }
+
+    async fn receive(
+        &self,
+        node: NodeId,
+        targets: &[Target],
+        held: &mut Held,
+    ) -> Result<Summary, Failure> {
+        let read = Read {
+            scan: self.scan.clone(),
+            fragment: self.fragment.clone(),
+            partitions: targets.iter().map(|target| (target.partition, target.fence)).collect(),
+        };
+        let Dispatcher { cluster, scanner, .. } = &*self.dispatcher;
+        let can_go_elsewhere = targets.iter().all(|target| target.replicas.len() > 1)
+            && !self.dispatcher.is_suspect(node);
+        let mut pieces = match node == cluster.node() {
+            true => scanner.clone().read(read),
+            false => wire::read(cluster.clone(), node, read),
+        };
+        loop {
+            let piece = tokio::select! {
+                biased;
+                piece = pieces.next() => piece,
+                () = self.suspicion(node), if can_go_elsewhere && !held.is_streaming() => {
+                    return Err(wire::unreachable_node(node, "it has gone silent").into());
+                }
+            };
+            match piece {
+                Some(Piece::Batch(batch)) => {
+                    held.bytes = held.bytes.saturating_add(bytes_of(&batch));
+                    held.batches.push(relabel(&batch, &self.schema).map_err(from_datafusion)?);
+                    if held.is_streaming() {
+                        self.pass_on(held).await;
+                    }
+                }
+                Some(Piece::End(end)) => {
+                    wire::close(pieces).await;
+                    return end;
+                }
+                None => return Err(wire::unreachable_node(node, "its reply broke off").into()),
+            }
+        }
+    }
+
+    async fn pass_on(&self, held: &mut Held) {
+        for batch in held.batches.drain(..) {
+            // If nobody listens any more, this task is about to be stopped.
+            let _ = self.output.send(Ok(batch)).await;
+        }
+    }
+
+    /// Ends when the node falls under suspicion, which may be sooner than its channel gives up.
+    async fn suspicion(&self, node: NodeId) {
+        loop {
+            tokio::time::sleep(SUSPICION_CHECK).await;
+            if self.dispatcher.is_suspect(node) {
+                return;
+            }
+        }
+    }
+
+    fn fall_back(
+        &self,
+        node: NodeId,
+        mut targets: Vec<Target>,
+        Failure { error, mut partitions }: Failure,
+        held: &Held,
+    ) -> Result<Vec<Target>> {
+        if !error.kind.is_local_to_a_replica() {
+            return Err(error);
+        }
+        if !targets.iter().any(|target| partitions.contains(&target.partition)) {
+            partitions = targets.iter().map(|target| target.partition).collect();
+        }
+        let failures = partitions.iter().map(|&partition| (partition, Trouble::Failure));
+        self.dispatcher.weather.note_troubles(node, failures);
+        tracing::debug!(%node, ?partitions, %error, "a replica failed a scan");
+
+        if held.is_streaming() {
+            self.tally.add(Reading { interrupted: true, ..Reading::default() });
+            let message = format!("a replica was lost part of the way through its rows: {error}");
+            return Err(ErrorKind::Unavailable.error(message).with_hint("Run the query again."));
+        }
+        for target in targets.iter_mut().filter(|target| partitions.contains(&target.partition)) {
+            target.replicas.remove(0);
+            if target.replicas.is_empty() {
+                let partition = target.partition;
+                return Err(
+                    error.context(format!("no replica of partition {partition} is left to ask"))
+                );
+            }
+        }
+        Ok(targets)
+    }
+}
+
+/// The memory of a batch's own rows. Its buffers may be shared with many other batches.
+fn bytes_of(batch: &RecordBatch) -> usize {
+    let bytes = |column: &arrow::array::ArrayRef| {
+        column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size())
+    };
+    batch.columns().iter().map(bytes).sum::<usize>() + size_of::<RecordBatch>()
+}

@@ -1,0 +1,198 @@
+//! The bottom of a fragment: threads that take morsels from one queue until it is empty.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, FieldRef, SchemaRef, TimestampMicrosecondType};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, internal_err};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
+};
+use parking_lot::Mutex;
+use trefoil_model::PartitionId;
+use trefoil_store::Morsel;
+
+use crate::failure::into_datafusion;
+
+/// How long a scan keeps its thread before it lets the others have a turn.
+const TURN: Duration = Duration::from_micros(500);
+
+/// The scans that a node has begun, and the blocks that they have yet to read.
+#[derive(Debug, Default)]
+pub(super) struct Backlog {
+    pub scans: AtomicU64,
+    pub blocks: AtomicU64,
+}
+
+/// The morsels of one request, of all its partitions. They count in the backlog until taken.
+pub(super) struct Morsels {
+    waiting: Mutex<std::vec::IntoIter<(PartitionId, Morsel)>>,
+    backlog: Arc<Backlog>,
+    pub count: usize,
+    pub blocks: u64,
+    pub blocks_taken: AtomicU64,
+    /// The partitions whose replicas could not be read.
+    pub unreadable: Mutex<Vec<PartitionId>>,
+}
+
+impl Morsels {
+    pub fn new(morsels: Vec<(PartitionId, Morsel)>, backlog: Arc<Backlog>) -> Self {
+        let blocks = morsels.iter().map(|(_, morsel)| morsel.blocks()).sum();
+        backlog.scans.fetch_add(1, Relaxed);
+        backlog.blocks.fetch_add(blocks, Relaxed);
+        Self {
+            count: morsels.len(),
+            waiting: Mutex::new(morsels.into_iter()),
+            backlog,
+            blocks,
+            blocks_taken: AtomicU64::new(0),
+            unreadable: Mutex::default(),
+        }
+    }
+
+    fn take(&self) -> Option<(PartitionId, Morsel)> {
+        let (partition, morsel) = self.waiting.lock().next()?;
+        self.blocks_taken.fetch_add(morsel.blocks(), Relaxed);
+        self.backlog.blocks.fetch_sub(morsel.blocks(), Relaxed);
+        Some((partition, morsel))
+    }
+}
+
+impl Drop for Morsels {
+    fn drop(&mut self) {
+        self.backlog.scans.fetch_sub(1, Relaxed);
+        self.backlog.blocks.fetch_sub(self.blocks - *self.blocks_taken.get_mut(), Relaxed);
+    }
+}
+
+/// Reads a replica's rows. On the gateway it only holds the place.
+pub(crate) struct ScanExec {
+    properties: Arc<PlanProperties>,
+    morsels: Option<Arc<Morsels>>,
+}
+
+impl ScanExec {
+    pub fn placeholder(schema: SchemaRef) -> Self {
+        Self::new(schema, None, 1)
+    }
+
+    pub(super) fn new(schema: SchemaRef, morsels: Option<Arc<Morsels>>, lanes: usize) -> Self {
+        Self { properties: unordered(schema, lanes), morsels }
+    }
+}
+
+/// The properties of rows that come in `lanes` streams, in no order that can be relied on.
+pub(super) fn unordered(schema: SchemaRef, lanes: usize) -> Arc<PlanProperties> {
+    let properties = PlanProperties::new(
+        EquivalenceProperties::new(schema),
+        Partitioning::UnknownPartitioning(lanes),
+        EmissionType::Incremental,
+        Boundedness::Bounded,
+    );
+    Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative))
+}
+
+struct Reader {
+    schema: SchemaRef,
+    morsels: Arc<Morsels>,
+    current: Option<(PartitionId, Morsel)>,
+    turn_began: Instant,
+}
+
+impl Reader {
+    async fn next(mut self) -> Result<Option<(RecordBatch, Self)>> {
+        loop {
+            if self.turn_began.elapsed() > TURN {
+                tokio::task::yield_now().await;
+                self.turn_began = Instant::now();
+            }
+            if self.current.is_none() {
+                self.current = self.morsels.take();
+            }
+            let Some((partition, morsel)) = &mut self.current else { return Ok(None) };
+            match morsel.next() {
+                None => self.current = None,
+                Some(Ok(batch)) => return Ok(Some((relabel(&batch, &self.schema)?, self))),
+                Some(Err(error)) => {
+                    self.morsels.unreadable.lock().push(*partition);
+                    return Err(into_datafusion(error));
+                }
+            }
+        }
+    }
+}
+
+/// The same rows under `schema`, which may differ in its names and in the zone of its times.
+pub(super) fn relabel(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let column = |(column, field): (&ArrayRef, &FieldRef)| -> ArrayRef {
+        match (column.as_primitive_opt::<TimestampMicrosecondType>(), field.data_type()) {
+            (Some(times), ty @ DataType::Timestamp(_, zone)) if ty != column.data_type() => {
+                Arc::new(times.clone().with_timezone_opt(zone.clone()))
+            }
+            _ => column.clone(),
+        }
+    };
+    let columns = batch.columns().iter().zip(schema.fields()).map(column).collect();
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+}
+
+impl fmt::Debug for ScanExec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.fmt_as(DisplayFormatType::Default, f)
+    }
+}
+
+impl DisplayAs for ScanExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = self.properties.eq_properties.schema().fields().iter();
+        let names: Vec<&str> = names.map(|field| field.name().as_str()).collect();
+        write!(f, "ScanExec: columns=[{}]", names.join(", "))
+    }
+}
+
+impl ExecutionPlan for ScanExec {
+    fn name(&self) -> &str {
+        "ScanExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        _: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn execute(&self, _lane: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let Some(morsels) = self.morsels.clone() else {
+            return internal_err!("a scan was run away from its replicas");
+        };
+        let reader =
+            Reader { schema: self.schema(), morsels, current: None, turn_began: Instant::now() };
+        let batches = futures::stream::try_unfold(reader, Reader::next);
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+}

@@ -1,0 +1,158 @@
+//! Where a scan goes: for each partition a fence, and its replicas in the order to ask them.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::{Partition, TableEntry};
+use trefoil_model::{ErrorKind, Fence, Filter, NodeId, PartitionId, Result, Stamp, Table};
+use trefoil_router::{Candidate, rank};
+
+use super::estimates::{ByNode, Remembered};
+use super::scanner::Scanner;
+use super::tally::{Tallies, Tally};
+use super::weather::Weather;
+use crate::{Cluster, Settings};
+
+/// One node's means of sending scans to replicas, its own included.
+pub(crate) struct Dispatcher {
+    pub(super) cluster: Arc<dyn Cluster>,
+    pub(super) scanner: Arc<Scanner>,
+    pub(super) remembered: Remembered,
+    pub(super) weather: Weather,
+    pub(super) tallies: Tallies,
+    turns: AtomicU64,
+}
+
+/// One partition of a scan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub partition: PartitionId,
+    pub fence: Fence,
+    /// The replicas that may still be asked, best first. Never empty.
+    pub replicas: Vec<Choice>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Choice {
+    pub node: NodeId,
+    pub layout: usize,
+}
+
+/// One scan, ready to be sent.
+#[derive(Debug)]
+pub(crate) struct Route {
+    pub entry: Arc<TableEntry>,
+    pub filter: Filter,
+    pub targets: Vec<Target>,
+    /// For each layout, the blocks that it would read in each partition that has an estimate.
+    pub blocks: Vec<Vec<u64>>,
+    /// About how many rows pass the filter.
+    pub rows: u64,
+    pub tally: Arc<Tally>,
+    pub(super) dispatcher: Arc<Dispatcher>,
+}
+
+impl Dispatcher {
+    pub fn new(cluster: Arc<dyn Cluster>, scanner: Scanner) -> Self {
+        Self {
+            cluster,
+            scanner: Arc::new(scanner),
+            remembered: Remembered::default(),
+            weather: Weather::default(),
+            tallies: Tallies::default(),
+            turns: AtomicU64::new(0),
+        }
+    }
+
+    pub(super) fn is_suspect(&self, node: NodeId) -> bool {
+        node != self.cluster.node() && self.cluster.is_suspect(node)
+    }
+
+    /// Fences and routes a scan at `stamp`. If `thorough`, no remembered estimate is used.
+    pub async fn route(
+        self: &Arc<Self>,
+        entry: &Arc<TableEntry>,
+        filter: &Filter,
+        stamp: Stamp,
+        settings: &Settings,
+        thorough: bool,
+    ) -> Result<Arc<Route>> {
+        let table = &entry.table;
+        let forced =
+            settings.layout.as_deref().map(|name| layout_named(table, name)).transpose()?;
+        let hopeless = filter.time.is_empty() || filter.tags.values().any(|set| set.0.is_empty());
+        let partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
+        let (fences, estimates) = tokio::try_join!(self.cluster.fence(&partitions), async {
+            Ok(self.estimates(&partitions, filter, stamp, thorough).await)
+        })?;
+        assert_eq!(fences.len(), partitions.len(), "a partition without a fence would go unread");
+
+        self.weather.note_load(self.cluster.node(), self.scanner.load());
+        let mut candidates: Vec<_> =
+            partitions.iter().zip(&estimates).map(|(p, known)| self.candidates(p, known)).collect();
+        rank(settings.routing, self.turns.fetch_add(1, Relaxed), &mut candidates);
+
+        let mut blocks = vec![Vec::new(); table.layouts.len()];
+        let mut targets = Vec::with_capacity(partitions.len());
+        for ((partition, fence), candidates) in partitions.iter().zip(fences).zip(candidates) {
+            for (layout, blocks) in blocks.iter_mut().enumerate() {
+                let of_layout = candidates.iter().filter(|candidate| candidate.layout == layout);
+                blocks.extend(of_layout.filter_map(|candidate| candidate.blocks).min());
+            }
+            let allowed = candidates.iter().filter(|c| forced.is_none_or(|only| c.layout == only));
+            let replicas: Vec<_> =
+                allowed.map(|c| Choice { node: c.node, layout: c.layout }).collect();
+            if replicas.is_empty() {
+                let message = format!("partition {} has no replica in that layout", partition.id);
+                return Err(ErrorKind::Unavailable
+                    .error(message)
+                    .with_hint("RESET trefoil.layout."));
+            }
+            targets.push(Target { partition: partition.id, fence, replicas });
+        }
+        let rows = |known: &ByNode| known.values().map(|estimate| estimate.matching_rows).min();
+        Ok(Arc::new(Route {
+            entry: entry.clone(),
+            filter: filter.clone(),
+            targets,
+            blocks,
+            rows: estimates.iter().filter_map(rows).sum(),
+            tally: Arc::default(),
+            dispatcher: self.clone(),
+        }))
+    }
+
+    fn candidates(&self, partition: &Partition, estimates: &ByNode) -> Vec<Candidate> {
+        let now = Instant::now();
+        let mut candidates = Vec::with_capacity(partition.replicas.len());
+        for replica in &partition.replicas {
+            let node = replica.member.node;
+            let known = self.weather.candidate(node, partition.id, now);
+            candidates.push(Candidate {
+                layout: replica.layout,
+                blocks: estimates.get(&node).map(|estimate| estimate.blocks),
+                suspect: known.suspect || self.is_suspect(node),
+                ..known
+            });
+        }
+        candidates
+    }
+}
+
+impl fmt::Debug for Dispatcher {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the dispatcher of node {}", self.cluster.node())
+    }
+}
+
+fn layout_named(table: &Table, name: &str) -> Result<usize> {
+    table.layouts.iter().position(|layout| layout.name == name).ok_or_else(|| {
+        let names: Vec<_> = table.layouts.iter().map(|layout| layout.name.as_str()).collect();
+        ErrorKind::UndefinedObject
+            .error(format!("table \"{}\" has no layout \"{name}\"", table.name))
+            .with_hint(format!("Set trefoil.layout to auto, or one of: {}.", names.join(", ")))
+    })
+}

@@ -1,0 +1,187 @@
+//! The replicas' side of a leaf: estimates scans, and runs fragments.
+//!
+//! A small scan runs at once, on the thread that received it. A large one moves to the *bulk*
+//! threads, where it takes turns with the other large ones, so that however many of those there are,
+//! the threads that serve panels and sockets stay free.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::ExecutionPlan;
+use futures::StreamExt;
+use futures::future::{join_all, try_join_all};
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use trefoil_model::{Error, Estimate, Fence, Filter, PartitionId, Result, Stamp};
+use trefoil_router::{Load, NOTABLE_LAG};
+
+use super::fragment;
+use super::morsels::{Backlog, Morsels};
+use crate::Cluster;
+use crate::bulk::{self, Bulk};
+use crate::failure::{contain, from_datafusion};
+use crate::plan::states::States;
+
+/// A scan gets a thread for each so many blocks, and is large if it could use two.
+const BLOCKS_PER_LANE: u64 = 128;
+
+/// The rows and columns that a fragment reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Scan {
+    pub stamp: Stamp,
+    pub filter: Filter,
+    pub columns: Vec<usize>,
+    /// The session's time zone, which the fragment's functions may depend on.
+    pub zone: Arc<str>,
+}
+
+/// A request to run a fragment over some of one node's replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Read {
+    pub scan: Arc<Scan>,
+    pub fragment: Bytes,
+    pub partitions: Vec<(PartitionId, Fence)>,
+}
+
+/// A piece of the reply to a [`Read`]: any number of batches, and then how it ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Piece<Batch = RecordBatch> {
+    Batch(Batch),
+    End(Result<Summary, Failure>),
+}
+
+/// Says that a reply is complete.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub blocks: u64,
+    pub load: Load,
+    /// The replicas that were notably slow to reach their fences.
+    pub lags: Vec<(PartitionId, Duration)>,
+}
+
+/// Says that a reply's batches must not be used.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Failure {
+    pub error: Error,
+    /// The replicas at fault. None means all of them.
+    pub partitions: Vec<PartitionId>,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, partitions: Vec::new() }
+    }
+}
+
+/// What each replica that was asked would read, if it is in a state to say.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Estimates {
+    pub replicas: Vec<Option<Estimate>>,
+    pub load: Load,
+}
+
+/// Reads one node's replicas, for any node's queries.
+pub(crate) struct Scanner {
+    cluster: Arc<dyn Cluster>,
+    states: Arc<States>,
+    bulk: Arc<Bulk>,
+    backlog: Arc<Backlog>,
+}
+
+impl Scanner {
+    pub fn new(cluster: Arc<dyn Cluster>, states: Arc<States>, bulk: Arc<Bulk>) -> Self {
+        Self { cluster, states, bulk, backlog: Arc::default() }
+    }
+
+    pub(super) fn load(&self) -> Load {
+        Load {
+            scans: self.backlog.scans.load(Relaxed),
+            blocks: self.backlog.blocks.load(Relaxed),
+            threads: self.states.threads as u64,
+        }
+    }
+
+    pub(super) async fn estimate(&self, partitions: &[PartitionId], filter: &Filter) -> Estimates {
+        let views = join_all(partitions.iter().map(|&id| self.cluster.view(id, None))).await;
+        let replicas = views.into_iter().map(|view| Some(view.ok()?.estimate(filter))).collect();
+        Estimates { replicas, load: self.load() }
+    }
+
+    /// Runs a fragment, until it ends or the stream is dropped.
+    pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
+        bulk::produce(&tokio::runtime::Handle::current(), |pieces| async move {
+            let end = contain(async { Ok(self.run(read, &pieces).await) }).await;
+            let _ = pieces.send(Piece::End(end.unwrap_or_else(|panic| Err(panic.into())))).await;
+        })
+    }
+
+    async fn run(&self, read: Read, pieces: &mpsc::Sender<Piece>) -> Result<Summary, Failure> {
+        let mut lags = Vec::new();
+        let morsels = Arc::new(self.open(&read, &mut lags).await?);
+        let lanes = (morsels.blocks / BLOCKS_PER_LANE) as usize;
+        let is_large = lanes > 1;
+        let lanes = lanes.min(morsels.count).clamp(1, self.states.threads);
+
+        let task = self.states.in_zone(&read.scan.zone)?.task.clone();
+        let plan = fragment::decode(&read.fragment, &task, Some(morsels.clone()), lanes)
+            .map_err(from_datafusion)?;
+        let lane = |lane| run_lane(plan.clone(), lane, task.clone(), pieces.clone());
+        let outcome = if is_large {
+            try_join_all((0..lanes).map(|index| self.bulk.run(lane(index)))).await.map(drop)
+        } else {
+            lane(0).await
+        };
+        let partitions = std::mem::take(&mut *morsels.unreadable.lock());
+        outcome.map_err(|error| Failure { error, partitions })?;
+
+        // This scan is over, and must not count in the load that its own reply reports.
+        let blocks = morsels.blocks_taken.load(Relaxed);
+        drop((plan, morsels));
+        Ok(Summary { blocks, load: self.load(), lags })
+    }
+
+    /// Waits for each replica to pass its fence, and plans its scan.
+    async fn open(
+        &self,
+        read: &Read,
+        lags: &mut Vec<(PartitionId, Duration)>,
+    ) -> Result<Morsels, Failure> {
+        let began = Instant::now();
+        let views = read.partitions.iter().map(|&(partition, fence)| async move {
+            (partition, self.cluster.view(partition, Some(fence)).await, began.elapsed())
+        });
+        let Scan { stamp, filter, columns, .. } = &*read.scan;
+        let (mut all, mut failure) = (Vec::new(), None::<Failure>);
+        for (partition, view, waited) in join_all(views).await {
+            if waited > NOTABLE_LAG {
+                lags.push((partition, waited));
+            }
+            match view.and_then(|view| view.scan(*stamp, filter, columns)) {
+                Ok(morsels) => all.extend(morsels.into_iter().map(|morsel| (partition, morsel))),
+                Err(error) => failure.get_or_insert(error.into()).partitions.push(partition),
+            }
+        }
+        failure.map_or_else(|| Ok(Morsels::new(all, self.backlog.clone())), Err)
+    }
+}
+
+async fn run_lane(
+    plan: Arc<dyn ExecutionPlan>,
+    lane: usize,
+    task: Arc<TaskContext>,
+    pieces: mpsc::Sender<Piece>,
+) -> Result<()> {
+    let mut batches = plan.execute(lane, task).map_err(from_datafusion)?;
+    while let Some(batch) = batches.next().await {
+        let batch = batch.map_err(from_datafusion)?;
+        if batch.num_rows() > 0 && pieces.send(Piece::Batch(batch)).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}

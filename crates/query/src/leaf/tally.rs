@@ -1,0 +1,63 @@
+//! What a scan really read, for `EXPLAIN ANALYZE` and `system.queries`.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// The work of some of a scan's requests.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    pub blocks: u64,
+    /// The layouts that were read, by position.
+    pub layouts: BTreeSet<usize>,
+    /// Whether a replica was lost after some of its rows had been used, so that only starting the
+    /// whole query again can help.
+    pub interrupted: bool,
+}
+
+/// The work of all of a scan's requests so far.
+#[derive(Debug, Default)]
+pub(crate) struct Tally(Mutex<Reading>);
+
+impl Tally {
+    pub fn get(&self) -> Reading {
+        self.0.lock().clone()
+    }
+
+    pub(super) fn add(&self, reading: Reading) {
+        let mut sum = self.0.lock();
+        sum.blocks += reading.blocks;
+        sum.layouts.extend(reading.layouts);
+        sum.interrupted |= reading.interrupted;
+    }
+}
+
+/// Names a tally on its gateway, for a leaf that runs elsewhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct TallyId(u64);
+
+/// The tallies that other nodes may add to, for as long as their queries are remembered.
+#[derive(Default)]
+pub(super) struct Tallies {
+    last: AtomicU64,
+    shared: Mutex<HashMap<TallyId, Weak<Tally>>>,
+}
+
+impl Tallies {
+    pub fn share(&self, tally: &Arc<Tally>) -> TallyId {
+        let id = TallyId(self.last.fetch_add(1, Relaxed));
+        let mut shared = self.shared.lock();
+        shared.retain(|_, tally| tally.strong_count() > 0);
+        shared.insert(id, Arc::downgrade(tally));
+        id
+    }
+
+    pub fn add(&self, id: TallyId, reading: Reading) {
+        if let Some(tally) = self.shared.lock().get(&id).and_then(Weak::upgrade) {
+            tally.add(reading);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The functions that read a query's stamp.
+//!
+//! The optimiser is given the stamp as the time at which the query started, and folds these into
+//! constants. So no clock is ever read, and a pinned snapshot has the `now()` that it had at first.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+};
+
+/// `now()` and its other names, in microseconds like the time column, and `trefoil_snapshot()`.
+pub(super) fn functions(time_zone: &str) -> [Arc<ScalarUDF>; 2] {
+    let function = |name, ty| {
+        ScalarUDF::from(StampAs { name, ty, signature: Signature::nullary(Volatility::Stable) })
+    };
+    let now = function("now", DataType::Timestamp(TimeUnit::Microsecond, Some(time_zone.into())))
+        .with_aliases(["current_timestamp", "transaction_timestamp", "statement_timestamp"]);
+    [now, function("trefoil_snapshot", DataType::Int64)].map(Arc::new)
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct StampAs {
+    name: &'static str,
+    ty: DataType,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for StampAs {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.ty.clone())
+    }
+
+    fn simplify(&self, args: Vec<Expr>, info: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        let Some(stamp) = info.query_execution_start_time() else {
+            return Ok(ExprSimplifyResult::Original(args));
+        };
+        let micros = Some(stamp.timestamp_micros());
+        Ok(ExprSimplifyResult::Simplified(lit(match &self.ty {
+            DataType::Timestamp(_, zone) => ScalarValue::TimestampMicrosecond(micros, zone.clone()),
+            _ => ScalarValue::Int64(micros),
+        })))
+    }
+
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        internal_err!("{}() was not folded into a constant", self.name)
+    }
+}

@@ -1,0 +1,256 @@
+//! From a `WHERE` clause to a [`Filter`], which picks partitions and blocks.
+//!
+//! Each predicate is covered by a *box*: a range of time, and a set of values for some tags. A box
+//! holds every row that passes the predicate. It is *exact* if it holds no other, and then the
+//! predicate is dropped, since the store applies a filter exactly. Otherwise the predicate stays as
+//! a residual, and its box only prunes. Keys are never null, so two-valued logic is enough.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Like, Operator, TryCast};
+use trefoil_model::{Filter, Table, Tag, TimeRange};
+
+use super::monotone;
+use super::tag_set::{Cut, Intervals, Side};
+
+const NO_TIME: TimeRange = TimeRange { first: i64::MAX, last: i64::MIN };
+
+/// Splits predicates, which must all hold, into a filter and those that remain to be checked.
+pub(super) fn split(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, Vec<Expr>) {
+    let (mut all, mut residual) = (Cover::everything(), Vec::new());
+    for predicate in predicates {
+        let cover = Keys { table, zone }.cover(predicate);
+        if !cover.exact {
+            residual.push(predicate.clone());
+        }
+        all = all.and(cover);
+    }
+    let tags = all.tags.into_iter().map(|(column, set)| (column, set.into())).collect();
+    (Filter { time: all.time, tags }, residual)
+}
+
+/// A box that holds all the rows which pass a predicate.
+struct Cover {
+    time: TimeRange,
+    tags: BTreeMap<usize, Intervals>,
+    exact: bool,
+}
+
+impl Cover {
+    fn everything() -> Self {
+        Self::time(TimeRange::default())
+    }
+
+    fn unknown() -> Self {
+        Self::everything().loosely()
+    }
+
+    fn time(time: TimeRange) -> Self {
+        Self { time, tags: BTreeMap::new(), exact: true }
+    }
+
+    fn tag(column: usize, set: Intervals) -> Self {
+        Self { tags: [(column, set)].into(), ..Self::everything() }
+    }
+
+    fn loosely(self) -> Self {
+        Self { exact: false, ..self }
+    }
+
+    /// The tag, if the predicate is exactly a set of that one tag's values.
+    fn only_tag(&self) -> Option<usize> {
+        let only = self.exact && self.time == TimeRange::default() && self.tags.len() == 1;
+        self.tags.keys().next().copied().filter(|_| only)
+    }
+
+    fn and(mut self, other: Self) -> Self {
+        for (column, mut set) in other.tags {
+            if let Some(own) = self.tags.remove(&column) {
+                set = set.intersection(own);
+            }
+            self.tags.insert(column, set);
+        }
+        Self { time: self.time.intersect(other.time), exact: self.exact && other.exact, ..self }
+    }
+
+    fn or(self, mut other: Self) -> Self {
+        let exact = self.only_tag().is_some() && self.only_tag() == other.only_tag();
+        let time = TimeRange {
+            first: self.time.first.min(other.time.first),
+            last: self.time.last.max(other.time.last),
+        };
+        let either = |(column, set): (usize, Intervals)| {
+            Some((column, set.union(other.tags.remove(&column)?)))
+        };
+        Self { time, tags: self.tags.into_iter().filter_map(either).collect(), exact }
+    }
+
+    fn negated_if(mut self, negated: bool) -> Self {
+        if !negated {
+            return self;
+        }
+        match (self.only_tag(), self.tags.pop_first()) {
+            (Some(_), Some((column, set))) => Self::tag(column, set.complement()),
+            _ => Self::unknown(),
+        }
+    }
+}
+
+struct Keys<'a> {
+    table: &'a Table,
+    zone: &'a str,
+}
+
+impl Keys<'_> {
+    fn cover(&self, predicate: &Expr) -> Cover {
+        self.try_cover(predicate).unwrap_or_else(Cover::unknown)
+    }
+
+    fn try_cover(&self, predicate: &Expr) -> Option<Cover> {
+        Some(match predicate {
+            Expr::Literal(ScalarValue::Boolean(Some(true)), _) => Cover::everything(),
+            // Not exact, since the negation of a null does not pass either.
+            Expr::Literal(ScalarValue::Boolean(_), _) => Cover::time(NO_TIME).loosely(),
+            Expr::Not(inner) => self.cover(inner).negated_if(true),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => match (op, &**left, &**right) {
+                (Operator::And, ..) => self.cover(left).and(self.cover(right)),
+                (Operator::Or, ..) => self.cover(left).or(self.cover(right)),
+                (_, _, Expr::Literal(value, _)) => self.comparison(left, *op, value)?,
+                (_, Expr::Literal(value, _), _) => self.comparison(right, op.swap()?, value)?,
+                _ => return None,
+            },
+            Expr::Between(between) => {
+                let end = |op, end: &Expr| self.comparison(&between.expr, op, end.as_literal()?);
+                let both =
+                    end(Operator::GtEq, &between.low)?.and(end(Operator::LtEq, &between.high)?);
+                both.negated_if(between.negated)
+            }
+            Expr::InList(list) => {
+                let values = list.list.iter().map(Expr::as_literal).collect::<Option<Vec<_>>>()?;
+                self.any_of(&list.expr, &values)?.negated_if(list.negated)
+            }
+            Expr::Like(like) => self.like(like)?.negated_if(like.negated),
+            _ => return None,
+        })
+    }
+
+    fn comparison(&self, key: &Expr, op: Operator, value: &ScalarValue) -> Option<Cover> {
+        if let Some(column) = self.tag_column(key) {
+            return Some(Cover::tag(column, tags_where(op, tag(value)?)?));
+        }
+        if self.is_time(key) {
+            return times_where(op, value).map(Cover::time);
+        }
+        let time = &self.table.columns[self.table.time].name;
+        Some(Cover::time(monotone::times_where(key, op, value, time, self.zone)?).loosely())
+    }
+
+    fn any_of(&self, key: &Expr, values: &[&ScalarValue]) -> Option<Cover> {
+        if let Some(column) = self.tag_column(key) {
+            let tags = values.iter().map(|value| tag(value)).collect::<Option<Vec<_>>>()?;
+            return Some(Cover::tag(column, Intervals::points(tags)));
+        }
+        self.is_time(key).then_some(())?;
+        values.iter().try_fold(Cover::time(NO_TIME).loosely(), |cover, value| {
+            Some(cover.or(Cover::time(times_where(Operator::Eq, value)?)))
+        })
+    }
+
+    fn like(&self, like: &Like) -> Option<Cover> {
+        let column = self.tag_column(&like.expr)?;
+        let pattern = like.pattern.as_literal()?.try_as_str()??;
+        if like.case_insensitive || like.escape_char.is_some_and(|escape| escape != '\\') {
+            return None;
+        }
+        let (mut prefix, mut rest) = (String::new(), pattern.chars().peekable());
+        while let Some(next) = rest.next_if(|next| !matches!(next, '%' | '_')) {
+            prefix.push(match next {
+                '\\' => rest.next_if(|escaped| matches!(escaped, '%' | '_' | '\\'))?,
+                plain => plain,
+            });
+        }
+        Some(Cover {
+            exact: rest.eq(['%']),
+            ..Cover::tag(column, Intervals::starting_with(&prefix))
+        })
+    }
+
+    /// The tag that `expr` is, but for a cast that changes no value.
+    fn tag_column(&self, expr: &Expr) -> Option<usize> {
+        let (name, cast) = column_under_cast(expr)?;
+        let column = self.table.column(name).filter(|column| self.table.tags.contains(column))?;
+        let own = self.table.columns[column].ty.arrow();
+        let lossless = |to: &DataType| match own {
+            DataType::Utf8View => to.is_string(),
+            _ => to.is_signed_integer() && to.primitive_width() >= own.primitive_width(),
+        };
+        cast.is_none_or(lossless).then_some(column)
+    }
+
+    /// Whether `expr` is the time column, but for a cast that changes no instant.
+    fn is_time(&self, expr: &Expr) -> bool {
+        use TimeUnit::{Microsecond, Nanosecond};
+        column_under_cast(expr).is_some_and(|(name, cast)| {
+            self.table.column(name) == Some(self.table.time)
+                && matches!(
+                    cast,
+                    None | Some(DataType::Timestamp(Microsecond | Nanosecond, Some(_)))
+                )
+        })
+    }
+}
+
+fn column_under_cast(expr: &Expr) -> Option<(&str, Option<&DataType>)> {
+    match expr {
+        Expr::Column(column) => Some((&column.name, None)),
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
+            Some((&expr.try_as_col()?.name, Some(field.data_type())))
+        }
+        _ => None,
+    }
+}
+
+fn tag(value: &ScalarValue) -> Option<Tag> {
+    match *value {
+        ScalarValue::Int16(integer) => Some(Tag::Integer(integer?.into())),
+        ScalarValue::Int32(integer) => Some(Tag::Integer(integer?.into())),
+        ScalarValue::Int64(integer) => Some(Tag::Integer(integer?)),
+        _ => Some(value.try_as_str()??.into()),
+    }
+}
+
+fn tags_where(op: Operator, tag: Tag) -> Option<Intervals> {
+    let (before, after) = (Cut::At(tag.clone(), Side::Before), Cut::At(tag, Side::After));
+    Some(match op {
+        Operator::Eq => Intervals::new([(before, after)]),
+        Operator::NotEq => Intervals::new([(Cut::Bottom, before), (after, Cut::Top)]),
+        Operator::Lt => Intervals::new([(Cut::Bottom, before)]),
+        Operator::LtEq => Intervals::new([(Cut::Bottom, after)]),
+        Operator::Gt => Intervals::new([(after, Cut::Top)]),
+        Operator::GtEq => Intervals::new([(before, Cut::Top)]),
+        _ => return None,
+    })
+}
+
+fn times_where(op: Operator, value: &ScalarValue) -> Option<TimeRange> {
+    // The microseconds at or just before the value, and at or just after it.
+    let (floor, ceiling) = match *value {
+        ScalarValue::TimestampMicrosecond(micros, _) => (micros?, micros?),
+        ScalarValue::TimestampNanosecond(nanos, _) => {
+            let floor = nanos?.div_euclid(1000);
+            (floor, floor + i64::from(nanos? % 1000 != 0))
+        }
+        _ => return None,
+    };
+    let all = TimeRange::default();
+    Some(match op {
+        Operator::Eq => TimeRange { first: ceiling, last: floor },
+        Operator::Lt => TimeRange { last: ceiling.checked_sub(1)?, ..all },
+        Operator::LtEq => TimeRange { last: floor, ..all },
+        Operator::Gt => TimeRange { first: floor.checked_add(1)?, ..all },
+        Operator::GtEq => TimeRange { first: ceiling, ..all },
+        _ => return None,
+    })
+}

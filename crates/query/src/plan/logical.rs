@@ -1,0 +1,224 @@
+//! Names to tables and functions, and the logical plan that comes of it.
+//!
+//! A name can only mean a table of the snapshot, a `system` table or a function that computes its
+//! rows. No file, URL or object store is known here, which is why SQL cannot reach one.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, SchemaRef};
+use chrono::{DateTime, Utc};
+use datafusion::catalog::{TableFunctionArgs, TableProvider};
+use datafusion::common::alias::AliasGenerator;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::{DFSchema, DataFusionError, Result, TableReference};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::planner::{
+    ContextProvider, ExprPlanner, RelationPlanner, TypePlanner,
+};
+use datafusion::logical_expr::registry::FunctionRegistry;
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{
+    AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, Volatility, WindowUDF,
+};
+use datafusion::optimizer::OptimizerConfig;
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
+use datafusion::sql::sqlparser::ast::Statement;
+use trefoil_model::ErrorKind;
+
+use super::states::ZoneStates;
+use super::table::UserTable;
+use crate::Snapshot;
+use crate::failure::into_datafusion;
+use crate::system::System;
+
+/// What a query needs from the catalog's leader, in ascending order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Needs {
+    #[default]
+    Nothing,
+    /// It describes the cluster, which must be possible with an old catalog too.
+    Catalog,
+    Snapshot,
+}
+
+/// Plans one query, at one snapshot or at none.
+pub(crate) struct Planner<'a> {
+    states: &'a ZoneStates,
+    system: &'a System,
+    snapshot: Option<&'a Snapshot>,
+    aliases: Arc<AliasGenerator>,
+    needs: Cell<Needs>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(states: &'a ZoneStates, system: &'a System, snapshot: Option<&'a Snapshot>) -> Self {
+        Self { states, system, snapshot, aliases: Arc::default(), needs: Cell::default() }
+    }
+
+    /// What the names that were met so far call for, even if planning then failed.
+    pub fn needs(&self) -> Needs {
+        self.needs.get()
+    }
+
+    /// The plan as written, with parameters of these types still unbound.
+    pub fn plan(&self, query: &Statement, types: &[Option<DataType>]) -> Result<LogicalPlan> {
+        let field = |ty: &Option<DataType>| Some(Arc::new(Field::new("", ty.clone()?, true)));
+        let mut context =
+            PlannerContext::new().with_prepare_param_data_types(types.iter().map(field).collect());
+        let options = ParserOptions::from(&self.states.narrow.config_options().sql_parser);
+        SqlToRel::new_with_options(self, options)
+            .sql_statement_to_plan_with_context(query.clone(), &mut context)
+    }
+
+    /// Settles the plan's types.
+    pub fn analyze(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let state = &self.states.narrow;
+        state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})
+    }
+
+    pub fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        self.states.narrow.optimizer().optimize(self.analyze(plan)?, self, |_, _| {})
+    }
+
+    fn need(&self, needs: Needs) {
+        self.needs.set(self.needs.get().max(needs));
+    }
+
+    fn user_table(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
+        self.need(Needs::Snapshot);
+        let snapshot = self.snapshot?;
+        let entry = snapshot.catalog.table_at(name, snapshot.stamp)?;
+        Some(Arc::new(UserTable::new(entry.clone(), snapshot.stamp, self.states.zone.clone())))
+    }
+
+    fn constant(&self, argument: Expr) -> Result<Expr> {
+        let context = SimplifyContext::builder()
+            .with_config_options(self.states.narrow.config_options().clone())
+            .with_query_execution_start_time(self.query_execution_start_time())
+            .build();
+        let simplifier = ExprSimplifier::new(context);
+        simplifier.simplify(simplifier.coerce(argument, &DFSchema::empty())?)
+    }
+}
+
+fn undefined(kind: ErrorKind, what: &str, name: impl std::fmt::Display) -> DataFusionError {
+    into_datafusion(kind.error(format!("{what} \"{name}\" does not exist")))
+}
+
+impl ContextProvider for Planner<'_> {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let table = match (name.catalog(), name.schema()) {
+            (None | Some("trefoil"), None | Some("public")) => self.user_table(name.table()),
+            (None | Some("trefoil"), Some("system")) => {
+                self.need(Needs::Catalog);
+                self.system.table(name.table(), self.snapshot)
+            }
+            _ => None,
+        };
+        let table = table.ok_or_else(|| undefined(ErrorKind::UndefinedTable, "table", &name))?;
+        Ok(provider_as_source(table))
+    }
+
+    fn get_table_function_source(
+        &self,
+        name: &str,
+        arguments: Vec<Expr>,
+    ) -> Result<Arc<dyn TableSource>> {
+        let arguments: Vec<Expr> =
+            arguments.into_iter().map(|argument| self.constant(argument)).collect::<Result<_>>()?;
+        let state = &self.states.narrow;
+        let table = if name == "trefoil_verify" {
+            self.need(Needs::Catalog);
+            self.system.verify(&arguments, self.snapshot).map_err(into_datafusion)?
+        } else if let Some(function) = state.table_functions().get(name) {
+            function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?
+        } else {
+            return Err(undefined(ErrorKind::UndefinedFunction, "table function", name));
+        };
+        Ok(provider_as_source(table))
+    }
+
+    fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {
+        Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        self.states.narrow.expr_planners()
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        self.states.narrow.relation_planners()
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        self.states.type_planner.clone()
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
+        let function = self.states.narrow.scalar_functions().get(name)?;
+        // "Stable" is what a function is called that is constant within a query but not between
+        // queries: one that reads the time.
+        if function.signature().volatility == Volatility::Stable {
+            self.need(Needs::Snapshot);
+        }
+        Some(function.clone())
+    }
+
+    fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
+        self.states.narrow.higher_order_functions().get(name).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        self.states.narrow.aggregate_functions().get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        self.states.narrow.window_functions().get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        self.states.narrow.config_options()
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        self.states.narrow.scalar_functions().keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        self.states.narrow.higher_order_functions().keys().cloned().collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        self.states.narrow.aggregate_functions().keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        self.states.narrow.window_functions().keys().cloned().collect()
+    }
+}
+
+impl OptimizerConfig for Planner<'_> {
+    fn query_execution_start_time(&self) -> Option<DateTime<Utc>> {
+        DateTime::from_timestamp_micros(self.snapshot?.stamp.0)
+    }
+
+    fn alias_generator(&self) -> &Arc<AliasGenerator> {
+        &self.aliases
+    }
+
+    fn options(&self) -> Arc<ConfigOptions> {
+        self.states.narrow.config_options().clone()
+    }
+
+    fn function_registry(&self) -> Option<&dyn FunctionRegistry> {
+        Some(&self.states.narrow)
+    }
+}

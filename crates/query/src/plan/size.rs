@@ -1,0 +1,118 @@
+//! How much work a plan leaves after its leaves, and so where that work should run.
+//!
+//! What counts is not the rows that are scanned but those that come out of the leaves: a billion
+//! rows summed by minute leave a few thousand, which one thread finishes before a second could start.
+
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use trefoil_model::ColumnRole;
+
+use super::table::UserTable;
+use crate::Distribute;
+
+/// From this many rows on, more threads repay the cost of repartitioning.
+const WIDE_ROWS: u64 = 200_000;
+/// From this many rows on, more nodes repay the cost of shipping stages and shuffling.
+const STAGED_ROWS: u64 = 4_000_000;
+/// Guesses, for want of statistics: the values of a tag, and the buckets of time in a chart.
+const TAG_VALUES: u64 = 100;
+const TIME_BUCKETS: u64 = 1000;
+
+/// Where the part of a plan above its leaves runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Size {
+    /// On one thread of the gateway.
+    Narrow,
+    /// On several threads of the gateway.
+    Wide,
+    /// In stages, across nodes.
+    Staged,
+}
+
+/// The size of a plan whose scans have been routed.
+pub(crate) fn of(plan: &LogicalPlan, distribute: Distribute) -> Size {
+    let any = |test: fn(&LogicalPlan) -> bool| plan.exists(|node| Ok(test(node))).unwrap_or(true);
+    let shuffles = any(|node| {
+        use LogicalPlan::{Aggregate, Join, Sort, Window};
+        matches!(node, Aggregate(_) | Join(_) | Sort(_) | Window(_))
+    });
+    let tied_to_gateway = any(|node| match node {
+        LogicalPlan::TableScan(scan) => UserTable::of(scan).is_none(),
+        other => matches!(other, LogicalPlan::RecursiveQuery(_)),
+    });
+    decide(if shuffles { rows_from_leaves(plan) } else { 0 }, !tied_to_gateway, distribute)
+}
+
+fn decide(rows: u64, movable: bool, distribute: Distribute) -> Size {
+    match distribute {
+        Distribute::On if movable => Size::Staged,
+        Distribute::Auto if movable && rows >= STAGED_ROWS => Size::Staged,
+        _ if rows >= WIDE_ROWS => Size::Wide,
+        _ => Size::Narrow,
+    }
+}
+
+fn rows_from_leaves(plan: &LogicalPlan) -> u64 {
+    let rows = plan.inputs().into_iter().map(rows_from_leaves).fold(0, u64::saturating_add);
+    match plan {
+        LogicalPlan::TableScan(scan) => {
+            UserTable::of(scan).and_then(UserTable::route).map_or(0, |route| route.rows)
+        }
+        LogicalPlan::Aggregate(aggregate) => match scan_under(&aggregate.input) {
+            Some(scan) => {
+                let values = aggregate.group_expr.iter().map(|key| distinct_values(key, scan));
+                rows.min(values.fold(1, u64::saturating_mul))
+            }
+            None => rows,
+        },
+        LogicalPlan::Sort(sort) if scan_under(&sort.input).is_some() => {
+            rows.min(sort.fetch.map_or(u64::MAX, |fetch| fetch as u64))
+        }
+        _ => rows,
+    }
+}
+
+/// The scan whose leaf will take in everything from `plan` down.
+fn scan_under(plan: &LogicalPlan) -> Option<&TableScan> {
+    match plan {
+        LogicalPlan::TableScan(scan) => Some(scan),
+        LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
+            scan_under(plan.inputs().first()?)
+        }
+        _ => None,
+    }
+}
+
+fn distinct_values(key: &Expr, scan: &TableScan) -> u64 {
+    let Some(route) = UserTable::of(scan).and_then(UserTable::route) else { return 1 };
+    let table = &route.entry.table;
+    let bare = key.clone().unalias().try_as_col().and_then(|column| table.column(&column.name));
+    let Some(column) = bare else { return TIME_BUCKETS };
+    match table.role(column) {
+        ColumnRole::Tag(_) => {
+            let listed = route.filter.tags.get(&column).and_then(|set| set.points());
+            listed.map_or(TAG_VALUES, |values| values.len() as u64)
+        }
+        ColumnRole::Time | ColumnRole::Value(_) => u64::MAX,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_large_plans_pay_for_threads_and_stages() {
+        for (rows, movable, distribute, expected) in [
+            (1000, true, Distribute::Auto, Size::Narrow),
+            (WIDE_ROWS, true, Distribute::Auto, Size::Wide),
+            (STAGED_ROWS, true, Distribute::Auto, Size::Staged),
+            (STAGED_ROWS, false, Distribute::Auto, Size::Wide),
+            (STAGED_ROWS, true, Distribute::Off, Size::Wide),
+            (0, true, Distribute::On, Size::Staged),
+            (0, false, Distribute::On, Size::Narrow),
+        ] {
+            assert_eq!(decide(rows, movable, distribute), expected, "{rows} {distribute:?}");
+        }
+    }
+}

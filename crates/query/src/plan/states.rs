@@ -1,0 +1,104 @@
+//! DataFusion's session states, built once for each time zone and shared by all queries.
+//!
+//! A state holds hundreds of functions, and building or even cloning one costs a good part of a
+//! small query. So nothing that belongs to one query is kept in it: not its tables, nor its stamp.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use datafusion::execution::memory_pool::FairSpillPool;
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
+use datafusion::logical_expr::planner::TypePlanner;
+use parking_lot::RwLock;
+use trefoil_model::{ErrorKind, Result};
+
+use super::{clock, identity};
+use crate::failure::from_datafusion;
+use crate::leaf::PushIntoLeaves;
+use crate::{EngineOptions, dialect};
+
+const MAX_ZONES: usize = 64;
+
+/// All of a node's states. They share one memory pool and one place to spill.
+pub(crate) struct States {
+    pub runtime: Arc<RuntimeEnv>,
+    pub threads: usize,
+    zones: RwLock<HashMap<String, Arc<ZoneStates>>>,
+}
+
+/// The states for one time zone.
+pub(crate) struct ZoneStates {
+    pub zone: Arc<str>,
+    /// Plans for one thread.
+    pub narrow: SessionState,
+    /// Plans for all the threads that a query may have.
+    pub wide: SessionState,
+    /// Runs the plans of either.
+    pub task: Arc<TaskContext>,
+    pub type_planner: Option<Arc<dyn TypePlanner>>,
+}
+
+impl States {
+    pub fn new(options: &EngineOptions) -> Result<Self> {
+        std::fs::create_dir_all(&options.spill_dir)?;
+        let runtime = RuntimeEnvBuilder::new()
+            .with_memory_pool(Arc::new(FairSpillPool::new(options.memory_bytes)))
+            .with_temp_file_path(&options.spill_dir)
+            .build_arc()
+            .map_err(from_datafusion)?;
+        Ok(Self { runtime, threads: options.threads.max(1), zones: RwLock::default() })
+    }
+
+    pub fn in_zone(&self, zone: &str) -> Result<Arc<ZoneStates>> {
+        if let Some(states) = self.zones.read().get(zone) {
+            return Ok(states.clone());
+        }
+        if zone.parse::<Tz>().is_err() {
+            return Err(ErrorKind::InvalidParameter.error(format!("unknown time zone \"{zone}\"")));
+        }
+        let mut narrow = self.builder(zone, 1);
+        let type_planner = narrow.type_planner().clone();
+        let narrow = narrow.build();
+        let wide = self.builder(zone, self.threads).build();
+        let task = narrow.task_ctx();
+        let states = Arc::new(ZoneStates { zone: zone.into(), narrow, wide, task, type_planner });
+
+        let mut zones = self.zones.write();
+        if zones.len() >= MAX_ZONES {
+            zones.clear();
+        }
+        zones.insert(zone.into(), states.clone());
+        Ok(states)
+    }
+
+    /// A new state, whose plans run in `lanes` parallel streams.
+    pub fn builder(&self, zone: &str, lanes: usize) -> SessionStateBuilder {
+        let builder = SessionStateBuilder::new().with_default_features();
+        configure(builder.with_runtime_env(self.runtime.clone()), zone, lanes)
+    }
+}
+
+/// Makes a builder with DataFusion's default features into one of ours.
+pub(crate) fn configure(
+    mut builder: SessionStateBuilder,
+    zone: &str,
+    lanes: usize,
+) -> SessionStateBuilder {
+    let options = builder.config().get_or_insert_default().options_mut();
+    options.execution.time_zone = Some(zone.into());
+    options.execution.target_partitions = lanes;
+    // These pass values between operators through shared memory, which stops at a node's edge.
+    options.optimizer.enable_physical_uncorrelated_scalar_subquery = false;
+    options.optimizer.enable_dynamic_filter_pushdown = false;
+    options.optimizer.enable_join_dynamic_filter_pushdown = false;
+    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
+    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+
+    let mut builder = dialect::install(builder);
+    let functions = identity::functions().chain(clock::functions(zone));
+    builder.scalar_functions().get_or_insert_default().extend(functions);
+    builder.physical_optimizers().get_or_insert_default().rules.insert(0, Arc::new(PushIntoLeaves));
+    builder
+}

@@ -1,0 +1,174 @@
+//! A user's table, as one query sees it.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, internal_datafusion_err};
+use datafusion::datasource::{DefaultTableSource, provider_as_source};
+use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType,
+};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::filter::FilterExecBuilder;
+use trefoil_catalog::TableEntry;
+use trefoil_model::{Filter, Stamp};
+
+use super::filter;
+use crate::leaf::{LeafExec, Route, Scan, ScanExec};
+
+/// A table at one stamp. Its time column is in the session's zone, so that days and literals are.
+#[derive(Clone, Debug)]
+pub(crate) struct UserTable {
+    pub entry: Arc<TableEntry>,
+    pub stamp: Stamp,
+    zone: Arc<str>,
+    schema: SchemaRef,
+    /// Once the plan is optimised: where this scan goes, and the predicates left after its filter.
+    routed: Option<(Arc<Route>, Vec<Expr>)>,
+}
+
+/// A scan in an optimised plan, which has yet to be routed.
+pub(crate) struct PlannedScan {
+    pub table: UserTable,
+    pub filter: Filter,
+    residual: Vec<Expr>,
+}
+
+impl UserTable {
+    pub fn new(entry: Arc<TableEntry>, stamp: Stamp, zone: Arc<str>) -> Self {
+        let mut fields = entry.table.arrow_schema().fields().to_vec();
+        let time = &mut fields[entry.table.time];
+        let ty = DataType::Timestamp(TimeUnit::Microsecond, Some(zone.clone()));
+        *time = Arc::new(Field::new(time.name(), ty, false));
+        Self { entry, stamp, zone, schema: Arc::new(Schema::new(fields)), routed: None }
+    }
+
+    /// The table that a scan reads, unless it reads something else.
+    pub fn of(scan: &TableScan) -> Option<&Self> {
+        scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
+    }
+
+    pub fn route(&self) -> Option<&Route> {
+        self.routed.as_ref().map(|(route, _)| &**route)
+    }
+}
+
+/// The plan's scans of users' tables, in the order in which [`with_routes`] takes their routes.
+pub(crate) fn scans(plan: &LogicalPlan) -> Result<Vec<PlannedScan>> {
+    let mut scans = Vec::new();
+    plan.apply(|node| {
+        if let LogicalPlan::TableScan(scan) = node
+            && let Some(table) = UserTable::of(scan)
+        {
+            let predicates = unnormalize_cols(scan.filters.iter().cloned());
+            let (filter, residual) = filter::split(&table.entry.table, &table.zone, &predicates);
+            scans.push(PlannedScan { table: table.clone(), filter, residual });
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(scans)
+}
+
+/// Gives each of the plan's [`scans`] its route.
+pub(crate) fn with_routes(
+    plan: LogicalPlan,
+    scans: Vec<PlannedScan>,
+    routes: &[Arc<Route>],
+) -> Result<LogicalPlan> {
+    let mut tables = scans.into_iter().zip(routes).map(|(scan, route)| UserTable {
+        routed: Some((route.clone(), scan.residual)),
+        ..scan.table
+    });
+    let routed = plan.transform_down(|node| match node {
+        LogicalPlan::TableScan(mut scan) if UserTable::of(&scan).is_some() => {
+            scan.source = provider_as_source(Arc::new(tables.next().ok_or_else(unrouted)?));
+            Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
+        }
+        other => Ok(Transformed::no(other)),
+    })?;
+    Ok(routed.data)
+}
+
+fn unrouted() -> datafusion::common::DataFusionError {
+    internal_datafusion_err!("a scan has no route")
+}
+
+#[async_trait]
+impl TableProvider for UserTable {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    /// Takes every predicate, and checks the residual ones itself. The optimiser goes on rewriting
+    /// those that it has handed over, so whether one fits a filter can only be judged at the end.
+    fn supports_filters_pushdown(
+        &self,
+        predicates: &[&Expr],
+    ) -> Result<Vec<TableProviderFilterPushDown>> {
+        let support = |predicate: &&Expr| {
+            let nested = predicate.exists(|expr| {
+                Ok(matches!(
+                    expr,
+                    Expr::Exists(_)
+                        | Expr::InSubquery(_)
+                        | Expr::ScalarSubquery(_)
+                        | Expr::SetComparison(_)
+                        | Expr::OuterReferenceColumn(..)
+                ))
+            })?;
+            Ok(match nested {
+                true => TableProviderFilterPushDown::Unsupported,
+                false => TableProviderFilterPushDown::Exact,
+            })
+        };
+        predicates.iter().map(support).collect()
+    }
+
+    async fn scan(
+        &self,
+        state: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _predicates: &[Expr],
+        _limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let (route, residual) = self.routed.as_ref().ok_or_else(unrouted)?;
+        let all = || (0..self.schema.fields().len()).collect();
+        let mut columns = projection.cloned().unwrap_or_else(all);
+        let wanted = columns.len();
+        let residual = conjunction(residual.iter().cloned());
+        for column in residual.iter().flat_map(Expr::column_refs) {
+            let position = self.schema.index_of(&column.name)?;
+            if !columns.contains(&position) {
+                columns.push(position);
+            }
+        }
+
+        let schema = Arc::new(self.schema.project(&columns)?);
+        let scan = Scan {
+            stamp: self.stamp,
+            filter: route.filter.clone(),
+            columns,
+            zone: self.zone.clone(),
+        };
+        let leaf = LeafExec::new(
+            scan,
+            Arc::new(ScanExec::placeholder(schema.clone())),
+            route,
+            state.config().target_partitions(),
+        );
+        let Some(residual) = residual else { return Ok(Arc::new(leaf)) };
+        let predicate = state.create_physical_expr(residual, &DFSchema::try_from(schema)?)?;
+        let filter = FilterExecBuilder::new(predicate, Arc::new(leaf));
+        Ok(Arc::new(filter.apply_projection(Some((0..wanted).collect()))?.build()?))
+    }
+}

@@ -1,0 +1,135 @@
+//! `system.nodes`, `system.replicas` and `system.tables`: the catalog, joined to what each node says.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use trefoil_catalog::{Catalog, NodeEntry, Partition, Placement, TableEntry};
+use trefoil_model::{ReplicaReport, ReplicaState, Table};
+
+use super::computed::Columns;
+use crate::{Cluster, NodeReport};
+
+pub(super) struct NodeRow {
+    entry: Arc<NodeEntry>,
+    report: Option<NodeReport>,
+}
+
+pub(super) async fn nodes(cluster: Arc<dyn Cluster>, catalog: Arc<Catalog>) -> Vec<NodeRow> {
+    let mut reports: HashMap<_, _> = cluster.reports().await.into_iter().collect();
+    let row = |(node, entry): (_, &Arc<NodeEntry>)| NodeRow {
+        entry: entry.clone(),
+        report: reports.remove(node).and_then(Result::ok),
+    };
+    catalog.nodes.iter().map(row).collect()
+}
+
+pub(super) fn node_columns(columns: &mut Columns<'_, NodeRow>) {
+    columns.integer("node", |row| Some(row.entry.member.node.0));
+    columns.text("address", |row| Some(row.entry.addresses.peer.clone()));
+    columns.text("state", |row| Some(if row.report.is_some() { "up" } else { "down" }.into()));
+    columns.text("postgres_address", |row| Some(row.entry.addresses.postgres.clone()));
+    columns.text("http_address", |row| Some(row.entry.addresses.http.clone()));
+    columns.text("flight_address", |row| Some(row.entry.addresses.flight.clone()));
+    columns.boolean("catalog_voter", |row| Some(row.report.as_ref()?.catalog_voter));
+    columns.boolean("catalog_leader", |row| Some(row.report.as_ref()?.catalog_leader));
+    columns.integer("replicas", |row| Some(row.report.as_ref()?.replicas.len()));
+    columns.integer("leaders", |row| {
+        Some(row.report.as_ref()?.replicas.iter().filter(|replica| replica.leader).count())
+    });
+    columns.float("uptime_seconds", |row| Some(row.report.as_ref()?.uptime_seconds));
+    columns.float("cpu_seconds", |row| Some(row.report.as_ref()?.cpu_seconds));
+    columns.integer("memory_bytes", |row| Some(row.report.as_ref()?.memory_bytes));
+    columns.integer("peak_memory_bytes", |row| Some(row.report.as_ref()?.peak_memory_bytes));
+}
+
+pub(super) struct ReplicaRow {
+    table: Arc<Table>,
+    partition: Arc<Partition>,
+    placement: Placement,
+    report: Option<ReplicaReport>,
+    /// Why its node did not answer.
+    unreachable: Option<String>,
+}
+
+pub(super) async fn replicas(
+    cluster: Arc<dyn Cluster>,
+    tables: Vec<Arc<TableEntry>>,
+) -> Vec<ReplicaRow> {
+    let (mut reports, mut down) = (HashMap::new(), HashMap::new());
+    for (node, report) in cluster.reports().await {
+        match report {
+            Ok(report) => {
+                reports.extend(report.replicas.into_iter().map(|r| ((node, r.partition), r)))
+            }
+            Err(error) => down.extend([(node, error.message)]),
+        }
+    }
+    let mut rows = Vec::new();
+    for entry in &tables {
+        for partition in entry.partitions() {
+            rows.extend(partition.replicas.iter().map(|&placement| ReplicaRow {
+                table: entry.table.clone(),
+                partition: partition.clone(),
+                placement,
+                report: reports.remove(&(placement.member.node, partition.id)),
+                unreachable: down.get(&placement.member.node).cloned(),
+            }));
+        }
+    }
+    rows
+}
+
+pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
+    let stats = |row: &ReplicaRow| row.report.as_ref().map(|report| report.stats);
+    columns.text("table_name", |row| Some(row.table.name.clone()));
+    columns.integer("partition", |row| Some(row.partition.id.0));
+    columns.integer("node", |row| Some(row.placement.member.node.0));
+    columns.text("layout", |row| Some(row.table.layouts[row.placement.layout].name.clone()));
+    columns.text("state", |row| {
+        let silent = if row.unreachable.is_some() { "unreachable" } else { "starting" };
+        Some(row.report.as_ref().map_or(silent, |report| report.state.name()).into())
+    });
+    columns.integer("applied_index", |row| Some(stats(row)?.applied.0));
+    columns.integer("rows", |row| Some(stats(row)?.rows));
+    columns.integer("bytes", |row| Some(stats(row)?.bytes));
+    columns.integer("shard", |row| Some(row.partition.shard));
+    columns.time("window_start", |row| Some(row.partition.time.first));
+    columns.boolean("leader", |row| Some(row.report.as_ref()?.leader));
+    columns.integer("first_index", |row| Some(row.report.as_ref()?.first_index.0));
+    columns.integer("committed_index", |row| Some(row.report.as_ref()?.committed.0));
+    columns.integer("flushed_index", |row| Some(stats(row)?.flushed.0));
+    columns.integer("buffered_rows", |row| Some(stats(row)?.buffered_rows));
+    columns.integer("segments", |row| Some(stats(row)?.segments));
+    columns.integer("series", |row| Some(stats(row)?.series));
+    columns.text("digest", |row| Some(format!("{:032x}", stats(row)?.digest)));
+    columns.text("detail", |row| match &row.report {
+        Some(ReplicaReport { state: ReplicaState::Failed(why), .. }) => Some(why.clone()),
+        _ => row.unreachable.clone(),
+    });
+}
+
+pub(super) fn table_columns(columns: &mut Columns<'_, Arc<TableEntry>>) {
+    fn names(table: &Table, columns: &[usize]) -> String {
+        let names: Vec<_> = columns.iter().map(|&at| table.columns[at].name.as_str()).collect();
+        names.join(", ")
+    }
+    columns.text("table_name", |entry| Some(entry.table.name.clone()));
+    columns.text("columns", |entry| {
+        let columns = entry.table.columns.iter();
+        let columns: Vec<_> = columns.map(|c| format!("{} {}", c.name, c.ty.sql_name())).collect();
+        Some(columns.join(", "))
+    });
+    columns.text("time_column", |entry| Some(names(&entry.table, &[entry.table.time])));
+    columns.text("tags", |entry| Some(names(&entry.table, &entry.table.tags)));
+    columns.text("layouts", |entry| {
+        let layouts = entry.table.layouts.iter();
+        let layouts = layouts.map(|l| format!("{} ({})", l.name, names(&entry.table, &l.order)));
+        Some(layouts.collect::<Vec<_>>().join(", "))
+    });
+    columns.text("shard_by", |entry| Some(names(&entry.table, &entry.table.shard_by)));
+    columns.integer("shards", |entry| Some(entry.table.shards));
+    columns.integer("time_window_seconds", |entry| Some(entry.table.time_window.as_secs()));
+    columns.integer("retention_seconds", |entry| Some(entry.table.retention?.as_secs()));
+    columns.integer("partitions", |entry| Some(entry.partitions().count()));
+    columns.time("created", |entry| Some(entry.created.0));
+}

@@ -1,0 +1,106 @@
+//! `trefoil_verify()`: every replica recomputes its content, and the results are compared.
+//!
+//! A check that could not run has not passed: `ok` needs every replica of the partition.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use trefoil_catalog::TableEntry;
+use trefoil_model::{ErrorKind, ReplicaAudit};
+
+use super::computed::Columns;
+use crate::Cluster;
+
+pub(super) struct Row {
+    table: String,
+    layout: String,
+    audit: ReplicaAudit,
+    outcome: &'static str,
+    detail: Option<String>,
+}
+
+pub(super) async fn verify(cluster: Arc<dyn Cluster>, tables: Vec<Arc<TableEntry>>) -> Vec<Row> {
+    let partitions: Vec<_> = tables.iter().flat_map(|entry| entry.partitions().cloned()).collect();
+    let audits = cluster.verify(&partitions).await.into_iter();
+    let mut audits: HashMap<_, _> = audits.map(|a| ((a.partition, a.node), a)).collect();
+
+    let mut rows = Vec::new();
+    for entry in &tables {
+        for partition in entry.partitions() {
+            let mut group = Vec::new();
+            for node in partition.replicas.iter().map(|replica| replica.member.node) {
+                group.push(audits.remove(&(partition.id, node)).unwrap_or_else(|| {
+                    let outcome = Err(ErrorKind::Unavailable.error("the replica gave no result"));
+                    ReplicaAudit { partition: partition.id, node, index: None, outcome }
+                }));
+            }
+            for (replica, audit) in partition.replicas.iter().zip(&group) {
+                let (outcome, detail) = judge(audit, &group);
+                let table = entry.table.name.clone();
+                let layout = entry.table.layouts[replica.layout].name.clone();
+                rows.push(Row { table, layout, audit: audit.clone(), outcome, detail });
+            }
+        }
+    }
+    rows
+}
+
+/// The verdict on one replica, given the results of all of its partition's, and the reason.
+fn judge(own: &ReplicaAudit, group: &[ReplicaAudit]) -> (&'static str, Option<String>) {
+    if let Err(error) = &own.outcome {
+        let outcome = if error.kind == ErrorKind::Corrupt { "corrupt" } else { "not_compared" };
+        return (outcome, Some(error.message.clone()));
+    }
+    let comparable = |other: &ReplicaAudit| other.outcome.is_ok() && other.index == own.index;
+    if let Some(other) = group.iter().find(|o| comparable(o) && o.outcome != own.outcome) {
+        return ("mismatch", Some(format!("differs from the replica on node {}", other.node)));
+    }
+    match group.iter().find(|other| !comparable(other)) {
+        Some(other) => {
+            ("not_compared", Some(format!("node {} has no result to compare", other.node)))
+        }
+        None => ("ok", None),
+    }
+}
+
+pub(super) fn columns(columns: &mut Columns<'_, Row>) {
+    let audit = |row: &Row| row.audit.outcome.as_ref().ok().copied();
+    columns.text("table_name", |row| Some(row.table.clone()));
+    columns.integer("partition", |row| Some(row.audit.partition.0));
+    columns.integer("node", |row| Some(row.audit.node.0));
+    columns.text("layout", |row| Some(row.layout.clone()));
+    columns.integer("log_index", |row| Some(row.audit.index?.0));
+    columns.integer("rows", |row| Some(audit(row)?.rows));
+    columns.text("digest", |row| Some(format!("{:032x}", audit(row)?.digest)));
+    columns.text("history", |row| Some(format!("{:032x}", audit(row)?.history)));
+    columns.text("outcome", |row| Some(row.outcome.into()));
+    columns.text("detail", |row| row.detail.clone());
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::{Audit, LogIndex, NodeId, PartitionId};
+
+    use super::*;
+
+    #[test]
+    fn only_a_full_agreement_is_ok() {
+        let found = |digest, history| Ok(Audit { rows: 1, digest, history });
+        let (down, rotten) = (ErrorKind::Unavailable.error(""), ErrorKind::Corrupt.error(""));
+        for (third, index, expected) in [
+            (found(1, 1), 7, ["ok", "ok"]),
+            (found(2, 1), 7, ["mismatch", "mismatch"]),
+            (found(1, 2), 7, ["mismatch", "mismatch"]),
+            (found(1, 1), 8, ["not_compared", "not_compared"]),
+            (Err(down), 7, ["not_compared", "not_compared"]),
+            (Err(rotten), 7, ["not_compared", "corrupt"]),
+        ] {
+            let group =
+                [(found(1, 1), 7), (found(1, 1), 7), (third, index)].map(|(outcome, at)| {
+                    let (partition, node) = (PartitionId(1), NodeId(1));
+                    ReplicaAudit { partition, node, index: Some(LogIndex(at)), outcome }
+                });
+            assert_eq!([0, 2].map(|own| judge(&group[own], &group).0), expected, "{group:?}");
+        }
+    }
+}
