@@ -82,7 +82,5 @@ def sorted_for(layout, rows):
 
 def stored_rows(segment):
     """The rows that `trefoil inspect --json` shows of a segment, in its order."""
-    return [
-        Row(datetime.fromisoformat(time), *tags, float(value))
-        for time, *tags, value in segment["first_rows"]
-    ]
+    rows = [Row(**dict(zip(segment["columns"], row["cells"]))) for row in segment["stored_rows"]]
+    return [r._replace(time=datetime.fromisoformat(r.time), value=float(r.value)) for r in rows]

@@ -3,6 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use console::style;
+use trefoil_store::{BlockDescription, SegmentDescription};
+
+use crate::display::{Columns, bytes, count, counted};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -10,13 +14,91 @@ pub struct Options {
     path: PathBuf,
 
     /// How many of each segment's rows to show, in stored order
-    #[arg(long, value_name = "N", default_value_t = 10)]
+    #[arg(long, value_name = "N", default_value_t = 8)]
     rows: usize,
+
+    /// How many of each segment's blocks to list. JSON has them all.
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    blocks: usize,
+
+    /// Print JSON instead of text
+    #[arg(long)]
+    json: bool,
 }
 
 pub fn run(options: Options) -> Result<()> {
     let segments = trefoil_store::inspect(&options.path, options.rows)
         .with_context(|| format!("cannot inspect {}", options.path.display()))?;
-    say!("{}", serde_json::to_string_pretty(&segments)?);
+    if options.json {
+        say!("{}", serde_json::to_string_pretty(&segments)?);
+        return Ok(());
+    }
+    segments.iter().for_each(|segment| show(segment, options.blocks));
+    match segments.len() {
+        0 => say!(
+            "No segments in {}. New rows wait in the log; the SQL statement CHECKPOINT flushes them.",
+            options.path.display()
+        ),
+        1 => {}
+        many => {
+            let rows = segments.iter().map(|segment| segment.rows).sum();
+            let size = segments.iter().map(|segment| segment.bytes).sum();
+            say!("{}: {}", counted(many, "segment"), weight(rows, size));
+        }
+    }
     Ok(())
+}
+
+fn show(segment: &SegmentDescription, max_blocks: usize) {
+    let fact = |name: &str, text: String| say!("  {}  {text}", style(format!("{name:5}")).dim());
+    say!("{}", style(segment.path.display()).bold());
+    fact("table", segment.table.clone());
+    fact("order", format!("{} ({})", style(&segment.layout).cyan(), segment.order.join(", ")));
+    fact("time", format!("{} to {}", time(segment.time.first), time(segment.time.last)));
+    let (series, blocks) = (count(segment.series), counted(segment.blocks.len(), "block"));
+    fact("size", format!("{}, {series} series, {blocks}", weight(segment.rows, segment.bytes)));
+
+    let blocks = &segment.blocks[..max_blocks.min(segment.blocks.len())];
+    part(block_listing(blocks), blocks.len(), segment.blocks.len(), "block");
+    part(row_listing(segment), segment.stored_rows.len(), segment.rows as usize, "row");
+    say!();
+}
+
+/// Prints the start of a list, and how much of it is left out.
+fn part(listing: Columns, shown: usize, all: usize, noun: &str) {
+    if shown > 0 {
+        say!("\n{listing}");
+    }
+    if shown > 0 && shown < all {
+        say!("  {}", style(format!("… {}", counted(all - shown, &format!("more {noun}")))).dim());
+    }
+}
+
+fn block_listing(blocks: &[BlockDescription]) -> Columns {
+    let mut listing = Columns::new(["block", "rows", "size", "first key", "last key"]);
+    for (number, block) in blocks.iter().enumerate() {
+        let (first, last) = (block.first_key.join(" "), block.last_key.join(" "));
+        listing.row([number.to_string(), count(block.rows), bytes(block.bytes), first, last]);
+    }
+    listing
+}
+
+fn row_listing(segment: &SegmentDescription) -> Columns {
+    let mut listing = Columns::new(segment.columns.iter().map(String::as_str).chain([""]));
+    for row in &segment.stored_rows {
+        let cells = row.cells.iter().map(|cell| cell.clone().unwrap_or_default());
+        let fate = row.replaced_at.map(|stamp| format!("replaced at stamp {stamp}"));
+        listing.row(cells.chain([fate.unwrap_or_default()]));
+    }
+    listing
+}
+
+fn weight(rows: u64, size: u64) -> String {
+    let each = size as f64 / rows.max(1) as f64;
+    format!("{} in {} ({each:.2} bytes a row)", counted(rows as usize, "row"), bytes(size))
+}
+
+fn time(micros: i64) -> String {
+    let time = chrono::DateTime::from_timestamp_micros(micros);
+    time.map_or_else(|| micros.to_string(), |time| time.to_string())
 }
