@@ -131,5 +131,5 @@ async fn a_removed_group_leaves_nothing_behind_and_its_handle_is_dead() {
     assert_eq!(old.propose(term, Bytes::new()).await, Err(Failure::NotLeader));
     assert!(old.read(LogIndex(1), 1).is_err());
     cluster.stop(1);
-    assert_eq!(read(&cluster.start(1).await, 1, LogIndex(2)).await, []);
+    assert!(read(&cluster.start(1).await, 1, LogIndex(2)).await.is_empty());
 }
