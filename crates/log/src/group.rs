@@ -156,7 +156,8 @@ impl Group {
     }
 
     /// Asks the leader in `term` to make `member` a voter: first a learner, and a voter once it has
-    /// caught up. Does nothing elsewhere. Repeat it until the status shows the result.
+    /// caught up. Does nothing elsewhere, and is forgotten when the term ends, so repeat it until the
+    /// status shows the result.
     pub fn add_voter(&self, term: Term, member: MemberId) {
         self.hint(Input::AddVoter(self.id, term, member));
     }

@@ -1,6 +1,6 @@
 //! One term as leader: the callers who wait on it, and what it knows of its followers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
@@ -61,6 +61,8 @@ pub(crate) struct Lead {
     handover: Handover,
     /// Proposals that wait for the outcome of a handover, and the fences that came after them.
     held: Vec<Request>,
+    /// Members that it has been asked to make voters.
+    newcomers: BTreeSet<MemberId>,
     /// Those that have been heard from.
     followers: BTreeMap<u64, Follower>,
     /// The commit index that the followers have been told.
@@ -88,6 +90,7 @@ impl Lead {
             fences: Fences::default(),
             handover: Handover::default(),
             held: Vec::new(),
+            newcomers: BTreeSet::new(),
             followers: BTreeMap::new(),
             announced: raft.raft_log.committed,
             marks: [raft.raft_log.last_index(); 2],
@@ -131,14 +134,22 @@ impl Lead {
         raft.raft_log.last_index()
     }
 
-    pub fn add_voter(&mut self, raft: &mut Raft<Storage>, member: MemberId) {
+    pub fn add_voter(&mut self, member: MemberId) {
+        self.newcomers.insert(member);
+    }
+
+    /// Takes one newcomer one step further, once the last change has taken effect.
+    fn admit_newcomers(&mut self, raft: &mut Raft<Storage>) {
         if raft.has_pending_conf() || self.handover.holds_proposals() {
             return;
         }
-        let (caught_up, index) =
-            (self.keeps_up(raft, raft_id(member)), raft.raft_log.last_index() + 1);
-        if let Some(next) = raft.store().record().membership.towards_voter(member, caught_up, index)
-        {
+        let (membership, index) =
+            (&raft.store().record().membership, raft.raft_log.last_index() + 1);
+        self.newcomers.retain(|member| !membership.voters.contains(member));
+        let step = |member: &MemberId| {
+            membership.towards_voter(*member, self.keeps_up(raft, raft_id(*member)), index)
+        };
+        if let Some(next) = self.newcomers.iter().find_map(step) {
             raft.pending_conf_index = self.append(raft, next.to_entry());
         }
     }
@@ -246,6 +257,7 @@ impl Lead {
 
     /// Ends a round: sends what its requests call for, and answers those that are settled.
     pub fn finish_round(&mut self, raft: &mut Raft<Storage>, outbox: &mut Outbox) {
+        self.admit_newcomers(raft);
         if self.has_news {
             self.replicate(raft);
         }

@@ -42,6 +42,8 @@ mod member;
 mod membership;
 mod options;
 mod packet;
+#[cfg(test)]
+mod simulation;
 mod status;
 mod storage;
 mod threads;

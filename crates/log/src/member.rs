@@ -178,8 +178,8 @@ impl Member {
     }
 
     pub fn add_voter(&mut self, term: Term, member: MemberId) {
-        if let Some((lead, raft)) = self.lead_in(term.0) {
-            lead.add_voter(raft, member);
+        if let Some((lead, _)) = self.lead_in(term.0) {
+            lead.add_voter(member);
         }
     }
 

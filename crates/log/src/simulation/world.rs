@@ -1,0 +1,419 @@
+//! The clock, the network, the clients and the faults: one queue of events, in order of time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use trefoil_model::{Fence, LogIndex, LogPosition, PartitionId, Result, Term};
+
+use super::checker::{Before, Checker, ProposalId, violation};
+use super::node::{NODES, Node, member};
+use super::weather::{Sabotage, Weather};
+use super::{FIVE, GROWING, SECOND, THREE, ms};
+use crate::Failure;
+use crate::budget::{Budget, Reply};
+use crate::driver::{Driver, Input, Read};
+use crate::lead::Request;
+use crate::packet::{Message, Note, Packet};
+
+enum Event {
+    Client,
+    Fault,
+    Arrive(usize, Bytes),
+    /// For a node, if it is still in that life.
+    Local(usize, u64, Local),
+}
+
+enum Local {
+    Boot,
+    Tick,
+    Round,
+    Synced,
+    Read(Read),
+    Input(Input),
+    Install(PartitionId, LogPosition),
+    Restore(PartitionId),
+}
+
+/// A request that has not been answered.
+enum Call {
+    Propose(PartitionId, Term, ProposalId, oneshot::Receiver<Result<LogIndex, Failure>>),
+    Fence(PartitionId, Before, oneshot::Receiver<Result<Fence, Failure>>),
+}
+
+pub struct World {
+    pub now: Duration,
+    pub weather: Weather,
+    pub checker: Checker,
+    rng: SmallRng,
+    events: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+    nodes: Vec<Node>,
+    /// Until when packets from one node to another are lost.
+    cut_until: [[Duration; NODES]; NODES],
+    calls: Vec<Call>,
+    next_proposal: ProposalId,
+}
+
+impl World {
+    pub fn new(seed: u64, weather: Weather) -> Self {
+        let mut world = Self {
+            now: Duration::ZERO,
+            weather,
+            checker: Checker::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            events: BTreeMap::new(),
+            scheduled: 0,
+            nodes: (0..NODES).map(Node::new).collect(),
+            cut_until: Default::default(),
+            calls: Vec::new(),
+            next_proposal: 0,
+        };
+        (0..NODES).for_each(|node| world.within(ms(20), node, Local::Boot));
+        world.after(Duration::ZERO, Event::Client);
+        world.after(Duration::ZERO, Event::Fault);
+        world
+    }
+
+    fn up_to(&mut self, longest: Duration) -> Duration {
+        longest.mul_f64(self.rng.random())
+    }
+
+    fn after(&mut self, delay: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((self.now + delay, self.scheduled), event);
+    }
+
+    fn within(&mut self, longest: Duration, node: usize, local: Local) {
+        let delay = self.up_to(longest);
+        self.after(delay, Event::Local(node, self.nodes[node].life, local));
+    }
+
+    /// A node that claims to lead `group`.
+    pub fn leader(&self, group: PartitionId) -> Option<usize> {
+        let leads = |node: &Node| node.replicas.get(&group)?.status().map(|status| status.leading);
+        self.nodes.iter().position(|node| leads(node) == Some(true))
+    }
+
+    /// Says whether `done` came true in time.
+    pub fn run_until(&mut self, limit: Duration, done: impl Fn(&Self) -> bool) -> Result<bool> {
+        let end = self.now + limit;
+        while !done(self) {
+            let ((time, _), event) = self.events.pop_first().expect("clients never stop");
+            self.now = time;
+            self.happen(event)?;
+            if self.now > end {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Result<()> {
+        self.run_until(time, |_| false).map(drop)
+    }
+
+    /// Ends the faults. Every call must then be answered, and every member apply a new entry.
+    pub fn calm_down(&mut self) -> Result<()> {
+        let outage = self.weather.outage;
+        self.weather = Weather {
+            options: self.weather.options.clone(),
+            sabotage: self.weather.sabotage,
+            ..Weather::fair()
+        };
+        let asked = self.next_proposal;
+        self.run_for(outage)?;
+        let targets =
+            [THREE, FIVE, GROWING].map(|group| (group, self.checker.last_committed(group).index));
+        let has_recovered = |world: &Self| {
+            let is_old = |call: &Call| match call {
+                Call::Propose(_, _, id, _) => *id < asked,
+                Call::Fence(_, before, _) => before.next_proposal < asked,
+            };
+            let has_moved_on = |node: &Node, (group, target): &(PartitionId, LogIndex)| {
+                node.replicas.get(group).is_none_or(|replica| {
+                    let voters = || replica.status().map(|status| status.voters.len());
+                    replica.applied.index > *target && (*group == THREE || voters() == Some(NODES))
+                })
+            };
+            !world.calls.iter().any(is_old)
+                && world
+                    .nodes
+                    .iter()
+                    .all(|node| targets.iter().all(|target| has_moved_on(node, target)))
+        };
+        if self.run_until(10 * SECOND, has_recovered)? {
+            return Ok(());
+        }
+        let statuses = self.nodes.iter().flat_map(|node| &node.replicas);
+        let statuses: String =
+            statuses.map(|(group, replica)| format!("\n{group}: {:?}", replica.status())).collect();
+        violation(format!("no recovery after the faults ended:{statuses}"))
+    }
+
+    fn happen(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Client => self.client(),
+            Event::Fault => self.fault(),
+            Event::Arrive(node, _) | Event::Local(node, ..)
+                if self.now < self.nodes[node].paused_until =>
+            {
+                self.after(self.nodes[node].paused_until - self.now, event);
+            }
+            Event::Arrive(node, bytes) => {
+                self.input(
+                    node,
+                    Input::Packet(Packet::decode(bytes).expect("members send good packets")),
+                );
+            }
+            Event::Local(node, life, local) if life == self.nodes[node].life => {
+                return self.local(node, local);
+            }
+            Event::Local(..) => {}
+        }
+        Ok(())
+    }
+
+    /// The round ends a little later, so that it may take in several inputs.
+    fn input(&mut self, node: usize, input: Input) {
+        if let Some(driver) = &mut self.nodes[node].driver {
+            driver.handle(input);
+            self.within(self.weather.latency / 4, node, Local::Round);
+        }
+    }
+
+    fn local(&mut self, me: usize, local: Local) -> Result<()> {
+        let node = &mut self.nodes[me];
+        match local {
+            Local::Boot => self.boot(me),
+            Local::Tick => {
+                let next = Event::Local(me, node.life, Local::Tick);
+                self.after(self.weather.options.tick(), next);
+                self.input(me, Input::Tick);
+                self.tend_state_machines(me);
+            }
+            Local::Round => return self.round(me),
+            Local::Synced => {
+                let batch = node.writing.take().expect("one write at a time");
+                if self.weather.sabotage == Some(Sabotage::AcknowledgeBeforeFsync)
+                    && self.rng.random_bool(0.1)
+                {
+                    node.truly_synced = Some(node.disk.clone());
+                }
+                node.disk.write(&batch);
+                self.input(me, Input::Saved(batch));
+            }
+            Local::Read(read) => {
+                let outcome = read.perform(&node.disk);
+                self.within(self.weather.fsync, me, Local::Input(outcome));
+            }
+            Local::Input(input) => self.input(me, input),
+            Local::Install(group, position) => {
+                let replica = node.replicas.get_mut(&group).unwrap();
+                (replica.flushed, replica.applied) = (position, position);
+                self.checker.tally.checkpoints += 1;
+                self.within(self.weather.checkpoint_copy, me, Local::Restore(group));
+            }
+            Local::Restore(group) => {
+                let replica = node.replicas.get_mut(&group).unwrap();
+                replica.is_copying = false;
+                let restore = Input::Restore(group, replica.flushed, oneshot::channel().0);
+                self.input(me, restore);
+            }
+        }
+        Ok(())
+    }
+
+    fn boot(&mut self, me: usize) {
+        self.nodes[me].driver =
+            Some(Driver::new(member(me), self.weather.options.clone(), self.rng.random()));
+        for group in Vec::from_iter(self.nodes[me].replicas.keys().copied()) {
+            let (reply, started) = oneshot::channel();
+            self.nodes[me].replicas.get_mut(&group).unwrap().starting = Some(started);
+            self.input(me, Input::Start(self.nodes[me].spec(group), reply));
+        }
+        self.within(self.weather.options.tick(), me, Local::Tick);
+    }
+
+    fn round(&mut self, me: usize) -> Result<()> {
+        let output = self.nodes[me].driver.as_mut().expect("it is alive").finish_round();
+        let has_spoken = !output.packets.is_empty();
+        output.packets.into_iter().for_each(|packet| self.send(me, packet));
+        output.reads.into_iter().for_each(|read| self.within(ms(1), me, Local::Read(read)));
+        if let Some(batch) = output.batch {
+            assert!(self.nodes[me].writing.replace(batch).is_none());
+            self.within(self.weather.fsync, me, Local::Synced);
+        }
+        self.nodes[me].apply(me, &mut self.checker)?;
+        self.collect_answers()?;
+        if has_spoken
+            && self.nodes[me].writing.is_some()
+            && self.rng.random_bool(self.weather.untimely_crash)
+        {
+            let outage = self.up_to(self.weather.latency);
+            self.crash(me, outage);
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, from: usize, packet: Packet) {
+        if self.weather.sabotage == Some(Sabotage::FenceWithoutMajority) {
+            for (group, message) in &packet.messages {
+                if let Message::Note(Note::Confirm { term, round }) = *message {
+                    let messages = vec![(*group, Message::Note(Note::Confirmed { term, round }))];
+                    self.input(
+                        from,
+                        Input::Packet(Packet { from: packet.to, to: packet.from, messages }),
+                    );
+                }
+            }
+        }
+        let (to, bytes) = (packet.to.node.0 as usize - 1, packet.encode());
+        let mut checksum = crc32fast::Hasher::new_with_initial(self.checker.tally.packets);
+        checksum.update(&bytes[..bytes.len() - 4]);
+        self.checker.tally.packets = checksum.finalize();
+
+        if self.now < self.cut_until[from][to] || self.rng.random_bool(self.weather.loss) {
+            return;
+        }
+        for _ in 0..=u8::from(self.rng.random_bool(self.weather.repetition)) {
+            let straggles = self.rng.random_bool(self.weather.straggling);
+            let delay = self.up_to(if straggles { 3 * SECOND } else { self.weather.latency });
+            self.after(delay, Event::Arrive(to, bytes.clone()));
+        }
+    }
+
+    /// Flushes now and then, and copies a checkpoint when asked to; in a storm, also unasked.
+    fn tend_state_machines(&mut self, me: usize) {
+        for group in Vec::from_iter(self.nodes[me].replicas.keys().copied()) {
+            let replica = self.nodes[me].replicas.get_mut(&group).unwrap();
+            let Some(status) = replica.status().filter(|_| !replica.is_copying) else { continue };
+            let beyond = LogIndex(replica.applied.index.0 + 1);
+            if self.rng.random_bool(0.2) {
+                replica.flushed = replica.applied;
+                let release = Input::Release(group, replica.flushed.index);
+                self.input(me, release);
+            }
+            let unasked = self.weather.fault_gap.is_some() && self.rng.random_bool(0.02);
+            let Some(needed) = status.needs_checkpoint.or(unasked.then_some(beyond)) else {
+                continue;
+            };
+            let peers = self.nodes.iter().filter_map(|node| node.replicas.get(&group));
+            let checkpoints =
+                peers.map(|peer| peer.applied).filter(|position| position.index >= needed);
+            if let Some(position) = checkpoints.choose(&mut self.rng) {
+                self.nodes[me].replicas.get_mut(&group).unwrap().is_copying = true;
+                self.within(self.weather.checkpoint_copy, me, Local::Install(group, position));
+            }
+        }
+    }
+
+    /// Calls on a member that claims to lead, or at times on one that does not.
+    fn client(&mut self) {
+        let gap = self.up_to(self.weather.request_gap);
+        self.after(gap, Event::Client);
+        let anyone = self.rng.random_bool(0.1);
+        let awake = self.nodes.iter().enumerate().filter(|(_, node)| node.paused_until <= self.now);
+        let members = awake.flat_map(|(me, node)| {
+            node.replicas
+                .iter()
+                .filter_map(move |(group, replica)| Some((me, *group, replica.status()?)))
+        });
+        let Some((node, group, status)) =
+            members.filter(|(.., status)| anyone || status.leading).choose(&mut self.rng)
+        else {
+            return;
+        };
+        if group == GROWING && self.rng.random_bool(0.2) {
+            let newcomer = member(self.rng.random_range(0..NODES));
+            self.input(node, Input::AddVoter(group, status.term, newcomer));
+        }
+        for _ in 0..self.rng.random_range(1..=2) {
+            let permit = Budget::new(1).take(0).unwrap();
+            let request = if self.rng.random() {
+                let (id, (reply, outcome)) = (self.next_proposal, Reply::new(permit));
+                self.next_proposal += 1;
+                self.calls.push(Call::Propose(group, status.term, id, outcome));
+                Request::Propose(id.to_le_bytes().to_vec().into(), reply)
+            } else {
+                let (reply, outcome) = Reply::new(permit);
+                let before = Before {
+                    committed: self.checker.last_committed(group),
+                    next_proposal: self.next_proposal,
+                };
+                self.calls.push(Call::Fence(group, before, outcome));
+                Request::Fence(reply)
+            };
+            self.input(node, Input::Request(group, status.term, request));
+        }
+    }
+
+    fn collect_answers(&mut self) -> Result<()> {
+        let is_careless = self.weather.sabotage == Some(Sabotage::CallUnknownRefused);
+        let checker = &mut self.checker;
+        for mut call in std::mem::take(&mut self.calls) {
+            match &mut call {
+                Call::Propose(group, term, id, outcome) => match outcome.try_recv() {
+                    Err(TryRecvError::Empty) => self.calls.push(call),
+                    Ok(Ok(index)) => {
+                        checker.tally.acknowledged += 1;
+                        checker.committed(*group, LogPosition { index, term: *term }, Some(*id))?;
+                    }
+                    Ok(Err(Failure::Unknown)) | Err(_) if !is_careless => {
+                        checker.tally.unknown += 1
+                    }
+                    _ => checker.refused(*id),
+                },
+                Call::Fence(group, before, outcome) => match outcome.try_recv() {
+                    Err(TryRecvError::Empty) => self.calls.push(call),
+                    Ok(Ok(fence)) => checker.fenced(*group, *before, fence),
+                    _ => {}
+                },
+            }
+        }
+        Ok(())
+    }
+
+    pub fn crash(&mut self, node: usize, outage: Duration) {
+        self.checker.tally.crashes += 1;
+        self.nodes[node].lose_power(self.rng.random());
+        self.after(outage, Event::Local(node, self.nodes[node].life, Local::Boot));
+    }
+
+    pub fn pause(&mut self, node: usize, outage: Duration) {
+        self.nodes[node].paused_until = self.now + outage;
+    }
+
+    fn fault(&mut self) {
+        let Some(gap) = self.weather.fault_gap else { return };
+        let (gap, outage) = (self.up_to(gap), self.up_to(self.weather.outage));
+        self.after(gap, Event::Fault);
+        // Leaders are where the harm is.
+        let group = [THREE, FIVE, GROWING][self.rng.random_range(0..3)];
+        let leader = self.leader(group).filter(|_| self.rng.random());
+        let victim = leader.unwrap_or(self.rng.random_range(0..NODES));
+        match self.rng.random_range(0..10) {
+            0 => (0..NODES).for_each(|node| self.crash(node, outage / 4)),
+            1..=3 => self.crash(victim, outage),
+            4 => self.pause(victim, outage),
+            kind => {
+                // The victim and perhaps one other are cut off: from hearing, from speaking, or both.
+                let side = [victim, self.rng.random_range(0..NODES)];
+                for (inside, outside) in
+                    side.into_iter().flat_map(|node| (0..NODES).map(move |other| (node, other)))
+                {
+                    if !side.contains(&outside) && kind != 5 {
+                        self.cut_until[inside][outside] = self.now + outage;
+                    }
+                    if !side.contains(&outside) && kind != 6 {
+                        self.cut_until[outside][inside] = self.now + outage;
+                    }
+                }
+            }
+        }
+    }
+}
