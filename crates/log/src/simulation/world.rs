@@ -330,7 +330,11 @@ impl World {
         };
         if group == GROWING && self.rng.random_bool(0.2) {
             let newcomer = member(self.rng.random_range(0..NODES));
-            self.input(node, Input::AddVoter(group, status.term, newcomer));
+            // Once the storm is over, all must end up voting, so all are asked for.
+            let everyone = if self.weather.fault_gap.is_none() { 0..NODES } else { 0..0 };
+            for newcomer in everyone.map(member).chain([newcomer]) {
+                self.input(node, Input::AddVoter(group, status.term, newcomer));
+            }
         }
         for _ in 0..self.rng.random_range(1..=2) {
             let permit = Budget::new(1).take(0).unwrap();
