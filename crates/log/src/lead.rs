@@ -273,7 +273,7 @@ impl Lead {
         self.fences.resolve(me, voters);
 
         // Queries wait for followers to apply, so this goes by the control lane, and needs no answer.
-        if committed > self.announced {
+        if committed > self.announced && raft.commit_to_current_term() {
             self.announced = committed;
             let position = LogPosition { index: LogIndex(committed), term: Term(term) };
             for (peer, _) in raft.prs().iter().filter(|(peer, _)| **peer != me) {

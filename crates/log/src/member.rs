@@ -229,9 +229,11 @@ impl Member {
     fn receive_raft(&mut self, mut message: eraftpb::Message, context: &mut Context) -> Result<()> {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgSnapshot, MsgTimeoutNow};
         let is_current = message.term >= self.raft.term;
-        if self.raft.store().record().membership_in_doubt {
+        let record = self.raft.store().record();
+        if record.membership_in_doubt {
+            let question = Note::AskMembership(record.base);
             match message.msg_type {
-                MsgHeartbeat => context.outbox.note(self.group, message.from, Note::AskMembership),
+                MsgHeartbeat => context.outbox.note(self.group, message.from, question),
                 // It cannot stand, so it must not get ahead of those who can.
                 MsgAppend | MsgSnapshot => return Ok(()),
                 _ => {}
@@ -284,8 +286,13 @@ impl Member {
             }
             Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
             Note::Started => self.raft.ping(),
-            Note::AskMembership if !record.membership_in_doubt => {
-                let (as_of, membership) = (self.raft.raft_log.applied, record.membership.clone());
+            Note::AskMembership(skipped_to) if self.raft.state == StateRole::Leader => {
+                // A new leader may not know yet that this much is committed, and may be unable to
+                // commit anything without the member that asks.
+                self.raft.raft_log.maybe_commit(skipped_to.index.0, skipped_to.term.0);
+                self.apply()?;
+                let log = &self.raft.raft_log;
+                let (as_of, membership) = (log.applied, log.store.record().membership.clone());
                 context.outbox.note(self.group, from, Note::Membership { as_of, membership });
             }
             Note::Membership { as_of, membership }

@@ -41,8 +41,8 @@ pub(crate) enum Note {
     Committed(LogPosition),
     /// The sender has just started a new group, and may have missed a request for its vote.
     Started,
-    /// The sender has skipped entries, which may have changed the membership.
-    AskMembership,
+    /// The sender has skipped to this committed entry, perhaps past changes of membership.
+    AskMembership(LogPosition),
     /// The membership once all entries up to `as_of` have taken effect.
     Membership { as_of: u64, membership: Membership },
 }

@@ -79,6 +79,20 @@ async fn a_crash_between_installing_a_checkpoint_and_saying_so_is_harmless() {
 }
 
 #[tokio::test]
+async fn a_restored_follower_and_a_leader_that_forgot_the_last_commit_do_not_wait_for_each_other() {
+    let (mut cluster, groups, term) = Cluster::of_three(Options::default()).await;
+    cluster.stop(3);
+    let checkpoint = write(&groups[0], term, 1, 10).await;
+    cluster.stop(1);
+    cluster.stop(2);
+
+    let leader = cluster.start(1).await;
+    assert!(leader.status().borrow().committed < checkpoint.index);
+    cluster.start_at(3, checkpoint).await;
+    until(&leader, |status| status.leading).await;
+}
+
+#[tokio::test]
 async fn a_state_machine_that_lost_released_entries_is_told_so() {
     let (mut cluster, group, term) = alone(short_tail()).await;
     let released = write(&group, term, 20, 10).await;
