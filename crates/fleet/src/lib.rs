@@ -19,7 +19,9 @@ mod chance;
 mod check;
 mod client;
 mod clock;
-mod data;
+// For benchmarks of single crates, so that they too run on these rows.
+#[doc(hidden)]
+pub mod data;
 mod demo;
 mod options;
 mod report;

@@ -1,0 +1,145 @@
+//! Measures one partition in each of its three layouts, on one thread, in CPU time.
+//!
+//! ```text
+//! cargo run --release -p trefoil-store --example partition -- --help
+//! ```
+
+mod parquet;
+mod workload;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use cpu_time::ThreadTime;
+use trefoil_model::{Layout, LogIndex, LogPosition, Stamp, Term};
+use trefoil_store::{Options, Replica, View};
+
+use crate::workload::{Query, Workload};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The defaults are one of twelve shards of a thousand turbines, for an hour.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 83)]
+    turbines: usize,
+    #[arg(long, default_value_t = 6)]
+    sites: usize,
+    #[arg(long, default_value_t = 3600)]
+    seconds: i64,
+    /// The seconds of one site in each write: 1 for a live fleet, more for loading history
+    #[arg(long, default_value_t = 1)]
+    write_seconds: i64,
+    /// Flush after this many seconds of stamps, even if the buffer is not yet large
+    #[arg(long, default_value_t = 30)]
+    flush_seconds: u64,
+    #[arg(long, default_value_t = Options::default().block_rows)]
+    block_rows: usize,
+    /// Measure only the layout of this name
+    #[arg(long)]
+    layout: Option<String>,
+    /// Run each query this many times, and show the quickest
+    #[arg(long, default_value_t = 5)]
+    repeats: usize,
+    /// Measure the same rows, in the same order, as Parquet too
+    #[arg(long)]
+    parquet: bool,
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let workload = Workload::new(&arguments)?;
+    let mut digests = Vec::new();
+    for layout in &workload.table.layouts {
+        if arguments.layout.as_ref().is_some_and(|name| *name != layout.name) {
+            continue;
+        }
+        let dir = tempfile::tempdir()?;
+        let options = Options { block_rows: arguments.block_rows, ..Options::default() };
+        let replica =
+            Replica::open(dir.path(), Arc::clone(&workload.table), layout.clone(), options)?;
+        load(&replica, layout, &workload, Duration::from_secs(arguments.flush_seconds))?;
+        println!(
+            "  {:<34}{:>10}{:>8}{:>13}{:>10}",
+            "query", "rows", "blocks", "estimate us", "scan ms"
+        );
+        for query in &workload.queries {
+            measure(&replica.view(), query, arguments.repeats)?;
+        }
+        if arguments.parquet {
+            parquet::measure(&replica.view(), &workload, arguments.repeats)?;
+        }
+        digests.push(replica.view().audit()?);
+    }
+    ensure!(digests.iter().all(|audit| *audit == digests[0]), "the layouts disagree");
+    Ok(())
+}
+
+/// Runs `work`, and adds its CPU time to `total`.
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let start = ThreadTime::now();
+    let outcome = work();
+    *total += start.elapsed();
+    outcome
+}
+
+/// The least CPU time that `work` takes, and what it returns.
+fn quickest<T>(repeats: usize, work: impl Fn() -> Result<T>) -> Result<(Duration, T)> {
+    let (mut least, mut outcome) = (Duration::MAX, work()?);
+    for _ in 0..repeats {
+        let mut time = Duration::ZERO;
+        outcome = timed(&mut time, &work)?;
+        least = least.min(time);
+    }
+    Ok((least, outcome))
+}
+
+fn load(replica: &Replica, layout: &Layout, workload: &Workload, age: Duration) -> Result<()> {
+    let [mut applying, mut flushing, mut merging] = [Duration::ZERO; 3];
+    let mut flushed = workload.writes[0].stamp;
+    for (index, write) in (1..).zip(&workload.writes) {
+        let position = LogPosition { index: LogIndex(index), term: Term(1) };
+        timed(&mut applying, || replica.apply(position, Some(write)))?;
+        if replica.wants_flush() || write.stamp >= flushed.plus(age) {
+            flushed = write.stamp;
+            timed(&mut flushing, || replica.flush())?;
+            while timed(&mut merging, || replica.merge())? {}
+        }
+    }
+    let stats = replica.stats();
+    let each = |time: Duration| time.as_nanos() as f64 / stats.rows as f64;
+    println!(
+        "{}: {} rows ({} buffered), {} series, {} segments, {:.3} bytes a row",
+        layout.name,
+        stats.rows,
+        stats.buffered_rows,
+        stats.series,
+        stats.segments,
+        stats.bytes as f64 / (stats.rows - stats.buffered_rows) as f64,
+    );
+    let [applying, flushing, merging] = [applying, flushing, merging].map(each);
+    println!("  ns a row: apply {applying:.0}, flush {flushing:.0}, merge {merging:.0}");
+    Ok(())
+}
+
+fn measure(view: &View, query: &Query, repeats: usize) -> Result<()> {
+    let (estimating, estimate) = quickest(repeats, || Ok(view.estimate(&query.filter)))?;
+    let (scanning, rows) = quickest(repeats, || {
+        let batches =
+            view.scan(Stamp(i64::MAX), &query.filter, &query.columns)?.into_iter().flatten();
+        batches.map(|batch| Ok(batch?.num_rows())).sum::<Result<usize>>()
+    })?;
+    println!(
+        "  {:<34}{rows:>10}{:>8}{:>13.1}{:>10.3}",
+        query.name,
+        estimate.blocks,
+        estimating.as_secs_f64() * 1e6,
+        scanning.as_secs_f64() * 1e3,
+    );
+    Ok(())
+}
