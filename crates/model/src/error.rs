@@ -77,6 +77,16 @@ pub enum ErrorKind {
     ReadOnly,
     /// A `ROLLBACK` that comes too late.
     InvalidTransaction,
+    /// A statement in a transaction in which an earlier one failed.
+    FailedTransaction,
+    /// No such prepared statement.
+    UndefinedStatement,
+    /// A prepared statement of that name exists.
+    DuplicateStatement,
+    /// No such portal.
+    UndefinedPortal,
+    /// The node has as many connections as it takes.
+    TooManyConnections,
     /// A snapshot below the horizon.
     SnapshotTooOld,
     /// The client cancelled, or its time ran out.
@@ -127,6 +137,11 @@ impl ErrorKind {
             Self::Forbidden => "42501",
             Self::ReadOnly => "25006",
             Self::InvalidTransaction => "25000",
+            Self::FailedTransaction => "25P02",
+            Self::UndefinedStatement => "26000",
+            Self::DuplicateStatement => "42P05",
+            Self::UndefinedPortal => "34000",
+            Self::TooManyConnections => "53300",
             Self::SnapshotTooOld => "72000",
             Self::Cancelled => "57014",
             Self::Protocol => "08P01",
@@ -152,6 +167,8 @@ impl ErrorKind {
             Self::OutcomeUnknown => "Send the same rows again: that duplicates nothing.",
             Self::SnapshotTooOld => "Take a new snapshot with SELECT trefoil_snapshot().",
             Self::ReadOnly => "RESET trefoil.snapshot first.",
+            Self::FailedTransaction => "End the transaction with ROLLBACK or COMMIT.",
+            Self::TooManyConnections => "Close some connections, or connect to another node.",
             Self::Cancelled => "Send the statement again if you still want it.",
             Self::TooLarge => "Send it in smaller pieces.",
             Self::Corrupt | Self::Io => "Check the node's disk and log, and run `trefoil verify`.",

@@ -12,7 +12,7 @@ mod explain;
 mod failure;
 mod leaf;
 mod plan;
-mod session;
+pub mod session;
 mod settings;
 mod stages;
 mod system;

@@ -1,4 +1,0 @@
-//! One client's connection.
-
-/// One client's connection.
-pub struct Session {}

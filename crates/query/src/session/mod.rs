@@ -1,0 +1,408 @@
+//! One client's connection, whichever protocol it speaks.
+//!
+//! A door parses text into [`Statement`]s and has a [`Session`] execute them. It may stop one at any
+//! moment by dropping its future. Every failure, that one included, must then go through
+//! [`Session::fail`], which knows what the statement had saved and so what the client must be told.
+
+pub mod literal;
+mod sql;
+mod variables;
+mod write;
+
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::ScalarValue;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::runtime::{Handle, RuntimeFlavor};
+use trefoil_model::{Error, ErrorKind, Result};
+
+use sql::Command;
+pub use sql::{CopyFormat, Delimited, Quoting, Statement};
+use variables::Variables;
+pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Reservation};
+use write::{Load, Progress, insert};
+
+use crate::{Answer, Engine};
+
+/// One client's connection.
+pub struct Session {
+    engine: Arc<Engine>,
+    loads: Budget,
+    variables: Variables,
+    /// What `RESET` goes back to.
+    initial: Variables,
+    transaction: Option<Transaction>,
+    progress: Arc<Mutex<Progress>>,
+}
+
+/// What lies between `BEGIN` and its end. It groups nothing: each write is saved as it is made.
+struct Transaction {
+    after_rollback: Variables,
+    /// The connection's variables without the effects of `SET LOCAL`.
+    after_commit: Variables,
+    read_only: bool,
+    failed: bool,
+}
+
+/// Where a connection stands between `BEGIN` and `COMMIT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    /// Outside a transaction.
+    Idle,
+    /// Inside one.
+    Open,
+    /// Inside one in which a statement has failed. Only its end is accepted.
+    Failed,
+}
+
+/// What a statement takes and gives.
+#[derive(Clone, Debug, Default)]
+pub struct Signature {
+    /// The types of `$1`, `$2` and so on.
+    pub parameters: Vec<DataType>,
+    /// The columns of its answer, if it has one.
+    pub schema: Option<SchemaRef>,
+}
+
+/// What a statement did, or has begun to do.
+pub enum Outcome {
+    /// It is done, and this is its name.
+    Done(&'static str),
+    /// This many rows are saved.
+    Inserted(usize),
+    /// It is a query, and is running.
+    Rows(Answer),
+    /// It is waiting for the client's data.
+    CopyIn(Box<CopyIn>),
+    /// It is running, and its rows are to be sent in this format.
+    CopyOut(Answer, CopyFormat),
+    /// The door is to forget a prepared statement, or all of them, and answer with this name.
+    Deallocate(Option<String>, &'static str),
+}
+
+impl Session {
+    /// A new connection. All those of one node share the memory for `loads`.
+    pub fn new(engine: Arc<Engine>, loads: Budget) -> Self {
+        let (variables, initial, progress) = Default::default();
+        Self { engine, loads, variables, initial, transaction: None, progress }
+    }
+
+    /// Applies a setting that came with the connection. `RESET` keeps it.
+    pub async fn configure(&mut self, name: &str, value: &str) -> Result<()> {
+        self.set(name, value, false).await?;
+        self.initial = self.variables.clone();
+        Ok(())
+    }
+
+    /// A setting's value, as `SHOW` gives it.
+    pub fn setting(&self, name: &str) -> Result<&str> {
+        self.variables.get(name).map(|(_, value)| value)
+    }
+
+    /// The zone in which times are shown, and read if they name none.
+    pub fn zone(&self) -> Tz {
+        self.variables.zone()
+    }
+
+    /// Where the connection stands.
+    pub fn transaction_status(&self) -> TransactionStatus {
+        match &self.transaction {
+            None => TransactionStatus::Idle,
+            Some(transaction) if transaction.failed => TransactionStatus::Failed,
+            Some(_) => TransactionStatus::Open,
+        }
+    }
+
+    /// Resolves when a statement that starts now has used up `statement_timeout`.
+    pub fn time_out(&self) -> impl Future<Output = Error> + use<> {
+        let limit = self.variables.statement_timeout;
+        async move {
+            if limit.is_zero() {
+                return std::future::pending().await;
+            }
+            tokio::time::sleep(limit).await;
+            ErrorKind::Cancelled.error("canceling statement due to statement timeout")
+        }
+    }
+
+    /// Records that a statement has failed or was stopped, and returns the error for the client.
+    pub fn fail(&mut self, error: Error) -> Error {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.failed = true;
+        }
+        self.progress.lock().account_for(error)
+    }
+
+    /// Checks a statement without running it. `declared` holds the types that the client gave.
+    pub async fn prepare(
+        &self,
+        statement: &Statement,
+        declared: &[Option<DataType>],
+    ) -> Result<Signature> {
+        self.check_transaction(statement)?;
+        let (engine, settings) = (&self.engine, &self.variables.settings);
+        let as_declared =
+            || declared.iter().map(|ty| ty.clone().unwrap_or(DataType::Utf8)).collect();
+        let (parameters, schema) = match &*statement.0 {
+            Command::Query(query) => {
+                let prepared = engine.prepare(query, declared, settings).await?;
+                (prepared.parameters, Some(prepared.schema))
+            }
+            Command::InsertQuery(_, query) | Command::CopyOut(query, _) => {
+                (engine.prepare(query, declared, settings).await?.parameters, None)
+            }
+            Command::InsertValues(target, values) => {
+                (insert::parameter_types(engine, settings, target, values, declared).await?, None)
+            }
+            Command::Show(name) => (as_declared(), Some(self.show(name.as_deref())?.schema)),
+            _ => (as_declared(), None),
+        };
+        Ok(Signature { parameters, schema })
+    }
+
+    /// Runs a statement. `types` are those of its [`Signature`], to which `parameters` are cast.
+    pub async fn execute(
+        &mut self,
+        statement: &Statement,
+        parameters: &[ScalarValue],
+        types: &[DataType],
+    ) -> Result<Outcome> {
+        self.check_transaction(statement)?;
+        let (engine, settings) = (&self.engine, &self.variables.settings);
+        Ok(match &*statement.0 {
+            Command::Query(query) => {
+                Outcome::Rows(engine.run(query, coerce(parameters, types)?, settings).await?)
+            }
+            Command::CopyOut(query, format) => {
+                let answer = engine.run(query, coerce(parameters, types)?, settings).await?;
+                Outcome::CopyOut(answer, format.clone())
+            }
+            Command::InsertValues(target, values) => {
+                let (load, names) = (self.load(&target.table).await?, &target.columns);
+                let rows =
+                    insert::values(load, engine, settings, names, values, (parameters, types));
+                Outcome::Inserted(rows.await?)
+            }
+            Command::InsertQuery(target, query) => {
+                let (load, names) = (self.load(&target.table).await?, &target.columns);
+                let rows =
+                    insert::query(load, engine, settings, names, query, coerce(parameters, types)?);
+                Outcome::Inserted(rows.await?)
+            }
+            Command::CopyIn(target, format) => {
+                let load = self.load(&target.table).await?;
+                Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format)?))
+            }
+            Command::CreateTable { table, if_not_exists } => {
+                let harmless = if_not_exists.then_some(ErrorKind::DuplicateTable);
+                self.define(engine.cluster().create_table(table.clone()), harmless).await?;
+                Outcome::Done("CREATE TABLE")
+            }
+            Command::DropTables { names, if_exists } => {
+                self.drop_tables(names, *if_exists).await?;
+                Outcome::Done("DROP TABLE")
+            }
+            Command::Checkpoint => {
+                engine.cluster().checkpoint().await?;
+                Outcome::Done("CHECKPOINT")
+            }
+            Command::Set { name, value: Some(value), local } => {
+                self.set(name, value, *local).await?;
+                Outcome::Done("SET")
+            }
+            Command::Set { name, value: None, local } => {
+                self.reset(Some(name), *local).await?;
+                Outcome::Done("SET")
+            }
+            Command::Reset(name) => {
+                self.reset(name.as_deref(), false).await?;
+                Outcome::Done("RESET")
+            }
+            Command::Show(name) => Outcome::Rows(self.show(name.as_deref())?),
+            Command::Begin { read_only } => {
+                self.begin().read_only |= read_only;
+                Outcome::Done("BEGIN")
+            }
+            Command::SetTransaction { read_only } => {
+                self.transaction.iter_mut().for_each(|open| open.read_only |= read_only);
+                Outcome::Done("SET")
+            }
+            Command::Commit => Outcome::Done(self.commit()),
+            Command::Rollback => Outcome::Done(self.rollback()?),
+            Command::DiscardAll => {
+                self.reset(None, false).await?;
+                Outcome::Deallocate(None, "DISCARD ALL")
+            }
+            Command::Deallocate(None) => Outcome::Deallocate(None, "DEALLOCATE ALL"),
+            Command::Deallocate(name) => Outcome::Deallocate(name.clone(), "DEALLOCATE"),
+        })
+    }
+
+    /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
+    pub async fn ingest(&self, table: &str, schema: &Schema) -> Result<Ingest> {
+        let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
+        Ingest::new(self.load(table).await?, &names, names.len())
+    }
+
+    async fn load(&self, table: &str) -> Result<Load> {
+        self.check_writable()?;
+        let cluster = self.engine.cluster().clone();
+        Load::begin(cluster, table, self.zone(), self.loads.reservation(), self.progress.clone())
+            .await
+    }
+
+    /// Changes the catalog. An error of the `harmless` kind means that there was nothing to do.
+    async fn define(
+        &self,
+        change: impl Future<Output = Result<()>>,
+        harmless: Option<ErrorKind>,
+    ) -> Result<()> {
+        self.check_writable()?;
+        self.progress.lock().defining = true;
+        let outcome = change.await;
+        let kind = outcome.as_ref().err().map(|error| error.kind);
+        let mut progress = self.progress.lock();
+        progress.defining = false;
+        progress.changed |= matches!(kind, None | Some(ErrorKind::OutcomeUnknown));
+        if kind == harmless { Ok(()) } else { outcome }
+    }
+
+    async fn drop_tables(&self, names: &[String], if_exists: bool) -> Result<()> {
+        let cluster = self.engine.cluster();
+        if names.len() > 1 && !if_exists {
+            // A misspelt name must not cost the tables before it.
+            let snapshot = cluster.snapshot(None).await?;
+            names.iter().try_for_each(|name| write::find_table(&snapshot, name).map(drop))?;
+        }
+        for name in names {
+            self.define(cluster.drop_table(name), if_exists.then_some(ErrorKind::UndefinedTable))
+                .await?;
+        }
+        Ok(())
+    }
+
+    fn check_writable(&self) -> Result<()> {
+        if let Some(stamp) = self.variables.settings.snapshot {
+            let message =
+                format!("cannot write while the connection is pinned to snapshot {stamp}");
+            return Err(ErrorKind::ReadOnly.error(message));
+        }
+        if self.variables.read_only || self.transaction.as_ref().is_some_and(|it| it.read_only) {
+            return Err(ErrorKind::ReadOnly
+                .error("cannot write in a read-only transaction")
+                .with_hint("End it, and check default_transaction_read_only."));
+        }
+        Ok(())
+    }
+
+    async fn set(&mut self, name: &str, value: &str, local: bool) -> Result<()> {
+        let mut changed = self.variables.clone();
+        changed.set(name, value)?;
+        let pinned = changed.settings.snapshot;
+        if pinned.is_some() && pinned != self.variables.settings.snapshot {
+            self.engine.cluster().snapshot(pinned).await?;
+        }
+        match &mut self.transaction {
+            None if local => return Ok(()),
+            Some(transaction) if !local => transaction.after_commit.set(name, value)?,
+            _ => {}
+        }
+        self.variables = changed;
+        Ok(())
+    }
+
+    /// Resets one variable, or all.
+    async fn reset(&mut self, name: Option<&str>, local: bool) -> Result<()> {
+        if let Some(name) = name {
+            let initial = self.initial.get(name)?.1.to_owned();
+            return self.set(name, &initial, local).await;
+        }
+        self.variables = self.initial.clone();
+        self.transaction.iter_mut().for_each(|open| open.after_commit = self.initial.clone());
+        Ok(())
+    }
+
+    /// Shows one variable, or all.
+    fn show(&self, name: Option<&str>) -> Result<Answer> {
+        let column =
+            |name, texts: Vec<&str>| (name, Arc::new(StringArray::from(texts)) as ArrayRef);
+        let columns = match name {
+            Some(name) => {
+                self.variables.get(name).map(|(name, value)| vec![column(name, vec![value])])?
+            }
+            None => {
+                let (names, values) = self.variables.all().unzip();
+                vec![column("name", names), column("setting", values)]
+            }
+        };
+        let batch = RecordBatch::try_from_iter(columns).expect("the columns are equally long");
+        Ok(Answer { schema: batch.schema(), batches: futures::stream::iter([Ok(batch)]).boxed() })
+    }
+
+    fn check_transaction(&self, statement: &Statement) -> Result<()> {
+        let ends_it = matches!(*statement.0, Command::Commit | Command::Rollback);
+        if ends_it || self.transaction_status() != TransactionStatus::Failed {
+            return Ok(());
+        }
+        Err(ErrorKind::FailedTransaction.error(
+            "current transaction is aborted, commands ignored until end of transaction block",
+        ))
+    }
+
+    fn begin(&mut self) -> &mut Transaction {
+        self.transaction.get_or_insert_with(|| {
+            self.progress.lock().changed = false;
+            let (after_rollback, after_commit) = (self.variables.clone(), self.variables.clone());
+            Transaction { after_rollback, after_commit, read_only: false, failed: false }
+        })
+    }
+
+    /// PostgreSQL answers `ROLLBACK` if the transaction had failed. We do only if that is true.
+    fn commit(&mut self) -> &'static str {
+        let Some(transaction) = self.transaction.take() else { return "COMMIT" };
+        if transaction.failed && !self.progress.lock().changed {
+            self.variables = transaction.after_rollback;
+            return "ROLLBACK";
+        }
+        self.variables = transaction.after_commit;
+        "COMMIT"
+    }
+
+    fn rollback(&mut self) -> Result<&'static str> {
+        let Some(transaction) = self.transaction.take() else { return Ok("ROLLBACK") };
+        self.variables = transaction.after_rollback;
+        if !self.progress.lock().changed {
+            return Ok("ROLLBACK");
+        }
+        Err(ErrorKind::InvalidTransaction
+            .error("cannot roll back: this transaction's writes were saved as they were made")
+            .with_hint("The transaction has ended. To correct a row, write its key again."))
+    }
+}
+
+/// Casts each parameter to the type that its statement was prepared with.
+fn coerce(parameters: &[ScalarValue], types: &[DataType]) -> Result<Vec<ScalarValue>> {
+    let cast = |(at, (value, ty)): (usize, (&ScalarValue, &DataType))| {
+        let invalid =
+            |error| ErrorKind::InvalidText.error(format!("parameter ${}: {error}", at + 1));
+        if value.data_type() == *ty {
+            Ok(value.clone())
+        } else {
+            value.cast_to(ty).map_err(invalid)
+        }
+    };
+    parameters.iter().zip(types).enumerate().map(cast).collect()
+}
+
+/// Runs `work`, which takes some nanoseconds for each of `units`. If that is long enough to delay
+/// other connections, this thread's tasks move to another thread meanwhile.
+pub fn off_the_reactor<T>(units: usize, work: impl FnOnce() -> T) -> T {
+    const BRIEF: usize = 64 << 10;
+    let can_move =
+        || Handle::try_current().is_ok_and(|it| it.runtime_flavor() == RuntimeFlavor::MultiThread);
+    if units > BRIEF && can_move() { tokio::task::block_in_place(work) } else { work() }
+}

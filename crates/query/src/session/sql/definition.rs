@@ -1,0 +1,222 @@
+//! `CREATE TABLE`. A clause that Trefoil would not honour is an error, never ignored.
+
+use trefoil_model::{Column, ColumnType, Error, ErrorKind, Result, Table, TableDefinition};
+
+use super::lexer::{Lexer, Token};
+use super::{Command, table_name};
+use crate::session::literal::{self, excerpt};
+
+/// Longer spellings come before those that they begin with.
+const TYPES: &[(&str, ColumnType)] = &[
+    ("timestamptz", ColumnType::Timestamp),
+    ("timestamp with time zone", ColumnType::Timestamp),
+    ("text", ColumnType::Text),
+    ("varchar", ColumnType::Text),
+    ("character varying", ColumnType::Text),
+    ("double precision", ColumnType::Float64),
+    ("double", ColumnType::Float64),
+    ("float8", ColumnType::Float64),
+    ("float", ColumnType::Float64),
+    ("real", ColumnType::Float32),
+    ("float4", ColumnType::Float32),
+    ("smallint", ColumnType::Int16),
+    ("int2", ColumnType::Int16),
+    ("integer", ColumnType::Int32),
+    ("int", ColumnType::Int32),
+    ("int4", ColumnType::Int32),
+    ("bigint", ColumnType::Int64),
+    ("int8", ColumnType::Int64),
+    ("boolean", ColumnType::Boolean),
+    ("bool", ColumnType::Boolean),
+];
+
+const UNSUPPORTED_CONSTRAINTS: &[&str] =
+    &["unique", "check", "foreign key", "references", "default", "generated", "collate", "like"];
+
+/// Reads the name of a column type, if one comes next.
+pub(super) fn column_type(lexer: &mut Lexer) -> Option<ColumnType> {
+    let Ok(Token::Word(first)) = lexer.peek() else { return None };
+    let begins = |words: &str| {
+        words.get(..first.len()).is_some_and(|start| start.eq_ignore_ascii_case(first))
+    };
+    TYPES.iter().find(|(words, _)| begins(words) && lexer.keywords(words)).map(|&(_, ty)| ty)
+}
+
+/// Parses what follows `CREATE TABLE`.
+pub(super) fn create_table(lexer: &mut Lexer) -> Result<Command> {
+    let if_not_exists = lexer.keywords("if not exists");
+    let mut definition = TableDefinition { name: table_name(lexer)?, ..Default::default() };
+    if lexer.keywords("as") {
+        return Err(ErrorKind::Unsupported
+            .error("CREATE TABLE AS is not supported")
+            .with_hint("Create the table with its primary key, then INSERT ... SELECT."));
+    }
+
+    let mut not_null = Vec::new();
+    lexer.group(|lexer| element(lexer, &mut definition, &mut not_null))?;
+    if lexer.keywords("with") {
+        let mut seen = Vec::new();
+        lexer.group(|lexer| {
+            let name = lexer.name()?;
+            lexer.expect_symbol(b'=')?;
+            let outcome = if seen.contains(&name) {
+                Err(ErrorKind::InvalidParameter.error("it is given twice"))
+            } else {
+                option(&mut definition, &name, &lexer.value()?)
+            };
+            outcome.map_err(|error| error.context(format_args!("option \"{name}\"")))?;
+            seen.push(name);
+            Ok(())
+        })?;
+    }
+
+    let table = Table::new(definition)?;
+    if let Some(&value) = table.values.iter().find(|value| not_null.contains(*value)) {
+        let name = &table.columns[value].name;
+        return Err(unsupported(&format!("NOT NULL on \"{name}\", outside the primary key,")));
+    }
+    Ok(Command::CreateTable { table, if_not_exists })
+}
+
+/// A column, or a constraint on the table.
+fn element(
+    lexer: &mut Lexer,
+    definition: &mut TableDefinition,
+    not_null: &mut Vec<usize>,
+) -> Result<()> {
+    constraint_name(lexer)?;
+    if lexer.keywords("primary key") {
+        return primary_key(definition, lexer.group(Lexer::name)?);
+    }
+
+    let name = lexer.name()?;
+    let ty = column_type(lexer).filter(|_| !lexer.symbol(b'(') && !lexer.symbol(b'['));
+    let Some(ty) = ty else {
+        return Err(ErrorKind::Unsupported
+            .error(format!("column \"{name}\" has no type, or one that is not supported"))
+            .with_hint(
+                "Use timestamptz, text, smallint, integer, bigint, real, double precision or \
+                 boolean, without a length or a precision.",
+            ));
+    };
+    loop {
+        constraint_name(lexer)?;
+        match lexer.any_of(&["primary key", "not null", "null"]) {
+            Some("primary key") => primary_key(definition, vec![name.clone()])?,
+            Some("not null") => not_null.push(definition.columns.len()),
+            Some(_) => {}
+            None => break,
+        }
+    }
+    definition.columns.push(Column { name, ty });
+    Ok(())
+}
+
+/// Reads past `CONSTRAINT name`, and fails if the constraint after it is not supported.
+fn constraint_name(lexer: &mut Lexer) -> Result<()> {
+    if lexer.keywords("constraint") {
+        lexer.name()?;
+    }
+    lexer.any_of(UNSUPPORTED_CONSTRAINTS).map_or(Ok(()), |it| Err(unsupported(&it.to_uppercase())))
+}
+
+fn primary_key(definition: &mut TableDefinition, key: Vec<String>) -> Result<()> {
+    if !definition.primary_key.is_empty() {
+        return Err(ErrorKind::InvalidTableDefinition
+            .error("a table has only one primary key")
+            .with_hint("List its columns together: PRIMARY KEY (time, ...)."));
+    }
+    definition.primary_key = key;
+    Ok(())
+}
+
+fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<()> {
+    match name {
+        "layouts" => {
+            let layout = |lexer: &mut Lexer| Ok((lexer.name()?, lexer.group(Lexer::name)?));
+            definition.layouts = list_in(value, layout)?;
+        }
+        "shard_by" => definition.shard_by = list_in(value, |lexer| lexer.name())?,
+        "shards" => {
+            let invalid = format!("\"{}\" is not a number of shards", excerpt(value.as_bytes()));
+            let shards = value.parse().map_err(|_| ErrorKind::InvalidParameter.error(invalid))?;
+            definition.shards = Some(shards);
+        }
+        "time_window" => definition.time_window = Some(literal::duration(value, "s")?),
+        "retention" => definition.retention = Some(literal::duration(value, "s")?),
+        _ => {
+            return Err(ErrorKind::InvalidParameter.error("there is no such option").with_hint(
+                "The options are layouts, shard_by, shards, time_window and retention.",
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// A list that is written inside a string.
+fn list_in<T>(text: &str, item: impl FnMut(&mut Lexer) -> Result<T>) -> Result<Vec<T>> {
+    let mut lexer = Lexer::new(text);
+    let items = lexer.list(item).and_then(|items| lexer.expect_end().map(|()| items));
+    items.map_err(|error| Error { kind: ErrorKind::InvalidParameter, ..error })
+}
+
+fn unsupported(what: &str) -> Error {
+    ErrorKind::Unsupported
+        .error(format!("{what} is not supported"))
+        .with_hint("The primary key is a table's only constraint, and columns have no defaults.")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn table(sql: &str) -> Result<Table> {
+        match create_table(&mut Lexer::new(sql))? {
+            Command::CreateTable { table, .. } => Ok(table),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn every_option_reaches_the_table() {
+        let table = table(
+            r#"t (time timestamp with time zone NOT NULL, "Site" varchar, unit int8, value float,
+                 CONSTRAINT k PRIMARY KEY (time, "Site", unit))
+               WITH (layouts = 'by_time (time), By_Unit (unit, "Site")', shard_by = '"Site"',
+                     shards = 8, time_window = '6 hours', retention = '90 days')"#,
+        )
+        .unwrap();
+        assert_eq!((table.tags, table.values), (vec![1, 2], vec![3]));
+        assert_eq!(
+            (&*table.layouts[1].name, &*table.layouts[1].order),
+            ("by_unit", &[2, 1, 0][..])
+        );
+        assert_eq!((table.shard_by, table.shards), (vec![1], 8));
+        assert_eq!(table.time_window, Duration::from_secs(6 * 3600));
+        assert_eq!(table.retention, Some(Duration::from_secs(90 * 86_400)));
+    }
+
+    #[test]
+    fn what_would_not_be_honoured_is_refused() {
+        use ErrorKind::*;
+        for (rest, kind) in [
+            (", v real NOT NULL)", Unsupported),
+            (", v real DEFAULT 0)", Unsupported),
+            (", v varchar(8))", Unsupported),
+            (", v numeric)", Unsupported),
+            (", UNIQUE (time))", Unsupported),
+            (", k text PRIMARY KEY)", InvalidTableDefinition),
+            (") WITH (fillfactor = 70)", InvalidParameter),
+            (") WITH (shards = -1)", InvalidParameter),
+            (") WITH (shards = 1, shards = 2)", InvalidParameter),
+            (") WITH (retention = 'long')", InvalidParameter),
+            (") WITH (layouts = 'by_time time')", InvalidParameter),
+            (") WITH (layouts = 'by_colour (colour)')", UndefinedColumn),
+        ] {
+            let sql = format!("t (time timestamptz PRIMARY KEY{rest}");
+            assert_eq!(table(&sql).unwrap_err().kind, kind, "{rest}");
+        }
+    }
+}

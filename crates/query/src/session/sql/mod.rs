@@ -1,0 +1,311 @@
+//! From a client's text to statements.
+
+mod copy;
+mod definition;
+mod lexer;
+mod query;
+mod values;
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast;
+use trefoil_model::{Error, ErrorKind, Result, Table};
+
+pub use copy::{CopyFormat, Delimited, Quoting};
+use lexer::{Lexer, Token};
+pub(super) use query::parse as parse_query;
+pub(super) use values::{Cell, Plain, Values};
+
+use super::off_the_reactor;
+
+const MAX_STATEMENTS: usize = 10_000;
+
+/// One statement that has parsed. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Statement(pub(super) Arc<Command>);
+
+#[derive(Debug)]
+pub(super) enum Command {
+    Query(Box<ast::Statement>),
+    CreateTable { table: Table, if_not_exists: bool },
+    DropTables { names: Vec<String>, if_exists: bool },
+    InsertValues(Target, Values),
+    InsertQuery(Target, Box<ast::Statement>),
+    CopyIn(Target, CopyFormat),
+    CopyOut(Box<ast::Statement>, CopyFormat),
+    Set { name: String, value: Option<String>, local: bool },
+    Reset(Option<String>),
+    Show(Option<String>),
+    Begin { read_only: bool },
+    SetTransaction { read_only: bool },
+    Commit,
+    Rollback,
+    DiscardAll,
+    Deallocate(Option<String>),
+    Checkpoint,
+}
+
+/// Where rows are written.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Target {
+    pub table: String,
+    /// If empty, the table's own, in their order.
+    pub columns: Vec<String>,
+}
+
+impl Statement {
+    /// Parses statements that are separated by semicolons. Empty ones are left out.
+    pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
+        off_the_reactor(sql.len(), || {
+            let mut allowance = query::Allowance::default();
+            let parse = |sql| Ok(Self(Arc::new(command(sql, &mut allowance)?)));
+            split(sql)?.into_iter().map(parse).collect()
+        })
+    }
+
+    /// Whether it only reads, so that abandoning it loses nothing.
+    pub fn is_query(&self) -> bool {
+        matches!(*self.0, Command::Query(_) | Command::CopyOut(..) | Command::Show(_))
+    }
+}
+
+fn split(sql: &str) -> Result<Vec<&str>> {
+    let mut statements = Vec::new();
+    let mut lexer = Lexer::new(sql);
+    loop {
+        while lexer.symbol(b';') {}
+        if lexer.peek()? == Token::End {
+            return Ok(statements);
+        }
+        if statements.len() == MAX_STATEMENTS {
+            let message = format!("a message has over {MAX_STATEMENTS} statements");
+            return Err(ErrorKind::TooLarge.error(message));
+        }
+        let (start, mut end) = (lexer, lexer);
+        while !matches!(lexer.next()?, Token::Symbol(b';') | Token::End) {
+            end = lexer;
+        }
+        statements.push(end.since(start));
+    }
+}
+
+fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
+    let lexer = &mut Lexer::new(sql);
+    let Token::Word(verb) = lexer.next()? else {
+        return allowance.parse(sql).map(Command::Query);
+    };
+    let command = match verb.to_ascii_lowercase().as_str() {
+        "insert" => return insert(lexer, allowance),
+        "copy" => copy::parse(lexer, allowance)?,
+        "create" if lexer.keywords("external table") => return Err(touches_files()),
+        "create" if lexer.keywords("table") => definition::create_table(lexer)?,
+        "drop" if lexer.keywords("table") => {
+            let if_exists = lexer.keywords("if exists");
+            let names = lexer.list(table_name)?;
+            lexer.any_of(&["cascade", "restrict"]);
+            Command::DropTables { names, if_exists }
+        }
+        "set" => set(lexer)?,
+        "reset" => Command::Reset(all_or(lexer, setting_name)?),
+        "show" => Command::Show(all_or(lexer, setting_name)?),
+        "begin" | "start" => {
+            lexer.any_of(&["work", "transaction"]);
+            Command::Begin { read_only: transaction_modes(lexer) }
+        }
+        "commit" | "end" => end_transaction(lexer, Command::Commit)?,
+        "rollback" | "abort" => end_transaction(lexer, Command::Rollback)?,
+        "discard" if lexer.keywords("all") => Command::DiscardAll,
+        "deallocate" => {
+            lexer.keywords("prepare");
+            Command::Deallocate(all_or(lexer, Lexer::name)?)
+        }
+        "checkpoint" => Command::Checkpoint,
+        _ => return allowance.parse(sql).map(Command::Query),
+    };
+    lexer.expect_end()?;
+    Ok(command)
+}
+
+fn insert(lexer: &mut Lexer, allowance: &mut query::Allowance) -> Result<Command> {
+    lexer.expect_keywords("into")?;
+    let target = target(lexer)?;
+    let source = lexer.rest();
+    if lexer.keywords("values")
+        && let Some(values) = Values::parse(lexer.rest())?
+    {
+        return Ok(Command::InsertValues(target, values));
+    }
+    Ok(Command::InsertQuery(target, allowance.parse(source)?))
+}
+
+fn target(lexer: &mut Lexer) -> Result<Target> {
+    let table = table_name(lexer)?;
+    let mut ahead = *lexer;
+    let listed = ahead.symbol(b'(')
+        && !ahead.symbol(b'(')
+        && ahead.any_of(&["select", "with", "values"]).is_none();
+    let columns = if listed { lexer.group(Lexer::name)? } else { Vec::new() };
+    Ok(Target { table, columns })
+}
+
+/// The name of a table that can be defined or written: all of those are in the schema `public`.
+fn table_name(lexer: &mut Lexer) -> Result<String> {
+    let mut name = lexer.name()?;
+    if name == "trefoil" && lexer.symbol(b'.') {
+        name = lexer.name()?;
+    }
+    if !lexer.symbol(b'.') {
+        return Ok(name);
+    }
+    match name.as_str() {
+        "public" => lexer.name(),
+        "system" | "pg_catalog" | "information_schema" => {
+            Err(ErrorKind::Forbidden.error(format!("the schema \"{name}\" can only be read")))
+        }
+        _ => Err(ErrorKind::UndefinedObject
+            .error(format!("schema \"{name}\" does not exist"))
+            .with_hint("All tables are in the schema \"public\".")),
+    }
+}
+
+fn set(lexer: &mut Lexer) -> Result<Command> {
+    if lexer.keywords("transaction") {
+        return Ok(Command::SetTransaction { read_only: transaction_modes(lexer) });
+    }
+    if lexer.keywords("session characteristics as transaction") {
+        let value = Some(transaction_modes(lexer).to_string());
+        return Ok(Command::Set {
+            name: "default_transaction_read_only".into(),
+            value,
+            local: false,
+        });
+    }
+    let local = lexer.any_of(&["session", "local"]) == Some("local");
+    let needs_no_sign = { *lexer }.any_of(&["time zone", "names"]).is_some();
+    let name = setting_name(lexer)?;
+    if !(lexer.symbol(b'=') || lexer.keywords("to") || needs_no_sign) {
+        return Err(lexer.expected("\"=\" or TO"));
+    }
+    let value = match lexer.any_of(&["default", "local"]) {
+        Some(_) => None,
+        None => Some(lexer.list(Lexer::value)?.join(", ")),
+    };
+    Ok(Command::Set { name, value, local })
+}
+
+fn setting_name(lexer: &mut Lexer) -> Result<String> {
+    const PHRASES: [(&str, &str); 3] = [
+        ("time zone", "timezone"),
+        ("names", "client_encoding"),
+        ("transaction isolation level", "transaction_isolation"),
+    ];
+    if let Some(&(_, name)) = PHRASES.iter().find(|(words, _)| lexer.keywords(words)) {
+        return Ok(name.into());
+    }
+    let name = lexer.name()?;
+    Ok(if lexer.symbol(b'.') { format!("{name}.{}", lexer.name()?) } else { name })
+}
+
+/// `None` for `ALL`.
+fn all_or<'a>(
+    lexer: &mut Lexer<'a>,
+    name: fn(&mut Lexer<'a>) -> Result<String>,
+) -> Result<Option<String>> {
+    if lexer.keywords("all") { Ok(None) } else { name(lexer).map(Some) }
+}
+
+/// Reads the modes of a transaction, and says whether it is read-only. The rest change nothing.
+fn transaction_modes(lexer: &mut Lexer) -> bool {
+    const MODES: &[&str] = &[
+        "read only",
+        "read write",
+        "deferrable",
+        "not deferrable",
+        "isolation level serializable",
+        "isolation level repeatable read",
+        "isolation level read committed",
+        "isolation level read uncommitted",
+    ];
+    let mut read_only = false;
+    while let Some(mode) = lexer.any_of(MODES) {
+        read_only |= mode == "read only";
+        lexer.symbol(b',');
+    }
+    read_only
+}
+
+fn end_transaction(lexer: &mut Lexer, command: Command) -> Result<Command> {
+    lexer.any_of(&["work", "transaction"]);
+    lexer.keywords("and no chain");
+    match lexer.any_of(&["to", "prepared", "and chain"]) {
+        Some(_) => Err(ErrorKind::Unsupported
+            .error("savepoints, chained and prepared transactions are not supported")),
+        None => Ok(command),
+    }
+}
+
+fn touches_files() -> Error {
+    ErrorKind::Forbidden
+        .error("SQL cannot read or write the server's files, or run its programs")
+        .with_hint("Use COPY ... FROM STDIN or TO STDOUT, or psql's \\copy.")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn parsed(sql: &str) -> String {
+        format!("{:?}", Statement::parse_all(sql).unwrap()[0].0)
+    }
+
+    #[test]
+    fn only_bare_semicolons_separate_statements() {
+        let sql = "; select ';' ;; /* ; */ select $$;$$ -- ;\n;";
+        assert_eq!(split(sql).unwrap(), ["select ';'", "select $$;$$"]);
+        assert!(split(" -- nothing").unwrap().is_empty());
+    }
+
+    #[test]
+    fn different_spellings_mean_the_same() {
+        for (one, other) in [
+            ("SET TIME ZONE 'UTC'", "set session timezone to 'UTC'"),
+            ("SET TIME ZONE LOCAL", "set timezone = default"),
+            ("SET trefoil.layout = By_Time", "set trefoil.layout to 'by_time'"),
+            ("START TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY", "begin read only"),
+            ("DROP TABLE trefoil.public.T CASCADE", "drop table \"t\""),
+            ("END WORK", "commit"),
+        ] {
+            assert_eq!(parsed(one), parsed(other));
+        }
+    }
+
+    #[test]
+    fn each_refusal_has_its_own_kind() {
+        use ErrorKind::*;
+        for (sql, kind) in [
+            ("selec 1", Syntax),
+            ("select 1; checkpoint now", Syntax),
+            ("insert into t values (1), (1, 2)", Syntax),
+            ("insert into t values (1) returning *", Unsupported),
+            ("insert into system.nodes values (1)", Forbidden),
+            ("delete from t", Unsupported),
+            ("rollback to savepoint a", Unsupported),
+            ("create external table t stored as csv location '/etc/passwd'", Forbidden),
+            ("copy t from '/etc/passwd'", Forbidden),
+            ("copy (select 1) to program 'true'", Forbidden),
+        ] {
+            assert_eq!(Statement::parse_all(sql).unwrap_err().kind, kind, "{sql}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn no_text_makes_the_parser_panic(
+            sql in r#"(insert into t values |copy t |set |create table t |select )([-(),;'"$\\/*.:eé1 ]|E'|from stdin|::int){0,24}"#
+        ) {
+            let _ = Statement::parse_all(&sql);
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! The settings of one connection: what `SET` accepts, and what `SHOW` says.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use arrow::array::timezone::Tz;
+use trefoil_model::{Error, ErrorKind, Result, Stamp};
+use trefoil_router::Policy;
+
+use super::literal::{self, excerpt};
+use crate::Settings;
+
+const MAX_VALUE_BYTES: usize = 1024;
+
+/// What setting a variable does.
+#[derive(Clone, Copy)]
+enum Rule {
+    /// It describes the server.
+    Fixed,
+    /// Drivers set it, and nothing here depends on it.
+    Remembered,
+    /// Values that pass the test describe what Trefoil does anyway.
+    Only(fn(&str) -> bool),
+    /// Applies a value, and returns it as `SHOW` spells it.
+    Applied(fn(&mut Variables, &str) -> Result<String>),
+}
+
+/// Each variable's name, its default and its rule.
+const VARIABLES: &[(&str, &str, Rule)] = &[
+    ("trefoil.snapshot", "", Rule::Applied(snapshot)),
+    ("trefoil.max_staleness", "0", Rule::Applied(max_staleness)),
+    ("trefoil.layout", "auto", Rule::Applied(layout)),
+    ("trefoil.routing", "adaptive", Rule::Applied(routing)),
+    ("trefoil.shortcuts", "on", Rule::Applied(shortcuts)),
+    ("TimeZone", "UTC", Rule::Applied(time_zone)),
+    ("statement_timeout", "0", Rule::Applied(statement_timeout)),
+    ("default_transaction_read_only", "off", Rule::Applied(read_only)),
+    ("client_encoding", "UTF8", Rule::Only(|it| literal::names_utf8(it) || it == "sql_ascii")),
+    ("DateStyle", "ISO, MDY", Rule::Only(|it| it.starts_with("iso"))),
+    ("IntervalStyle", "postgres", Rule::Only(|it| it == "postgres")),
+    ("standard_conforming_strings", "on", Rule::Only(|it| literal::boolean(it) == Ok(true))),
+    ("bytea_output", "hex", Rule::Only(|it| it == "hex")),
+    ("application_name", "", Rule::Remembered),
+    ("search_path", "public", Rule::Remembered),
+    ("extra_float_digits", "1", Rule::Remembered),
+    ("client_min_messages", "notice", Rule::Remembered),
+    ("default_transaction_isolation", "read committed", Rule::Remembered),
+    ("synchronous_commit", "on", Rule::Remembered),
+    ("lock_timeout", "0", Rule::Remembered),
+    ("idle_in_transaction_session_timeout", "0", Rule::Remembered),
+    ("work_mem", "4MB", Rule::Remembered),
+    ("jit", "off", Rule::Remembered),
+    ("server_version", "16.0", Rule::Fixed),
+    ("server_version_num", "160000", Rule::Fixed),
+    ("server_encoding", "UTF8", Rule::Fixed),
+    ("integer_datetimes", "on", Rule::Fixed),
+    ("in_hot_standby", "off", Rule::Fixed),
+    ("max_identifier_length", "63", Rule::Fixed),
+    ("transaction_isolation", "read committed", Rule::Fixed),
+];
+
+const POLICIES: [(&str, Policy); 3] = [
+    ("adaptive", Policy::Adaptive),
+    ("fewest_blocks", Policy::FewestBlocks),
+    ("round_robin", Policy::RoundRobin),
+];
+
+/// The value of every variable.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Variables {
+    pub settings: Settings,
+    /// Zero for none.
+    pub statement_timeout: Duration,
+    pub read_only: bool,
+    /// What `SHOW` says about those that have been set.
+    shown: BTreeMap<&'static str, String>,
+}
+
+impl Variables {
+    /// Sets a variable, or fails and changes nothing.
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let &(name, _, rule) = find(name)?;
+        let shown = match rule {
+            _ if value.len() > MAX_VALUE_BYTES => Err(invalid(value, "a shorter value")),
+            Rule::Fixed => Err(ErrorKind::InvalidParameter.error("it cannot be changed")),
+            Rule::Only(test) if test(&value.to_lowercase()) => return Ok(()),
+            Rule::Only(_) => Err(invalid(value, "its default")),
+            Rule::Remembered => Ok(value.into()),
+            Rule::Applied(apply) => apply(self, value),
+        };
+        let shown = shown.map_err(|error| error.context(format_args!("setting \"{name}\"")))?;
+        self.shown.insert(name, shown);
+        Ok(())
+    }
+
+    /// A variable's proper name, and its value.
+    pub fn get(&self, name: &str) -> Result<(&'static str, &str)> {
+        find(name).map(|variable| self.show(variable))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        VARIABLES.iter().map(|variable| self.show(variable))
+    }
+
+    pub fn zone(&self) -> Tz {
+        self.settings.time_zone.parse().expect("a zone is checked when it is set")
+    }
+
+    fn show(
+        &self,
+        &(name, default, _): &(&'static str, &'static str, Rule),
+    ) -> (&'static str, &str) {
+        (name, self.shown.get(name).map_or(default, String::as_str))
+    }
+}
+
+fn find(name: &str) -> Result<&'static (&'static str, &'static str, Rule)> {
+    VARIABLES.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name)).ok_or_else(|| {
+        ErrorKind::UndefinedObject
+            .error(format!("there is no setting \"{}\"", excerpt(name.as_bytes())))
+            .with_hint("SHOW ALL lists the settings.")
+    })
+}
+
+fn snapshot(variables: &mut Variables, value: &str) -> Result<String> {
+    let parse =
+        || value.trim().parse().map_err(|_| invalid(value, "a stamp from trefoil_snapshot()"));
+    variables.settings.snapshot = if value.is_empty() { None } else { Some(Stamp(parse()?)) };
+    Ok(value.into())
+}
+
+fn max_staleness(variables: &mut Variables, value: &str) -> Result<String> {
+    variables.settings.max_staleness = literal::duration(value, "ms")?;
+    Ok(value.into())
+}
+
+/// Layouts belong to tables, so it is each query that checks the name.
+fn layout(variables: &mut Variables, value: &str) -> Result<String> {
+    variables.settings.layout = (!value.eq_ignore_ascii_case("auto")).then(|| value.into());
+    Ok(value.into())
+}
+
+fn routing(variables: &mut Variables, value: &str) -> Result<String> {
+    let found = POLICIES.iter().find(|(name, _)| name.eq_ignore_ascii_case(value));
+    let &(name, policy) =
+        found.ok_or_else(|| invalid(value, "adaptive, fewest_blocks or round_robin"))?;
+    variables.settings.routing = policy;
+    Ok(name.into())
+}
+
+fn shortcuts(variables: &mut Variables, value: &str) -> Result<String> {
+    switch(&mut variables.settings.shortcuts, value)
+}
+
+fn read_only(variables: &mut Variables, value: &str) -> Result<String> {
+    switch(&mut variables.read_only, value)
+}
+
+fn switch(flag: &mut bool, value: &str) -> Result<String> {
+    *flag = literal::boolean(value).map_err(|_| invalid(value, "on or off"))?;
+    Ok(if *flag { "on" } else { "off" }.into())
+}
+
+fn time_zone(variables: &mut Variables, value: &str) -> Result<String> {
+    let zone = literal::zone(value).filter(|zone| zone.parse::<Tz>().is_ok());
+    let zone = zone.ok_or_else(|| invalid(value, "a name like Europe/Berlin, or an offset"))?;
+    variables.settings.time_zone.clone_from(&zone);
+    Ok(if zone == "+00:00" { "UTC".into() } else { zone })
+}
+
+fn statement_timeout(variables: &mut Variables, value: &str) -> Result<String> {
+    variables.statement_timeout = literal::duration(value, "ms")?;
+    Ok(value.into())
+}
+
+fn invalid(value: &str, expected: &str) -> Error {
+    ErrorKind::InvalidParameter
+        .error(format!("it cannot be \"{}\"", excerpt(value.as_bytes())))
+        .with_hint(format!("Use {expected}."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settings_reach_queries_and_their_defaults_undo_them() {
+        let mut variables = Variables::default();
+        let changes = [
+            ("trefoil.snapshot", "42"),
+            ("trefoil.max_staleness", "5s"),
+            ("trefoil.layout", "by_time"),
+            ("trefoil.routing", "round_robin"),
+            ("trefoil.shortcuts", "off"),
+            ("timezone", "asia/tokyo"),
+        ];
+        changes.iter().for_each(|(name, value)| variables.set(name, value).unwrap());
+        let expected = Settings {
+            snapshot: Some(Stamp(42)),
+            max_staleness: Duration::from_secs(5),
+            layout: Some("by_time".into()),
+            routing: Policy::RoundRobin,
+            shortcuts: false,
+            time_zone: "Asia/Tokyo".into(),
+        };
+        assert_eq!(variables.settings, expected);
+        assert_eq!(variables.get("TIMEZONE"), Ok(("TimeZone", "Asia/Tokyo")));
+
+        for (name, _) in changes {
+            variables.set(name, Variables::default().get(name).unwrap().1).unwrap();
+        }
+        assert_eq!(variables.settings, Settings::default());
+    }
+
+    #[test]
+    fn bad_names_and_values_are_refused() {
+        use ErrorKind::*;
+        for (name, value, kind) in [
+            ("trefoil.lay_out", "by_time", UndefinedObject),
+            ("trefoil.routing", "random", InvalidParameter),
+            ("trefoil.snapshot", "yesterday", InvalidParameter),
+            ("trefoil.max_staleness", "-5s", InvalidParameter),
+            ("client_encoding", "LATIN1", InvalidParameter),
+            ("server_version", "9", InvalidParameter),
+        ] {
+            assert_eq!(Variables::default().set(name, value).unwrap_err().kind, kind, "{name}");
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Bounds the memory of everything that clients are in the middle of sending.
+//!
+//! A load does not say how long it will be, so it reserves as it grows. If all of them drew on one
+//! pool, many half-finished loads could empty it and wait for each other for ever, and a backfill
+//! would hold up the small writes of every second. So there are three sources:
+//!
+//! - a load's first mebibyte comes from a pool of its own, which large loads cannot drain;
+//! - the rest comes from a larger pool;
+//! - when its pool is empty, one load at a time may overdraw until its batch is saved. That one
+//!   always makes progress, and gives back what it holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use trefoil_model::{ErrorKind, Result};
+
+const SMALL_LOAD: usize = 1 << 20;
+const MAX_WAIT: Duration = Duration::from_secs(10);
+
+/// Memory that the connections of one node share. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Budget {
+    small: Arc<Semaphore>,
+    large: Arc<Semaphore>,
+    overdraft: Arc<Semaphore>,
+}
+
+/// Part of a [`Budget`], given back when it is dropped.
+#[derive(Debug)]
+pub struct Reservation {
+    budget: Budget,
+    bytes: usize,
+    permits: Vec<OwnedSemaphorePermit>,
+}
+
+impl Budget {
+    /// A budget of this many bytes, and one overdraft.
+    pub fn new(bytes: usize) -> Self {
+        let pool = |permits| Arc::new(Semaphore::new(permits));
+        Self { small: pool(bytes / 4), large: pool(bytes - bytes / 4), overdraft: pool(1) }
+    }
+
+    /// A reservation of nothing yet.
+    pub fn reservation(&self) -> Reservation {
+        Reservation { budget: self.clone(), bytes: 0, permits: Vec::new() }
+    }
+}
+
+impl Reservation {
+    /// Waits until it covers `bytes`, and fails with `Overloaded` if that takes too long.
+    pub async fn grow_to(&mut self, bytes: usize) -> Result<()> {
+        /// Growing in steps keeps the list of permits short.
+        const STEP: usize = 16 << 10;
+
+        if bytes <= self.bytes {
+            return Ok(());
+        }
+        let bytes = bytes.next_multiple_of(STEP);
+        let pool = if bytes <= SMALL_LOAD { &self.budget.small } else { &self.budget.large };
+        let more = u32::try_from(bytes - self.bytes).unwrap_or(u32::MAX);
+        let (permit, covered) = tokio::select! {
+            biased;
+            Ok(permit) = pool.clone().acquire_many_owned(more) => (permit, bytes),
+            Ok(permit) = self.budget.overdraft.clone().acquire_owned() => (permit, usize::MAX),
+            () = tokio::time::sleep(MAX_WAIT) => {
+                return Err(ErrorKind::Overloaded.error("this node is receiving too much at once"));
+            }
+        };
+        self.permits.push(permit);
+        self.bytes = covered;
+        Ok(())
+    }
+
+    /// Gives everything back.
+    pub fn release(&mut self) {
+        self.permits.clear();
+        self.bytes = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_empty_pool_lets_one_load_finish_and_small_ones_pass() {
+        let budget = Budget::new(8 << 20);
+        let [mut first, mut second, mut small] = [(); 3].map(|()| budget.reservation());
+        first.grow_to(3 << 20).await.unwrap();
+        second.grow_to(3 << 20).await.unwrap();
+
+        assert_eq!(first.grow_to(64 << 20).now_or_never(), Some(Ok(())));
+        assert_eq!(second.grow_to(4 << 20).now_or_never(), None);
+        assert_eq!(small.grow_to(1 << 20).now_or_never(), Some(Ok(())));
+        first.release();
+        assert_eq!(second.grow_to(64 << 20).now_or_never(), Some(Ok(())));
+    }
+}

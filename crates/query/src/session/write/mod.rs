@@ -1,0 +1,258 @@
+//! The one way in which rows are written, whichever protocol brought them.
+//!
+//! A [`Load`] takes a fresh snapshot and finds the table. Its source (`INSERT`, `COPY` or Arrow)
+//! gathers rows and checks their types. The load then checks their times and saves them. Nothing is
+//! saved before the input ends or passes [`BATCH_BYTES`], so a statement of up to that size is
+//! refused whole or not at all.
+//!
+//! A statement can fail at any moment, also by being dropped. So what it has saved is kept outside
+//! it, in a [`Progress`], which gives the error its final form.
+
+mod binary;
+mod builder;
+mod conform;
+mod copy;
+mod delimited;
+mod ingest;
+pub(super) mod insert;
+mod memory;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::timezone::Tz;
+use chrono::DateTime;
+use parking_lot::Mutex;
+use trefoil_model::{Error, ErrorKind, Result, Rows, Table, TableId};
+
+pub use copy::CopyIn;
+pub use ingest::Ingest;
+pub use memory::{Budget, Reservation};
+
+use crate::{Cluster, Snapshot};
+
+/// Input beyond this many bytes is saved in batches of this size.
+pub const BATCH_BYTES: usize = 64 << 20;
+/// A snapshot older than this no longer says well enough which times are accepted.
+const FRESH_FOR: Duration = Duration::from_secs(1);
+
+/// What a connection has written.
+#[derive(Debug, Default)]
+pub(super) struct Progress {
+    /// Whether anything may have been changed since this was last cleared.
+    pub changed: bool,
+    /// Whether a change to the catalog is under way.
+    pub defining: bool,
+    /// The load that has begun and not succeeded.
+    unfinished: Option<Tally>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    saved: usize,
+    /// Rows that were handed to the cluster, with no word yet that they are saved or refused.
+    in_doubt: usize,
+}
+
+impl Progress {
+    /// The error to report for the statement that has just failed with `error`.
+    pub fn account_for(&mut self, error: Error) -> Error {
+        if std::mem::take(&mut self.defining) {
+            self.changed = true;
+            return ErrorKind::OutcomeUnknown
+                .error(format!("{error}; the table may still be created or dropped"))
+                .with_hint("Send the statement again, with IF NOT EXISTS or IF EXISTS.");
+        }
+        let Some(Tally { saved, in_doubt }) = self.unfinished.take() else { return error };
+        self.changed |= in_doubt > 0;
+        let message = format!("{error}; {saved} rows were saved");
+        match (saved, in_doubt) {
+            (0, 0) => Error { message, ..error },
+            (_, 0) => ErrorKind::OutcomeUnknown.error(message).with_hint(
+                "Those are the first rows sent. Send the rest, or all again: that duplicates nothing.",
+            ),
+            _ => ErrorKind::OutcomeUnknown
+                .error(format!("{message} for certain, and the next {in_doubt} may have been")),
+        }
+    }
+}
+
+/// How a load's errors number its rows.
+#[derive(Clone, Copy, Debug)]
+enum Numbering {
+    Rows,
+    /// By lines, after this many lines of header.
+    Lines(usize),
+}
+
+impl Numbering {
+    /// Says that `error`, which may already name a column, is in this row, counted from 0.
+    fn locate(self, error: Error, row: usize) -> Error {
+        let place = match self {
+            Self::Rows => format!("row {}", row + 1),
+            Self::Lines(header) => format!("line {}", header + row + 1),
+        };
+        let separator = if error.message.starts_with("column \"") { ',' } else { ':' };
+        Error { message: format!("{place}{separator} {error}"), ..error }
+    }
+}
+
+/// One statement's write to one table.
+pub(super) struct Load {
+    cluster: Arc<dyn Cluster>,
+    snapshot: Snapshot,
+    snapshot_taken: Instant,
+    id: TableId,
+    table: Arc<Table>,
+    zone: Tz,
+    numbering: Numbering,
+    memory: Reservation,
+    saved: usize,
+    progress: Arc<Mutex<Progress>>,
+}
+
+impl Load {
+    pub async fn begin(
+        cluster: Arc<dyn Cluster>,
+        name: &str,
+        zone: Tz,
+        memory: Reservation,
+        progress: Arc<Mutex<Progress>>,
+    ) -> Result<Self> {
+        let snapshot = cluster.snapshot(None).await?;
+        let (id, table) = find_table(&snapshot, name)?;
+        progress.lock().unfinished = Some(Tally::default());
+        let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
+        Ok(Self {
+            cluster,
+            snapshot,
+            snapshot_taken,
+            id,
+            table,
+            zone,
+            numbering,
+            memory,
+            saved,
+            progress,
+        })
+    }
+
+    /// Checks the times of rows that begin at row `first` of the statement.
+    fn check_times(&self, times: &[i64], first: usize) -> Result<()> {
+        let accepted = self.table.accepted_times(self.snapshot.stamp);
+        let range = accepted.first..=accepted.last;
+        let Some(row) = times.iter().position(|time| !range.contains(time)) else { return Ok(()) };
+        let fault = match times[row] < accepted.first {
+            true => "is older than the table's retention",
+            false => "is over an hour ahead",
+        };
+        let (first_time, last_time) = (show(accepted.first), show(accepted.last));
+        let error = ErrorKind::TimeOutOfRange
+            .error(format!("{} {fault}", show(times[row])))
+            .with_hint(format!("The table now accepts times from {first_time} to {last_time}."));
+        let error = builder::in_column(error, &self.table.columns[self.table.time].name);
+        Err(self.numbering.locate(error, first + row))
+    }
+
+    /// Saves one batch, and gives back its memory.
+    async fn save(&mut self, rows: Rows) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        if self.snapshot_taken.elapsed() > FRESH_FOR {
+            self.snapshot = self.cluster.snapshot(None).await?;
+            self.snapshot_taken = Instant::now();
+            if find_table(&self.snapshot, &self.table.name)?.0 != self.id {
+                let message = format!("table \"{}\" was dropped meanwhile", self.table.name);
+                return Err(ErrorKind::UndefinedTable.error(message));
+            }
+        }
+        self.check_times(&rows.times, self.saved)?;
+
+        let count = rows.len();
+        self.record(count);
+        let written = self.cluster.write(&self.snapshot, self.id, rows).await;
+        match &written {
+            Ok(()) => self.saved += count,
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => return written,
+            Err(_) => {}
+        }
+        self.record(0);
+        self.memory.release();
+        written
+    }
+
+    /// Saves the last batch, and returns the number of rows in all of them.
+    async fn finish(mut self, rows: Rows) -> Result<usize> {
+        self.save(rows).await?;
+        self.progress.lock().unfinished = None;
+        Ok(self.saved)
+    }
+
+    fn record(&self, in_doubt: usize) {
+        let mut progress = self.progress.lock();
+        progress.changed |= self.saved > 0;
+        progress.unfinished = Some(Tally { saved: self.saved, in_doubt });
+    }
+}
+
+pub(super) fn find_table(snapshot: &Snapshot, name: &str) -> Result<(TableId, Arc<Table>)> {
+    match snapshot.catalog.table_at(name, snapshot.stamp) {
+        Some(entry) => Ok((entry.id, entry.table.clone())),
+        None => Err(ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"))),
+    }
+}
+
+/// The table's columns that a statement's fields go to. Without `names` they are the first `width`.
+fn target_columns(table: &Table, names: &[String], width: usize) -> Result<Vec<usize>> {
+    let mut columns = Vec::new();
+    for name in names {
+        let column = table.column(name).ok_or_else(|| {
+            let message = format!("column \"{name}\" of table \"{}\" does not exist", table.name);
+            ErrorKind::UndefinedColumn.error(message)
+        })?;
+        if columns.contains(&column) {
+            return Err(ErrorKind::InvalidQuery.error(format!("column \"{name}\" is named twice")));
+        }
+        columns.push(column);
+    }
+    if names.is_empty() {
+        columns.extend(0..width.min(table.columns.len()));
+    }
+    if columns.len() != width {
+        let message = format!("there are {width} values for {} columns", columns.len());
+        return Err(ErrorKind::Syntax.error(message));
+    }
+    match [table.time].iter().chain(&table.tags).find(|key| !columns.contains(key)) {
+        Some(&key) => Err(builder::in_column(builder::null_key(), &table.columns[key].name)),
+        None => Ok(columns),
+    }
+}
+
+fn show(time: i64) -> String {
+    DateTime::from_timestamp_micros(time).map_or("this time".into(), |time| time.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_is_a_refusal_only_if_nothing_can_have_been_saved() {
+        for (saved, in_doubt, kind, message) in [
+            (0, 0, ErrorKind::Cancelled, "stop; 0 rows were saved"),
+            (7, 0, ErrorKind::OutcomeUnknown, "stop; 7 rows were saved"),
+            (
+                0,
+                3,
+                ErrorKind::OutcomeUnknown,
+                "stop; 0 rows were saved for certain, and the next 3 may have been",
+            ),
+        ] {
+            let unfinished = Some(Tally { saved, in_doubt });
+            let mut progress = Progress { unfinished, ..Progress::default() };
+            let error = progress.account_for(ErrorKind::Cancelled.error("stop"));
+            assert_eq!((error.kind, &*error.message), (kind, message));
+        }
+    }
+}
