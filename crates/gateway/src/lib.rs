@@ -1,11 +1,27 @@
 //! The client protocols: PostgreSQL, Flight SQL and HTTP.
+//!
+//! Each door only turns its protocol into calls on a [`Session`](trefoil_query::Session), so every
+//! statement and every write follows the same rules whichever way it came in.
 
+mod flight;
 mod http;
+mod postgres;
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
-use trefoil_model::Result;
+use futures::FutureExt;
+use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::Engine;
+use trefoil_query::session::{BATCH_BYTES, Budget};
+
+/// The rows that all loads on a node may hold before they are saved.
+const LOAD_MEMORY: usize = 256 << 20;
+/// The longest message of either protocol: a whole batch, and room for what wraps it.
+const MAX_MESSAGE_BYTES: usize = BATCH_BYTES + (64 << 10);
+/// How long a client may be silent while the node holds part of a load or a message for it.
+const MAX_SILENCE: Duration = Duration::from_secs(10 * 60);
 
 /// The sockets that clients connect to. They are bound before the node starts, so that a port which
 /// is taken fails early.
@@ -21,10 +37,42 @@ pub struct Listeners {
 
 /// Serves clients on the caller's runtime, until the future is dropped.
 pub async fn serve(engine: Arc<Engine>, listeners: Listeners) -> Result<()> {
-    http::serve(engine, asynchronous(listeners.http)?).await
+    let loads = Budget::new(LOAD_MEMORY);
+    tokio::select! {
+        never = postgres::serve(engine.clone(), loads.clone(), asynchronous(listeners.postgres)?) => match never {},
+        ended = flight::serve(engine.clone(), loads, asynchronous(listeners.flight)?) => ended,
+        ended = http::serve(engine, asynchronous(listeners.http)?) => ended,
+    }
 }
 
 fn asynchronous(listener: std::net::TcpListener) -> Result<tokio::net::TcpListener> {
     listener.set_nonblocking(true)?;
     Ok(tokio::net::TcpListener::from_std(listener)?)
+}
+
+/// Runs a client's request until it ends or `stop` does. A panic fails only that request.
+async fn supervise<T>(
+    request: impl Future<Output = Result<T>>,
+    stop: impl Future<Output = Error>,
+) -> Result<T> {
+    tokio::select! {
+        // Otherwise a request that is always ready could keep `stop` from being noticed.
+        biased;
+        error = stop => Err(error),
+        outcome = AssertUnwindSafe(request).catch_unwind() => {
+            outcome.unwrap_or_else(|_| Err(ErrorKind::Internal.error("the statement panicked")))
+        }
+    }
+}
+
+/// Waits for more of something that the client has begun to send.
+async fn unless_silent<T>(more: impl Future<Output = T>) -> Result<T> {
+    tokio::time::timeout(MAX_SILENCE, more).await.map_err(|_| {
+        let minutes = MAX_SILENCE.as_secs() / 60;
+        ErrorKind::Cancelled.error(format!("the client sent nothing for {minutes} minutes"))
+    })
+}
+
+fn message_too_large() -> Error {
+    ErrorKind::TooLarge.error(format!("a message is longer than {} MiB", MAX_MESSAGE_BYTES >> 20))
 }

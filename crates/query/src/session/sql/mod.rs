@@ -67,6 +67,15 @@ impl Statement {
     pub fn is_query(&self) -> bool {
         matches!(*self.0, Command::Query(_) | Command::CopyOut(..) | Command::Show(_))
     }
+
+    /// Whether its only effect is on the connection's later statements.
+    pub fn is_about_the_connection(&self) -> bool {
+        use Command::*;
+        matches!(
+            *self.0,
+            Set { .. } | Reset(_) | Begin { .. } | SetTransaction { .. } | Commit | Rollback
+        )
+    }
 }
 
 fn split(sql: &str) -> Result<Vec<&str>> {

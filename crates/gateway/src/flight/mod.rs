@@ -1,0 +1,244 @@
+//! The Flight SQL door: bulk ingest, and statements without parameters.
+//!
+//! Each call is a connection of its own, with default settings.
+
+mod ipc;
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_flight::encode::FlightDataEncoderBuilder;
+use arrow_flight::error::FlightError;
+use arrow_flight::flight_service_server::FlightServiceServer;
+use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
+use arrow_flight::sql::{
+    CommandStatementIngest, CommandStatementQuery, CommandStatementUpdate, ProstMessageExt,
+    SqlInfo, TableExistsOption, TicketStatementQuery,
+};
+use arrow_flight::{FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, Ticket};
+use futures::{Stream, StreamExt, TryStreamExt};
+use prost::Message;
+use tokio::net::TcpListener;
+use tonic::metadata::MetadataValue;
+use tonic::transport::Server;
+use tonic::transport::server::TcpIncoming;
+use tonic::{Code, Request, Response, Status};
+use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_query::session::{Budget, Outcome, Statement, literal};
+use trefoil_query::{Engine, Session};
+
+use crate::{MAX_MESSAGE_BYTES, message_too_large, supervise, unless_silent};
+use ipc::{Decoded, Decoder};
+
+const MAX_CALLS_PER_CONNECTION: u32 = 1024;
+/// What a call, and a whole connection, may send before it is read.
+const CALL_WINDOW: u32 = 1 << 20;
+const CONNECTION_WINDOW: u32 = 32 << 20;
+const FRAME_BYTES: u32 = 256 << 10;
+/// How often a quiet connection is asked whether it is still there.
+const PING_INTERVAL: Duration = Duration::from_secs(5 * 60);
+/// How long the rest of a failed upload is listened to.
+const DRAIN_TIME: Duration = Duration::from_secs(2);
+
+struct Door {
+    engine: Arc<Engine>,
+    loads: Budget,
+}
+
+pub(crate) async fn serve(engine: Arc<Engine>, loads: Budget, listener: TcpListener) -> Result<()> {
+    let service = FlightServiceServer::new(Door { engine, loads })
+        .max_decoding_message_size(MAX_MESSAGE_BYTES);
+    Server::builder()
+        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+        .initial_stream_window_size(CALL_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .max_frame_size(FRAME_BYTES)
+        .http2_keepalive_interval(Some(PING_INTERVAL))
+        .serve_with_incoming(service, TcpIncoming::from(listener).with_nodelay(Some(true)))
+        .await
+        .map_err(|error| ErrorKind::Io.error(format!("cannot serve Flight SQL: {error}")))
+}
+
+impl Door {
+    async fn call<T>(
+        &self,
+        work: impl AsyncFnOnce(&mut Session) -> Result<T>,
+    ) -> Result<T, Status> {
+        let mut session = Session::new(self.engine.clone(), self.loads.clone());
+        let outcome = supervise(work(&mut session), std::future::pending()).await;
+        outcome.map_err(|error| status(&session.fail(error)))
+    }
+}
+
+#[tonic::async_trait]
+impl FlightSqlService for Door {
+    type FlightService = Self;
+
+    async fn do_put_statement_ingest(
+        &self,
+        command: CommandStatementIngest,
+        request: Request<PeekableFlightDataStream>,
+    ) -> Result<i64, Status> {
+        let mut upload = request.into_inner();
+        let rows = self.call(async |session| ingest(session, &command, &mut upload).await).await;
+        if rows.is_err() {
+            // A client that is cut off while it sends may report only that, and not our error.
+            let rest = async { while let Some(Ok(_)) = upload.next().await {} };
+            let _ = tokio::time::timeout(DRAIN_TIME, rest).await;
+        }
+        rows.map(|rows| rows as i64)
+    }
+
+    async fn do_put_statement_update(
+        &self,
+        command: CommandStatementUpdate,
+        _: Request<PeekableFlightDataStream>,
+    ) -> Result<i64, Status> {
+        self.call(async |session| update(session, &parse(&command.query)?).await).await
+    }
+
+    /// A query's ticket is its text, so the node keeps nothing. Any other statement runs at once.
+    async fn get_flight_info_statement(
+        &self,
+        command: CommandStatementQuery,
+        request: Request<FlightDescriptor>,
+    ) -> Result<Response<FlightInfo>, Status> {
+        let info = FlightInfo::new().with_descriptor(request.into_inner());
+        let describe = async |session: &mut Session| {
+            let statement = parse(&command.query)?;
+            let (info, schema) = match session.prepare(&statement, &[]).await?.schema {
+                Some(schema) => {
+                    let ticket = TicketStatementQuery { statement_handle: command.query.into() };
+                    let ticket = Ticket::new(ticket.as_any().encode_to_vec());
+                    (info.with_endpoint(FlightEndpoint::new().with_ticket(ticket)), schema)
+                }
+                None => {
+                    update(session, &statement).await?;
+                    (info, Arc::new(arrow::datatypes::Schema::empty()))
+                }
+            };
+            info.try_with_schema(&schema)
+                .map_err(|error| ErrorKind::Internal.error(error.to_string()))
+        };
+        self.call(describe).await.map(Response::new)
+    }
+
+    async fn do_get_statement(
+        &self,
+        ticket: TicketStatementQuery,
+        _: Request<Ticket>,
+    ) -> Result<Response<Pin<Box<dyn Stream<Item = Result<FlightData, Status>> + Send>>>, Status>
+    {
+        let start = async |session: &mut Session| {
+            let statement = parse(literal::text(&ticket.statement_handle)?)?;
+            if statement.is_query()
+                && let Outcome::Rows(answer) = session.execute(&statement, &[], &[]).await?
+            {
+                return Ok(answer);
+            }
+            Err(ErrorKind::Protocol.error("the ticket is not that of a query"))
+        };
+        let answer = self.call(start).await?;
+        let batches = answer.batches.map_err(|error| FlightError::from(status(&error)));
+        let messages = FlightDataEncoderBuilder::new().with_schema(answer.schema).build(batches);
+        Ok(Response::new(messages.map_err(Status::from).boxed()))
+    }
+
+    async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
+}
+
+async fn ingest(
+    session: &Session,
+    command: &CommandStatementIngest,
+    upload: &mut PeekableFlightDataStream,
+) -> Result<usize> {
+    check_appends(command)?;
+    let (mut decoder, mut ingest) = (Decoder::default(), None);
+    while let Some(data) = unless_silent(upload.try_next()).await?.map_err(broken)? {
+        match (decoder.decode(data)?, &mut ingest) {
+            (Decoded::Schema(schema), _) => {
+                ingest = Some(session.ingest(&command.table, &schema).await?)
+            }
+            (Decoded::Batch(batch, bytes), Some(ingest)) => ingest.append(&batch, bytes).await?,
+            _ => {}
+        }
+    }
+    // tonic ends the stream of a cancelled call just as it ends a complete one. The server drops a
+    // cancelled call when it next waits, so it must wait here, before anything is saved.
+    tokio::task::yield_now().await;
+    match ingest {
+        Some(ingest) => ingest.finish().await,
+        None => Ok(0),
+    }
+}
+
+/// A table needs a primary key, which Arrow cannot express, so an ingest never creates one.
+fn check_appends(command: &CommandStatementIngest) -> Result<()> {
+    let if_exists = command.table_definition_options.unwrap_or_default().if_exists();
+    if command.temporary
+        || matches!(if_exists, TableExistsOption::Fail | TableExistsOption::Replace)
+    {
+        return Err(ErrorKind::Unsupported
+            .error("an ingest cannot create or replace a table")
+            .with_hint("Use CREATE TABLE, and ingest with the mode \"append\"."));
+    }
+    let differs =
+        |given: &Option<String>, ours| ![None, Some(""), Some(ours)].contains(&given.as_deref());
+    if differs(&command.schema, "public") || differs(&command.catalog, "trefoil") {
+        return Err(ErrorKind::UndefinedObject.error("all tables are in the schema trefoil.public"));
+    }
+    Ok(())
+}
+
+fn parse(sql: &str) -> Result<Statement> {
+    match <[_; 1]>::try_from(Statement::parse_all(sql)?) {
+        Ok([statement]) => Ok(statement),
+        Err(_) => Err(ErrorKind::Syntax.error("a call must hold exactly one statement")),
+    }
+}
+
+/// Runs a statement for its effect, and returns the number of rows that it wrote.
+async fn update(session: &mut Session, statement: &Statement) -> Result<i64> {
+    let unsupported = |message| Err(ErrorKind::Unsupported.error(message));
+    if statement.is_about_the_connection() {
+        return unsupported("a Flight SQL call has no settings and no transaction");
+    }
+    match session.execute(statement, &[], &[]).await? {
+        Outcome::Inserted(rows) => Ok(rows as i64),
+        Outcome::Done(_) | Outcome::Deallocate(..) => Ok(0),
+        Outcome::Rows(_) => unsupported("a query cannot be sent as an update"),
+        Outcome::CopyIn(_) | Outcome::CopyOut(..) => {
+            unsupported("COPY needs the PostgreSQL protocol")
+        }
+    }
+}
+
+fn broken(status: Status) -> Error {
+    match status.code() {
+        Code::OutOfRange => message_too_large(),
+        _ => ErrorKind::Protocol.error(format!("the upload broke off: {}", status.message())),
+    }
+}
+
+/// The SQLSTATE begins the message, since not every client shows metadata.
+fn status(error: &Error) -> Status {
+    use ErrorKind::*;
+    let code = match error.kind {
+        Unavailable => Code::Unavailable,
+        Overloaded | DiskFull | OutOfMemory | TooManyConnections => Code::ResourceExhausted,
+        OutcomeUnknown => Code::Unknown,
+        UndefinedTable => Code::NotFound,
+        DuplicateTable => Code::AlreadyExists,
+        Unsupported => Code::Unimplemented,
+        Forbidden => Code::PermissionDenied,
+        Cancelled => Code::Cancelled,
+        Corrupt => Code::DataLoss,
+        Io | Internal => Code::Internal,
+        _ => Code::InvalidArgument,
+    };
+    let sqlstate = error.kind.sqlstate();
+    let mut status = Status::new(code, format!("{sqlstate}: {error}. {}", error.advice()));
+    status.metadata_mut().insert("sqlstate", MetadataValue::from_static(sqlstate));
+    status
+}

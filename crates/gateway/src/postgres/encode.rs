@@ -1,0 +1,424 @@
+//! Writes Arrow values in PostgreSQL's text and binary formats.
+//!
+//! All that can fail is done once for a whole array, by casting it to the one Arrow type that
+//! matches its PostgreSQL type. Writing a value then cannot fail, so a row is never left half sent.
+
+use std::fmt::{Display, LowerExp, Write};
+
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray, StringArray};
+use arrow::buffer::NullBuffer;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::*;
+use arrow::error::ArrowError;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use bytes::{BufMut, BytesMut};
+use chrono::{DateTime, Datelike, Offset, TimeZone};
+use pgwire::api::Type;
+use trefoil_model::{ErrorKind, Result};
+use trefoil_query::session::literal::{Interval, POSTGRES_EPOCH};
+
+use super::outbox::with_length;
+use super::{numeric, types};
+
+const SECOND: i64 = 1_000_000;
+pub(super) const DAY: i64 = 86_400 * SECOND;
+
+type Writer = Box<dyn Fn(usize, &mut BytesMut) + Send + Sync>;
+
+macro_rules! put {
+    ($out:expr, $($format:tt)*) => {
+        write!($out, $($format)*).expect("a buffer takes any text")
+    };
+}
+
+/// One column of a batch, ready to be written in one format.
+pub(super) struct Column {
+    nulls: Option<NullBuffer>,
+    write: Writer,
+}
+
+impl Column {
+    /// `ty` is [`types::postgres`] of the array's type.
+    pub fn new(array: &ArrayRef, ty: &Type, binary: bool, zone: Tz) -> Result<Self> {
+        Self::try_new(array, ty, binary, zone).map_err(|error| {
+            ErrorKind::NumberOutOfRange
+                .error(format!("a value cannot be sent as {ty}: {error}"))
+                .with_hint("Cast it to text.")
+        })
+    }
+
+    fn try_new(array: &ArrayRef, ty: &Type, binary: bool, zone: Tz) -> Result<Self, ArrowError> {
+        let array = match array.data_type() {
+            DataType::Dictionary(_, values) => cast(array, values)?,
+            _ => array.clone(),
+        };
+        let write = match types::element(ty) {
+            Some(element) => list_writer(&array, element, binary, zone)?,
+            None if binary => binary_writer(&array, ty)?,
+            None => text_writer(&array, ty, zone)?,
+        };
+        Ok(Self { nulls: array.logical_nulls(), write })
+    }
+
+    /// Writes a value after its length, or -1 for null.
+    pub fn write_with_length(&self, row: usize, out: &mut BytesMut) {
+        if self.is_null(row) {
+            out.put_i32(-1)
+        } else {
+            with_length(out, 0, |out| (self.write)(row, out))
+        }
+    }
+
+    /// A value by itself, written into `scratch`.
+    pub fn text<'a>(&self, row: usize, scratch: &'a mut BytesMut) -> Option<&'a [u8]> {
+        if self.is_null(row) {
+            return None;
+        }
+        scratch.clear();
+        (self.write)(row, scratch);
+        Some(scratch)
+    }
+
+    fn is_null(&self, row: usize) -> bool {
+        self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
+    }
+}
+
+fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowError> {
+    match *ty {
+        Type::BOOL => Ok(booleans(array, *b"ft")),
+        Type::INT2 | Type::INT4 | Type::INT8 => {
+            each::<Int64Type>(array, |it, out| put!(out, "{it}"))
+        }
+        Type::FLOAT4 => each::<Float32Type>(array, |value, out| float(value, 1e6, out)),
+        Type::FLOAT8 => each::<Float64Type>(array, |value, out| float(value, 1e15, out)),
+        Type::DATE => each::<Date32Type>(array, |days, out| {
+            timestamp(i64::from(days).saturating_mul(DAY), Shown::Date, out);
+        }),
+        Type::TIME => {
+            each::<Time64MicrosecondType>(array, |time, out| clock(time.unsigned_abs(), out))
+        }
+        Type::TIMESTAMP => times(array, |time, out| timestamp(time, Shown::Local, out)),
+        Type::TIMESTAMPTZ => times(array, move |time, out| timestamp(time, Shown::In(zone), out)),
+        Type::INTERVAL => intervals(array, interval),
+        Type::BYTEA => bytes(array, |bytes, out| {
+            out.put_slice(b"\\x");
+            bytes.iter().for_each(|byte| put!(out, "{byte:02x}"));
+        }),
+        _ => strings(array, |text, out| out.put_slice(text.as_bytes())),
+    }
+}
+
+fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
+    match *ty {
+        Type::BOOL => Ok(booleans(array, [0, 1])),
+        Type::INT2 => each::<Int16Type>(array, |value, out| out.put_i16(value)),
+        Type::INT4 => each::<Int32Type>(array, |value, out| out.put_i32(value)),
+        Type::INT8 => each::<Int64Type>(array, |value, out| out.put_i64(value)),
+        Type::FLOAT4 => each::<Float32Type>(array, |value, out| out.put_f32(value)),
+        Type::FLOAT8 => each::<Float64Type>(array, |value, out| out.put_f64(value)),
+        Type::DATE => each::<Date32Type>(array, |days, out| {
+            out.put_i32(days.saturating_sub((POSTGRES_EPOCH / DAY) as i32));
+        }),
+        Type::TIME => each::<Time64MicrosecondType>(array, |time, out| out.put_i64(time)),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            times(array, |time, out| out.put_i64(time.saturating_sub(POSTGRES_EPOCH)))
+        }
+        Type::INTERVAL => intervals(array, |Interval { months, days, micros }, out| {
+            out.put_i64(micros);
+            out.put_i32(days);
+            out.put_i32(months);
+        }),
+        Type::BYTEA => bytes(array, |bytes, out| out.put_slice(bytes)),
+        Type::NUMERIC => strings(array, numeric::write),
+        _ => strings(array, |text, out| out.put_slice(text.as_bytes())),
+    }
+}
+
+/// Arrays have one dimension. A list of lists has the type text.
+fn list_writer(
+    array: &ArrayRef,
+    element: &Type,
+    binary: bool,
+    zone: Tz,
+) -> Result<Writer, ArrowError> {
+    let lists = match array.data_type() {
+        DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            cast(array, &DataType::List(item.clone()))?
+        }
+        _ => array.clone(),
+    };
+    let lists = lists.as_list::<i32>();
+    let (items, offsets) =
+        (Column::try_new(lists.values(), element, binary, zone)?, lists.offsets().clone());
+    let oid = element.oid();
+    Ok(Box::new(move |row, out| {
+        let range = offsets[row] as usize..offsets[row + 1] as usize;
+        if !binary {
+            return list_text(&items, range, out);
+        }
+        out.put_i32((!range.is_empty()).into());
+        out.put_i32(range.clone().any(|item| items.is_null(item)).into());
+        out.put_u32(oid);
+        if !range.is_empty() {
+            out.put_i32(range.len() as i32);
+            out.put_i32(1);
+        }
+        range.for_each(|item| items.write_with_length(item, out));
+    }))
+}
+
+fn list_text(items: &Column, range: std::ops::Range<usize>, out: &mut BytesMut) {
+    let special = |byte: &u8| byte.is_ascii_whitespace() || b"{},\"\\".contains(byte);
+    let mut scratch = BytesMut::new();
+    out.put_u8(b'{');
+    for item in range.clone() {
+        if item > range.start {
+            out.put_u8(b',');
+        }
+        match items.text(item, &mut scratch) {
+            None => out.put_slice(b"NULL"),
+            Some(text)
+                if text.is_empty()
+                    || text.eq_ignore_ascii_case(b"null")
+                    || text.iter().any(special) =>
+            {
+                out.put_u8(b'"');
+                for &byte in text {
+                    out.put_slice(&[b'\\', byte][usize::from(!matches!(byte, b'"' | b'\\'))..]);
+                }
+                out.put_u8(b'"');
+            }
+            Some(text) => out.put_slice(text),
+        }
+    }
+    out.put_u8(b'}');
+}
+
+/// A cast that fails, instead of giving null, for a value that does not fit.
+fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
+    cast_with_options(array, to, &CastOptions { safe: false, ..Default::default() })
+}
+
+fn each<T: ArrowPrimitiveType>(
+    array: &ArrayRef,
+    write: impl Fn(T::Native, &mut BytesMut) + Send + Sync + 'static,
+) -> Result<Writer, ArrowError> {
+    let array: PrimitiveArray<T> = cast(array, &T::DATA_TYPE)?.as_primitive().clone();
+    Ok(Box::new(move |row, out| write(array.value(row), out)))
+}
+
+fn booleans(array: &ArrayRef, spelling: [u8; 2]) -> Writer {
+    let array = array.as_boolean().clone();
+    Box::new(move |row, out| out.put_u8(spelling[usize::from(array.value(row))]))
+}
+
+fn times(
+    array: &ArrayRef,
+    write: impl Fn(i64, &mut BytesMut) + Send + Sync + 'static,
+) -> Result<Writer, ArrowError> {
+    match array.data_type() {
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+            each::<Int64Type>(array, move |nanos, out| write(nanos.div_euclid(1000), out))
+        }
+        _ => each::<TimestampMicrosecondType>(array, write),
+    }
+}
+
+fn intervals(array: &ArrayRef, write: fn(Interval, &mut BytesMut)) -> Result<Writer, ArrowError> {
+    match array.data_type() {
+        // The difference of two times, which PostgreSQL gives in days and the rest.
+        DataType::Duration(_) => each::<DurationMicrosecondType>(array, move |micros, out| {
+            write(Interval { months: 0, days: (micros / DAY) as i32, micros: micros % DAY }, out);
+        }),
+        _ => each::<IntervalMonthDayNanoType>(array, move |it, out| {
+            write(
+                Interval { months: it.months, days: it.days, micros: it.nanoseconds / 1000 },
+                out,
+            );
+        }),
+    }
+}
+
+fn bytes(array: &ArrayRef, write: fn(&[u8], &mut BytesMut)) -> Result<Writer, ArrowError> {
+    let array = cast(array, &DataType::LargeBinary)?.as_binary::<i64>().clone();
+    Ok(Box::new(move |row, out| write(array.value(row), out)))
+}
+
+/// Text as it is, and anything else as Arrow displays it.
+fn strings(array: &ArrayRef, write: fn(&str, &mut BytesMut)) -> Result<Writer, ArrowError> {
+    if let Some(array) = array.as_string_view_opt().cloned() {
+        return Ok(Box::new(move |row, out| write(array.value(row), out)));
+    }
+    let array = match array.as_string_opt::<i32>() {
+        Some(array) => array.clone(),
+        None => {
+            let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
+            let text = |row| formatter.value(row).try_to_string().map(Some);
+            (0..array.len()).map(text).collect::<Result<StringArray, _>>()?
+        }
+    };
+    Ok(Box::new(move |row, out| write(array.value(row), out)))
+}
+
+/// The fewest digits that read back as the same float, with an exponent from `large` on.
+fn float<F: Display + LowerExp + Into<f64> + Copy>(value: F, large: f64, out: &mut BytesMut) {
+    let wide: f64 = value.into();
+    if wide.is_nan() {
+        put!(out, "NaN");
+    } else if wide.is_infinite() {
+        put!(out, "{}Infinity", if wide < 0.0 { "-" } else { "" });
+    } else if wide == 0.0 || (1e-4..large).contains(&wide.abs()) {
+        put!(out, "{value}");
+    } else {
+        let text = format!("{value:e}");
+        let (digits, exponent) = text.split_once('e').expect("it was written with an exponent");
+        let (sign, exponent) =
+            exponent.strip_prefix('-').map_or(('+', exponent), |rest| ('-', rest));
+        put!(out, "{digits}e{sign}{exponent:0>2}");
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Shown {
+    Date,
+    Local,
+    In(Tz),
+}
+
+fn timestamp(micros: i64, shown: Shown, out: &mut BytesMut) {
+    let offset = match (shown, DateTime::from_timestamp_micros(micros)) {
+        (Shown::In(zone), Some(utc)) => {
+            zone.offset_from_utc_datetime(&utc.naive_utc()).fix().local_minus_utc()
+        }
+        _ => 0,
+    };
+    let local = micros.saturating_add(i64::from(offset) * SECOND);
+    let Some(date) = DateTime::from_timestamp_micros(local) else {
+        return put!(out, "{}infinity", if micros < 0 { "-" } else { "" });
+    };
+    let (common_era, year) = date.year_ce();
+    put!(out, "{year:04}");
+    two_digits(b'-', date.month().into(), out);
+    two_digits(b'-', date.day().into(), out);
+    if !matches!(shown, Shown::Date) {
+        out.put_u8(b' ');
+        clock(local.rem_euclid(DAY).unsigned_abs(), out);
+    }
+    if matches!(shown, Shown::In(_)) {
+        let seconds = u64::from(offset.unsigned_abs());
+        two_digits(if offset < 0 { b'-' } else { b'+' }, seconds / 3600, out);
+        for unit in [60, 1].into_iter().filter(|unit| seconds % (unit * 60) != 0) {
+            two_digits(b':', seconds / unit % 60, out);
+        }
+    }
+    if !common_era {
+        out.put_slice(b" BC");
+    }
+}
+
+fn clock(micros: u64, out: &mut BytesMut) {
+    let (seconds, fraction) = (micros / SECOND as u64, micros % SECOND as u64);
+    put!(out, "{:02}", seconds / 3600);
+    two_digits(b':', seconds / 60 % 60, out);
+    two_digits(b':', seconds % 60, out);
+    if fraction != 0 {
+        put!(out, ".{fraction:06}");
+        out.truncate(out.len() - out.iter().rev().take_while(|&&digit| digit == b'0').count());
+    }
+}
+
+fn two_digits(before: u8, number: u64, out: &mut BytesMut) {
+    out.put_slice(&[before, b'0' + (number / 10) as u8, b'0' + (number % 10) as u8]);
+}
+
+/// `1 year 2 mons -3 days +04:05:06`: a plus is written only after a negative part.
+fn interval(Interval { months, days, micros }: Interval, out: &mut BytesMut) {
+    let mut before = ("", "");
+    for (count, unit) in [(months / 12, "year"), (months % 12, "mon"), (days, "day")] {
+        if count != 0 {
+            let (sign, plural) =
+                (if count > 0 { before.1 } else { "" }, if count == 1 { "" } else { "s" });
+            put!(out, "{}{sign}{count} {unit}{plural}", before.0);
+            before = (" ", if count < 0 { "+" } else { "" });
+        }
+    }
+    if micros != 0 || before.0.is_empty() {
+        put!(out, "{}{}", before.0, if micros < 0 { "-" } else { before.1 });
+        clock(micros.unsigned_abs(), out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::*;
+
+    use super::{types, *};
+
+    fn shown(array: impl Array + 'static) -> Result<Vec<String>> {
+        let array: ArrayRef = Arc::new(array);
+        let ty = types::postgres(array.data_type());
+        let column = Column::new(&array, &ty, false, "Asia/Kolkata".parse().unwrap())?;
+        let text = |row| match column.text(row, &mut BytesMut::new()) {
+            Some(text) => String::from_utf8(text.into()).unwrap(),
+            None => "null".into(),
+        };
+        Ok((0..array.len()).map(text).collect())
+    }
+
+    #[test]
+    fn floats_are_spelt_as_postgres_spells_them() {
+        let doubles =
+            vec![-0.0, 0.1 + 0.2, 1e14, 1e15, 1.5e-7, 5e-324, f64::NAN, f64::NEG_INFINITY];
+        let expected = [
+            "-0",
+            "0.30000000000000004",
+            "100000000000000",
+            "1e+15",
+            "1.5e-07",
+            "5e-324",
+            "NaN",
+            "-Infinity",
+        ];
+        assert_eq!(shown(Float64Array::from(doubles)).unwrap(), expected);
+        assert_eq!(shown(Float32Array::from(vec![161.2, 1e6])).unwrap(), ["161.2", "1e+06"]);
+    }
+
+    #[test]
+    fn times_are_shown_in_the_connections_zone() {
+        let times = TimestampNanosecondArray::from(vec![500_000_000, -1]);
+        let zoned = ["1970-01-01 05:30:00.5+05:30", "1970-01-01 05:29:59.999999+05:30"];
+        assert_eq!(shown(times.with_timezone("Europe/Paris")).unwrap(), zoned);
+        assert_eq!(shown(TimestampSecondArray::from(vec![60])).unwrap(), ["1970-01-01 00:01:00"]);
+        assert_eq!(shown(Date32Array::from(vec![-719_163])).unwrap(), ["0001-12-31 BC"]);
+    }
+
+    #[test]
+    fn intervals_have_postgres_own_style() {
+        let intervals = [(0, 0, 0), (14, 1, 0), (0, -1, 1_500_000_000)];
+        let intervals =
+            intervals.map(|(months, days, nanos)| IntervalMonthDayNano::new(months, days, nanos));
+        let expected = ["00:00:00", "1 year 2 mons 1 day", "-1 days +00:00:01.5"];
+        assert_eq!(shown(IntervalMonthDayNanoArray::from(intervals.to_vec())).unwrap(), expected);
+        assert_eq!(shown(DurationSecondArray::from(vec![90_000])).unwrap(), ["1 day 01:00:00"]);
+    }
+
+    #[test]
+    fn array_elements_are_quoted_where_they_could_be_misread() {
+        let mut lists = ListBuilder::new(StringBuilder::new());
+        lists.append_value([Some("a"), None, Some("null"), Some(""), Some("\"b,\\")]);
+        assert_eq!(shown(lists.finish()).unwrap(), [r#"{a,NULL,"null","","\"b,\\"}"#]);
+    }
+
+    #[test]
+    fn a_value_is_never_changed_to_fit_its_type() {
+        assert_eq!(shown(NullArray::new(1)).unwrap(), ["null"]);
+        assert_eq!(
+            shown(UInt64Array::from(vec![u64::MAX])).unwrap_err().kind,
+            ErrorKind::NumberOutOfRange
+        );
+    }
+}

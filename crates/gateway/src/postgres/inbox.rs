@@ -1,0 +1,139 @@
+//! Cuts what a client sends into frames, without believing their lengths.
+//!
+//! Memory is taken as bytes arrive, never as they are announced. A frame that cannot be held is
+//! reported at once, and its bytes are then read and thrown away, so the connection stays usable.
+//! Every method can be dropped at any await and called again.
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::AsyncReadExt;
+use tokio::net::tcp::OwnedReadHalf;
+use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_query::session::Reservation;
+
+use crate::{MAX_MESSAGE_BYTES, message_too_large, unless_silent};
+
+const MAX_STARTUP_BYTES: usize = 10_000;
+/// What a connection may hold without asking.
+const FREE_BYTES: usize = 64 << 10;
+const MIN_READ: usize = 8 << 10;
+const MAX_READ: usize = 1 << 20;
+/// The type of every message that a client may send after its greeting.
+const TAGS: &[u8] = b"QPBDECSHXdcfF";
+
+pub(super) struct Frame {
+    pub tag: u8,
+    /// An error if it was too long to hold.
+    pub body: Result<Bytes>,
+}
+
+pub(super) struct Inbox {
+    socket: OwnedReadHalf,
+    buffer: BytesMut,
+    /// Bytes still to come of a frame that was refused.
+    unwanted: usize,
+    /// Covers the frame that is arriving, or else the one that was last handed out.
+    memory: Reservation,
+    handed_out: bool,
+}
+
+impl Inbox {
+    pub fn new(socket: OwnedReadHalf, memory: Reservation) -> Self {
+        Self { socket, buffer: BytesMut::new(), unwanted: 0, memory, handed_out: false }
+    }
+
+    /// One of the messages that open a connection, which have no tag.
+    pub async fn greeting(&mut self) -> Result<Bytes> {
+        self.fill(4).await?;
+        let length = self.length_at(0);
+        if !(8..=MAX_STARTUP_BYTES).contains(&length) {
+            return Err(protocol("this is not a PostgreSQL startup message"));
+        }
+        self.fill(length).await?;
+        Ok(self.buffer.split_to(length).freeze().slice(4..))
+    }
+
+    /// The next frame. After an error there is none, and every later call fails too.
+    pub async fn next(&mut self) -> Result<Frame> {
+        if std::mem::take(&mut self.handed_out) {
+            self.memory.release();
+        }
+        self.discard_unwanted().await?;
+        self.fill(5).await?;
+        let (tag, length) = (self.buffer[0], self.length_at(1));
+        if !TAGS.contains(&tag) || !(4..=i32::MAX as usize).contains(&length) {
+            return Err(protocol("a message has an invalid type or length"));
+        }
+
+        let end = 1 + length;
+        let mut room = if length > MAX_MESSAGE_BYTES { Err(message_too_large()) } else { Ok(()) };
+        while room.is_ok() && self.buffer.len() < end {
+            unless_silent(self.read(end - self.buffer.len())).await??;
+            if self.buffer.len() > FREE_BYTES {
+                room = self.memory.grow_to(self.buffer.len()).await;
+            }
+        }
+        self.handed_out = true;
+        if let Err(error) = room {
+            self.unwanted = end;
+            return Ok(Frame { tag, body: Err(error) });
+        }
+        let body = self.buffer.split_to(end).freeze().slice(5..);
+        if end > FREE_BYTES {
+            self.let_go();
+        }
+        Ok(Frame { tag, body: Ok(body) })
+    }
+
+    /// Resolves if the client hangs up. What it sends before that is kept for later.
+    pub async fn hung_up(&mut self) -> Error {
+        while self.buffer.len() < FREE_BYTES {
+            if let Err(error) = self.read(MIN_READ).await {
+                return error;
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn discard_unwanted(&mut self) -> Result<()> {
+        while self.unwanted > 0 {
+            self.fill(1).await?;
+            let here = self.unwanted.min(self.buffer.len());
+            self.buffer.advance(here);
+            self.unwanted -= here;
+            self.let_go();
+        }
+        Ok(())
+    }
+
+    /// Moves out of an allocation that a long frame has grown.
+    fn let_go(&mut self) {
+        self.buffer = BytesMut::from(&self.buffer[..]);
+    }
+
+    fn length_at(&self, at: usize) -> usize {
+        (&self.buffer[at..]).get_u32() as usize
+    }
+
+    async fn fill(&mut self, bytes: usize) -> Result<()> {
+        while self.buffer.len() < bytes {
+            self.read(self.unwanted.min(FREE_BYTES)).await?;
+        }
+        Ok(())
+    }
+
+    async fn read(&mut self, wanted: usize) -> Result<()> {
+        self.buffer.reserve(wanted.clamp(MIN_READ, MAX_READ));
+        match self.socket.read_buf(&mut self.buffer).await {
+            Ok(1..) => Ok(()),
+            Ok(0) | Err(_) => Err(hung_up()),
+        }
+    }
+}
+
+pub(super) fn hung_up() -> Error {
+    protocol("the client hung up")
+}
+
+pub(super) fn protocol(message: &str) -> Error {
+    ErrorKind::Protocol.error(message).with_hint("Connect with a PostgreSQL client or driver.")
+}

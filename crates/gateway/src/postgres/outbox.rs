@@ -1,0 +1,75 @@
+//! Gathers messages for a client, so that a whole answer usually takes one write.
+
+use bytes::{BufMut, BytesMut};
+use pgwire::messages::Message;
+use pgwire::messages::response::{CommandComplete, ErrorResponse};
+use tokio::io::AsyncWriteExt;
+use tokio::net::tcp::OwnedWriteHalf;
+use trefoil_model::{Error, Result};
+
+use super::inbox::hung_up;
+
+const FULL_BYTES: usize = 64 << 10;
+
+/// It only ever takes whole messages, so a statement can be dropped at any await and an error can
+/// still follow what it sent.
+pub(super) struct Outbox {
+    socket: OwnedWriteHalf,
+    buffer: BytesMut,
+}
+
+impl Outbox {
+    pub fn new(socket: OwnedWriteHalf) -> Self {
+        Self { socket, buffer: BytesMut::new() }
+    }
+
+    pub fn send(&mut self, message: impl Message) {
+        message.encode(&mut self.buffer).expect("our messages are within the protocol's limits");
+    }
+
+    /// Sends a message whose body is written in place, as rows are.
+    pub fn send_with(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut)) {
+        self.buffer.put_u8(tag);
+        with_length(&mut self.buffer, 4, body);
+    }
+
+    pub fn complete(&mut self, tag: impl Into<String>) {
+        self.send(CommandComplete::new(tag.into()));
+    }
+
+    pub fn error(&mut self, severity: &str, error: &Error) {
+        let fields = [
+            (b'S', severity),
+            (b'V', severity),
+            (b'C', error.kind.sqlstate()),
+            (b'M', &error.message),
+            (b'H', error.advice()),
+        ];
+        // A zero byte, which a message may quote, would end its field early.
+        self.send(ErrorResponse::new(
+            fields.map(|(code, text)| (code, text.replace('\0', " "))).into(),
+        ));
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.buffer.len() >= FULL_BYTES
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        let grown = self.buffer.len() > 4 * FULL_BYTES;
+        self.socket.write_all_buf(&mut self.buffer).await.map_err(|_| hung_up())?;
+        if grown {
+            self.buffer = BytesMut::new();
+        }
+        Ok(())
+    }
+}
+
+/// Writes what `body` does, after a word that holds its length plus `extra`.
+pub(super) fn with_length(out: &mut BytesMut, extra: usize, body: impl FnOnce(&mut BytesMut)) {
+    let start = out.len();
+    out.put_u32(0);
+    body(out);
+    let length = (out.len() - start - 4 + extra) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+}

@@ -1,0 +1,221 @@
+//! Sends a query's rows, as the protocol's own or as the data of `COPY ... TO STDOUT`.
+
+use arrow::array::RecordBatch;
+use arrow::array::timezone::Tz;
+use arrow::datatypes::Schema;
+use bytes::{BufMut, BytesMut};
+use futures::stream::{BoxStream, Fuse};
+use futures::{StreamExt, TryStreamExt};
+use pgwire::api::Type;
+use pgwire::messages::copy::{CopyDone, CopyOutResponse};
+use pgwire::messages::data::{FieldDescription, RowDescription};
+use trefoil_model::{ErrorKind, Result};
+use trefoil_query::Answer;
+use trefoil_query::session::{CopyFormat, Delimited};
+
+use super::encode::Column;
+use super::outbox::Outbox;
+use super::request::Formats;
+use super::types;
+
+/// As in PostgreSQL, and well within the 16 bits that count them.
+const MAX_COLUMNS: usize = 1664;
+
+/// Checks that an answer with these columns can be sent.
+pub(super) fn check_width(schema: &Schema) -> Result<()> {
+    if schema.fields().len() <= MAX_COLUMNS {
+        return Ok(());
+    }
+    Err(ErrorKind::TooLarge.error(format!("an answer can have at most {MAX_COLUMNS} columns")))
+}
+
+pub(super) fn description(schema: &Schema, formats: &Formats) -> RowDescription {
+    let fields = schema.fields().iter().enumerate().map(|(at, field)| {
+        let (name, ty) = (field.name().replace('\0', " "), types::postgres(field.data_type()));
+        FieldDescription::new(
+            name,
+            0,
+            0,
+            ty.oid(),
+            types::size(&ty),
+            -1,
+            formats.is_binary(at).into(),
+        )
+    });
+    RowDescription::new(fields.collect())
+}
+
+/// A place in a running query's rows. Dropping it stops the query.
+pub(super) struct Cursor {
+    batches: Fuse<BoxStream<'static, Result<RecordBatch>>>,
+    types: Vec<Type>,
+    formats: Formats,
+    zone: Tz,
+    /// The current batch, and those of its rows that have not been sent.
+    columns: Vec<Column>,
+    rows: std::ops::Range<usize>,
+}
+
+impl Cursor {
+    /// The rows are sent with the types of `described`, which is what the client was told.
+    pub fn new(answer: Answer, described: &Schema, formats: Formats, zone: Tz) -> Result<Self> {
+        check_width(described)?;
+        let types: Vec<_> =
+            described.fields().iter().map(|it| types::postgres(it.data_type())).collect();
+        if !answer
+            .schema
+            .fields()
+            .iter()
+            .map(|it| types::postgres(it.data_type()))
+            .eq(types.clone())
+        {
+            return Err(ErrorKind::Unsupported
+                .error("cached plan must not change result type")
+                .with_hint(
+                    "A table has changed since the statement was prepared. Prepare it again.",
+                ));
+        }
+        Ok(Self {
+            batches: answer.batches.fuse(),
+            types,
+            formats,
+            zone,
+            columns: Vec::new(),
+            rows: 0..0,
+        })
+    }
+
+    /// Sends rows up to `limit`, and returns their number.
+    pub async fn send(&mut self, outbox: &mut Outbox, limit: Option<usize>) -> Result<usize> {
+        self.send_as(b'D', counted_fields, outbox, limit).await
+    }
+
+    async fn send_as(
+        &mut self,
+        tag: u8,
+        mut write: impl FnMut(&[Column], usize, &mut BytesMut),
+        outbox: &mut Outbox,
+        limit: Option<usize>,
+    ) -> Result<usize> {
+        let mut sent = 0;
+        while Some(sent) != limit {
+            let Some(row) = self.rows.next() else {
+                let Some(batch) = self.batches.try_next().await? else { break };
+                let column = |at| {
+                    Column::new(
+                        batch.column(at),
+                        &self.types[at],
+                        self.formats.is_binary(at),
+                        self.zone,
+                    )
+                };
+                self.columns = (0..self.types.len()).map(column).collect::<Result<_>>()?;
+                self.rows = 0..batch.num_rows();
+                continue;
+            };
+            outbox.send_with(tag, |out| write(&self.columns, row, out));
+            sent += 1;
+            if outbox.is_full() {
+                outbox.flush().await?;
+                // A client that reads quickly must not keep this thread from other connections.
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(sent)
+    }
+}
+
+/// A count, and each field after its length: both a `DataRow` and a row of binary `COPY`.
+fn counted_fields(columns: &[Column], row: usize, out: &mut BytesMut) {
+    out.put_u16(columns.len() as u16);
+    columns.iter().for_each(|column| column.write_with_length(row, out));
+}
+
+/// Sends a whole answer as `COPY` data, and returns the number of rows.
+pub(super) async fn copy_out(
+    answer: Answer,
+    format: &CopyFormat,
+    zone: Tz,
+    outbox: &mut Outbox,
+) -> Result<usize> {
+    let (schema, binary) = (answer.schema.clone(), *format == CopyFormat::Binary);
+    let mut cursor = Cursor::new(answer, &schema, Formats(vec![binary]), zone)?;
+    let width = schema.fields().len();
+    outbox.send(CopyOutResponse::new(binary.into(), width as i16, vec![binary.into(); width]));
+
+    let rows = match format {
+        CopyFormat::Binary => {
+            // Drivers expect the header in the same message as what follows it.
+            let mut header = [CopyFormat::SIGNATURE, &[0; 8]].concat();
+            let row = |columns: &[Column], row, out: &mut BytesMut| {
+                out.put_slice(&std::mem::take(&mut header));
+                counted_fields(columns, row, out);
+            };
+            let rows = cursor.send_as(b'd', row, outbox, None).await?;
+            outbox.send_with(b'd', |out| out.put_slice(&[&header[..], &[0xff; 2]].concat()));
+            rows
+        }
+        CopyFormat::Delimited(format) => {
+            if format.header {
+                let name = |at: usize, out: &mut BytesMut| {
+                    delimited_field(schema.field(at).name().as_bytes(), format, out);
+                };
+                outbox.send_with(b'd', |out| line(width, format, out, name));
+            }
+            let mut text = BytesMut::new();
+            let row = |columns: &[Column], row, out: &mut BytesMut| {
+                line(width, format, out, |at, out| match columns[at].text(row, &mut text) {
+                    Some(text) => delimited_field(text, format, out),
+                    None => out.put_slice(format.null.as_bytes()),
+                });
+            };
+            cursor.send_as(b'd', row, outbox, None).await?
+        }
+    };
+    outbox.send(CopyDone::new());
+    Ok(rows)
+}
+
+fn line(
+    width: usize,
+    format: &Delimited,
+    out: &mut BytesMut,
+    mut field: impl FnMut(usize, &mut BytesMut),
+) {
+    for at in 0..width {
+        if at > 0 {
+            out.put_u8(format.delimiter);
+        }
+        field(at, out);
+    }
+    out.put_u8(b'\n');
+}
+
+/// Writes text so that reading it back gives the same text, and never null or the end mark.
+fn delimited_field(text: &[u8], format: &Delimited, out: &mut BytesMut) {
+    let Some(quoting) = &format.quoting else {
+        for &byte in text {
+            match byte {
+                b'\n' => out.put_slice(b"\\n"),
+                b'\r' => out.put_slice(b"\\r"),
+                b'\t' => out.put_slice(b"\\t"),
+                _ if byte == b'\\' || byte == format.delimiter => out.put_slice(&[b'\\', byte]),
+                _ => out.put_u8(byte),
+            }
+        }
+        return;
+    };
+    let special = [format.delimiter, quoting.quote, b'\n', b'\r'];
+    let ambiguous = text == format.null.as_bytes() || text == b"\\.";
+    if !ambiguous && !text.iter().any(|byte| special.contains(byte)) {
+        return out.put_slice(text);
+    }
+    out.put_u8(quoting.quote);
+    for &byte in text {
+        if byte == quoting.quote || byte == quoting.escape {
+            out.put_u8(quoting.escape);
+        }
+        out.put_u8(byte);
+    }
+    out.put_u8(quoting.quote);
+}
