@@ -202,6 +202,7 @@ mod tests {
             routing: Policy::RoundRobin,
             shortcuts: false,
             time_zone: "Asia/Tokyo".into(),
+            ..Settings::default()
         };
         assert_eq!(variables.settings, expected);
         assert_eq!(variables.get("TIMEZONE"), Ok(("TimeZone", "Asia/Tokyo")));
