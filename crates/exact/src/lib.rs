@@ -1,8 +1,23 @@
-//! Sums and digests that do not depend on the order of their input.
+//! Sums, moments, sketches and digests that do not depend on the order of their input.
 //!
 //! Three replicas meet the same rows in three sequences. Whatever is computed here comes out the
-//! same, bit for bit, however the input was ordered, split or merged.
+//! same, bit for bit, however the input was ordered, split or merged. The states themselves may
+//! differ; only what is read from them is promised.
+//!
+//! A NaN that comes out is always [`f64::NAN`], whichever NaNs went in.
 
+mod block;
 mod digest;
+mod dyadic;
+mod moments;
+mod order;
+mod sketch;
+mod sum;
+mod wide;
 
 pub use digest::Digest;
+pub use moments::{Comoments, Divisor, Moments, Value};
+pub use order::{canonical, interpolate, rank, unrank};
+pub use sketch::Sketch;
+pub use sum::{Sum, quotient};
+pub use wide::Number;

@@ -1,0 +1,164 @@
+//! The exact sum of doubles.
+//!
+//! The rounding error of an addition is itself a double, and six additions find it (Knuth's
+//! two-sum). So the sum is kept as two doubles: the running sum, and the running sum of its errors.
+//! Together they hold about 106 bits, which is all that real readings need, so the second addition
+//! nearly never rounds. When it does, its error goes to a [`Wide`] accumulator on the heap, which
+//! holds anything. No bit is ever lost, so order cannot matter.
+
+use serde::{Deserialize, Serialize};
+
+use crate::block;
+use crate::dyadic::{Dyadic, round};
+use crate::order::canonical;
+use crate::wide::{Number, Wide};
+
+/// An exact sum of doubles, in 24 bytes unless their magnitudes are wildly different.
+///
+/// ```
+/// let mut sum = trefoil_exact::Sum::default();
+/// sum.add_all(&[1e100, 1.0, -1e100]);
+/// assert_eq!(sum.value(), 1.0);
+/// ```
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sum {
+    // The sum is `high + low + rest`. Both doubles are always finite.
+    high: f64,
+    low: f64,
+    rest: Option<Box<Rest>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Rest {
+    finite: Wide,
+    /// The plain sum of the infinities and NaNs, which is the same in any order, or zero.
+    special: f64,
+}
+
+/// The rounded sum, and what it lacks. The second is NaN or infinite if anything overflowed.
+#[inline]
+fn two_sum(a: f64, b: f64) -> (f64, f64) {
+    let sum = a + b;
+    let from_b = sum - a;
+    (sum, (a - (sum - from_b)) + (b - from_b))
+}
+
+impl Sum {
+    /// Adds one value.
+    #[inline]
+    pub fn add(&mut self, value: f64) {
+        let (high, error) = two_sum(self.high, value);
+        let (low, lost) = two_sum(self.low, error);
+        if lost == 0.0 {
+            (self.high, self.low) = (high, low);
+        } else {
+            self.add_awkward(value);
+        }
+    }
+
+    #[cold]
+    fn add_awkward(&mut self, value: f64) {
+        let Some(number) = Number::finite(value) else {
+            self.rest.get_or_insert_default().special += value;
+            return;
+        };
+        let (high, error) = two_sum(self.high, value);
+        let (low, lost) = two_sum(self.low, error);
+        // Errors pile up in `low` until it overlaps `high`. Moving the overlap often makes room.
+        let (high, low) = two_sum(high, low);
+        let (low, lost) = two_sum(low, lost);
+        match Number::finite(lost) {
+            Some(lost) => {
+                (self.high, self.low) = (high, low);
+                if lost.magnitude != 0 {
+                    self.rest.get_or_insert_default().finite.add(lost);
+                }
+            }
+            None => self.rest.get_or_insert_default().finite.add(number),
+        }
+    }
+
+    /// Adds many values, several times faster than one by one.
+    pub fn add_all(&mut self, values: &[f64]) {
+        let (blocks, tail) = values.split_at(values.len() - values.len() % block::LANES);
+        let mut ceiling = block::ceiling_for(blocks.first().copied().unwrap_or_default());
+        for values in blocks.chunks(block::LEN) {
+            let parts = block::sum(values, &mut ceiling);
+            parts.as_ref().map_or(values, |parts| parts).iter().for_each(|&value| self.add(value));
+        }
+        tail.iter().for_each(|&value| self.add(value));
+    }
+
+    /// Adds all that was added to `other`.
+    #[inline]
+    pub fn merge(&mut self, other: &Self) {
+        self.add(other.high);
+        self.add(other.low);
+        if let Some(other) = &other.rest {
+            let rest = self.rest.get_or_insert_default();
+            rest.finite.merge(&other.finite);
+            rest.special += other.special;
+        }
+    }
+
+    /// The double nearest to the sum, with ties to even. A sum of zero is 0, never -0.
+    ///
+    /// It is NaN if a NaN or both infinities were added, and infinite if one infinity was, or if
+    /// the sum itself is out of range. Being out of range on the way does no harm.
+    pub fn value(&self) -> f64 {
+        if self.rest.is_none() { self.high + self.low } else { self.mean(1) }
+    }
+
+    /// The double nearest to the exact sum divided by `count`, which is not zero.
+    pub fn mean(&self, count: u64) -> f64 {
+        let (high, low) = two_sum(self.high, self.low);
+        match (&self.rest, Number::finite(high), Number::finite(low)) {
+            (Some(rest), ..) if rest.special != 0.0 => canonical(rest.special),
+            (None, Some(high), Some(low)) => divide_pair(high, low, count),
+            _ => self.exact().over(&Dyadic::whole(count)),
+        }
+    }
+
+    fn exact(&self) -> Dyadic {
+        let mut total = self.rest.as_ref().map(|rest| rest.finite.clone()).unwrap_or_default();
+        [self.high, self.low].into_iter().filter_map(Number::finite).for_each(|x| total.add(x));
+        total.value()
+    }
+
+    /// The memory that it holds besides its own size.
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        self.rest.as_ref().map_or(0, |rest| size_of::<Rest>() + rest.finite.heap_bytes())
+    }
+}
+
+/// `(high + low) / count` without allocating, where `low` is at most half of `high`'s last bit.
+fn divide_pair(high: Number, low: Number, count: u64) -> f64 {
+    const ROOM: i32 = 73;
+    let exponent = high.exponent - ROOM;
+    let low_integer =
+        i128::from(low.magnitude) * if low.negative == high.negative { 1 } else { -1 };
+    // A shift to the right rounds down whatever the sign, so what it drops is a small excess.
+    let (aligned, dropped) = match low.exponent - exponent {
+        left @ 0.. => (low_integer << left, false),
+        right => {
+            let right = (-right).min(64);
+            (low_integer >> right, low_integer & ((1 << right) - 1) != 0)
+        }
+    };
+    let total = ((i128::from(high.magnitude) << ROOM) + aligned) as u128;
+    let quotient = total / u128::from(count);
+    let inexact = dropped || quotient * u128::from(count) != total;
+    let magnitude = round(quotient, inexact, exponent.into());
+    if high.negative { -magnitude } else { magnitude }
+}
+
+/// The double nearest to `total / count`, for the mean of integers. The count is not zero.
+pub fn quotient(total: i128, count: u64) -> f64 {
+    const EXACT: u64 = 1 << 53;
+    if total.unsigned_abs() <= EXACT.into() && count <= EXACT {
+        total as f64 / count as f64
+    } else {
+        Dyadic::whole(total).over(&Dyadic::whole(count))
+    }
+}

@@ -1,0 +1,248 @@
+//! Holds every result against arithmetic on big rationals, which shares no code with the crate.
+
+use num_rational::BigRational;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trefoil_exact::{Comoments, Divisor, Moments, Sketch, Sum, canonical, quotient, rank, unrank};
+
+fn exact(value: f64) -> BigRational {
+    BigRational::from_float(value).unwrap()
+}
+
+fn whole(value: impl Into<num_bigint::BigInt>) -> BigRational {
+    BigRational::from_integer(value.into())
+}
+
+/// Adds in units of the least double, since reducing a fraction at every step is slow.
+fn total(values: &[f64]) -> BigRational {
+    let units = |x: BigRational| x.numer() << (1075 - x.denom().bits());
+    let sum = values.iter().map(|&value| units(exact(value))).sum();
+    BigRational::new(sum, num_bigint::BigInt::from(1) << 1074)
+}
+
+/// Whether `got` is the double nearest to the number whose image under `map` is `want`.
+fn is_nearest_under(got: f64, want: &BigRational, map: fn(BigRational) -> BigRational) -> bool {
+    let beyond = exact(f64::MAX) + exact(2f64.powi(971));
+    let value = |x: f64| if x.is_finite() { exact(x) } else { &beyond * exact(x.signum()) };
+    let edge = |neighbour: f64| map((value(got) + value(neighbour)) / whole(2));
+    let (low, high) = (edge(got.next_down()), edge(got.next_up()));
+    let even = got.to_bits().is_multiple_of(2);
+    let above_low = got == f64::NEG_INFINITY || low < *want || (even && low == *want);
+    let below_high = got == f64::INFINITY || *want < high || (even && high == *want);
+    !got.is_nan() && above_low && below_high
+}
+
+fn is_nearest(got: f64, want: &BigRational) -> bool {
+    is_nearest_under(got, want, |x| x)
+}
+
+fn signed_square(x: BigRational) -> BigRational {
+    if x < whole(0) { -(&x * &x) } else { &x * &x }
+}
+
+fn shipped<T: Serialize + DeserializeOwned>(state: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(state).unwrap()).unwrap()
+}
+
+/// Any sign and mantissa, with an exponent field in `fields`.
+fn doubles(fields: std::ops::RangeInclusive<u64>) -> impl Strategy<Value = f64> + Clone {
+    let mantissa = prop_oneof![4 => 0..1u64 << 52, 1 => Just(0), 1 => Just((1 << 52) - 1)];
+    (0..2u64, fields, mantissa).prop_map(|(s, e, m)| f64::from_bits(s << 63 | e << 52 | m))
+}
+
+/// Lists that stress each path: readings, any bits, the ends of the range, and narrow bands of
+/// magnitudes on either side of what one block can hold.
+fn lists(most: usize) -> impl Strategy<Value = Vec<f64>> {
+    let band =
+        (0..2000u64, 0..46u64, any::<bool>()).prop_flat_map(move |(low, width, positive)| {
+            let values = prop_oneof![doubles(low..=low), doubles(low + width..=low + width)];
+            vec(values.prop_map(move |x| if positive { x.abs() } else { x }), 1..most)
+        });
+    prop_oneof![
+        1 => vec((-99_999..999_999).prop_map(|n| f64::from(n) / 100.0), 1..most),
+        1 => vec((0..4).prop_map(|n| 1e15 + f64::from(n)), 1..most),
+        1 => vec(doubles(0..=2046), 1..most),
+        1 => vec(doubles(0..=3), 1..most),
+        1 => vec(doubles(2040..=2046), 1..most),
+        3 => band,
+    ]
+}
+
+fn sum_of(values: &[f64]) -> Sum {
+    let mut sum = Sum::default();
+    sum.add_all(values);
+    sum
+}
+
+proptest! {
+    #[test]
+    fn sums_and_means_are_rounded_once_however_they_were_added(
+        values in prop_oneof![lists(5), lists(2500)],
+        piece in 1..300usize,
+        count in prop_oneof![1..1000u64, 1..u64::MAX],
+    ) {
+        let mut one_by_one = Sum::default();
+        values.iter().rev().for_each(|&value| one_by_one.add(value));
+        let mut merged = Sum::default();
+        values.chunks(piece).for_each(|piece| merged.merge(&shipped(&sum_of(piece))));
+        let want = total(&values);
+        for sum in [sum_of(&values), one_by_one, merged] {
+            prop_assert!(is_nearest(sum.value(), &want));
+            prop_assert!(is_nearest(sum.mean(count), &(&want / whole(count))));
+        }
+    }
+
+    #[test]
+    fn what_is_left_after_everything_else_cancels_is_exact(
+        values in lists(2500),
+        left in doubles(0..=2046),
+    ) {
+        let mut sum = sum_of(&values);
+        sum.add(left);
+        values.iter().for_each(|value| sum.add(-value));
+        prop_assert_eq!(sum.value().to_bits(), canonical(left).to_bits());
+    }
+
+    #[test]
+    fn means_of_integers_are_rounded_once(total: i128, cut in 0..127u32, count in 1..u64::MAX) {
+        let (total, count) = (total >> cut, (count >> (cut / 2)).max(1));
+        prop_assert!(is_nearest(quotient(total, count), &(whole(total) / whole(count))));
+    }
+
+    #[test]
+    fn statistics_match_their_definitions(xs in lists(7), ys in lists(7), piece in 1..4usize) {
+        let pairs: Vec<(f64, f64)> = xs.into_iter().zip(ys).collect();
+        let mut got = Comoments::default();
+        for piece in pairs.chunks(piece).rev() {
+            let mut part = Comoments::default();
+            piece.iter().for_each(|&(x, y)| part.add(x, y));
+            got.merge(&shipped(&part));
+        }
+
+        let n = whole(pairs.len());
+        let (xs, ys): (Vec<f64>, Vec<f64>) = pairs.iter().copied().unzip();
+        let (mean_x, mean_y) = (total(&xs) / &n, total(&ys) / &n);
+        let dx: Vec<_> = xs.iter().map(|&x| exact(x) - &mean_x).collect();
+        let dy: Vec<_> = ys.iter().map(|&y| exact(y) - &mean_y).collect();
+        let dot = |a: &[BigRational], b: &[BigRational]| -> BigRational {
+            a.iter().zip(b).map(|(a, b)| a * b).sum()
+        };
+        let (sxx, syy, sxy) = (dot(&dx, &dx), dot(&dy, &dy), dot(&dx, &dy));
+
+        prop_assert!(is_nearest(got.x().mean().unwrap(), &mean_x));
+        prop_assert!(is_nearest(got.y().variance(Divisor::One).unwrap(), &syy));
+        prop_assert!(is_nearest(got.covariance(Divisor::Population).unwrap(), &(&sxy / &n)));
+        let deviation = got.x().deviation(Divisor::Population).unwrap();
+        prop_assert!(is_nearest_under(deviation, &(&sxx / &n), signed_square));
+        if sxx == whole(0) {
+            prop_assert_eq!([got.slope(), got.intercept(), got.correlation()], [None; 3]);
+            return Ok(());
+        }
+        let sample = got.x().variance(Divisor::Sample).unwrap();
+        prop_assert!(is_nearest(sample, &(&sxx / (n - whole(1)))));
+        let slope = &sxy / &sxx;
+        prop_assert!(is_nearest(got.slope().unwrap(), &slope));
+        prop_assert!(is_nearest(got.intercept().unwrap(), &(mean_y - slope * mean_x)));
+        if syy != whole(0) {
+            let spreads = sxx * syy;
+            prop_assert!(is_nearest(got.r_squared().unwrap(), &(&sxy * &sxy / &spreads)));
+            let square = signed_square(sxy) / spreads;
+            prop_assert!(is_nearest_under(got.correlation().unwrap(), &square, signed_square));
+        }
+    }
+
+    #[test]
+    fn ranks_sort_as_doubles_do_with_nans_last(a: u64, b: u64, nan: bool) {
+        let a = f64::from_bits(if nan { a | 0x7ff8 << 48 } else { a });
+        let b = f64::from_bits(b);
+        prop_assert_eq!(unrank(rank(a)).to_bits(), a.to_bits());
+        prop_assert!(!(b < a || (a.is_nan() && !b.is_nan())) || rank(b) < rank(a));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn a_sketch_ignores_order_and_grouping(mut values in lists(8000), piece in 1..5000usize) {
+        values.extend([f64::NAN, -f64::NAN, f64::INFINITY, f64::NEG_INFINITY, -0.0]);
+        let straight = sketch_of(&values);
+        values.sort_by(f64::total_cmp);
+        let mut merged = Sketch::default();
+        values.chunks(piece).for_each(|piece| merged.merge(&shipped(&sketch_of(piece))));
+        for fraction in [0.0, 0.01, 0.333, 0.5, 0.99, 1.0] {
+            let bits = |sketch: &Sketch| sketch.percentile(fraction).map(f64::to_bits);
+            prop_assert_eq!(bits(&straight), bits(&merged));
+        }
+    }
+}
+
+fn sketch_of(values: &[f64]) -> Sketch {
+    let mut sketch = Sketch::default();
+    values.iter().for_each(|&value| sketch.add(value));
+    sketch
+}
+
+#[test]
+fn a_sketch_is_close_whether_the_range_is_narrow_or_wide() {
+    let narrow: fn(f64) -> f64 = |x| 49.9 + 0.2 * x * x;
+    for (curve, tolerance) in [(narrow, 1e-5), (|x| (20.0 * x).exp(), 1e-2)] {
+        let values: Vec<f64> = (0..=100_000).map(|i| curve(f64::from(i) / 1e5)).collect();
+        let sketch = sketch_of(&values);
+        assert!(sketch.heap_bytes() <= 128 << 10);
+        for fraction in [0.0, 0.001, 0.25, 0.5, 0.99, 1.0] {
+            let error = sketch.percentile(fraction).unwrap() / curve(fraction) - 1.0;
+            assert!(error.abs() < tolerance, "{fraction}: {error}");
+        }
+    }
+}
+
+#[test]
+fn sums_at_the_edges_have_one_outcome() {
+    let (max, inf, half) = (f64::MAX, f64::INFINITY, f64::EPSILON / 2.0);
+    let cases: [(&[f64], f64); 9] = [
+        (&[1e100, 1.0, -1e100], 1.0),
+        (&[-0.0, -0.0], 0.0),
+        (&[max, max, -max], max),
+        (&[max, max], inf),
+        (&[max, max, -inf], -inf),
+        (&[inf, 1.0, -inf], f64::NAN),
+        (&[-f64::NAN, inf], f64::NAN),
+        (&[1.0, half], 1.0),
+        (&[1.0, half, 5e-324], 1.0 + f64::EPSILON),
+    ];
+    for (values, want) in cases {
+        let padded = [values, &[0.0; 64]].concat();
+        let reversed: Vec<f64> = values.iter().rev().copied().collect();
+        for values in [values, &padded, &reversed] {
+            assert_eq!(sum_of(values).value().to_bits(), want.to_bits(), "{values:?}");
+        }
+    }
+    assert_eq!(sum_of(&[max, max]).mean(2), max);
+}
+
+#[test]
+fn a_sum_of_a_million_readings_stays_off_the_heap() {
+    let mut sum = Sum::default();
+    (0..1_000_000u64).for_each(|i| sum.add((i * 7919 % 500_000) as f64 / 100.0));
+    assert_eq!((size_of::<Sum>(), sum.heap_bytes()), (24, 0));
+}
+
+#[test]
+fn integers_beyond_a_doubles_precision_keep_their_spread() {
+    let mut moments = Moments::default();
+    [i64::MAX - 2, i64::MAX - 1, i64::MAX].into_iter().for_each(|x| moments.add(x));
+    assert_eq!(moments.variance(Divisor::Sample), Some(1.0));
+}
+
+#[test]
+fn too_few_values_give_nothing_and_an_infinity_gives_nan() {
+    let mut moments = Moments::default();
+    assert_eq!(moments.variance(Divisor::Population), None);
+    moments.add(f64::INFINITY);
+    assert_eq!(moments.variance(Divisor::Sample), None);
+    assert_eq!(moments.mean(), Some(f64::INFINITY));
+    assert!(moments.deviation(Divisor::Population).unwrap().is_nan());
+}
