@@ -1,10 +1,43 @@
 //! Trefoil's SQL: the functions and rewrites that make an answer independent of row order.
+//!
+//! Replicas hold the same rows in different orders, and threads deliver them in any order. An
+//! ordinary engine lets that show in two ways. It rounds as it adds, and when rows tie it keeps the
+//! one that came first. So the aggregates here are exact (`aggregate`), and every plan is rewritten
+//! until no tie is left (`rewrite`). Plans keep to DataFusion's own nodes, and to functions that
+//! any node finds by name. `docs/sql.md` has the rules as users see them.
+
+mod aggregate;
+mod rewrite;
+mod scalar;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
 
 use datafusion::execution::SessionStateBuilder;
 
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
 ///
 /// Every session state, on gateways and on the replicas that work for them, must come from here.
-pub fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
+/// Give the builder its configuration first.
+pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
+    // Of two functions with one name, the later is kept.
+    builder.aggregate_functions().get_or_insert_default().extend(aggregate::all());
+    let scalars = builder.scalar_functions().get_or_insert_default();
+    // These say where a row is stored.
+    scalars.retain(|function| !["file_row_index", "input_file_name"].contains(&function.name()));
+    scalars.extend(scalar::all());
+
+    builder.analyzer().get_or_insert_default().rules.push(Arc::new(rewrite::OneAnswer));
+    rewrite::guard(&mut builder.optimizer().get_or_insert_default().rules);
+    // It drops groups as it goes, by comparisons of its own, and keeps the first of equals.
+    let physical = builder.physical_optimizers().get_or_insert_default();
+    physical.rules.retain(|rule| rule.name() != "LimitAggregation");
+
+    let options = builder.config().get_or_insert_default().options_mut();
+    // It skips rows that seem not to beat the running min or max, by another order than ours.
+    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    // A LIMIT on a sorted subquery takes the subquery's first rows, as it does in PostgreSQL.
+    options.sql_parser.enable_subquery_sort_elimination = false;
     builder
 }

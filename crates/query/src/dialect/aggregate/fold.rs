@@ -1,0 +1,270 @@
+//! Runs an order-blind aggregate in each of the ways that DataFusion asks for.
+//!
+//! An aggregate is written once, as a [`Fold`]: a state, and how to add a row to it, merge two of
+//! them and finish. From that come the accumulators for one group, for many groups and for sliding
+//! window frames. A state travels between nodes, and spills, as one `LargeBinary` value in
+//! postcard's encoding.
+
+use std::fmt::Debug;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, LargeBinaryBuilder};
+use arrow::buffer::NullBuffer;
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err};
+use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::sliding::Sliding;
+
+/// An aggregate whose result depends on which rows it was given, and never on their order.
+pub trait Fold: Debug + Send + Sync + 'static {
+    /// What is kept for a group. The default is that of no rows.
+    type State: Clone + Debug + Default + Send + Sync + Serialize + DeserializeOwned;
+    /// A batch's arguments, ready to be read row by row.
+    type Rows;
+    /// Whether a state grows with the rows that are added to it.
+    const GROWS: bool = false;
+
+    fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows>;
+
+    /// Marks the rows that the aggregate passes over.
+    fn nulls(&self, args: &[ArrayRef]) -> Option<NullBuffer> {
+        args[0].logical_nulls()
+    }
+
+    fn add(&self, state: &mut Self::State, rows: &Self::Rows, row: usize);
+
+    /// Adds neighbouring rows, for aggregates that can do better than one at a time.
+    fn add_run(&self, state: &mut Self::State, rows: &Self::Rows, run: Range<usize>) {
+        run.for_each(|row| self.add(state, rows, row));
+    }
+
+    fn merge(&self, state: &mut Self::State, other: &Self::State);
+
+    /// One result for each state. A state may be rearranged, but must stay usable.
+    fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef>;
+
+    /// The memory that a state holds besides its own size. It is asked twice for every row.
+    fn heap_bytes(_state: &Self::State) -> usize {
+        0
+    }
+}
+
+/// A [`Fold`] whose types are hidden.
+pub trait Accumulators: Debug + Send + Sync {
+    fn single(self: Arc<Self>) -> Box<dyn Accumulator>;
+    fn grouped(self: Arc<Self>) -> Box<dyn GroupsAccumulator>;
+    fn sliding(self: Arc<Self>) -> Box<dyn Accumulator>;
+}
+
+impl<F: Fold> Accumulators for F {
+    fn single(self: Arc<Self>) -> Box<dyn Accumulator> {
+        Box::new(Single { fold: self, state: [F::State::default()] })
+    }
+
+    fn grouped(self: Arc<Self>) -> Box<dyn GroupsAccumulator> {
+        Box::new(Grouped { fold: self, states: Vec::new(), heap_bytes: 0 })
+    }
+
+    fn sliding(self: Arc<Self>) -> Box<dyn Accumulator> {
+        Box::new(Sliding::new(self))
+    }
+}
+
+#[derive(Debug)]
+struct Single<F: Fold> {
+    fold: Arc<F>,
+    state: [F::State; 1],
+}
+
+impl<F: Fold> Accumulator for Single<F> {
+    fn update_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
+        let rows = self.fold.read(args)?;
+        for_each_stretch(self.fold.nulls(args), args[0].len(), |stretch| {
+            self.fold.add_run(&mut self.state[0], &rows, stretch);
+        });
+        Ok(())
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        for other in decode(&states[0]) {
+            self.fold.merge(&mut self.state[0], &other?);
+        }
+        Ok(())
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        Ok(vec![ScalarValue::try_from_array(&encode(self.state.iter())?, 0)?])
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        ScalarValue::try_from_array(&self.fold.finish(&mut self.state)?, 0)
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Self>() + F::heap_bytes(&self.state[0])
+    }
+}
+
+struct Grouped<F: Fold> {
+    fold: Arc<F>,
+    states: Vec<F::State>,
+    /// The sum of [`Fold::heap_bytes`] over the states.
+    heap_bytes: usize,
+}
+
+/// Rows come sorted, so a group's rows often come together. They are looked for this many at a time.
+const STRIDE: usize = 16;
+
+impl<F: Fold> Grouped<F> {
+    fn add_stretch(&mut self, rows: &F::Rows, groups: &[usize], stretch: Range<usize>) {
+        let (fold, states, mut heap_bytes) = (&*self.fold, &mut self.states[..], self.heap_bytes);
+        let mut start = stretch.start;
+        while start < stretch.end {
+            let ahead = &groups[start..stretch.end];
+            let run = run_length(ahead);
+            if run > 0 {
+                tracked::<F>(&mut heap_bytes, &mut states[ahead[0]], |state| {
+                    fold.add_run(state, rows, start..start + run);
+                });
+                start += run;
+                continue;
+            }
+            for &group in ahead.iter().take(STRIDE) {
+                tracked::<F>(&mut heap_bytes, &mut states[group], |state| {
+                    fold.add(state, rows, start);
+                });
+                start += 1;
+            }
+        }
+        self.heap_bytes = heap_bytes;
+    }
+
+    fn take(&mut self, emit_to: EmitTo) -> Vec<F::State> {
+        let states = emit_to.take_needed(&mut self.states);
+        self.heap_bytes -= states.iter().map(F::heap_bytes).sum::<usize>();
+        states
+    }
+}
+
+/// How many rows at the front are all of one group, counting only whole strides.
+#[inline]
+fn run_length(groups: &[usize]) -> usize {
+    let first = groups[0];
+    let uniform = |stride: &&[usize; STRIDE]| {
+        stride[STRIDE - 1] == first
+            && stride.iter().fold(0, |any, group| any | (group ^ first)) == 0
+    };
+    groups.as_chunks::<STRIDE>().0.iter().take_while(uniform).count() * STRIDE
+}
+
+/// Changes a state, and keeps `heap_bytes` up to date with it.
+#[inline(always)]
+fn tracked<F: Fold>(
+    heap_bytes: &mut usize,
+    state: &mut F::State,
+    change: impl FnOnce(&mut F::State),
+) {
+    let before = F::heap_bytes(state);
+    change(state);
+    *heap_bytes = *heap_bytes + F::heap_bytes(state) - before;
+}
+
+impl<F: Fold> GroupsAccumulator for Grouped<F> {
+    fn update_batch(
+        &mut self,
+        args: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        self.states.resize_with(group_count, Default::default);
+        let rows = self.fold.read(args)?;
+        for_each_stretch(wanted(self.fold.nulls(args), filter), groups.len(), |stretch| {
+            self.add_stretch(&rows, groups, stretch);
+        });
+        Ok(())
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
+        self.states.resize_with(count, Default::default);
+        for (other, &group) in decode(&states[0]).zip(groups) {
+            let other = other?;
+            tracked::<F>(&mut self.heap_bytes, &mut self.states[group], |state| {
+                self.fold.merge(state, &other);
+            });
+        }
+        Ok(())
+    }
+
+    fn convert_to_state(
+        &self,
+        args: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+    ) -> Result<Vec<ArrayRef>> {
+        let wanted = wanted(self.fold.nulls(args), filter);
+        Ok(vec![encode(row_states(&*self.fold, args, wanted)?)?])
+    }
+
+    fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        Ok(vec![encode(self.take(emit_to).into_iter())?])
+    }
+
+    fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        let mut states = self.take(emit_to);
+        self.fold.finish(&mut states)
+    }
+
+    fn size(&self) -> usize {
+        self.states.capacity() * size_of::<F::State>() + self.heap_bytes
+    }
+}
+
+/// A state for each row: of that row alone if it is wanted, and otherwise of no rows.
+pub fn row_states<F: Fold>(
+    fold: &F,
+    args: &[ArrayRef],
+    wanted: Option<NullBuffer>,
+) -> Result<impl ExactSizeIterator<Item = F::State>> {
+    let rows = fold.read(args)?;
+    Ok((0..args[0].len()).map(move |row| {
+        let mut state = F::State::default();
+        if wanted.as_ref().is_none_or(|wanted| wanted.is_valid(row)) {
+            fold.add(&mut state, &rows, row);
+        }
+        state
+    }))
+}
+
+/// The rows that are not null, and for which a `FILTER` clause is true.
+fn wanted(nulls: Option<NullBuffer>, filter: Option<&BooleanArray>) -> Option<NullBuffer> {
+    let Some(filter) = filter else { return nulls };
+    let passed = NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls());
+    NullBuffer::union(nulls.as_ref(), passed.as_ref())
+}
+
+fn for_each_stretch(wanted: Option<NullBuffer>, len: usize, mut visit: impl FnMut(Range<usize>)) {
+    match wanted {
+        None => visit(0..len),
+        Some(wanted) => wanted.valid_slices().for_each(|(start, end)| visit(start..end)),
+    }
+}
+
+fn encode<S: Serialize>(states: impl ExactSizeIterator<Item = S>) -> Result<ArrayRef> {
+    let mut column = LargeBinaryBuilder::with_capacity(states.len(), states.len() * 20);
+    for state in states {
+        postcard::to_io(&state, &mut column)
+            .map_err(|error| exec_datafusion_err!("cannot encode an aggregate's state: {error}"))?;
+        column.append_value([]);
+    }
+    Ok(Arc::new(column.finish()))
+}
+
+fn decode<S: DeserializeOwned>(column: &ArrayRef) -> impl Iterator<Item = Result<S>> {
+    column.as_binary::<i64>().iter().map(|bytes| {
+        postcard::from_bytes(bytes.unwrap_or_default())
+            .map_err(|error| exec_datafusion_err!("cannot decode an aggregate's state: {error}"))
+    })
+}

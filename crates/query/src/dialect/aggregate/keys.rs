@@ -1,0 +1,144 @@
+//! Values of any type as keys that sort as the dialect sorts them, and that give the values back.
+
+use std::cmp::Ordering;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, new_null_array};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use arrow::row::{RowConverter, Rows, SortField};
+use datafusion::common::Result;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trefoil_exact::{rank, unrank};
+
+/// Turns one type's values into keys and back. Equal keys are equal values, bit for bit.
+pub trait Keys: Debug + Send + Sync + 'static {
+    type Key: Clone + Debug + Ord + Send + Sync + Serialize + DeserializeOwned;
+    type Column;
+
+    fn read(&self, array: &ArrayRef) -> Result<Self::Column>;
+
+    /// The key of a row that is not null.
+    fn key(column: &Self::Column, row: usize) -> Self::Key;
+
+    #[inline]
+    fn compare(column: &Self::Column, row: usize, key: &Self::Key) -> Ordering {
+        Self::key(column, row).cmp(key)
+    }
+
+    fn values<'a>(&self, keys: impl Iterator<Item = Option<&'a Self::Key>>) -> Result<ArrayRef>;
+
+    #[inline]
+    fn heap_bytes(_key: &Self::Key) -> usize {
+        0
+    }
+}
+
+/// Evaluates `$body` with `$keys` bound to the quickest [`Keys`] for a type.
+macro_rules! with_keys {
+    ($data_type:expr, |$keys:ident| $body:expr) => {{
+        use arrow::datatypes::DataType;
+        use $crate::dialect::aggregate::keys::{Bytes, Floats, Words};
+        let data_type: DataType = $data_type.clone();
+        if data_type.is_floating() {
+            let $keys = Floats(data_type);
+            $body
+        } else if data_type.is_signed_integer() || matches!(data_type, DataType::Timestamp(..)) {
+            let $keys = Words(data_type);
+            $body
+        } else {
+            let $keys = Bytes::new(data_type)?;
+            $body
+        }
+    }};
+}
+pub(super) use with_keys;
+
+/// Floating-point numbers, by their [`rank`].
+#[derive(Debug)]
+pub struct Floats(pub DataType);
+
+impl Keys for Floats {
+    type Key = i64;
+    type Column = ScalarBuffer<f64>;
+
+    fn read(&self, array: &ArrayRef) -> Result<Self::Column> {
+        Ok(cast(array, &DataType::Float64)?.as_primitive::<Float64Type>().values().clone())
+    }
+
+    #[inline]
+    fn key(column: &Self::Column, row: usize) -> i64 {
+        rank(column[row])
+    }
+
+    fn values<'a>(&self, keys: impl Iterator<Item = Option<&'a i64>>) -> Result<ArrayRef> {
+        Ok(cast(&keys.map(|key| key.copied().map(unrank)).collect::<Float64Array>(), &self.0)?)
+    }
+}
+
+/// Signed integers and times, as themselves.
+#[derive(Debug)]
+pub struct Words(pub DataType);
+
+impl Keys for Words {
+    type Key = i64;
+    type Column = ScalarBuffer<i64>;
+
+    fn read(&self, array: &ArrayRef) -> Result<Self::Column> {
+        Ok(cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().values().clone())
+    }
+
+    #[inline]
+    fn key(column: &Self::Column, row: usize) -> i64 {
+        column[row]
+    }
+
+    fn values<'a>(&self, keys: impl Iterator<Item = Option<&'a i64>>) -> Result<ArrayRef> {
+        Ok(cast(&keys.map(|key| key.copied()).collect::<Int64Array>(), &self.0)?)
+    }
+}
+
+/// Anything else, in Arrow's row format.
+#[derive(Debug)]
+pub struct Bytes {
+    converter: RowConverter,
+    null: Rows,
+}
+
+impl Bytes {
+    pub fn new(data_type: DataType) -> Result<Self> {
+        let null = new_null_array(&data_type, 1);
+        let converter = RowConverter::new(vec![SortField::new(data_type)])?;
+        Ok(Self { null: converter.convert_columns(&[null])?, converter })
+    }
+}
+
+impl Keys for Bytes {
+    type Key = Box<[u8]>;
+    type Column = Rows;
+
+    fn read(&self, array: &ArrayRef) -> Result<Rows> {
+        Ok(self.converter.convert_columns(&[Arc::clone(array)])?)
+    }
+
+    fn key(column: &Rows, row: usize) -> Self::Key {
+        column.row(row).data().into()
+    }
+
+    fn compare(column: &Rows, row: usize, key: &Self::Key) -> Ordering {
+        column.row(row).data().cmp(key)
+    }
+
+    fn values<'a>(&self, keys: impl Iterator<Item = Option<&'a Self::Key>>) -> Result<ArrayRef> {
+        let parser = self.converter.parser();
+        let rows = keys.map(|key| key.map_or(self.null.row(0), |key| parser.parse(key)));
+        Ok(self.converter.convert_rows(rows)?.remove(0))
+    }
+
+    fn heap_bytes(key: &Self::Key) -> usize {
+        key.len()
+    }
+}

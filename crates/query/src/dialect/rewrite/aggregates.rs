@@ -1,0 +1,90 @@
+//! `GROUP BY` and `DISTINCT ON`, and the aggregates that see their rows in an order.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result};
+use datafusion::functions_aggregate::first_last::first_value;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{
+    Aggregate, DistinctOn, Expr, LogicalPlan, Projection, Sort, SortExpr, col,
+};
+
+use super::{bare, floats, keeping_name, keys, unaliased};
+use crate::dialect::aggregate::NTH;
+
+/// The aggregates that give one answer once their `ORDER BY` leaves no tie.
+pub const ORDERED: [&str; 5] =
+    ["array_agg", "string_agg", "first_value", "last_value", "nth_value"];
+
+pub fn aggregate(mut aggregate: Aggregate) -> Result<LogicalPlan> {
+    let schema = aggregate.input.schema();
+    let group = |key| floats::canonical_column(key, schema);
+    aggregate.group_expr = (aggregate.group_expr.into_iter())
+        .map(|key| match key {
+            Expr::GroupingSet(_) => key.map_children(|key| group(key).map(Transformed::yes)).data(),
+            _ => group(key),
+        })
+        .collect::<Result<_>>()?;
+    for expr in &mut aggregate.aggr_expr {
+        if let Expr::AggregateFunction(call) = bare(expr)
+            && (call.params.distinct || ORDERED.contains(&call.func.name()))
+        {
+            let settled = Expr::AggregateFunction(settle(call.clone(), schema)?);
+            *expr = keeping_name(std::mem::take(expr), |_| Ok(settled))?;
+        }
+    }
+    Ok(LogicalPlan::Aggregate(aggregate))
+}
+
+fn settle(mut call: AggregateFunction, schema: &DFSchema) -> Result<AggregateFunction> {
+    // The planner turns `(array_agg(x))[n]` into its own `nth_value`, whatever is registered.
+    if call.func.name() == NTH.name() {
+        call.func = Arc::clone(&NTH);
+    }
+    let params = &mut call.params;
+    if params.distinct {
+        for arg in &mut params.args {
+            *arg = floats::canonical(std::mem::take(arg), schema)?;
+        }
+    }
+    if ORDERED.contains(&call.func.name()) {
+        params.order_by = keys::canonical(std::mem::take(&mut params.order_by), schema)?;
+        keys::break_ties(&mut params.order_by, params.args.first().cloned(), schema)?;
+    }
+    Ok(call)
+}
+
+/// Takes each column from the first row of its group. All go by one order, which leaves no tie
+/// between rows that differ in any of them, so they all come from the same row.
+pub fn distinct_on(distinct: DistinctOn) -> Result<LogicalPlan> {
+    let DistinctOn { on_expr, select_expr, sort_expr, input, schema: output } = distinct;
+    let schema = input.schema();
+    let group_name = |index: usize| format!("__distinct_on_{index}");
+    let value_name = |index: usize| format!("__distinct_value_{index}");
+
+    // The planner has checked that an ORDER BY starts with the expressions of the ON.
+    let mut outer = sort_expr.unwrap_or_default();
+    let mut order = keys::canonical(outer.split_off(on_expr.len().min(outer.len())), schema)?;
+    let on_expr: Vec<Expr> = on_expr.into_iter().map(unaliased).collect();
+    let select_expr: Vec<Expr> = select_expr.into_iter().map(unaliased).collect();
+    keys::break_ties(&mut order, select_expr.iter().cloned(), schema)?;
+    order.retain(|key| !on_expr.contains(&key.expr));
+
+    let groups = (on_expr.into_iter().enumerate())
+        .map(|(index, key)| Ok(floats::canonical(key, schema)?.alias(group_name(index))))
+        .collect::<Result<_>>()?;
+    let values = (select_expr.into_iter().enumerate())
+        .map(|(index, value)| first_value(value, order.clone()).alias(value_name(index)))
+        .collect();
+    let mut plan = LogicalPlan::Aggregate(Aggregate::try_new(input, groups, values)?);
+    if !outer.is_empty() {
+        let by_group = |(index, key): (usize, &SortExpr)| key.with_expr(col(group_name(index)));
+        let expr = outer.iter().enumerate().map(by_group).collect();
+        plan = LogicalPlan::Sort(Sort { expr, input: Arc::new(plan), fetch: None });
+    }
+    let columns = output.iter().enumerate().map(|(index, (qualifier, field))| {
+        col(value_name(index)).alias_qualified(qualifier.cloned(), field.name())
+    });
+    Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), Arc::new(plan))?))
+}

@@ -1,0 +1,103 @@
+//! Makes floats compare as in PostgreSQL: -0 equals 0, and all NaNs are equal and above infinity.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, JoinConstraint, Result, ScalarValue};
+use datafusion::logical_expr::{
+    BinaryExpr, Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection,
+};
+
+use super::keeping_name;
+use crate::dialect::scalar::epoch::EPOCH_BUCKET;
+use crate::dialect::scalar::float::CANONICAL;
+
+/// Whether an expression is a float, and could be -0 or an unusual NaN.
+pub fn is_raw(expr: &Expr, schema: &DFSchema) -> Result<bool> {
+    Ok(match expr {
+        Expr::Alias(alias) => is_raw(&alias.expr, schema)?,
+        Expr::Literal(ScalarValue::Float64(Some(value)), _) => {
+            trefoil_exact::canonical(*value).to_bits() != value.to_bits()
+        }
+        Expr::Cast(cast) => {
+            cast.field.data_type().is_floating() && !cast.expr.get_type(schema)?.is_integer()
+        }
+        Expr::ScalarFunction(call)
+            if [CANONICAL.name(), EPOCH_BUCKET.name(), "date_part"].contains(&call.name()) =>
+        {
+            false
+        }
+        _ => expr.get_type(schema)?.is_floating(),
+    })
+}
+
+/// An expression that has the same bits wherever SQL calls the values of this one equal.
+pub fn canonical(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    Ok(wrap(expr, schema)?.data)
+}
+
+fn wrap(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    Ok(match is_raw(&expr, schema)? {
+        true => Transformed::yes(CANONICAL.call(vec![expr])),
+        false => Transformed::no(expr),
+    })
+}
+
+/// As [`canonical`], for an expression that is one of a node's columns.
+pub fn canonical_column(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    match is_raw(&expr, schema)? {
+        true => keeping_name(expr, |expr| Ok(CANONICAL.call(vec![expr]))),
+        false => Ok(expr),
+    }
+}
+
+/// The same plan with every float column made canonical.
+pub fn canonical_columns(plan: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
+    let schema = plan.schema();
+    let has_floats = schema.fields().iter().any(|field| field.data_type().is_floating());
+    if !has_floats || matches!(*plan, LogicalPlan::Distinct(Distinct::All(_))) {
+        return Ok(plan);
+    }
+    let columns =
+        schema.columns().into_iter().map(|column| canonical_column(column.into(), schema));
+    let columns = columns.collect::<Result<_>>()?;
+    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, plan)?)))
+}
+
+/// Makes the operands canonical, if the expression is a comparison.
+pub fn comparison(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    use Operator::*;
+    let subquery = match &mut expr {
+        Expr::BinaryExpr(BinaryExpr {
+            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
+            ..
+        })
+        | Expr::Between(_)
+        | Expr::InList(_) => None,
+        Expr::InSubquery(test) => Some(&mut test.subquery.subquery),
+        Expr::SetComparison(test) => Some(&mut test.subquery.subquery),
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let mut transformed = false;
+    if let Some(subquery) = subquery {
+        *subquery = canonical_columns(Arc::clone(subquery))?;
+        transformed = true;
+    }
+    let mut result = expr.map_children(|operand| wrap(operand, schema))?;
+    result.transformed |= transformed;
+    Ok(result)
+}
+
+/// Makes the keys of `USING`, `INTERSECT` and `EXCEPT` canonical. Those of `ON` are comparisons.
+pub fn join(mut join: Join) -> Result<LogicalPlan> {
+    for (left, right) in &mut join.on {
+        for (key, side) in [(left, &join.left), (right, &join.right)] {
+            if is_raw(key, side.schema())? {
+                *key = CANONICAL.call(vec![key.clone()]);
+                // `USING` is for bare columns, and has done its work of resolving names.
+                join.join_constraint = JoinConstraint::On;
+            }
+        }
+    }
+    Ok(LogicalPlan::Join(join))
+}

@@ -1,0 +1,62 @@
+//! Keeps DataFusion's optimiser from undoing exactness, or bringing ties back.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
+use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+
+/// Limits the rules that could change an answer to the nodes where they cannot.
+pub fn guard(rules: &mut [Rule]) {
+    let guarded: [Rule; 2] = [
+        Arc::new(Guarded(SingleDistinctToGroupBy::new(), has_no_plain_sum)),
+        Arc::new(Guarded(EliminateDuplicatedExpr::new(), is_not_a_sort)),
+    ];
+    for rule in rules {
+        if let Some(guarded) = guarded.iter().find(|guarded| guarded.name() == rule.name()) {
+            *rule = Arc::clone(guarded);
+        }
+    }
+}
+
+/// The rule computes `count(DISTINCT x)` by grouping on `x` first, which is much quicker and can
+/// spill. But it turns a `sum(y)` in the same query into a sum of sums, each of them rounded.
+fn has_no_plain_sum(plan: &LogicalPlan) -> bool {
+    let survives = |expr: &Expr| {
+        matches!(expr, Expr::AggregateFunction(call)
+            if call.params.distinct || ["min", "max"].contains(&call.func.name()))
+    };
+    matches!(plan, LogicalPlan::Aggregate(aggregate) if aggregate.aggr_expr.iter().all(survives))
+}
+
+/// The rule drops sort keys that it believes earlier keys to determine. It goes on believing that
+/// after an `unnest` has made it false.
+fn is_not_a_sort(plan: &LogicalPlan) -> bool {
+    !matches!(plan, LogicalPlan::Sort(_))
+}
+
+#[derive(Debug)]
+struct Guarded<R>(R, fn(&LogicalPlan) -> bool);
+
+impl<R: OptimizerRule> OptimizerRule for Guarded<R> {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        if self.1(&plan) { self.0.rewrite(plan, config) } else { Ok(Transformed::no(plan)) }
+    }
+}
