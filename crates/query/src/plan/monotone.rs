@@ -104,7 +104,12 @@ impl Rising<'_> {
                 self.arithmetic_keeps_order(inner, *op, constant) && self.holds_for(inner)
             }
             Expr::ScalarFunction(call) => match (call.name(), call.args.as_slice()) {
-                ("floor" | "ceil" | "to_unixtime", [inner]) => self.holds_for(inner),
+                ("floor" | "ceil" | "to_unixtime" | "trefoil_canonical", [inner])
+                | ("trefoil_epoch_bucket", [inner, Expr::Literal(..)]) => self.holds_for(inner),
+                ("to_timestamp", [inner]) => {
+                    inner.get_type(self.schema).is_ok_and(|ty| ty.is_numeric())
+                        && self.holds_for(inner)
+                }
                 ("date_part", [Expr::Literal(part, _), inner]) => {
                     let part = part.try_as_str().flatten().unwrap_or_default();
                     part.eq_ignore_ascii_case("epoch") && self.holds_for(inner)

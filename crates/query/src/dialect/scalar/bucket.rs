@@ -94,7 +94,7 @@ impl Bucket {
             Some(null) if null.is_null() => return Ok(None),
             Some(other) => match other.try_as_str().flatten().map(str::parse) {
                 Some(Ok(zone)) => (Some(origin), Some(zone)),
-                _ => (origin_of(other, args)?, None),
+                _ => (origin_of(other, args.return_type())?, None),
             },
         };
         Ok(Some(Grid { width, origin: origin.ok_or_else(out_of_range)?, zone }))
@@ -107,15 +107,9 @@ fn micros(interval: IntervalMonthDayNano) -> Option<i64> {
     days.checked_add(interval.nanoseconds / 1000).filter(|_| interval.nanoseconds % 1000 == 0)
 }
 
-/// An origin without a zone is in the connection's zone, if the times have one.
-fn origin_of(origin: &ScalarValue, args: &ScalarFunctionArgs) -> Result<Option<i64>> {
-    let zone = match args.return_type() {
-        DataType::Timestamp(_, Some(zone)) => {
-            Some(args.config_options.execution.time_zone.as_deref().unwrap_or(zone).into())
-        }
-        _ => None,
-    };
-    Ok(match origin.cast_to(&DataType::Timestamp(TimeUnit::Microsecond, zone))? {
+/// An origin without a zone is in that of the times, which is the connection's.
+fn origin_of(origin: &ScalarValue, times: &DataType) -> Result<Option<i64>> {
+    Ok(match origin.cast_to(times)? {
         ScalarValue::TimestampMicrosecond(origin, _) => origin,
         _ => None,
     })

@@ -8,6 +8,7 @@ mod to_timestamp;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use datafusion::common::config::ConfigOptions;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{ColumnarValue, ScalarUDF};
 
@@ -16,7 +17,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     vec![
         Arc::new(bucket::Bucket::date_bin().into()),
         Arc::new(bucket::Bucket::time_bucket().into()),
-        Arc::new(to_timestamp::ToTimestamp::new().into()),
+        Arc::new(to_timestamp::ToTimestamp::new(&ConfigOptions::new()).into()),
         Arc::clone(&epoch::EPOCH_BUCKET),
         Arc::clone(&float::CANONICAL),
         Arc::clone(&float::RANK),

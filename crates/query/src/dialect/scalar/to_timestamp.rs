@@ -5,21 +5,25 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit, TimestampMicrosecondType};
+use datafusion::common::config::ConfigOptions;
 use datafusion::common::{Result, exec_err, plan_err};
 use datafusion::functions::datetime::to_timestamp::ToTimestampMicrosFunc;
 use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
 /// Takes seconds since 1970, or text and its formats.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct ToTimestamp {
+    /// The connection's.
+    zone: Arc<str>,
     signature: Signature,
 }
 
 impl ToTimestamp {
-    pub fn new() -> Self {
-        Self { signature: Signature::variadic_any(Volatility::Immutable) }
+    pub fn new(config: &ConfigOptions) -> Self {
+        let zone = config.execution.time_zone.as_deref().unwrap_or("+00:00").into();
+        Self { zone, signature: Signature::variadic_any(Volatility::Immutable) }
     }
 }
 
@@ -32,10 +36,14 @@ impl ScalarUDFImpl for ToTimestamp {
         &self.signature
     }
 
+    fn with_updated_config(&self, config: &ConfigOptions) -> Option<ScalarUDF> {
+        Some(Self::new(config).into())
+    }
+
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         match types {
             [number, _, ..] if number.is_numeric() => plan_err!("only text has a format"),
-            _ => Ok(DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into()))),
+            _ => Ok(DataType::Timestamp(TimeUnit::Microsecond, Some(Arc::clone(&self.zone)))),
         }
     }
 
@@ -44,7 +52,12 @@ impl ScalarUDFImpl for ToTimestamp {
         if args.args[0].data_type().is_numeric() {
             return super::map(&args.args[0], |seconds| from_seconds(seconds, output));
         }
-        let parser = ToTimestampMicrosFunc::new_with_config(&args.config_options);
+        // The zone is taken from the plan, since the node that runs it may be set up for another.
+        let mut config = ConfigOptions::new();
+        if let DataType::Timestamp(_, zone) = &output {
+            config.execution.time_zone = zone.as_deref().map(String::from);
+        }
+        let parser = ToTimestampMicrosFunc::new_with_config(&config);
         let return_field = Arc::new(Field::new(self.name(), parser.return_type(&[])?, true));
         parser.invoke_with_args(ScalarFunctionArgs { return_field, ..args })?.cast_to(&output, None)
     }
