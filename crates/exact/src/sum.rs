@@ -62,6 +62,9 @@ impl Sum {
             self.rest.get_or_insert_default().special += value;
             return;
         };
+        if let Some(rest) = &mut self.rest {
+            return rest.finite.add(number);
+        }
         let (high, error) = two_sum(self.high, value);
         let (low, lost) = two_sum(self.low, error);
         // Errors pile up in `low` until it overlaps `high`. Moving the overlap often makes room.
