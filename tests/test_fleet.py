@@ -11,7 +11,8 @@ def test_a_tiny_benchmark_checks_its_answers_and_finds_none_wrong(cluster):
     sizes = ["--turbines=12", "--sites=6", "--shards=3", "--history=2m", "--panel-rate=20"]
     times = ["--warmup=1s", "--duration=5s"]
     report = json.loads(trefoil("bench", "--url", cluster.url, "--json", *sizes, *times).stdout)
-    assert report["check"]["checked"] > 0 and report["check"]["wrong"] == 0
+    assert report["valid"] and report["wrong_answers"] == 0
+    assert report["panels"]["checked"] > 0 and report["table_rows"] > 0
     cluster.verify()
 
 

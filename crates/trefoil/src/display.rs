@@ -27,6 +27,15 @@ pub fn warn(text: impl fmt::Display) {
     say!("{} {text}", style("warning:").yellow().bold());
 }
 
+/// An error with its causes, and what to do about it if the engine has said.
+pub fn failure(error: &anyhow::Error) -> String {
+    let engine_error = error.downcast_ref::<trefoil_model::Error>();
+    match engine_error.and_then(|error| error.hint.as_ref()) {
+        Some(hint) => format!("{error:#}. {hint}"),
+        None => format!("{error:#}"),
+    }
+}
+
 /// Rows under a heading, indented. Columns of quantities are aligned to the right.
 pub struct Columns {
     heading: Vec<String>,

@@ -59,7 +59,7 @@ fn main() -> ExitCode {
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("{} {error:#}", style("error:").for_stderr().red().bold());
+            eprintln!("{} {}", style("error:").for_stderr().red().bold(), display::failure(&error));
             ExitCode::FAILURE
         }
     }

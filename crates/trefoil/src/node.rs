@@ -71,9 +71,10 @@ pub async fn run(options: Options) -> Result<()> {
             std::process::exit(0)
         }
         Err(failure) = &mut serving => {
-            error!("the node cannot go on: {failure:#}");
+            let failure = display::failure(&failure);
+            error!("the node cannot go on: {failure}");
             if settings.log_file.is_some() && !options.tethered {
-                eprintln!("error: {failure:#}");
+                eprintln!("error: {failure}");
             }
             std::process::exit(1)
         }
