@@ -29,6 +29,16 @@ def test_up_gives_each_node_its_folder_and_four_ports(cluster):
                 socket.create_connection(("127.0.0.2", node.port + offset), timeout=1)
 
 
+def test_nodes_that_all_start_at_once_found_only_one_catalog(up):
+    # The race is between the founder and the first to join it, so it takes several tries to show.
+    for _ in range(5):
+        cluster = up(nodes=6)
+        for node in cluster.nodes:
+            assert node.value("SELECT count(*) FROM system.nodes WHERE catalog_leader") <= 1
+            assert node.value("SELECT count(*) FROM system.nodes WHERE catalog_voter") == 5
+        cluster.stop()
+
+
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGINT], ids=lambda how: how.name)
 def test_up_stops_its_nodes_and_resumes_where_it_left_off(cluster, how):
     cluster.sql(readings.create())

@@ -48,6 +48,11 @@ impl CatalogClient {
         let (waiters, waiting) = mpsc::channel(QUEUE);
         let client = Arc::new(Self { copy, leaders, waiters });
         handlers.serve(&client, |client, Join(applicant)| async move {
+            // The catalog takes its first node for the founder of its group. Another node in that
+            // place would elect itself, and lead a second catalog.
+            if client.copy.get().nodes.is_empty() {
+                return Err(ErrorKind::Unavailable.error("it has yet to enter its own catalog"));
+            }
             client.change(Change::Join(applicant)).await?;
             Ok(Catalog::clone(&client.copy.get()))
         });
