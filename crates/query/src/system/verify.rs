@@ -1,6 +1,7 @@
 //! `trefoil_verify()`: every replica recomputes its content, and the results are compared.
 //!
-//! A check that could not run has not passed: `ok` needs every replica of the partition.
+//! A replica is `ok` if it is one of a majority that agree, so that the rows point at the odd one
+//! out. A check that could not run has not passed: all rows are `ok` only if all replicas agree.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -52,15 +53,14 @@ fn judge(own: &ReplicaAudit, group: &[ReplicaAudit]) -> (&'static str, Option<St
         return (outcome, Some(error.message.clone()));
     }
     let comparable = |other: &ReplicaAudit| other.outcome.is_ok() && other.index == own.index;
+    let agreeing = group.iter().filter(|other| comparable(other) && other.outcome == own.outcome);
+    if agreeing.count() > group.len() / 2 {
+        return ("ok", None);
+    }
     if let Some(other) = group.iter().find(|o| comparable(o) && o.outcome != own.outcome) {
         return ("mismatch", Some(format!("differs from the replica on node {}", other.node)));
     }
-    match group.iter().find(|other| !comparable(other)) {
-        Some(other) => {
-            ("not_compared", Some(format!("node {} has no result to compare", other.node)))
-        }
-        None => ("ok", None),
-    }
+    ("not_compared", Some("too few of its peers have a result to compare".into()))
 }
 
 pub(super) fn columns(columns: &mut Columns<'_, Row>) {
@@ -84,16 +84,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_full_agreement_is_ok() {
+    fn the_odd_one_out_is_never_ok() {
         let found = |digest, history| Ok(Audit { rows: 1, digest, history });
         let (down, rotten) = (ErrorKind::Unavailable.error(""), ErrorKind::Corrupt.error(""));
         for (third, index, expected) in [
             (found(1, 1), 7, ["ok", "ok"]),
-            (found(2, 1), 7, ["mismatch", "mismatch"]),
-            (found(1, 2), 7, ["mismatch", "mismatch"]),
-            (found(1, 1), 8, ["not_compared", "not_compared"]),
-            (Err(down), 7, ["not_compared", "not_compared"]),
-            (Err(rotten), 7, ["not_compared", "corrupt"]),
+            (found(2, 1), 7, ["ok", "mismatch"]),
+            (found(1, 2), 7, ["ok", "mismatch"]),
+            (found(1, 1), 8, ["ok", "not_compared"]),
+            (Err(down), 7, ["ok", "not_compared"]),
+            (Err(rotten), 7, ["ok", "corrupt"]),
         ] {
             let group =
                 [(found(1, 1), 7), (found(1, 1), 7), (third, index)].map(|(outcome, at)| {
@@ -101,6 +101,24 @@ mod tests {
                     ReplicaAudit { partition, node, index: Some(LogIndex(at)), outcome }
                 });
             assert_eq!([0, 2].map(|own| judge(&group[own], &group).0), expected, "{group:?}");
+        }
+    }
+
+    #[test]
+    fn without_a_majority_that_agrees_no_replica_is_ok() {
+        for (digests, expected) in [
+            (vec![Some(1), Some(2), Some(3)], "mismatch"),
+            (vec![Some(1), Some(2)], "mismatch"),
+            (vec![Some(1), None, None], "not_compared"),
+        ] {
+            let audit = |digest: Option<u128>| {
+                let found = digest.map(|digest| Audit { rows: 1, digest, history: 0 });
+                let outcome = found.ok_or(ErrorKind::Unavailable.error(""));
+                let (partition, node) = (PartitionId(1), NodeId(1));
+                ReplicaAudit { partition, node, index: Some(LogIndex(7)), outcome }
+            };
+            let group: Vec<_> = digests.into_iter().map(audit).collect();
+            assert!(group.iter().all(|own| judge(own, &group).0 == expected), "{group:?}");
         }
     }
 }
