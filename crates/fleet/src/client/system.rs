@@ -68,13 +68,15 @@ pub async fn node_usage(pool: &Pool) -> Result<Vec<NodeUsage>> {
 /// All the replicas of one layout.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct LayoutSize {
+    /// Rows in files. Those still in a buffer have no bytes yet, and would flatter the ratio.
     pub rows: u64,
     pub bytes: u64,
     pub bytes_per_row: f64,
 }
 
 pub async fn layout_sizes(pool: &Pool) -> Result<BTreeMap<String, LayoutSize>> {
-    let sql = "SELECT layout, rows, bytes FROM system.replicas WHERE table_name = 'readings'";
+    let sql = "SELECT layout, rows - buffered_rows, bytes FROM system.replicas \
+               WHERE table_name = 'readings'";
     let mut sizes = BTreeMap::<String, LayoutSize>::new();
     for row in pool.ask(sql).await?.rows() {
         let [Some(layout), rows, bytes] = row[..] else { continue };
