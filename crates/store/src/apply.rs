@@ -206,11 +206,11 @@ impl<'a> Lookup<'a> {
             }
             let sieve = self.sieve(index.time);
             let mut blocks = sieve.pruner(version).blocks_of(&segment.data);
-            blocks.retain(|&at| !self.keys_in(index.blocks[at as usize].time).is_empty());
+            blocks.retain(|&at| !self.keys_in(index.blocks[at as usize].bounds.time).is_empty());
             if blocks.is_empty() {
                 continue;
             }
-            let mut reader = Reader::open(index, &segment.data.file.path, blocks)?;
+            let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
             let mut marks = Vec::new();
             while reader.read(segment, &sieve, &mut found)? {
                 marks.extend(self.compare(&mut found, change));
@@ -253,7 +253,7 @@ impl<'a> Lookup<'a> {
             }
         }
         change.removed.0 += replaced.len() as u64;
-        change.removed.1 += found.digest(&self.version.dictionary, replaced.iter().copied());
+        change.removed.1 += found.digest_of(&replaced, &self.version.dictionary);
         let until = self.stamp;
         let mark = |old: usize| Mark { time: found.times[old], series: found.series[old], until };
         let marks = replaced.into_iter().map(mark).collect();

@@ -61,13 +61,14 @@ struct Tally {
 impl Tally {
     /// Counts `rows` in, and returns the digest of them all, replaced or not.
     fn add(&mut self, rows: &RowSet, dictionary: &Dictionary) -> Digest {
-        let (mut all, mut row) = (Digest::default(), 0);
-        for run in rows.life.chunk_by(|a, b| a == b) {
-            let life = rows.life_of(row);
-            let digest = rows.digest(dictionary, row..row + run.len());
-            all += digest;
+        let mut by_life = vec![(0, Digest::default()); rows.lives.len()];
+        rows.for_each_digest(dictionary, |row, digest| {
+            let (count, sum) = &mut by_life[rows.life[row] as usize];
+            (*count, *sum) = (*count + 1, *sum + digest);
+        });
+        for (&life, &(count, digest)) in rows.lives.iter().zip(&by_life) {
             if !life.is_replaced() {
-                self.rows += run.len() as u64;
+                self.rows += count;
                 self.live += digest;
             }
             // Merges forget what is below the horizon whenever they happen to run, so history
@@ -77,9 +78,8 @@ impl Tally {
             {
                 self.history += Digest(digest.0.wrapping_mul(weight(life)));
             }
-            row += run.len();
         }
-        all
+        by_life.into_iter().map(|(_, digest)| digest).sum()
     }
 }
 

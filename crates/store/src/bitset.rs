@@ -19,17 +19,16 @@ impl BitSet {
         self.0.get(member as usize / 64).is_some_and(|word| word >> (member % 64) & 1 == 1)
     }
 
-    /// Whether any member lies from `first` to `last`, both included and below the bound.
-    #[inline]
-    pub fn any_between(&self, first: u32, last: u32) -> bool {
-        let (head, tail) = (u64::MAX << (first % 64), u64::MAX >> (63 - last % 64));
-        match self.0.get(first as usize / 64..=last as usize / 64) {
-            Some([only]) => only & head & tail != 0,
-            Some([low, middle @ .., high]) => {
-                (low & head) | (high & tail) != 0 || middle.iter().any(|&word| word != 0)
+    pub fn indexed(self) -> IndexedBitSet {
+        let mut words: Vec<(u64, u32)> = self.0.into_iter().map(|word| (word, 0)).collect();
+        let mut next = u32::MAX;
+        for (at, (word, after)) in words.iter_mut().enumerate().rev() {
+            *after = next;
+            if *word != 0 {
+                next = at as u32 * 64 + word.trailing_zeros();
             }
-            _ => false,
         }
+        IndexedBitSet(words)
     }
 
     /// The members, in ascending order.
@@ -45,18 +44,32 @@ impl BitSet {
     }
 }
 
+/// A set that finds its next member in constant time: each word has the first one after it.
+pub struct IndexedBitSet(Vec<(u64, u32)>);
+
+impl IndexedBitSet {
+    /// The least member at or above `first`, which is below the bound, or else `u32::MAX`.
+    #[inline]
+    pub fn next_from(&self, first: u32) -> u32 {
+        let (word, after) = self.0[first as usize / 64];
+        let rest = word >> (first % 64);
+        std::hint::select_unpredictable(rest == 0, after, first + rest.trailing_zeros())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn a_range_finds_exactly_the_members_inside_it() {
-        for member in [0, 1, 63, 64, 100, 191, 192] {
-            let set = BitSet::of(200, [member]);
-            assert_eq!(set.iter().collect::<Vec<_>>(), [member]);
-            for (first, last) in (0..200).flat_map(|a| (a..200).map(move |b| (a, b))) {
-                assert_eq!(set.any_between(first, last), (first..=last).contains(&member));
-            }
+    fn the_next_member_is_found_from_anywhere() {
+        let members = [1, 63, 64, 100, 300];
+        let set = BitSet::of(400, members);
+        assert_eq!(set.iter().collect::<Vec<_>>(), members);
+        let set = set.indexed();
+        for first in 0..400 {
+            let next = members.into_iter().find(|&member| member >= first);
+            assert_eq!(set.next_from(first), next.unwrap_or(u32::MAX));
         }
     }
 }

@@ -3,7 +3,7 @@
 use trefoil_exact::Digest;
 use trefoil_model::{Result, Stamp, TimeRange};
 
-use crate::marks::Marked;
+use crate::marks::{Marked, series_of};
 use crate::rowset::{Life, RowSet, range_of};
 use crate::scan::Sieve;
 use crate::series::Dictionary;
@@ -23,7 +23,7 @@ impl Chunk {
     /// A chunk of at least one row, all written at `stamp`.
     pub fn new(mut rows: RowSet, stamp: Stamp, dictionary: &Dictionary, tags: usize) -> Self {
         rows.life = vec![rows.add_life(Life::starting(stamp)); rows.len()];
-        let digest = rows.digest(dictionary, 0..rows.len());
+        let digest = rows.digest(dictionary);
         let series = dictionary.read();
         let shared = |tag: usize| {
             let code = series.code(rows.series[0], tag);
@@ -68,9 +68,7 @@ impl Marked<Chunk> {
     pub fn read(&self, sieve: &Sieve, out: &mut RowSet) {
         let rows = &self.data.rows;
         let mut passing: Vec<usize> = match &sieve.series {
-            Some(series) => {
-                (0..rows.len()).filter(|&row| series.contains(rows.series[row])).collect()
-            }
+            Some(selection) => selection.positions_in(&rows.series),
             None => (0..rows.len()).collect(),
         };
         if sieve.time.intersect(self.data.time) != self.data.time {
@@ -79,8 +77,10 @@ impl Marked<Chunk> {
         if !rows.lives.iter().all(|life| life.covers(sieve.stamp)) {
             passing.retain(|&row| rows.life_of(row).covers(sieve.stamp));
         }
-        if self.marks.as_of(sieve.stamp).next().is_some() {
-            passing.retain(|&row| !self.marks.hide(rows.times[row], rows.series[row], sieve.stamp));
+        if let Some(marked) = series_of(self.marks.hiding(sieve)) {
+            let hidden =
+                |row: usize| self.marks.hide(rows.times[row], rows.series[row], sieve.stamp);
+            passing.retain(|&row| !(marked.contains(rows.series[row]) && hidden(row)));
         }
         out.extend(rows, passing.iter().copied());
     }

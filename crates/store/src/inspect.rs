@@ -159,7 +159,7 @@ fn describe(
         BlockDescription {
             rows: block.rows.into(),
             bytes: block.extent.len.into(),
-            time: block.time,
+            time: block.bounds.time,
             first_key: key(end - block.rows as usize),
             last_key: key(end - 1),
         }

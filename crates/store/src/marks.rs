@@ -11,6 +11,7 @@ use trefoil_model::{ErrorKind, Result, Stamp};
 
 use crate::bitset::BitSet;
 use crate::rowset::{Life, RowSet};
+use crate::scan::Sieve;
 
 /// The row of this time and series was replaced at this stamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,20 +56,18 @@ impl Marks {
         self.until(time, series).is_some_and(|until| until <= stamp)
     }
 
-    /// The series that have a mark.
-    pub fn series(&self) -> BitSet {
-        let bound = self.iter().map(|mark| mark.series as usize + 1).max().unwrap_or(0);
-        BitSet::of(bound, self.iter().map(|mark| mark.series))
+    /// The marks that hide a row which `sieve` would otherwise pass.
+    pub fn hiding<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = Mark> + 'a {
+        let later = &self.0[self.0.partition_point(|mark| mark.time < sieve.time.first)..];
+        let in_time = later.iter().copied().take_while(|mark| mark.time <= sieve.time.last);
+        in_time.filter(|mark| mark.until <= sieve.stamp && sieve.wants(mark.series))
     }
 
     /// Writes the marks made by `stamp` into the lives of the rows that they are on, which are
     /// those of `rows` from `start`.
     pub fn absorb(&self, stamp: Stamp, rows: &mut RowSet, start: usize) -> Result<()> {
-        let expected = self.as_of(stamp).count();
-        if expected == 0 {
-            return Ok(());
-        }
-        let (marked, mut found) = (self.series(), 0);
+        let Some(marked) = series_of(self.as_of(stamp)) else { return Ok(()) };
+        let (expected, mut found) = (self.as_of(stamp).count(), 0);
         for row in start..rows.len() {
             if marked.contains(rows.series[row])
                 && let Some(until) = self.until(rows.times[row], rows.series[row])
@@ -84,6 +83,12 @@ impl Marks {
         }
         Err(ErrorKind::Corrupt.error(format!("{expected} replacements fit {found} stored rows")))
     }
+}
+
+/// The series that have any of these marks, unless there are none.
+pub fn series_of(marks: impl Iterator<Item = Mark>) -> Option<BitSet> {
+    let series: Vec<u32> = marks.map(|mark| mark.series).collect();
+    Some(BitSet::of(*series.iter().max()? as usize + 1, series))
 }
 
 /// A chunk or a segment, with the marks that it had at one log position.

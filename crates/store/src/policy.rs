@@ -58,6 +58,18 @@ impl Cuts {
         starts.dedup();
         Self { body, starts }
     }
+
+    /// The times that share a segment with `time`, given the length of a slice.
+    pub fn piece_of(&self, time: i64, slice: i64) -> TimeRange {
+        let (before, after) = self.starts.split_at(self.starts.partition_point(|&at| at <= time));
+        let into_slice = time.rem_euclid(slice);
+        let first = time.saturating_sub(into_slice);
+        let last = time.saturating_add(slice - 1 - into_slice);
+        TimeRange {
+            first: before.last().map_or(first, |&start| start.max(first)),
+            last: after.first().map_or(last, |&next| (next - 1).min(last)),
+        }
+    }
 }
 
 /// What the policy knows of a segment.

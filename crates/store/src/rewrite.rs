@@ -5,6 +5,7 @@
 //! why a peer's files need no code of their own.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_exact::Digest;
@@ -92,23 +93,23 @@ impl Rewriter<'_> {
         let cuts = Cuts::new(&sample, parts, strays == Strays::Find);
 
         let slice = slice_micros(&self.version.table);
-        let mut pieces: BTreeMap<(i64, usize), Vec<u32>> = BTreeMap::new();
-        let mut dropped = Vec::new();
-        let mut start = 0;
-        for run in rows.times.chunk_by(|a, b| a == b) {
-            let part = cuts.starts.partition_point(|&cut| cut <= run[0]);
-            let members = pieces.entry((run[0].div_euclid(slice), part)).or_default();
-            for row in start..start + run.len() {
-                if expired(row) { dropped.push(row) } else { members.push(row as u32) }
+        let mut pieces: BTreeMap<i64, Vec<Range<usize>>> = BTreeMap::new();
+        let (mut written, mut start) = (Digest::default(), 0);
+        while start < rows.len() {
+            let (piece, dropped) = (cuts.piece_of(rows.times[start], slice), expired(start));
+            let differs =
+                |&row: &usize| !piece.contains(rows.times[row]) || expired(row) != dropped;
+            let end = (start + 1..rows.len()).find(differs).unwrap_or(rows.len());
+            match dropped {
+                true => written += rows.digest_of(&Vec::from_iter(start..end), dictionary),
+                false => pieces.entry(piece.first).or_default().push(start..end),
             }
-            start += run.len();
+            start = end;
         }
 
-        let mut written = rows.digest(dictionary, dropped);
         let mut segments = Vec::new();
-        for members in pieces.into_values().filter(|members| !members.is_empty()) {
-            let stray =
-                strays == Strays::All || !cuts.body.contains(rows.times[members[0] as usize]);
+        for members in pieces.into_values() {
+            let stray = strays == Strays::All || !cuts.body.contains(rows.times[members[0].start]);
             let (layout, block_rows) = (self.layout, self.options.block_rows);
             let draft = Draft { rows: &rows, members, stray, layout, dictionary, block_rows };
             let segment = draft.write(self.directory)?;

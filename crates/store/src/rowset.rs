@@ -6,6 +6,9 @@ use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
 use crate::cells::Cells;
 use crate::series::Dictionary;
 
+/// The rows that are laid out for hashing at a time, a column at a time.
+const TILE: usize = 256;
+
 /// When a row was written, and when it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Life {
@@ -29,7 +32,7 @@ impl Life {
 
     #[inline]
     pub fn covers(self, stamp: Stamp) -> bool {
-        self.from <= stamp && (stamp < self.until || !self.is_replaced())
+        (self.from <= stamp) & ((stamp < self.until) | !self.is_replaced())
     }
 
     /// What is left to know once the horizon is here: nothing, if no snapshot sees the row.
@@ -131,29 +134,73 @@ impl RowSet {
         self.values.iter().zip(&other.values).all(|(own, other)| own.same(row, other, other_row))
     }
 
-    /// The sum of these rows' digests, which depend on their tags, times and values alone.
-    ///
-    /// Replicas compare digests, so what is hashed can never change.
-    pub fn digest(&self, dictionary: &Dictionary, rows: impl IntoIterator<Item = usize>) -> Digest {
-        let series = dictionary.read();
-        let mut bytes = Vec::new();
-        let of_row = |row: usize| {
-            bytes.clear();
-            bytes.extend_from_slice(&series.hash(self.series[row]).to_le_bytes());
-            bytes.extend_from_slice(&self.times[row].to_le_bytes());
-            for cells in &self.values {
-                match cells.ty {
-                    ColumnType::Text => bytes.extend(Digest::of(cells.text(row)).0.to_le_bytes()),
-                    _ => bytes.extend_from_slice(&cells.bits[row].to_le_bytes()),
-                }
-            }
-            // All the above has one length, so the list of nulls cannot be mistaken for it.
-            for cells in self.values.iter().filter(|cells| cells.is_null(row)) {
-                bytes.push(cells.value as u8);
-            }
-            Digest::of(&bytes)
+    /// The sum of the rows' digests.
+    pub fn digest(&self, dictionary: &Dictionary) -> Digest {
+        let mut sum = Digest::default();
+        self.for_each_digest(dictionary, |_, digest| sum += digest);
+        sum
+    }
+
+    /// The sum of the digests of some of the rows.
+    pub fn digest_of(&self, rows: &[usize], dictionary: &Dictionary) -> Digest {
+        let digest = |rows: &[usize]| {
+            let mut some = self.emptied();
+            some.extend(self, rows.iter().copied());
+            some.digest(dictionary)
         };
-        rows.into_iter().map(of_row).sum()
+        rows.chunks(TILE).map(digest).sum()
+    }
+
+    /// Gives `visit` each row and its digest, which depends on its tags, time and values alone.
+    ///
+    /// Replicas compare digests, so what is hashed can never change: the series' hash, the time,
+    /// each value's cell or its text's hash, and then a byte naming each value that is null.
+    pub fn for_each_digest(&self, dictionary: &Dictionary, mut visit: impl FnMut(usize, Digest)) {
+        fn fill<const N: usize>(
+            tile: &mut [u8],
+            width: usize,
+            fields: impl Iterator<Item = [u8; N]>,
+        ) {
+            for (row, field) in tile.chunks_mut(width).zip(fields) {
+                row[..N].copy_from_slice(&field);
+            }
+        }
+
+        let size = |cells: &Cells| if cells.ty == ColumnType::Text { 16 } else { 8 };
+        let width = 24 + self.values.iter().map(size).sum::<usize>();
+        let has_nulls = self.values.iter().any(Cells::has_nulls);
+        let (mut tile, mut with_nulls) = (vec![0; width * TILE.min(self.len())], Vec::new());
+        for start in (0..self.len()).step_by(TILE) {
+            let rows = start..self.len().min(start + TILE);
+            let series = dictionary.read();
+            let hashes = self.series[rows.clone()].iter().map(|&id| series.hash(id).to_le_bytes());
+            fill(&mut tile, width, hashes);
+            drop(series);
+            fill(&mut tile[16..], width, self.times[rows.clone()].iter().map(|t| t.to_le_bytes()));
+            let mut at = 24;
+            for cells in &self.values {
+                if cells.ty == ColumnType::Text {
+                    let hashes =
+                        rows.clone().map(|row| Digest::of(cells.text(row)).0.to_le_bytes());
+                    fill(&mut tile[at..], width, hashes);
+                } else {
+                    let bits = cells.bits[rows.clone()].iter().map(|bits| bits.to_le_bytes());
+                    fill(&mut tile[at..], width, bits);
+                }
+                at += size(cells);
+            }
+
+            for (row, mut bytes) in rows.zip(tile.chunks_exact(width)) {
+                if has_nulls {
+                    let nulls = self.values.iter().filter(|cells| cells.is_null(row));
+                    with_nulls.clear();
+                    with_nulls.extend_from_slice(bytes);
+                    with_nulls.extend(nulls.map(|cells| cells.value as u8));
+                    bytes = &with_nulls;
+                }
+                visit(row, Digest::of(bytes));
+            }
+        }
     }
 }
 

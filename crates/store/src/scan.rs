@@ -15,11 +15,10 @@ use trefoil_model::{
     TimeRange,
 };
 
-use crate::bitset::BitSet;
 use crate::cells::Cells;
 use crate::rowset::{Life, RowSet};
 use crate::segment::{Reader, Segment};
-use crate::series::{Ranking, Selection};
+use crate::series::{SelectedRanks, Selection};
 use crate::version::Version;
 
 /// The blocks in a morsel.
@@ -43,6 +42,11 @@ impl Sieve {
         Self { stamp, time: filter.time, series: Selection::matching(&version.dictionary, filter) }
     }
 
+    #[inline]
+    pub fn wants(&self, series: u32) -> bool {
+        self.series.as_ref().is_none_or(|selection| selection.contains(series))
+    }
+
     pub fn pruner<'a>(&'a self, version: &'a Version) -> Pruner<'a> {
         Pruner { sieve: self, version, ranks: Vec::new() }
     }
@@ -53,7 +57,7 @@ pub struct Pruner<'a> {
     sieve: &'a Sieve,
     version: &'a Version,
     /// The wanted ranks in each order met so far. There is one, unless some segments are foreign.
-    ranks: Vec<(Arc<Ranking>, BitSet)>,
+    ranks: Vec<SelectedRanks>,
 }
 
 impl Pruner<'_> {
@@ -65,17 +69,15 @@ impl Pruner<'_> {
         let Some(selection) = &self.sieve.series else {
             return segment.blocks_matching(time, None);
         };
-        let at = self.ranks.iter().position(|(ranking, _)| ranking.order == *order);
+        let at = self.ranks.iter().position(|ranks| ranks.ranking.order == *order);
         let at = at.unwrap_or_else(|| {
             let bounds = self.version.segments.iter().map(|other| other.data.index.series_bound);
             let ranking =
                 self.version.dictionary.ranking(order, bounds.max().unwrap_or(0) as usize);
-            let ranks = selection.ranks(&ranking);
-            self.ranks.push((ranking, ranks));
+            self.ranks.push(selection.ranks(ranking));
             self.ranks.len() - 1
         });
-        let (ranking, ranks) = &self.ranks[at];
-        segment.blocks_matching(time, Some((ranking, ranks)))
+        segment.blocks_matching(time, Some(&self.ranks[at]))
     }
 }
 
@@ -148,7 +150,13 @@ impl View {
         let mut add = |piece: Piece, blocks: usize| {
             if morsels.last().is_none_or(|last| last.blocks + blocks > MORSEL_BLOCKS) {
                 let scan = Arc::clone(&scan);
-                morsels.push(Morsel { scan, blocks: 0, pieces: VecDeque::new(), reading: None });
+                morsels.push(Morsel {
+                    scan,
+                    blocks: 0,
+                    pieces: VecDeque::new(),
+                    reading: None,
+                    last_batch_rows: 0,
+                });
             }
             let morsel = morsels.last_mut().expect("one was just added if there was none");
             morsel.blocks += blocks;
@@ -238,6 +246,8 @@ pub struct Morsel {
     pieces: VecDeque<Piece>,
     /// The position of the segment that is being read, and its reader.
     reading: Option<(usize, Reader)>,
+    /// A guess at the size of the next.
+    last_batch_rows: usize,
 }
 
 impl Morsel {
@@ -249,6 +259,7 @@ impl Morsel {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
         let Scan { version, sieve, blank, .. } = &*self.scan;
         let mut rows = blank.emptied();
+        rows.reserve(self.last_batch_rows);
         while rows.len() < BATCH_ROWS && rows.bytes() < BATCH_BYTES {
             if let Some((at, reader)) = &mut self.reading
                 && reader.read(&version.segments[*at], sieve, &mut rows)?
@@ -260,11 +271,12 @@ impl Morsel {
                 Some(Piece::Chunk(at)) => version.buffer[at].read(sieve, &mut rows),
                 Some(Piece::Segment(at, blocks)) => {
                     let Segment { index, file, .. } = &*version.segments[at].data;
-                    self.reading = Some((at, Reader::open(index, &file.path, blocks)?));
+                    self.reading = Some((at, Reader::open(index, &file.path, blocks, blank)?));
                 }
                 None => break,
             }
         }
+        self.last_batch_rows = rows.len();
         (rows.len() > 0).then(|| self.scan.batch(rows)).transpose()
     }
 }

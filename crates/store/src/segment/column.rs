@@ -7,36 +7,14 @@
 use trefoil_model::ColumnType;
 
 use super::frame::Frame;
-use super::page::Page;
+use super::page::Frames;
+use super::picks::Picks;
 use super::spans::Span;
 use crate::cells::Cells;
 use crate::wire::{Cursor, put_compressed, put_unsigned};
 
 /// A number is read with one load of this many bytes, so a block is followed by as many spare.
 pub const PADDING: usize = 16;
-
-/// Consecutive rows of one span that a scan wants.
-#[derive(Clone, Copy)]
-pub struct Pick {
-    /// The span's position in the block.
-    pub span: u32,
-    /// The first row's position in the block.
-    pub row: u32,
-    /// The first row's rank, counted from the start of its page.
-    pub slot: u16,
-    pub len: u16,
-}
-
-impl Pick {
-    #[inline]
-    pub fn slots(self) -> std::ops::Range<usize> {
-        self.slot.into()..usize::from(self.slot + self.len)
-    }
-
-    fn rows(self) -> std::ops::Range<usize> {
-        self.row as usize..self.row as usize + usize::from(self.len)
-    }
-}
 
 /// Appends these rows of `cells`, each given with its frame.
 pub fn encode(
@@ -83,20 +61,26 @@ pub fn encode(
     out.extend(packed);
 }
 
-/// What to decode of a block, and what is needed to find it.
+/// The rows of a block that are to be decoded.
 pub struct Wanted<'a> {
-    pub rows: usize,
     pub spans: &'a [Span],
-    pub picks: &'a [Pick],
-    /// The segment's pages, of which those that the spans refer to have been read.
-    pub pages: &'a [Option<Page>],
+    pub picks: &'a Picks,
 }
 
-/// Appends the wanted rows to `out`. `bytes` runs on for [`PADDING`] beyond the column, and
-/// `column` is its position among those that the pages were decoded with.
+impl Wanted<'_> {
+    /// Their positions in the block.
+    fn rows(&self) -> impl Iterator<Item = usize> + '_ {
+        self.picks.iter().map(|(span, slot)| {
+            let span = &self.spans[span];
+            span.row as usize + (slot - span.slot as usize)
+        })
+    }
+}
+
+/// Appends the wanted rows to `out`. `bytes` runs on for [`PADDING`] beyond the column.
 pub fn decode(
     bytes: &[u8],
-    column: usize,
+    frames: &Frames,
     wanted: &Wanted,
     scratch: &mut Vec<u8>,
     out: &mut Cells,
@@ -107,13 +91,13 @@ pub fn decode(
     if out.ty == ColumnType::Text {
         decode_text(body.expand(scratch)?, wanted, out)?;
     } else {
-        unpack(bytes.0, column, wanted, &mut out.bits)?;
-        patch(body.expand(scratch)?, wanted.picks, &mut out.bits[start..])?;
+        unpack(bytes.0, frames, wanted, &mut out.bits)?;
+        patch(body.expand(scratch)?, wanted, &mut out.bits[start..])?;
     }
 
     let nulls = nulls.expand(scratch)?.0;
     if !nulls.is_empty() {
-        for (at, row) in (start..).zip(wanted.picks.iter().flat_map(|pick| pick.rows())) {
+        for (at, row) in (start..).zip(wanted.rows()) {
             if nulls.get(row / 8)? >> (row % 8) & 1 == 1 {
                 out.set_null(at);
             }
@@ -122,60 +106,50 @@ pub fn decode(
     Some(())
 }
 
-fn unpack(packed: &[u8], column: usize, wanted: &Wanted, out: &mut Vec<u64>) -> Option<()> {
-    let frames_of = |span: &Span| Some(&wanted.pages[span.page()].as_ref()?.columns[column]);
-    // Where the span at `passed` begins.
-    let (mut passed, mut span_bit) = (0, 0);
-    for pick in wanted.picks {
-        for span in &wanted.spans[passed..pick.span as usize] {
-            let (before, slots) = (&frames_of(span)?.bits_before, span.slots());
-            span_bit += usize::from(before[slots.end] - before[slots.start]);
-        }
-        passed = pick.span as usize;
+fn unpack(packed: &[u8], frames: &Frames, wanted: &Wanted, out: &mut Vec<u64>) -> Option<()> {
+    let (before, frames) = (&frames.bits_before[..], &frames.frames[..]);
+    // A row's bits begin at its span's origin plus the bits before its slot.
+    let mut end = 0usize;
+    let origin = |span: &Span| {
+        let origin = end.wrapping_sub(before[span.slot as usize]);
+        end = origin.wrapping_add(before[(span.slot + span.len) as usize]);
+        origin
+    };
+    let origins: Vec<usize> = wanted.spans.iter().map(origin).collect();
+    (end / 8 + PADDING <= packed.len()).then_some(())?;
 
-        let span = &wanted.spans[passed];
-        let frames = frames_of(span)?;
-        let bit_of = |slot: usize| {
-            span_bit
-                + usize::from(frames.bits_before[slot] - frames.bits_before[span.slots().start])
-        };
-        let mut bit = bit_of(pick.slots().start);
-        (bit_of(pick.slots().end) / 8 + PADDING <= packed.len()).then_some(())?;
-        out.extend(frames.frames[pick.slots()].iter().map(|frame| {
-            let word = packed[bit / 8..].first_chunk().map_or(0, |word| u128::from_le_bytes(*word));
-            let cell = frame.cell((word >> (bit % 8)) as u64);
-            bit += usize::from(frame.width);
-            cell
-        }));
+    let start = out.len();
+    out.resize(start + wanted.picks.slots().len(), 0);
+    for (cell, (span, slot)) in out[start..].iter_mut().zip(wanted.picks.iter()) {
+        let bit = origins[span].wrapping_add(before[slot]);
+        let word = u128::from_le_bytes(packed.get(bit / 8..bit / 8 + PADDING)?.try_into().ok()?);
+        *cell = frames[slot].cell((word >> (bit % 8)) as u64);
     }
     Some(())
 }
 
-/// Overwrites those of the picked rows that were stored whole.
-fn patch(mut whole: Cursor, mut picks: &[Pick], mut out: &mut [u64]) -> Option<()> {
-    let mut row = 0;
+/// Overwrites those of the wanted rows that were stored whole.
+fn patch(mut whole: Cursor, wanted: &Wanted, out: &mut [u64]) -> Option<()> {
+    let (mut row, mut cells) = (0, wanted.rows().zip(out).peekable());
     while !whole.0.is_empty() {
         row += whole.size()?;
-        let cell = u64::from_le_bytes(whole.bytes(8)?.try_into().ok()?);
-        while let [pick, rest @ ..] = picks
-            && pick.rows().end <= row
-        {
-            (picks, out) = (rest, &mut out[pick.len.into()..]);
-        }
-        if let Some(pick) = picks.first().filter(|pick| pick.rows().contains(&row)) {
-            out[row - pick.rows().start] = cell;
+        let stored = u64::from_le_bytes(whole.bytes(8)?.try_into().ok()?);
+        while cells.next_if(|(at, _)| *at < row).is_some() {}
+        if let Some((_, cell)) = cells.next_if(|(at, _)| *at == row) {
+            *cell = stored;
         }
     }
     Some(())
 }
 
 fn decode_text(mut bytes: Cursor, wanted: &Wanted, out: &mut Cells) -> Option<()> {
-    let mut starts = vec![0; wanted.rows + 1];
-    for row in 0..wanted.rows {
+    let rows = wanted.spans.last().map(|last| (last.row + last.len) as usize)?;
+    let mut starts = vec![0; rows + 1];
+    for row in 0..rows {
         starts[row + 1] = starts[row] + bytes.size()?;
     }
-    for row in wanted.picks.iter().flat_map(|pick| pick.rows()) {
-        out.push_text(bytes.0.get(*starts.get(row)?..*starts.get(row + 1)?)?);
+    for row in wanted.rows() {
+        out.push_text(bytes.0.get(starts[row]..starts[row + 1])?);
     }
     Some(())
 }

@@ -6,6 +6,8 @@
 //! many bits hold the rest. A value that its frame cannot bring back bit for bit is stored whole,
 //! so the choice of frame affects size and never correctness.
 
+use std::hint::select_unpredictable;
+
 use trefoil_model::ColumnType;
 
 use crate::wire::{Cursor, put_signed};
@@ -67,30 +69,41 @@ fn ladder(ty: ColumnType) -> &'static [Scale] {
 }
 
 impl Scale {
-    #[inline]
+    #[inline(always)]
     fn cell(self, integer: i64) -> u64 {
         let decimal = || integer as f64 / POWERS[usize::from(self.1 % 16)];
+        // These two alternate from row to row, in no pattern that a branch predictor could learn.
+        if matches!(self.0, Form::Double | Form::Widened) {
+            let (double, widened) = (decimal().to_bits(), f64::from(decimal() as f32).to_bits());
+            return select_unpredictable(self.0 == Form::Double, double, widened);
+        }
         match self.0 {
-            Form::Bits => integer as u64,
-            Form::Double => decimal().to_bits(),
-            Form::Widened => f64::from(decimal() as f32).to_bits(),
             Form::WidenedBits => f64::from(f32::from_bits(integer as u32)).to_bits(),
             Form::Single => (decimal() as f32).to_bits().into(),
+            _ => integer as u64,
         }
     }
 
     /// The integer that stands for exactly this cell, if there is one.
-    #[inline]
+    #[inline(always)]
     fn integer(self, cell: u64) -> Option<i64> {
-        let scaled =
-            |value: f64| (value * POWERS[usize::from(self.1 % 16)] + 0.5f64.copysign(value)) as i64;
-        let integer = match self.0 {
-            Form::Bits => return Some(cell as i64),
-            Form::Double | Form::Widened => scaled(f64::from_bits(cell)),
-            Form::Single => scaled(f32::from_bits(cell as u32).into()),
-            // What a conversion does to a NaN depends on the machine that reads it.
-            Form::WidenedBits if f64::from_bits(cell).is_nan() => return None,
-            Form::WidenedBits => (f64::from_bits(cell) as f32).to_bits().into(),
+        // Adding 1.5 * 2^52 rounds a double to an integer, and leaves that in its low bits. What
+        // it makes of a larger one does not matter, since the result is checked.
+        const ROUNDER: f64 = 6_755_399_441_055_744.0;
+        let scaled = |value: f64| {
+            let rounded = value * POWERS[usize::from(self.1 % 16)] + ROUNDER;
+            rounded.to_bits().wrapping_sub(ROUNDER.to_bits()) as i64
+        };
+        let integer = if matches!(self.0, Form::Double | Form::Widened) {
+            scaled(f64::from_bits(cell))
+        } else {
+            match self.0 {
+                Form::Single => scaled(f32::from_bits(cell as u32).into()),
+                // What a conversion does to a NaN depends on the machine that reads it.
+                Form::WidenedBits if f64::from_bits(cell).is_nan() => return None,
+                Form::WidenedBits => (f64::from_bits(cell) as f32).to_bits().into(),
+                _ => return Some(cell as i64),
+            }
         };
         (self.cell(integer) == cell).then_some(integer)
     }

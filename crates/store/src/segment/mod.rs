@@ -10,10 +10,14 @@
 //! index stays in memory. A file is open only while someone reads it, and the rest is left to the
 //! operating system's cache.
 
+mod bounds;
 mod column;
 mod frame;
+mod hidden;
 mod page;
+mod picks;
 mod read;
+mod sort;
 mod spans;
 mod write;
 
@@ -25,11 +29,14 @@ use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
 use trefoil_model::{Layout, Result, Stamp, TimeRange};
 
-use crate::bitset::BitSet;
 use crate::directory::{MAGIC, StoredFile, check_magic, corrupt, unreadable};
-use crate::series::Ranking;
+use crate::series::SelectedRanks;
+use bounds::Bounds;
 pub use read::Reader;
 pub use write::Draft;
+
+/// The blocks that the index can rule out at a stroke.
+const STRIPE_BLOCKS: usize = 32;
 
 /// A piece of a file, and its checksum.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -65,10 +72,7 @@ impl Extent {
 pub struct Block {
     pub extent: Extent,
     pub rows: u32,
-    pub time: TimeRange,
-    /// The first and last series of two stretches of ranks that between them hold every row. One
-    /// would say nothing of a block that ends one instant and begins the next.
-    pub series: [[u32; 2]; 2],
+    pub bounds: Bounds,
 }
 
 /// All that is known of a segment without reading it.
@@ -96,6 +100,8 @@ pub struct Index {
     /// Above every series that has rows here.
     pub series_bound: u32,
     pub blocks: Vec<Block>,
+    /// The bounds of each [`STRIPE_BLOCKS`] blocks.
+    stripes: Vec<Bounds>,
     pages: Vec<Extent>,
     stamps: Extent,
 }
@@ -120,19 +126,20 @@ impl Segment {
     }
 
     /// The blocks that may have rows in `time` and, if given, with one of some ranks.
-    pub fn blocks_matching(&self, time: TimeRange, ranks: Option<(&Ranking, &BitSet)>) -> Vec<u32> {
-        let has_series = |block: &Block| {
-            ranks.is_none_or(|(ranking, wanted)| {
-                let rank = |series: u32| ranking.ranks[series as usize];
-                block
-                    .series
-                    .iter()
-                    .any(|&[first, last]| wanted.any_between(rank(first), rank(last)))
-            })
-        };
-        let blocks = (0..).zip(&self.index.blocks);
-        let matching = blocks.filter(|(_, block)| block.time.overlaps(time) && has_series(block));
-        matching.map(|(at, _)| at).collect()
+    pub fn blocks_matching(&self, time: TimeRange, ranks: Option<&SelectedRanks>) -> Vec<u32> {
+        let stripes = self.index.stripes.iter().zip(self.index.blocks.chunks(STRIPE_BLOCKS));
+        let mut matching = Vec::new();
+        for (first, (stripe, blocks)) in (0..).step_by(STRIPE_BLOCKS).zip(stripes) {
+            if stripe.admit(time, ranks) {
+                let (mut found, mut count) = ([0; STRIPE_BLOCKS], 0);
+                for (at, block) in (first..).zip(blocks) {
+                    found[count] = at;
+                    count += usize::from(block.bounds.admit(time, ranks));
+                }
+                matching.extend_from_slice(&found[..count]);
+            }
+        }
+        matching
     }
 }
 

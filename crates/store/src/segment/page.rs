@@ -1,28 +1,15 @@
 //! A segment's table of series, in pages, so that a selective scan reads only a little of it.
 //!
 //! Within a segment, a *rank* counts only the series that the segment has rows of. A page says, for
-//! consecutive ranks, which series each is and what its frames are.
+//! consecutive ranks, which series each is and what its frames are. A reader lays the pages that it
+//! has needed end to end, and calls a rank's place there its *slot*.
 
 use super::frame::Frame;
 use crate::wire::{Cursor, put_section, put_signed};
 
 /// The ranks in a page.
 pub const PAGE_RANKS: usize = 256;
-
-/// A decoded page.
-pub struct Page {
-    pub series: Vec<u32>,
-    /// One for each value column that is being read.
-    pub columns: Vec<Frames>,
-}
-
-/// One column's frames for the series of a page.
-pub struct Frames {
-    pub frames: Vec<Frame>,
-    /// The sum of the widths before each rank, and of all. It gives the size of any run of ranks,
-    /// which is how a scan steps over rows without looking at them.
-    pub bits_before: Vec<u16>,
-}
+const UNREAD: u32 = u32::MAX;
 
 pub fn encode<'a>(series: &[u32], columns: impl Iterator<Item = &'a [Frame]>, out: &mut Vec<u8>) {
     let (mut section, mut previous) = (Vec::new(), 0);
@@ -38,32 +25,77 @@ pub fn encode<'a>(series: &[u32], columns: impl Iterator<Item = &'a [Frame]>, ou
     }
 }
 
-/// Decodes a page of `ranks` series, all below `known_series`, with these value columns.
-pub fn decode(
-    bytes: &[u8],
-    ranks: usize,
-    known_series: usize,
-    values: impl Iterator<Item = usize>,
-) -> Option<Page> {
-    let mut bytes = Cursor(bytes);
-    let (mut ids, mut id) = (Cursor(bytes.section()?), 0i64);
-    let mut series = Vec::with_capacity(ranks);
-    for _ in 0..ranks {
-        id = id.wrapping_add(ids.signed()?);
-        series.push(u32::try_from(id).ok().filter(|&id| (id as usize) < known_series)?);
+/// The pages of one segment that have been read.
+pub struct Pages {
+    /// The first slot of each of the segment's pages.
+    starts: Vec<u32>,
+    /// The series in each slot.
+    pub series: Vec<u32>,
+    /// One for each value column that is being read.
+    pub columns: Vec<Frames>,
+}
+
+/// One column's frames, by slot.
+pub struct Frames {
+    /// Which of the table's values the column is.
+    value: usize,
+    pub frames: Vec<Frame>,
+    /// The sum of the widths before each slot, and of all. It gives the size of any span, which is
+    /// how a scan steps over rows without looking at them.
+    pub bits_before: Vec<usize>,
+}
+
+impl Pages {
+    /// None yet of so many pages, to be read with the frames of these value columns.
+    pub fn new(pages: usize, values: impl Iterator<Item = usize>) -> Self {
+        let column = |value| Frames { value, frames: Vec::new(), bits_before: vec![0] };
+        Self {
+            starts: vec![UNREAD; pages],
+            series: Vec::new(),
+            columns: values.map(column).collect(),
+        }
     }
 
-    let column = |value: usize| {
-        let mut sections = bytes;
-        let mut section = Cursor(std::iter::from_fn(|| sections.section()).nth(value)?);
-        let (mut frames, mut bits_before) = (vec![Frame::default(); ranks], vec![0; ranks + 1]);
-        let mut bits = 0;
-        for (frame, after) in frames.iter_mut().zip(&mut bits_before[1..]) {
-            *frame = Frame::decode(&mut section)?;
-            bits += u16::from(frame.width);
-            *after = bits;
+    #[inline]
+    pub fn has(&self, page: usize) -> bool {
+        self.starts[page] != UNREAD
+    }
+
+    /// The slot of a rank whose page has been read.
+    #[inline]
+    pub fn slot(&self, rank: u32) -> u32 {
+        self.starts[rank as usize / PAGE_RANKS] + rank % PAGE_RANKS as u32
+    }
+
+    /// Adds a page of `ranks` series, all of which must be below `series_bound`.
+    pub fn decode(
+        &mut self,
+        page: usize,
+        bytes: &[u8],
+        ranks: usize,
+        series_bound: u32,
+    ) -> Option<()> {
+        let (mut bytes, start) = (Cursor(bytes), self.series.len());
+        let (mut ids, mut id) = (Cursor(bytes.section()?), 0u32);
+        self.series.resize(start + ranks, 0);
+        for slot in &mut self.series[start..] {
+            id = id.wrapping_add(ids.signed()? as u32);
+            *slot = (id < series_bound).then_some(id)?;
         }
-        Some(Frames { frames, bits_before })
-    };
-    Some(Page { series, columns: values.map(column).collect::<Option<_>>()? })
+
+        for Frames { value, frames, bits_before } in &mut self.columns {
+            let mut sections = bytes;
+            let mut section = Cursor(std::iter::from_fn(|| sections.section()).nth(*value)?);
+            let mut bits = bits_before[start];
+            frames.resize(start + ranks, Frame::default());
+            bits_before.resize(start + ranks + 1, 0);
+            for (frame, after) in frames[start..].iter_mut().zip(&mut bits_before[start + 1..]) {
+                *frame = Frame::decode(&mut section)?;
+                bits += usize::from(frame.width);
+                *after = bits;
+            }
+        }
+        self.starts[page] = start as u32;
+        Some(())
+    }
 }

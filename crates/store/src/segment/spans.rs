@@ -16,7 +16,7 @@ use crate::wire::{Compressed, put_compressed, put_signed, put_unsigned};
 const NEW_STEP: u8 = u8::MAX;
 
 /// Rows of one time and life, and of consecutive ranks within one page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Span {
     pub time: i64,
     pub until: Stamp,
@@ -24,6 +24,9 @@ pub struct Span {
     pub len: u32,
     /// The position of the rows' stamp among the segment's stamps.
     pub stamp: u32,
+    /// For a reader: the first row's position in the block, and its rank's slot.
+    pub row: u32,
+    pub slot: u32,
 }
 
 impl Span {
@@ -32,20 +35,13 @@ impl Span {
         self.rank as usize / PAGE_RANKS
     }
 
-    /// The span's ranks, counted from the start of its page.
-    #[inline]
-    pub fn slots(&self) -> std::ops::Range<usize> {
-        let first = self.rank as usize % PAGE_RANKS;
-        first..first + self.len as usize
-    }
-
-    /// Takes in the one row of `next`, if it continues the span.
+    /// Takes in `next`, if it continues the span.
     #[inline]
     pub fn try_extend(&mut self, next: &Self) -> bool {
         let continues = next.rank == self.rank + self.len
             && (next.time, next.stamp, next.until) == (self.time, self.stamp, self.until)
             && next.page() == self.page();
-        self.len += u32::from(continues);
+        self.len += next.len * u32::from(continues);
         continues
     }
 }
@@ -99,20 +95,21 @@ pub fn decode_keys(
     let (lens, symbols) = (bytes.bytes(count)?, bytes.bytes(count)?);
 
     let (mut steps, mut known) = ([(0i64, 0u32); 256], 0);
-    let (mut time, mut rank) = (0i64, 0u32);
-    spans.clear();
-    spans.reserve(count);
-    for (&len, &symbol) in lens.iter().zip(symbols) {
+    let (mut time, mut rank, mut row) = (0i64, 0u32, 0u32);
+    spans.resize(count, Span::default());
+    for (span, (&len, &symbol)) in spans.iter_mut().zip(lens.iter().zip(symbols)) {
         let mut step = steps[usize::from(symbol)];
         if symbol == NEW_STEP {
             step = (bytes.signed()?, bytes.signed()? as u32);
             steps[known] = step;
             known = (known + 1).min(NEW_STEP.into());
         }
+        let len = u32::from(len) + 1;
         (time, rank) = (time.wrapping_add(step.0), rank.wrapping_add(step.1));
-        let span = Span { time, until: Life::NEVER, rank, len: u32::from(len) + 1, stamp: 0 };
-        rank = rank.checked_add(span.len).filter(|&end| end <= ranks)?;
-        (span.slots().end <= PAGE_RANKS).then(|| spans.push(span))?;
+        *span = Span { time, until: Life::NEVER, rank, len, stamp: 0, row, slot: 0 };
+        (rank % PAGE_RANKS as u32 + len <= PAGE_RANKS as u32).then_some(())?;
+        rank = rank.checked_add(len).filter(|&end| end <= ranks)?;
+        row += len;
     }
     while !bytes.0.is_empty() {
         let span = spans.get_mut(bytes.size()?)?;

@@ -24,7 +24,7 @@ use trefoil_model::{ColumnType, Result, Rows, Table, Tag};
 
 use crate::directory::{corrupt, seal, unseal};
 pub use ranking::Ranking;
-pub use selection::Selection;
+pub use selection::{SelectedRanks, Selection};
 
 /// Neither a code nor a series: not in the dictionary yet.
 const UNKNOWN: u32 = u32::MAX;
@@ -119,22 +119,30 @@ impl Dictionary {
 
     /// The series of each row, adding those that are new.
     pub fn intern(&self, rows: &Rows) -> Vec<u32> {
-        let mut key = vec![0; rows.tags.len()];
         let series = self.read();
-        let translations: Vec<Vec<u32>> = (series.tags.iter().zip(&rows.tags))
-            .map(|(tag, column)| column.dictionary.iter().map(|value| tag.code(value)).collect())
-            .collect();
-        let known = |row: usize| {
-            for ((code, column), translation) in key.iter_mut().zip(&rows.tags).zip(&translations) {
-                *code = translation[column.codes[row] as usize];
+        let width = series.tags.len();
+        // One to spare, so that each tag has a place to start from even without rows.
+        let mut keys = vec![0; (rows.len() + 1) * width];
+        for (at, (tag, column)) in series.tags.iter().zip(&rows.tags).enumerate() {
+            let codes: Vec<u32> = column.dictionary.iter().map(|value| tag.code(value)).collect();
+            for (key, &sent) in keys[at..].iter_mut().step_by(width).zip(&column.codes) {
+                *key = codes[sent as usize];
             }
-            series.find(&key).unwrap_or(UNKNOWN)
+        }
+
+        // A source tends to send its series in one order, which is the order they were numbered in.
+        let mut guess = 0;
+        let find = |row: usize| {
+            let key = &keys[row * width..][..width];
+            let id = if series.has_key(guess, key) { guess } else { series.find(key) };
+            guess = id.wrapping_add(1);
+            id
         };
-        let mut ids: Vec<u32> = (0..rows.len()).map(known).collect();
+        let mut ids: Vec<u32> = (0..rows.len()).map(find).collect();
         drop(series);
 
         if ids.contains(&UNKNOWN) {
-            self.series.write().intern_unknown(rows, translations, &mut ids);
+            self.series.write().intern_unknown(rows, &mut keys, &mut ids);
         }
         ids
     }
@@ -182,24 +190,29 @@ impl Series {
     }
 
     #[inline]
-    fn find(&self, key: &[u32]) -> Option<u32> {
-        let same =
-            |&id: &u32| self.codes[id as usize * key.len()..].iter().zip(key).all(|(a, b)| a == b);
-        self.by_codes.find(self.hasher.hash_one(key), same).copied()
+    fn has_key(&self, id: u32, key: &[u32]) -> bool {
+        let codes = || self.codes[id as usize * key.len()..].iter().zip(key);
+        (id as usize) < self.len() && codes().fold(0, |differ, (a, b)| differ | (a ^ b)) == 0
     }
 
-    fn intern_unknown(&mut self, rows: &Rows, mut translations: Vec<Vec<u32>>, ids: &mut [u32]) {
-        let mut key = vec![0; self.tags.len()];
+    fn find(&self, key: &[u32]) -> u32 {
+        let found = self.by_codes.find(self.hasher.hash_one(key), |&id| self.has_key(id, key));
+        found.copied().unwrap_or(UNKNOWN)
+    }
+
+    fn intern_unknown(&mut self, rows: &Rows, keys: &mut [u32], ids: &mut [u32]) {
+        let width = self.tags.len();
         for (row, id) in ids.iter_mut().enumerate().filter(|(_, id)| **id == UNKNOWN) {
-            for (tag, column) in rows.tags.iter().enumerate() {
-                let sent = column.codes[row] as usize;
-                let code = &mut translations[tag][sent];
+            let key = &mut keys[row * width..][..width];
+            for ((code, tag), column) in key.iter_mut().zip(&mut self.tags).zip(&rows.tags) {
                 if *code == UNKNOWN {
-                    *code = self.tags[tag].intern(&column.dictionary[sent]);
+                    *code = tag.intern(&column.dictionary[column.codes[row] as usize]);
                 }
-                key[tag] = *code;
             }
-            *id = self.find(&key).unwrap_or_else(|| self.add(&key));
+            *id = match self.find(key) {
+                UNKNOWN => self.add(key),
+                known => known,
+            };
         }
     }
 

@@ -1,9 +1,11 @@
 //! From a filter on tags to the series that pass it.
 
+use std::sync::Arc;
+
 use trefoil_model::{ColumnRole, Filter, TagSet};
 
 use super::{Dictionary, Ranking, TagValues};
-use crate::bitset::BitSet;
+use crate::bitset::{BitSet, IndexedBitSet};
 
 /// Some series, but in general not all.
 pub struct Selection {
@@ -52,6 +54,21 @@ impl Selection {
         self.members.contains(id)
     }
 
+    /// Where in `series` the members are.
+    pub fn positions_in(&self, series: &[u32]) -> Vec<usize> {
+        let mut positions = Vec::new();
+        for (start, series) in (0..).step_by(64).zip(series.chunks(64)) {
+            // A word at a time, so that there is no branch on each series.
+            let mut found =
+                series.iter().rfold(0u64, |found, &id| found * 2 + u64::from(self.contains(id)));
+            while found != 0 {
+                positions.push(start + found.trailing_zeros() as usize);
+                found &= found - 1;
+            }
+        }
+        positions
+    }
+
     /// Whether a member might have these codes, of which only some are given.
     pub fn admits(&self, codes: &[Option<u32>]) -> bool {
         let allowed =
@@ -60,9 +77,24 @@ impl Selection {
     }
 
     /// The ranks of those members that `ranking` knows.
-    pub fn ranks(&self, ranking: &Ranking) -> BitSet {
+    pub fn ranks(&self, ranking: Arc<Ranking>) -> SelectedRanks {
         let ranks = self.ids.iter().filter_map(|&id| ranking.ranks.get(id as usize).copied());
-        BitSet::of(ranking.len(), ranks)
+        SelectedRanks { members: BitSet::of(ranking.len(), ranks).indexed(), ranking }
+    }
+}
+
+/// A selection as it lies in one order.
+pub struct SelectedRanks {
+    pub ranking: Arc<Ranking>,
+    members: IndexedBitSet,
+}
+
+impl SelectedRanks {
+    /// Whether a member lies from one series to another, both included.
+    #[inline]
+    pub fn any_in(&self, ends: [u32; 2]) -> bool {
+        let [first, last] = ends.map(|series| self.ranking.ranks[series as usize]);
+        self.members.next_from(first) <= last
     }
 }
 
