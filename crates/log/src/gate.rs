@@ -82,4 +82,13 @@ mod tests {
             assert_eq!((at_once, later), if goes { (1, 0) } else { (0, 1) }, "{msg_type:?}");
         }
     }
+
+    #[test]
+    fn an_acknowledgement_of_an_earlier_term_is_never_sent() {
+        let message =
+            Message { msg_type: MsgAppendResponse, term: 2, index: 5, ..Message::default() };
+        let mut gate = Gate::default();
+        assert_eq!(gate.pass(vec![message], 2, Saved { ballot: true, index: 4 }), []);
+        assert_eq!(gate.pass(vec![], 3, Saved { ballot: true, index: 5 }), []);
+    }
 }

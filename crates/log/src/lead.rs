@@ -309,3 +309,26 @@ impl Lead {
         self.fences.abandon();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::member::new_raft;
+    use crate::membership::{Membership, member_id};
+
+    #[test]
+    fn an_acknowledgement_of_another_leaders_entry_does_not_count() {
+        let mut storage = Storage::default();
+        storage.amend().membership = Membership::founded_by(&[1, 2, 3].map(member_id));
+        let mut raft = new_raft(1, storage).unwrap();
+        raft.become_candidate();
+        raft.become_leader();
+        let mut lead = Lead::new(PartitionId(1), &raft, None, &Options::default());
+
+        for (index, log_term, counts) in [(1, 1, true), (1, 2, false), (2, 0, false)] {
+            let msg_type = MessageType::MsgAppendResponse;
+            let message = Message { msg_type, from: 2, index, log_term, ..Message::default() };
+            assert_eq!(lead.hear(&mut raft, &message), counts);
+        }
+    }
+}

@@ -61,7 +61,7 @@ pub(crate) struct Member {
     status: watch::Sender<Status>,
 }
 
-fn new_raft(id: u64, storage: Storage) -> Result<Raft<Storage>> {
+pub(crate) fn new_raft(id: u64, storage: Storage) -> Result<Raft<Storage>> {
     let config = Config {
         id,
         heartbeat_tick: HEARTBEAT_TICKS,

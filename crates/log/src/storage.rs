@@ -216,3 +216,28 @@ impl raft::Storage for Storage {
         Ok(snapshot)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use raft::Storage as _;
+
+    use super::*;
+
+    #[test]
+    fn entries_read_back_from_the_disk_are_not_sent_if_they_were_overwritten_meanwhile() {
+        let entry = |index, term| Entry { index, term, ..Entry::default() };
+        let (group, ballot) = (PartitionId(1), Ballot::default());
+        let mut storage = Storage::default();
+        let old = storage.update(group, ballot, 0, vec![entry(1, 1), entry(2, 1)]).entries;
+        storage.update(group, ballot, 0, vec![entry(2, 2)]);
+        storage.cache.evict_through(2);
+
+        assert!(storage.entries(1, 3, None, GetEntriesContext::empty(true)).is_err());
+        assert_eq!(storage.wanted.take(), Some(1));
+        storage.fetched = old;
+        assert_eq!(
+            storage.entries(1, 3, None, GetEntriesContext::empty(true)),
+            Ok(vec![entry(1, 1)])
+        );
+    }
+}

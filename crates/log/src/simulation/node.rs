@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::eraftpb::Entry;
+use raft::eraftpb::MessageType::{
+    MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVoteResponse,
+};
 use tokio::sync::oneshot;
 use trefoil_model::{LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term};
 
@@ -11,6 +14,7 @@ use super::checker::{Checker, violation};
 use super::{FIVE, GROWING, THREE};
 use crate::disk::{Batch, Disk, Record};
 use crate::driver::{Driver, Running};
+use crate::packet::{Message, Packet};
 use crate::{GroupSpec, Status};
 
 pub const NODES: usize = 5;
@@ -32,6 +36,28 @@ impl MemoryDisk {
             entries.extend(update.entries.iter().map(|entry| (entry.index, entry.clone())));
             *record = update.record.clone();
         }
+    }
+
+    /// Checks that a packet speaks of no term or vote that a crash could take back. Clients would
+    /// notice only if a crash and two candidates met within one fsync, which is too rare to wait for.
+    pub fn backs(&self, packet: &Packet) -> Result<()> {
+        for (group, message) in &packet.messages {
+            let Message::Raft(message) = message else { continue };
+            let saved = self.0.get(group).map(|(record, _)| record.ballot).unwrap_or_default();
+            let is_saved = match message.msg_type {
+                MsgRequestPreVote | MsgRequestPreVoteResponse => true,
+                MsgRequestVoteResponse if !message.reject && saved.term == message.term => {
+                    saved.vote == message.to
+                }
+                _ => saved.term >= message.term,
+            };
+            if !is_saved {
+                return violation(format!(
+                    "the disk has {saved:?}, yet this was sent: {message:?}"
+                ));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -241,6 +241,7 @@ impl World {
 
     fn round(&mut self, me: usize) -> Result<()> {
         let output = self.nodes[me].driver.as_mut().expect("it is alive").finish_round();
+        output.packets.iter().try_for_each(|packet| self.nodes[me].disk.backs(packet))?;
         let has_spoken = !output.packets.is_empty();
         output.packets.into_iter().for_each(|packet| self.send(me, packet));
         output.reads.into_iter().for_each(|read| self.within(ms(1), me, Local::Read(read)));
