@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
 use crate::budget::Permit;
+use crate::disk::Batch;
 use crate::driver::{Driver, Input, Read};
 use crate::packet::Packet;
 use crate::wal::Wal;
@@ -58,8 +59,7 @@ pub(crate) struct Threads {
 /// The driver's ends of the channels to the other threads, which end when these are dropped.
 struct Outlets {
     transport: Arc<dyn Transport>,
-    wal: Arc<Wal>,
-    inbox: Inbox,
+    batches: Sender<Batch>,
     reads: Sender<Read>,
     bulk: SyncSender<Packet>,
     _purger: Sender<()>,
@@ -76,6 +76,16 @@ impl Threads {
         let (report, failure) = watch::channel(None);
         let mut threads = Self { inbox: Inbox(inbox), failure, handles: Vec::new() };
         let tick = options.tick();
+
+        let (batches, queue) = mpsc::channel();
+        let disk = wal.clone();
+        threads.assist("log-writer", move |inbox| {
+            for batch in queue {
+                disk.write(&batch)?;
+                inbox.send(Input::Saved(batch), None);
+            }
+            Ok(())
+        })?;
 
         let (reads, queue) = mpsc::channel::<Read>();
         let disk = wal.clone();
@@ -102,14 +112,7 @@ impl Threads {
             Ok(())
         })?;
 
-        let outlets = Outlets {
-            transport,
-            wal: wal.clone(),
-            inbox: threads.inbox.clone(),
-            reads,
-            bulk,
-            _purger,
-        };
+        let outlets = Outlets { transport, batches, reads, bulk, _purger };
         threads.assist("log-driver", move |_| {
             let mut driver = Driver::new(me, options, rand::random());
             let failure = without_panic(|| drive(&mut driver, &events, &outlets, tick)).err();
@@ -182,6 +185,7 @@ fn drive(
 
         // A thread that is gone has put its failure in the inbox.
         let output = driver.finish_round();
+        output.batch.into_iter().for_each(|batch| drop(outlets.batches.send(batch)));
         output.reads.into_iter().for_each(|read| drop(outlets.reads.send(read)));
         for packet in output.packets {
             match packet.lane() {
@@ -190,10 +194,6 @@ fn drive(
                 }
                 Lane::Bulk => drop(outlets.bulk.try_send(packet)),
             }
-        }
-        if let Some(batch) = output.batch {
-            outlets.wal.write(&batch)?;
-            outlets.inbox.send(Input::Saved(batch), None);
         }
     }
 }
