@@ -112,11 +112,13 @@ impl Wal {
             if update.reset {
                 out.add_command(group, Command::Clean);
             }
-            out.add_entries::<Entries>(group, &update.entries).map_err(failure)?;
+            // Before the entries. A restart can bring dropped entries back, if the file that dropped
+            // them was deleted first, and raft-engine panics on a gap between them and new ones.
             let index = update.record.base.index.0 + 1;
             if self.engine.first_index(group).is_some_and(|first| first < index) {
                 out.add_command(group, Command::Compact { index });
             }
+            out.add_entries::<Entries>(group, &update.entries).map_err(failure)?;
             let record = postcard::to_stdvec(&update.record).expect("numbers serialise");
             out.put(group, RECORD.to_vec(), record).map_err(failure)?;
         }
@@ -145,5 +147,86 @@ impl Disk for Wal {
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
         let read = || self.engine.get_entry::<Entries>(group.0, index);
         (1..READ_ATTEMPTS).fold(read(), |outcome, _| outcome.or_else(|_| read())).map_err(failure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::disk::Update;
+
+    type Model = BTreeMap<PartitionId, (Record, Vec<Entry>)>;
+
+    /// Appends, overwrites, truncates, resets or removes; group 0 often, and the others rarely.
+    fn random_batch(rng: &mut SmallRng, model: &mut Model, term: u64) -> Batch {
+        let group = PartitionId(if rng.random_bool(0.1) { rng.random_range(1..5) } else { 0 });
+        if rng.random_bool(0.02) {
+            model.remove(&group);
+            return Batch { removals: vec![group], ..Batch::default() };
+        }
+        let (record, log) = model.entry(group).or_default();
+        let (reset, mut entries) = (rng.random_bool(0.05), Vec::new());
+        if reset {
+            log.clear();
+            record.base.index.0 += rng.random_range(1..10);
+        } else if rng.random_bool(0.4) {
+            let dropped = log.len().min(rng.random_range(0..20));
+            record.base.index.0 += log.drain(..dropped).len() as u64;
+        }
+        if rng.random_bool(0.6) {
+            log.truncate(log.len().saturating_sub(rng.random_range(0..4usize).saturating_sub(1)));
+            let indexes = record.base.index.0 + log.len() as u64 + 1..;
+            let entry =
+                |index| Entry { index, term, data: vec![7; 1000].into(), ..Entry::default() };
+            entries.extend(indexes.take(rng.random_range(1..5)).map(entry));
+            log.extend(entries.iter().cloned());
+        }
+        record.last = record.base.index.0 + log.len() as u64;
+        let update = Update { group, reset, entries, record: record.clone() };
+        Batch { updates: vec![update], ..Batch::default() }
+    }
+
+    fn assert_holds(wal: &Wal, model: &Model) {
+        for group in (0..5).map(PartitionId) {
+            let expected = model.get(&group);
+            assert_eq!(wal.record(group).unwrap().as_ref(), expected.map(|(record, _)| record));
+            if let Some((record, log)) = expected {
+                let found = wal.entries(group, record.base.index.0 + 1, record.last, usize::MAX);
+                assert!(found.unwrap() == *log, "group {group} differs");
+            }
+        }
+    }
+
+    #[test]
+    fn what_was_written_comes_back_through_purges_and_restarts() {
+        let options = Options { wal_bytes: 1 << 16, ..Options::default() };
+        let run = |seed| {
+            let (dir, mut model) = (tempfile::tempdir().unwrap(), Model::new());
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            for life in 0..10 {
+                let wal = Wal::open(dir.path(), &options).unwrap();
+                assert_holds(&wal, &model);
+                for round in 0..15 {
+                    std::thread::scope(|scope| {
+                        scope.spawn(|| wal.purge().unwrap());
+                        for write in 0..10 {
+                            wal.write(&random_batch(
+                                rng,
+                                &mut model,
+                                life * 1000 + round * 10 + write,
+                            ))
+                            .unwrap();
+                        }
+                        assert_holds(&wal, &model);
+                    });
+                }
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|seed| drop(scope.spawn(move || run(seed)))));
     }
 }
