@@ -1,0 +1,98 @@
+//! Whether a cluster is whole: asked of the `system` tables and of `trefoil_verify()`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio_postgres::SimpleQueryRow;
+
+use crate::history::Event;
+use crate::workload::{Connection, Workload, persist};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Waits until every node serves and is up, and every partition has three ready replicas whose
+/// digests agree. Records it, and returns false, if that takes longer than `patience`.
+///
+/// Unless files were `damaged`, digests that differ are a violation even if they are then repaired.
+pub async fn until_whole(workload: &Workload, patience: Duration, damaged: bool) -> Result<bool> {
+    let recorder = &workload.recorder;
+    let mut last = String::new();
+    let look = async || {
+        match look(workload).await {
+            Ok(()) => return Ok(true),
+            Err(Flaw::Wrong(detail)) if !damaged => {
+                recorder.record(&Event::Diverged { at: recorder.now(), detail: detail.clone() })?;
+                last = detail;
+            }
+            Err(Flaw::Wrong(detail) | Flaw::Missing(detail)) => last = detail,
+        }
+        Ok(false)
+    };
+    let whole = persist(patience, look).await?;
+    if !whole {
+        let detail = format!("not whole after {patience:?}: {last}");
+        recorder.record(&Event::Stuck { at: recorder.now(), detail })?;
+    }
+    Ok(whole)
+}
+
+enum Flaw {
+    Missing(String),
+    Wrong(String),
+}
+
+async fn look(workload: &Workload) -> Result<(), Flaw> {
+    let count = workload.nodes().len();
+    let require = |holds: bool, what: String| if holds { Ok(()) } else { Err(Flaw::Missing(what)) };
+    for node in workload.nodes() {
+        ask(workload, node, "SELECT trefoil_snapshot()").await?;
+        let sql = "SELECT node FROM system.nodes WHERE state = 'up'";
+        let up = ask(workload, node, sql).await?.len();
+        require(up >= count, format!("node {node} sees {up} nodes up"))?;
+    }
+    let sql = "SELECT node FROM system.nodes WHERE state = 'up' AND catalog_voter";
+    let voters = ask(workload, 1, sql).await?.len();
+    require(voters >= if count < 5 { 3 } else { 5 }, format!("{voters} catalog voters are up"))?;
+
+    let sql = "SELECT \"partition\", node, layout, state FROM system.replicas";
+    for row in ask(workload, 1, sql).await? {
+        require(row.get(3) == Some("ready"), format!("replica {} is not ready", show(&row)))?;
+    }
+
+    let sql = "SELECT \"partition\", node, layout, outcome, log_index, digest, detail \
+               FROM trefoil_verify()";
+    let rows = ask(workload, 1, sql).await?;
+    let mut layouts = BTreeMap::<_, BTreeSet<_>>::new();
+    let mut digests = BTreeMap::new();
+    for row in &rows {
+        layouts.entry(row.get(0)).or_default().insert(row.get(2));
+        let Some(digest) = row.get(5) else { continue };
+        let first: &SimpleQueryRow = digests.entry((row.get(0), row.get(4))).or_insert(row);
+        if first.get(5) != Some(digest) {
+            return Err(Flaw::Wrong(format!("{} and {}", show(first), show(row))));
+        }
+    }
+    let outcome_is =
+        |names: &[&str], row: &SimpleQueryRow| names.contains(&row.get(3).unwrap_or(""));
+    if let Some(row) = rows.iter().find(|row| outcome_is(&["mismatch", "corrupt"], row)) {
+        return Err(Flaw::Wrong(show(row)));
+    }
+    for row in &rows {
+        require(outcome_is(&["ok"], row), format!("verify says {}", show(row)))?;
+    }
+    for (partition, layouts) in layouts {
+        require(layouts.len() == 3, format!("partition {partition:?} has only {layouts:?}"))?;
+    }
+    Ok(())
+}
+
+async fn ask(workload: &Workload, node: usize, sql: &str) -> Result<Vec<SimpleQueryRow>, Flaw> {
+    let reply =
+        async { Connection::open(&workload.url(node), CALL_TIMEOUT).await?.query(sql).await };
+    reply.await.map_err(|failure| Flaw::Missing(format!("node {node}, {sql}: {}", failure.message)))
+}
+
+fn show(row: &SimpleQueryRow) -> String {
+    format!("({})", (0..row.len()).filter_map(|i| row.get(i)).collect::<Vec<_>>().join(", "))
+}

@@ -1,0 +1,201 @@
+//! The node processes of a run, and everything that each one keeps.
+//!
+//! ```text
+//! DIR/node-ID/config.toml, log
+//!             disk/data/    its state; `disk` is a small file system if disks are to be filled
+//!             mark/         stands for the tmpfs that a process restart keeps and a reboot loses
+//!             clock         its clock's offset, if clocks are to be skewed
+//! ```
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, Command};
+
+use super::disk;
+use super::network::{ADVERTISED, Network};
+use crate::history::Event;
+use crate::workload::Workload;
+
+const PORTS_OF_NODE: u16 = 4;
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How to run nodes.
+pub struct Plan {
+    pub binary: PathBuf,
+    pub dir: PathBuf,
+    pub base_port: u16,
+    /// Lines for every node's `config.toml`.
+    pub settings: Vec<String>,
+    pub small_disks: bool,
+    /// The libfaketime to load into each node.
+    pub faketime: Option<PathBuf>,
+}
+
+impl Plan {
+    fn port(&self, id: usize) -> u16 {
+        self.base_port + PORTS_OF_NODE * (id as u16 - 1)
+    }
+
+    pub fn url(&self, id: usize) -> String {
+        format!("postgres://trefoil@127.0.0.1:{}/trefoil", self.port(id))
+    }
+
+    fn folder(&self, id: usize) -> PathBuf {
+        self.dir.join(format!("node-{id}"))
+    }
+}
+
+/// Nodes are named by their place, from 1. A replacement has a new id, in the old place.
+pub struct Cluster {
+    plan: Plan,
+    pub network: Arc<Network>,
+    workload: Arc<Workload>,
+    ids: Vec<usize>,
+    processes: Vec<Option<Child>>,
+}
+
+impl Cluster {
+    pub async fn found(plan: Plan, workload: Arc<Workload>) -> Result<Self> {
+        let ids: Vec<_> = workload.nodes().collect();
+        let processes = ids.iter().map(|_| None).collect();
+        let mut cluster = Self { plan, network: Arc::default(), workload, ids, processes };
+        for node in cluster.workload.nodes() {
+            cluster.install(node, &[1, 2, 3]).await?;
+            cluster.start(node)?;
+        }
+        Ok(cluster)
+    }
+
+    /// A path in the node's folder.
+    pub fn path(&self, node: usize, name: &str) -> PathBuf {
+        self.plan.folder(self.ids[node - 1]).join(name)
+    }
+
+    async fn install(&self, node: usize, seeds: &[usize]) -> Result<()> {
+        let id = self.ids[node - 1];
+        let port = self.plan.port(id);
+        for folder in ["disk", "mark"] {
+            fs::create_dir_all(self.path(node, folder))?;
+        }
+        if self.plan.small_disks {
+            disk::mount_small(&self.path(node, "disk"))?;
+        }
+        self.set_clock(node, 0)?;
+        let peer =
+            |&seed: &usize| format!("{ADVERTISED}:{}", self.plan.port(self.ids[seed - 1]) + 3);
+        let join: Vec<_> = seeds.iter().map(peer).collect();
+        let config = format!(
+            "id = {id}\ndata_dir = 'disk/data'\nlisten = '127.0.0.1'\nbase_port = {port}\n\
+             advertise = '{ADVERTISED}'\njoin = {join:?}\n{}\n",
+            self.plan.settings.join("\n")
+        );
+        fs::write(self.path(node, "config.toml"), config)?;
+        for port in port..port + PORTS_OF_NODE {
+            self.network.guard(node, port).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts a new node in the place of one that is gone for good.
+    pub async fn replace(&mut self, node: usize) -> Result<()> {
+        let id = self.ids.iter().max().expect("there is a node") + 1;
+        self.ids[node - 1] = id;
+        let others: Vec<_> = self.workload.nodes().filter(|&other| other != node).collect();
+        self.install(node, &others).await?;
+        self.workload.redirect(node, self.plan.url(id));
+        self.start(node)
+    }
+
+    /// Starts the node, unless it runs. Call it on the main thread: a tethered node dies with the
+    /// thread that started it.
+    pub fn start(&mut self, node: usize) -> Result<()> {
+        if self.pid(node)?.is_some() {
+            return Ok(());
+        }
+        let log = File::options().create(true).append(true).open(self.path(node, "log"))?;
+        let mut command = Command::new(&self.plan.binary);
+        command.args(["node", "--tethered", "--config"]).arg(self.path(node, "config.toml"));
+        command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
+        command.env("TREFOIL_MARK_DIR", self.path(node, "mark"));
+        if let Some(library) = &self.plan.faketime {
+            command.env("LD_PRELOAD", library);
+            command.env("FAKETIME_TIMESTAMP_FILE", self.path(node, "clock"));
+            command.envs([("FAKETIME_CACHE_DURATION", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        }
+        let binary = self.plan.binary.display();
+        let child = command.spawn().with_context(|| format!("cannot run {binary}"))?;
+        self.network.runs_as(node, child.id().expect("it was not waited for"));
+        self.processes[node - 1] = Some(child);
+        Ok(())
+    }
+
+    /// The node's process, if it runs. If it has ended unasked, that goes in the history.
+    fn pid(&mut self, node: usize) -> Result<Option<Pid>> {
+        let Some(child) = &mut self.processes[node - 1] else { return Ok(None) };
+        let Some(status) = child.try_wait()? else {
+            return Ok(child.id().and_then(|id| Pid::from_raw(id as i32)));
+        };
+        self.processes[node - 1] = None;
+        let log = read_log(&self.path(node, "log"))?;
+        let last = log.lines().rfind(|line| line.contains("ERROR") || line.starts_with("error"));
+        self.died(node, format!("{status}; {}", last.unwrap_or("no error in its log")))?;
+        Ok(None)
+    }
+
+    fn died(&self, node: usize, how: String) -> Result<()> {
+        let recorder = &self.workload.recorder;
+        recorder.record(&Event::Died { node, at: recorder.now(), how })
+    }
+
+    pub fn signal(&mut self, node: usize, signal: Signal) -> Result<()> {
+        Ok(self.pid(node)?.map_or(Ok(()), |pid| kill_process(pid, signal))?)
+    }
+
+    /// Sends the signal to all these nodes at once, and waits until they are gone.
+    pub async fn end(&mut self, nodes: &[usize], signal: Signal) -> Result<()> {
+        for &node in nodes {
+            self.signal(node, signal)?;
+        }
+        for &node in nodes {
+            let Some(mut child) = self.processes[node - 1].take() else { continue };
+            // Waiting would close its input, which a tethered node takes for our death.
+            let _tether = child.stdin.take();
+            if tokio::time::timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
+                self.died(node, format!("had to be killed {STOP_TIMEOUT:?} after {signal:?}"))?;
+                child.kill().await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn set_clock(&self, node: usize, seconds_ahead: i64) -> Result<()> {
+        let draft = self.path(node, "clock.new");
+        fs::write(&draft, format!("{seconds_ahead:+}\n"))?;
+        Ok(fs::rename(draft, self.path(node, "clock"))?)
+    }
+
+    /// Kills every node, and records the panics in their logs.
+    pub async fn dissolve(mut self) -> Result<()> {
+        let nodes: Vec<_> = self.workload.nodes().collect();
+        self.end(&nodes, Signal::KILL).await?;
+        for id in 1..=self.ids.iter().copied().max().unwrap_or(0) {
+            let folder = self.plan.folder(id);
+            let log = read_log(&folder.join("log"))?;
+            let mut from_panic = log.lines().skip_while(|line| !line.contains("panicked at"));
+            if let Some(place) = from_panic.next() {
+                self.died(id, format!("{place} {}", from_panic.next().unwrap_or_default()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_log(file: &Path) -> Result<String> {
+    Ok(String::from_utf8_lossy(&fs::read(file)?).into_owned())
+}

@@ -1,0 +1,329 @@
+//! The faults, and a seeded schedule of them.
+//!
+//! Faults come one at a time, in shuffled rounds, so that each kind occurs. One that destroys
+//! nothing is followed at once by the next, which may so hit a cluster that is still recovering.
+//! One that destroys data begins and ends with a whole cluster, since nothing is promised once two
+//! replicas of a partition are gone. While the cluster repairs it, other faults may strike.
+//!
+//! The seed fixes which faults come, whom they hit and for how long. It cannot fix the timing of
+//! real processes, so a failure is reproduced only with some probability: keep its history.
+
+mod cluster;
+mod disk;
+mod network;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::ValueEnum;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+pub use self::cluster::{Cluster, Plan};
+use self::disk::FileKind;
+pub use self::disk::remove;
+use self::network::{Condition, Link};
+use crate::health;
+use crate::history::{Event, Fault, seconds};
+use crate::workload::Workload;
+
+/// Milliseconds that a fault lasts: mostly long enough for an election, and for writes after it.
+const HOLD: Range<u64> = 1_000..5_000;
+/// Milliseconds between faults.
+const CALM: Range<u64> = 1_000..3_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Kind {
+    /// kill -9 one node
+    Kill,
+    /// kill -9 two nodes
+    KillTwo,
+    /// kill -9 every node
+    KillAll,
+    /// Stop one node with SIGTERM
+    Stop,
+    /// Freeze one node
+    Pause,
+    /// Cut one node off from the others, but not from its clients
+    Isolate,
+    /// Cut the cluster in two
+    Split,
+    /// Cut only what one node sends, or only what it is sent
+    OneWay,
+    /// Cut two nodes from each other, but not from the rest
+    Bridge,
+    /// Delay what one node is sent, so that its replicas lag
+    Slow,
+    /// Restart each node in turn with SIGTERM; no request to another node may fail
+    Rolling,
+    /// kill -9 one node or all, and lose the marks that they keep off their disks
+    Reboot,
+    /// Empty one node's disk
+    Wipe,
+    /// Put an earlier copy of one node's disk back, and keep its mark
+    RollBack,
+    /// Put an earlier copy of one node's disk back, and lose its mark
+    RollBackReboot,
+    /// Flip a bit in, truncate or delete a segment
+    CorruptSegment,
+    /// Flip a bit in, truncate or delete a manifest
+    CorruptManifest,
+    /// Flip a bit in, truncate or delete a file of the log
+    CorruptLog,
+    /// Lose a node for good, and have a new one join
+    Lose,
+    /// Fill one node's disk, or every node's (needs `unshare`, and user namespaces)
+    FillDisk,
+    /// Set one node's clock wrong, by seconds or by years (needs libfaketime)
+    SkewClock,
+}
+
+impl Kind {
+    fn destroys(self) -> bool {
+        use Kind::*;
+        let corrupts = matches!(self, CorruptSegment | CorruptManifest | CorruptLog);
+        corrupts || matches!(self, Wipe | RollBack | RollBackReboot | Lose)
+    }
+}
+
+pub struct Nemesis<'a> {
+    cluster: &'a mut Cluster,
+    workload: Arc<Workload>,
+    patience: Duration,
+    rng: SmallRng,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(
+        cluster: &'a mut Cluster,
+        workload: Arc<Workload>,
+        patience: Duration,
+        seed: u64,
+    ) -> Self {
+        Self { cluster, workload, patience, rng: SmallRng::seed_from_u64(seed) }
+    }
+
+    /// Injects faults for `duration`, or until the cluster fails to become whole after one.
+    pub async fn run(mut self, kinds: &[Kind], duration: Duration) -> Result<()> {
+        let deadline = Instant::now() + duration;
+        let harmless: Vec<_> =
+            kinds.iter().filter(|k| !k.destroys() && **k != Kind::Rolling).collect();
+        let mut round = Vec::new();
+        self.wait(CALM).await;
+        while Instant::now() < deadline {
+            if round.is_empty() {
+                round = kinds.to_vec();
+                round.shuffle(&mut self.rng);
+            }
+            let kind = round.pop().expect("there is a kind of fault");
+            if kind == Kind::Rolling {
+                for node in self.workload.nodes() {
+                    if !self.until_whole(false).await? {
+                        return Ok(());
+                    }
+                    self.inject(kind, &[node]).await?;
+                }
+            } else if kind.destroys() {
+                if !self.until_whole(false).await? {
+                    return Ok(());
+                }
+                self.inject_at_random(kind).await?;
+                if let Some(&&other) = harmless.choose(&mut self.rng).filter(|_| self.rng.random())
+                {
+                    self.wait(0..1_500).await;
+                    self.inject_at_random(other).await?;
+                }
+                let damaged = matches!(kind, Kind::CorruptSegment | Kind::CorruptManifest);
+                if !self.until_whole(damaged).await? {
+                    return Ok(());
+                }
+            } else {
+                self.inject_at_random(kind).await?;
+            }
+            self.wait(CALM).await;
+        }
+        Ok(())
+    }
+
+    async fn until_whole(&self, damaged: bool) -> Result<bool> {
+        health::until_whole(&self.workload, self.patience, damaged).await
+    }
+
+    async fn wait(&mut self, milliseconds: Range<u64>) {
+        sleep(Duration::from_millis(self.rng.random_range(milliseconds))).await;
+    }
+
+    async fn inject_at_random(&mut self, kind: Kind) -> Result<()> {
+        let mut nodes: Vec<_> = self.workload.nodes().collect();
+        nodes.shuffle(&mut self.rng);
+        self.inject(kind, &nodes).await
+    }
+
+    /// Does one fault to the first of `nodes`, or the first few, undoes what can be undone, and
+    /// leaves every node running.
+    async fn inject(&mut self, kind: Kind, nodes: &[usize]) -> Result<()> {
+        let start = self.workload.recorder.now();
+        let (node, heads) = (nodes[0], self.rng.random());
+        let hit = match kind {
+            Kind::KillTwo | Kind::Bridge => &nodes[..2],
+            Kind::Split => &nodes[..nodes.len() / 2],
+            Kind::KillAll => nodes,
+            Kind::Reboot | Kind::FillDisk if heads => nodes,
+            _ => &nodes[..1],
+        };
+        let rest = &nodes[hit.len()..];
+        let mut detail = String::new();
+        match kind {
+            Kind::Kill | Kind::KillTwo | Kind::KillAll => self.down(hit, Signal::KILL).await?,
+            Kind::Stop | Kind::Rolling => self.down(hit, Signal::TERM).await?,
+            Kind::Reboot => {
+                self.down(hit, Signal::KILL).await?;
+                hit.iter().try_for_each(|&node| self.lose_mark(node))?;
+            }
+            Kind::Pause => {
+                self.cluster.signal(node, Signal::STOP)?;
+                self.wait(HOLD).await;
+                self.cluster.signal(node, Signal::CONT)?;
+            }
+            Kind::Isolate | Kind::Split => self.cut(&both_ways(hit, rest)).await,
+            Kind::Bridge => self.cut(&both_ways(&hit[..1], &hit[1..])).await,
+            Kind::OneWay => {
+                detail = if heads { "unheard" } else { "deaf" }.into();
+                self.cut(&if heads { links(hit, rest) } else { links(rest, hit) }).await;
+            }
+            Kind::Slow => {
+                let delay = Duration::from_millis(self.rng.random_range(20..400));
+                self.cluster.network.set(&links(rest, hit), Condition::Slow(delay));
+                self.wait(HOLD).await;
+                self.cluster.network.heal();
+            }
+            Kind::Wipe | Kind::RollBack | Kind::RollBackReboot => {
+                detail = self.forget(kind, nodes).await?;
+            }
+            Kind::CorruptSegment => detail = self.corrupt(node, FileKind::Segment, heads).await?,
+            Kind::CorruptManifest => detail = self.corrupt(node, FileKind::Manifest, false).await?,
+            Kind::CorruptLog => detail = self.corrupt(node, FileKind::Log, false).await?,
+            Kind::Lose => {
+                self.down(hit, Signal::KILL).await?;
+                remove(&self.cluster.path(node, "disk/data"))?;
+                self.cluster.replace(node).await?;
+            }
+            Kind::FillDisk => self.fill(hit).await?,
+            Kind::SkewClock => {
+                let offset = 10i64.pow(self.rng.random_range(1..=8)) * if heads { 1 } else { -1 };
+                detail = format!("{offset:+} s");
+                // The clock stays wrong through the faults that follow, but only ever one node's.
+                for &other in nodes {
+                    self.cluster.set_clock(other, 0)?;
+                }
+                self.wait(2_000..2_001).await;
+                self.cluster.set_clock(node, offset)?;
+                self.wait(HOLD).await;
+            }
+        }
+        let end = self.workload.recorder.now();
+        self.workload.nodes().try_for_each(|node| self.cluster.start(node))?;
+
+        let name = kind.to_possible_value().expect("none is hidden").get_name().to_owned();
+        let name = if detail.is_empty() { name } else { format!("{name} ({detail})") };
+        eprintln!("{:>10} to {:>10}  {name} {hit:?}", seconds(start), seconds(end));
+        let fault =
+            Fault { name, nodes: hit.to_vec(), start, end, graceful: kind == Kind::Rolling };
+        self.workload.recorder.record(&Event::Fault(fault))
+    }
+
+    async fn down(&mut self, nodes: &[usize], signal: Signal) -> Result<()> {
+        self.cluster.end(nodes, signal).await?;
+        self.wait(0..HOLD.end).await;
+        Ok(())
+    }
+
+    async fn cut(&mut self, links: &[Link]) {
+        self.cluster.network.set(links, Condition::Cut);
+        self.wait(HOLD).await;
+        if self.rng.random() {
+            self.break_connections(links).await;
+        }
+        self.cluster.network.heal();
+    }
+
+    async fn break_connections(&mut self, links: &[Link]) {
+        self.cluster.network.set(links, Condition::Broken);
+        self.wait(100..101).await;
+    }
+
+    fn lose_mark(&self, node: usize) -> Result<()> {
+        remove(&self.cluster.path(node, "mark"))?;
+        Ok(std::fs::create_dir(self.cluster.path(node, "mark"))?)
+    }
+
+    /// Makes a node forget what it has acknowledged.
+    ///
+    /// Two times in three this is set as a trap. A third node is cut off meanwhile, so that some
+    /// writes are saved by the victim and one witness alone. The witness is then down when the
+    /// victim returns. If the victim votes, it and the third node elect a leader without them.
+    async fn forget(&mut self, kind: Kind, nodes: &[usize]) -> Result<String> {
+        let (victim, witness, behind) = (nodes[0], nodes[1], nodes[2]);
+        let (data, copy) =
+            (self.cluster.path(victim, "disk/data"), self.cluster.path(victim, "copy"));
+        if kind != Kind::Wipe {
+            self.cluster.signal(victim, Signal::STOP)?;
+            // A write that the kernel has begun ends even so.
+            self.wait(100..101).await;
+            disk::copy(&data, &copy)?;
+            self.cluster.signal(victim, Signal::CONT)?;
+        }
+        let trap = self.rng.random_ratio(2, 3);
+        let cut = if trap { both_ways(&[behind], nodes) } else { Vec::new() };
+        self.cluster.network.set(&cut, Condition::Cut);
+        self.wait(3_000..5_000).await;
+        self.cluster.end(&nodes[..if trap { 2 } else { 1 }], Signal::KILL).await?;
+
+        match kind {
+            Kind::Wipe => remove(&data)?,
+            _ => disk::copy(&copy, &data).and_then(|()| remove(&copy))?,
+        }
+        if kind == Kind::RollBackReboot || (kind == Kind::Wipe && self.rng.random()) {
+            self.lose_mark(victim)?;
+        }
+        self.break_connections(&cut).await;
+        self.cluster.network.heal();
+        self.cluster.start(victim)?;
+        if !trap {
+            return Ok(String::new());
+        }
+        self.wait(4_000..6_000).await;
+        Ok(format!("with {witness} down and {behind} behind"))
+    }
+
+    async fn corrupt(&mut self, node: usize, kind: FileKind, running: bool) -> Result<String> {
+        if !running {
+            self.cluster.end(&[node], Signal::KILL).await?;
+        }
+        let done = disk::damage(&self.cluster.path(node, "disk/data"), kind, &mut self.rng)?;
+        Ok(done.unwrap_or_else(|| "no such file yet".into()))
+    }
+
+    async fn fill(&mut self, nodes: &[usize]) -> Result<()> {
+        let fillers: Vec<_> = nodes.iter().map(|&n| self.cluster.path(n, "disk/filler")).collect();
+        // Again and again, since merges and truncation free room.
+        for _ in 0..self.rng.random_range(HOLD) / 100 {
+            fillers.iter().try_for_each(|filler| disk::fill(filler))?;
+            sleep(Duration::from_millis(100)).await;
+        }
+        fillers.iter().try_for_each(|filler| remove(filler))
+    }
+}
+
+fn links(from: &[usize], to: &[usize]) -> Vec<Link> {
+    from.iter().flat_map(|&a| to.iter().map(move |&b| (a, b))).filter(|(a, b)| a != b).collect()
+}
+
+fn both_ways(one: &[usize], other: &[usize]) -> Vec<Link> {
+    [links(one, other), links(other, one)].concat()
+}

@@ -1,0 +1,130 @@
+//! A network that can be cut or slowed between any two nodes, with no privileges.
+//!
+//! A node listens on 127.0.0.1 and advertises 127.0.0.2, where a proxy listens on the same ports.
+//! The proxy learns who is calling by finding the caller's socket among the nodes' open files.
+//!
+//! A cut holds back the bytes that one node sends to another, whichever of them dialled. Nothing
+//! tells the sender, as with a real cut. When it heals, the old bytes either arrive late, or are
+//! lost with their connections.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+pub const ADVERTISED: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+
+/// From one node to another.
+pub type Link = (usize, usize);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Condition {
+    Cut,
+    /// Each read from the sender waits this long.
+    Slow(Duration),
+    /// Connections that hold bytes back close instead of delivering them.
+    Broken,
+}
+
+#[derive(Default)]
+pub struct Network {
+    links: watch::Sender<BTreeMap<Link, Condition>>,
+    pids: Mutex<BTreeMap<usize, u32>>,
+}
+
+impl Network {
+    /// Puts these links in this condition, and all others in order.
+    pub fn set(&self, links: &[Link], condition: Condition) {
+        self.links.send_replace(links.iter().map(|&link| (link, condition)).collect());
+    }
+
+    pub fn heal(&self) {
+        self.links.send_replace(BTreeMap::new());
+    }
+
+    pub fn runs_as(&self, node: usize, pid: u32) {
+        self.pids.lock().insert(node, pid);
+    }
+
+    /// Stands in front of one of `node`'s ports until the process ends.
+    pub async fn guard(self: &Arc<Self>, node: usize, port: u16) -> Result<()> {
+        let listener = TcpListener::bind((ADVERTISED, port)).await;
+        let listener = listener.with_context(|| format!("cannot listen on {ADVERTISED}:{port}"))?;
+        let network = self.clone();
+        tokio::spawn(async move {
+            while let Ok((caller, from)) = listener.accept().await {
+                tokio::spawn(network.clone().relay(caller, from.port(), node, port));
+            }
+        });
+        Ok(())
+    }
+
+    async fn relay(
+        self: Arc<Self>,
+        mut caller: TcpStream,
+        from: u16,
+        to: usize,
+        port: u16,
+    ) -> Option<()> {
+        let mut callee = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await.ok()?;
+        let pids = self.pids.lock().clone();
+        // A caller that is not found is hung up on: letting it through could bypass a cut.
+        let from = tokio::task::spawn_blocking(move || owner(from, port, &pids)).await.ok()??;
+        caller.set_nodelay(true).and(callee.set_nodelay(true)).ok()?;
+        let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+        tokio::select! {
+            ended = self.carry((from, to), from_caller, to_callee) => ended,
+            ended = self.carry((to, from), from_callee, to_caller) => ended,
+        }
+    }
+
+    async fn carry(&self, link: Link, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> Option<()> {
+        let mut links = self.links.subscribe();
+        let mut buffer = vec![0; 256 << 10];
+        loop {
+            // The news that the sender has gone is held back like anything else.
+            let length = from.read(&mut buffer).await.unwrap_or(0);
+            let open = links.wait_for(|links| links.get(&link) != Some(&Condition::Cut));
+            let condition = open.await.ok()?.get(&link).copied();
+            match condition {
+                _ if length == 0 => return None,
+                Some(Condition::Broken) => return None,
+                Some(Condition::Slow(delay)) => tokio::time::sleep(delay).await,
+                _ => {}
+            }
+            to.write_all(&buffer[..length]).await.ok()?;
+        }
+    }
+}
+
+/// The node that holds the socket from port `from` to port `to`.
+fn owner(from: u16, to: u16, pids: &BTreeMap<usize, u32>) -> Option<usize> {
+    // The kernel's list can skip a line while other sockets come and go.
+    const LOOKS: usize = 3;
+    let (from, to) = (format!(":{from:04X}"), format!(":{to:04X}"));
+    let socket = |line: &str| {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        let ours = fields.get(1)?.ends_with(&from) && fields.get(2)?.ends_with(&to);
+        fields
+            .get(9)
+            .filter(|inode| ours && **inode != "0")
+            .map(|inode| format!("socket:[{inode}]"))
+    };
+    let look = |_| fs::read_to_string("/proc/net/tcp").ok()?.lines().find_map(socket);
+    let socket = (0..LOOKS).find_map(look)?;
+    let holds = |pid: u32| {
+        let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        files
+            .filter_map(|file| fs::read_link(file.path()).ok())
+            .any(|to| to.as_os_str() == &*socket)
+    };
+    pids.iter().find(|&(_, &pid)| holds(pid)).map(|(&node, _)| node)
+}
