@@ -1,7 +1,8 @@
 //! Development tasks, run as `cargo xtask TASK`.
 //!
 //! `test` runs the Rust tests and then the tests in `tests/`, which drive real processes from
-//! Python. Whatever those need is installed under `target/`, and nothing anywhere else.
+//! Python. Whatever those need is installed under `target/`, and nothing anywhere else. It ends
+//! with a minute of `faults`, the fault test in `crates/faults`.
 
 use std::env;
 use std::fs;
@@ -13,8 +14,9 @@ use anyhow::{Context, Result, ensure};
 const USAGE: &str = "\
 usage: cargo xtask test             run every test
        cargo xtask test ARGS...     run only tests/, with these arguments for pytest (-k verify)
+       cargo xtask faults ARGS...   run the fault test (--help lists its arguments)
 
-TREFOIL_BIN names a binary for tests/ to run, instead of building one.";
+TREFOIL_BIN names a server for tests/ and the fault test to run, instead of building one.";
 
 /// As fast as a release build, with assertions. See the workspace's `Cargo.toml`.
 const PROFILE: &str = "checked";
@@ -26,6 +28,7 @@ fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
     let outcome = match arguments.split_first() {
         Some((task, rest)) if task == "test" => test(rest),
+        Some((task, rest)) if task == "faults" => faults(rest),
         _ => {
             eprintln!("{USAGE}");
             return ExitCode::from(2);
@@ -40,24 +43,36 @@ fn test(pytest_arguments: &[String]) -> Result<()> {
     // First, so that a missing Python is found before a long build and not after it.
     let python = install_python_packages()?;
 
-    let given = env::var_os("TREFOIL_BIN").map(std::path::absolute).transpose()?;
     if pytest_arguments.is_empty() {
-        run(cargo("test").arg("--no-fail-fast"))?;
+        run(cargo("test").args(["--workspace", "--no-fail-fast"]))?;
     }
-    let binary = match given {
-        Some(binary) => binary,
-        None => {
-            // Naming the tests too resolves the same features as `cargo test` does. Without that,
-            // one dev-dependency could have DataFusion compiled a second time.
-            run(cargo("build").args(["--bins", "--tests"]))?;
-            target().join(PROFILE).join("trefoil")
-        }
-    };
     run(Command::new(python)
         .args(["-m", "pytest"])
         .args(pytest_arguments)
         .current_dir(root().join("tests"))
-        .env("TREFOIL_BIN", binary))
+        .env("TREFOIL_BIN", server()?))?;
+    if pytest_arguments.is_empty() { faults(&[]) } else { Ok(()) }
+}
+
+fn faults(arguments: &[String]) -> Result<()> {
+    run(cargo("build").args(["--package", "trefoil-faults"]))?;
+    let mut command = Command::new(target().join(PROFILE).join("trefoil-faults"));
+    let starts_no_server = ["--url", "--check", "--binary", "--help", "-h"];
+    if !arguments.iter().any(|given| starts_no_server.iter().any(|flag| given.starts_with(flag))) {
+        command.env("TREFOIL_BIN", server()?);
+    }
+    run(command.args(arguments))
+}
+
+/// The server that was given, or else one that is built now.
+fn server() -> Result<PathBuf> {
+    if let Some(given) = env::var_os("TREFOIL_BIN") {
+        return Ok(std::path::absolute(given)?);
+    }
+    // Naming the tests too resolves the same features as `cargo test` does. Without that, one
+    // dev-dependency could have DataFusion compiled a second time.
+    run(cargo("build").args(["--workspace", "--bins", "--tests"]))?;
+    Ok(target().join(PROFILE).join("trefoil"))
 }
 
 /// Makes sure that `target/venv` holds exactly `tests/requirements.txt`, and returns its Python.
@@ -83,7 +98,7 @@ fn install_python_packages() -> Result<PathBuf> {
 
 fn cargo(verb: &str) -> Command {
     let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    command.args([verb, "--workspace", "--profile", PROFILE]).current_dir(root());
+    command.args([verb, "--profile", PROFILE]).current_dir(root());
     command.env("CARGO_TARGET_DIR", target());
     // `cargo run` describes this package in the environment. Some build scripts watch those
     // variables, and would run again after every build that did not come through here.

@@ -22,11 +22,11 @@ pub enum FileKind {
 
 impl FileKind {
     fn of(file: &Path) -> Option<Self> {
-        let name = file.file_name()?.to_str()?.to_lowercase();
+        let name = file.file_name()?.to_str()?;
         match file.extension().and_then(|extension| extension.to_str()) {
-            Some("seg" | "segment") => Some(Self::Segment),
-            Some("raftlog") => Some(Self::Log),
-            _ => name.starts_with("manifest").then_some(Self::Manifest),
+            Some("segment" | "series") => Some(Self::Segment),
+            Some("raftlog" | "rewrite") => Some(Self::Log),
+            _ => ["manifest", "catalog"].contains(&name).then_some(Self::Manifest),
         }
     }
 }
