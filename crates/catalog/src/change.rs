@@ -7,7 +7,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, Table, TableId};
 
-use crate::{Addresses, Catalog, NodeEntry, Partition, REPLICAS, ShardPlan, TableEntry, Window};
+use crate::{
+    Addresses, Catalog, NodeEntry, Partition, REPLICAS, ShardPlan, Step, TableEntry, Window,
+};
 
 /// Every replica has a running Raft group, so their number needs a bound.
 const MAX_REPLICAS_PER_NODE: usize = 4096;
@@ -37,6 +39,15 @@ pub enum Change {
         /// Where each shard goes.
         shards: Vec<ShardPlan>,
     },
+    /// Starts moving everything off a node, or calls that off.
+    Drain {
+        /// The node.
+        node: NodeId,
+        /// Whether it is to be emptied.
+        draining: bool,
+    },
+    /// Moves replicas, leads and votes.
+    Repair(Vec<Step>),
 }
 
 /// A node that asks to be in the cluster.
@@ -48,6 +59,8 @@ pub struct Applicant {
     pub disk: u128,
     /// Where it is reached.
     pub addresses: Addresses,
+    /// The rack or data centre that it may fail together with.
+    pub zone: Option<String>,
     /// How many nodes it knows the cluster to have, itself included.
     pub expected_nodes: usize,
 }
@@ -61,6 +74,8 @@ impl Catalog {
             Change::DropTable(table) => {
                 Arc::make_mut(self.table_mut(*table)?).dropped.get_or_insert(stamp);
             }
+            Change::Drain { node, draining } => self.drain(*node, *draining)?,
+            Change::Repair(steps) => steps.iter().for_each(|step| self.take_step(step)),
             Change::ForgetDropped => self.tables.retain(|_, entry| !entry.is_forgettable(stamp)),
             Change::OpenWindow { table, time, shards } => {
                 self.open_window(*table, *time, shards)?;
@@ -77,7 +92,7 @@ impl Catalog {
 
     /// Fails unless the cluster can take this many more partitions.
     pub fn check_room(&self, more: usize) -> Result<()> {
-        let existing: usize = self.tables.values().map(|entry| entry.partitions().count()).sum();
+        let existing = self.partitions().count();
         let room = MAX_REPLICAS_PER_NODE * self.nodes.len().max(REPLICAS) / REPLICAS;
         if existing + more <= room {
             return Ok(());
@@ -89,18 +104,35 @@ impl Catalog {
 
     fn join(&mut self, applicant: &Applicant) -> Result<()> {
         let member = self.identify(applicant)?;
-        let addresses = applicant.addresses.clone();
-        self.nodes
-            .insert(member.node, NodeEntry { member, disk: applicant.disk, addresses }.into());
+        let entry = NodeEntry {
+            member,
+            disk: applicant.disk,
+            addresses: applicant.addresses.clone(),
+            zone: applicant.zone.clone(),
+            draining: self.node_with_disk(applicant.disk).is_some_and(|known| known.draining),
+        };
+        self.nodes.insert(member.node, entry.into());
         self.expected_nodes = self.expected_nodes.max(applicant.expected_nodes);
-
-        let wanted = if self.nodes.len() >= 5 { 5 } else { 3 };
-        for entry in self.nodes.values() {
-            let votes = self.voters.iter().any(|voter| voter.node == entry.member.node);
-            if !votes && self.voters.len() < wanted {
-                self.voters.push(entry.member);
-            }
+        if self.founder.is_none() {
+            self.founder = Some(member);
+            self.voters.push(member);
         }
+        Ok(())
+    }
+
+    fn drain(&mut self, node: NodeId, draining: bool) -> Result<()> {
+        let others = self.nodes.values().filter(|e| e.member.node != node && !e.draining).count();
+        let Some(entry) = self.nodes.get_mut(&node) else {
+            return Err(ErrorKind::UndefinedObject.error(format!("there is no node {node}")));
+        };
+        if draining && others < REPLICAS {
+            return Err(ErrorKind::InvalidParameter
+                .error(format!(
+                    "without node {node}, {others} nodes would hold {REPLICAS} replicas"
+                ))
+                .with_hint("Add a node first."));
+        }
+        Arc::make_mut(entry).draining = draining;
         Ok(())
     }
 
@@ -162,6 +194,11 @@ impl Catalog {
                 shard: shard as u32,
                 replicas: plan.replicas.clone(),
                 preferred_leader: plan.leader,
+                founders: plan.replicas.iter().map(|replica| replica.member).collect(),
+                incoming: None,
+                leaving: Vec::new(),
+                unsettled: false,
+                revision: 0,
             })
         };
         let partitions = shards.iter().enumerate().map(partition).collect();
@@ -195,7 +232,7 @@ mod tests {
 
     fn join(catalog: &mut Catalog, address: &str, disk: u128) -> MemberId {
         let addresses = Addresses { peer: address.into(), ..Addresses::default() };
-        let applicant = Applicant { node: None, disk, addresses, expected_nodes: 1 };
+        let applicant = Applicant { node: None, disk, addresses, zone: None, expected_nodes: 1 };
         catalog.apply(Stamp(0), &Change::Join(applicant)).unwrap();
         catalog.node_with_disk(disk).unwrap().member
     }
@@ -208,16 +245,6 @@ mod tests {
             ..TableDefinition::default()
         });
         Change::CreateTable { table: table.unwrap().into(), request }
-    }
-
-    #[test]
-    fn the_catalog_has_three_voters_and_five_from_five_nodes_up() {
-        let mut catalog = Catalog::default();
-        let voters = (1..=7).map(|node| {
-            join(&mut catalog, &format!("host{node}"), node);
-            catalog.voters.len()
-        });
-        assert_eq!(voters.collect::<Vec<_>>(), [1, 2, 3, 3, 5, 5, 5]);
     }
 
     #[test]

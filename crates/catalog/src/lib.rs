@@ -5,10 +5,14 @@
 
 mod change;
 mod placement;
+mod repair;
 mod stamps;
 mod state;
 
 pub use change::{Applicant, Change};
 pub use placement::{REPLICAS, ShardPlan, place};
+pub use repair::{Action, Health, Step, plan_repairs};
 pub use stamps::{StampIssuer, majority_time};
-pub use state::{Addresses, Catalog, NodeEntry, Partition, Placement, TableEntry, Window};
+pub use state::{
+    Addresses, Catalog, Incoming, NodeEntry, Partition, PartitionKey, Placement, TableEntry, Window,
+};

@@ -9,11 +9,13 @@
 //! one lead. The distances change from lap to lap, so that a node shares partitions with many others
 //! and its loss falls on all of them. A last, partial lap spaces its replicas a third of the ring
 //! apart, and starts where the previous window stopped, which evens out small tables too.
+//!
+//! Where nodes have zones, it is the zones that stand in the ring.
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{MemberId, NodeId};
 
-use crate::Placement;
+use crate::{NodeEntry, Placement};
 
 /// The replicas of a partition, in a cluster that has the nodes for them.
 pub const REPLICAS: usize = 3;
@@ -32,35 +34,44 @@ pub struct ShardPlan {
 ///
 /// Nodes that are `away` are used only to make up three replicas, which they then catch up on.
 pub fn place(
-    up: &[MemberId],
-    away: &[MemberId],
+    up: &[&NodeEntry],
+    away: &[&NodeEntry],
     shards: u32,
     layouts: usize,
     placed: u64,
 ) -> Vec<ShardPlan> {
     let missing = REPLICAS.saturating_sub(up.len());
-    let mut ring: Vec<MemberId> = up.iter().chain(away.iter().take(missing)).copied().collect();
-    ring.sort();
-    let (nodes, shards, placed) = (ring.len(), shards as usize, placed as usize);
-    assert!(nodes > 0, "a cluster has a node");
+    let ring = ring(up.iter().chain(away.iter().take(missing)).copied().collect());
+    let (size, shards, placed) = (ring.len(), shards as usize, placed as usize);
+    assert!(size > 0, "a cluster has a node");
 
     let plan = |shard: usize| {
-        let lap = shard / nodes;
-        let distances = if nodes < REPLICAS {
-            (0..nodes).collect()
-        } else if lap < shards / nodes {
-            lap_distances(nodes, placed / nodes + lap).to_vec()
+        let lap = shard / size;
+        let distances = if size < REPLICAS {
+            (0..size).collect()
+        } else if lap < shards / size {
+            lap_distances(size, placed / size + lap).to_vec()
         } else {
-            (0..REPLICAS).map(|replica| replica * nodes / REPLICAS).collect()
+            (0..REPLICAS).map(|replica| replica * size / REPLICAS).collect()
         };
-        let replica = |(replica, distance): (usize, usize)| Placement {
-            member: ring[(placed + shard + distance) % nodes],
-            layout: replica % layouts,
+        let replica = |(replica, distance): (usize, usize)| {
+            // A zone gets each layout once a lap, and hands it to its nodes in turn.
+            let zone = &ring[(placed + shard + distance) % size];
+            let member = zone[(placed / size + lap + replica) % zone.len()];
+            Placement { member, layout: replica % layouts, newcomer: false }
         };
         let replicas: Vec<Placement> = distances.into_iter().enumerate().map(replica).collect();
         ShardPlan { leader: replicas[0].member.node, replicas }
     };
     (0..shards).map(plan).collect()
+}
+
+/// The nodes of each zone. With too few zones to keep replicas apart, each node stands alone.
+fn ring(mut nodes: Vec<&NodeEntry>) -> Vec<Vec<MemberId>> {
+    nodes.sort_by_key(|entry| (&entry.zone, entry.member));
+    let members = |zone: &[&NodeEntry]| zone.iter().map(|entry| entry.member).collect();
+    let zones: Vec<_> = nodes.chunk_by(|a, b| a.shares_zone_with(b)).map(members).collect();
+    if zones.len() >= REPLICAS { zones } else { nodes.chunks(1).map(members).collect() }
 }
 
 /// Three different distances below `nodes`. Successive laps meet new neighbours until none are left.
@@ -75,8 +86,8 @@ mod tests {
 
     use super::*;
 
-    fn members(nodes: impl IntoIterator<Item = u32>) -> Vec<MemberId> {
-        nodes.into_iter().map(|node| MemberId { node: NodeId(node), incarnation: 0 }).collect()
+    fn members(nodes: impl IntoIterator<Item = u32>) -> Vec<&'static NodeEntry> {
+        nodes.into_iter().map(|node| &*Box::leak(NodeEntry::numbered(node, None).into())).collect()
     }
 
     fn nodes_of(plan: &ShardPlan) -> BTreeSet<u32> {
@@ -116,6 +127,18 @@ mod tests {
         let plans = place(&members(1..=6), &[], 12, 3, 0);
         let with_one = plans.iter().map(nodes_of).filter(|nodes| nodes.contains(&1));
         assert_eq!(with_one.flatten().collect::<BTreeSet<_>>().len(), 6);
+    }
+
+    #[test]
+    fn replicas_sit_in_different_zones_and_each_zone_is_even_within() {
+        let zone = |node: u32| ["north", "south", "east"][node as usize % 3];
+        let nodes: Vec<_> =
+            (1..=6).map(|node| NodeEntry::numbered(node, Some(zone(node)))).collect();
+        let plans = place(&nodes.iter().collect::<Vec<_>>(), &[], 12, 3, 0);
+        for plan in &plans {
+            assert_eq!(nodes_of(plan).into_iter().map(zone).collect::<BTreeSet<_>>().len(), 3);
+        }
+        assert_eq!(widest_gap(6, &plans), 0);
     }
 
     #[test]

@@ -15,8 +15,12 @@ pub struct Catalog {
     pub nodes: BTreeMap<NodeId, Arc<NodeEntry>>,
     /// Every table, including dropped ones that older snapshots can still read.
     pub tables: BTreeMap<TableId, Arc<TableEntry>>,
-    /// The nodes that should be the catalog's voters: the first three to join, or five.
+    /// The node that founded the cluster, and with it the catalog's group.
+    pub founder: Option<MemberId>,
+    /// The nodes that should be the catalog's voters: three, or five from five nodes up.
     pub voters: Vec<MemberId>,
+    /// Voters that have been replaced, until the catalog's group has let them go.
+    pub leaving_voters: Vec<MemberId>,
     /// No partition is placed until this many nodes have joined, so that a cluster which is still
     /// forming does not settle for fewer replicas.
     pub expected_nodes: usize,
@@ -35,6 +39,10 @@ pub struct NodeEntry {
     pub disk: u128,
     /// Where it is reached.
     pub addresses: Addresses,
+    /// The rack or data centre that it may fail together with.
+    pub zone: Option<String>,
+    /// Whether everything is to be moved off it.
+    pub draining: bool,
 }
 
 /// Where a node is reached, each as `host:port`.
@@ -91,6 +99,33 @@ pub struct Partition {
     pub replicas: Vec<Placement>,
     /// The node that should lead its log while it is healthy.
     pub preferred_leader: NodeId,
+    /// The voters that its group began with.
+    pub founders: Vec<MemberId>,
+    /// A replica that is being built, and does not count yet.
+    pub incoming: Option<Incoming>,
+    /// Replicas that no longer count, until the group has let them go.
+    pub leaving: Vec<Placement>,
+    /// Whether the group has yet to be brought in line with `replicas`.
+    pub unsettled: bool,
+    /// Counts the changes to the fields above, so that a step planned earlier cannot undo one.
+    pub revision: u64,
+}
+
+/// A replica that is being built.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incoming {
+    /// Where, and in which order.
+    pub placement: Placement,
+    /// The member that it will stand in for, unless the partition is short of replicas.
+    pub replaces: Option<MemberId>,
+}
+
+/// Where to find a partition in the catalog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionKey {
+    table: TableId,
+    window: i64,
+    shard: u32,
 }
 
 /// Where one replica lives, and in which order.
@@ -100,6 +135,8 @@ pub struct Placement {
     pub member: MemberId,
     /// Its position in the table's layouts.
     pub layout: usize,
+    /// Whether it was added after the group began.
+    pub newcomer: bool,
 }
 
 impl Catalog {
@@ -114,9 +151,66 @@ impl Catalog {
     pub fn table_at(&self, name: &str, stamp: Stamp) -> Option<&Arc<TableEntry>> {
         self.tables_at(stamp).find(|entry| entry.table.name == name)
     }
+
+    /// Every partition of every table.
+    pub fn partitions(&self) -> impl Iterator<Item = &Arc<Partition>> {
+        self.tables.values().flat_map(|entry| entry.partitions())
+    }
+
+    /// The partition with this key, unless it has been forgotten.
+    pub fn partition(&self, key: PartitionKey) -> Option<&Arc<Partition>> {
+        self.tables.get(&key.table)?.windows.get(&key.window)?.partitions.get(key.shard as usize)
+    }
+
+    pub(crate) fn partition_mut(&mut self, key: PartitionKey) -> Option<&mut Partition> {
+        let table = Arc::make_mut(self.tables.get_mut(&key.table)?);
+        let window = Arc::make_mut(table.windows.get_mut(&key.window)?);
+        window.partitions.get_mut(key.shard as usize).map(Arc::make_mut)
+    }
+
+    /// Whether a member's node still has the disk that the member lived on.
+    pub fn is_current(&self, member: MemberId) -> bool {
+        self.nodes.get(&member.node).is_some_and(|entry| entry.member == member)
+    }
+
+    /// Whether a node holds no replica and no vote, so that nothing is lost with it.
+    pub fn is_empty_handed(&self, node: NodeId) -> bool {
+        let voters = self.voters.iter().chain(&self.leaving_voters).copied();
+        let holders = self.partitions().flat_map(|p| p.placements().map(|place| place.member));
+        !voters.chain(holders).any(|member| member.node == node)
+    }
+}
+
+impl NodeEntry {
+    /// Whether the two may fail together. A node without a zone is a zone of its own.
+    pub fn shares_zone_with(&self, other: &Self) -> bool {
+        self.zone.is_some() && self.zone == other.zone
+    }
+
+    #[cfg(test)]
+    pub(crate) fn numbered(node: u32, zone: Option<&str>) -> Self {
+        Self {
+            member: MemberId { node: NodeId(node), incarnation: 0 },
+            disk: node.into(),
+            addresses: Addresses { peer: format!("host{node}"), ..Addresses::default() },
+            zone: zone.map(Into::into),
+            draining: false,
+        }
+    }
 }
 
 impl Partition {
+    /// Where to find it in the catalog.
+    pub fn key(&self) -> PartitionKey {
+        PartitionKey { table: self.table, window: self.time.first, shard: self.shard }
+    }
+
+    /// Every copy that some node keeps: the replicas, and those on their way in or out.
+    pub fn placements(&self) -> impl Iterator<Item = &Placement> {
+        let incoming = self.incoming.iter().map(|incoming| &incoming.placement);
+        self.replicas.iter().chain(incoming).chain(&self.leaving)
+    }
+
     /// The nodes that hold its replicas.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.replicas.iter().map(|replica| replica.member.node)

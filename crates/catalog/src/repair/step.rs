@@ -1,0 +1,130 @@
+//! The steps of a repair, and what each does to the catalog.
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{MemberId, NodeId};
+
+use crate::{Catalog, Incoming, Partition, PartitionKey};
+
+/// One step of a repair. It does nothing if what it was planned for has changed since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Changes a partition that is still at `revision`.
+    Partition {
+        /// The partition.
+        key: PartitionKey,
+        /// Its revision when the step was planned.
+        revision: u64,
+        /// What to do.
+        action: Action,
+    },
+    /// Changes the catalog's voters, if they are still `from`.
+    Voters {
+        /// The voters when the step was planned.
+        from: Vec<MemberId>,
+        /// The new ones.
+        to: Vec<MemberId>,
+    },
+    /// The catalog's group has let this voter go.
+    VoterLeft(MemberId),
+    /// An operator has declared a node's disk gone for good. If it returns, it starts afresh.
+    WriteOff(MemberId),
+}
+
+/// What a step does to a partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Starts building a replica.
+    Begin(Incoming),
+    /// Makes the incoming replica count.
+    Finish,
+    /// Gives up on the incoming replica.
+    Abandon,
+    /// Notes who is in the partition's group by now.
+    Settle {
+        /// Its voters.
+        voters: Vec<MemberId>,
+        /// Its learners.
+        learners: Vec<MemberId>,
+    },
+    /// Names the node that should lead.
+    Prefer(NodeId),
+    /// The group has been forced down to this one member, after losing its majority for good.
+    Reduce(MemberId),
+}
+
+impl Partition {
+    /// The step that does `action` to the partition as it is now.
+    pub fn step(&self, action: Action) -> Step {
+        Step::Partition { key: self.key(), revision: self.revision, action }
+    }
+
+    fn act(&mut self, action: &Action) {
+        match action {
+            Action::Begin(incoming) => _ = self.incoming.get_or_insert(*incoming),
+            Action::Finish => {
+                let Some(Incoming { placement, replaces }) = self.incoming.take() else { return };
+                self.dismiss(|member| Some(member) == replaces);
+                self.replicas.push(placement);
+                if !self.nodes().any(|node| node == self.preferred_leader) {
+                    self.preferred_leader = placement.member.node;
+                }
+            }
+            Action::Abandon => {
+                self.leaving.extend(self.incoming.take().map(|incoming| incoming.placement));
+                self.unsettled = true;
+            }
+            Action::Settle { voters, learners } => {
+                let stays = |member| voters.contains(member) || learners.contains(member);
+                self.leaving =
+                    self.leaving.iter().filter(|old| stays(&old.member)).copied().collect();
+                let all_vote = self.replicas.iter().all(|replica| voters.contains(&replica.member));
+                self.unsettled = !(all_vote && self.leaving.is_empty());
+            }
+            Action::Prefer(node) => self.preferred_leader = *node,
+            Action::Reduce(survivor) => {
+                let kept = self.placements().find(|place| place.member == *survivor).copied();
+                let Some(kept) = kept else { return };
+                self.act(&Action::Abandon);
+                self.dismiss(|_| true);
+                self.leaving.retain(|old| *old != kept);
+                self.replicas.push(kept);
+                self.preferred_leader = survivor.node;
+            }
+        }
+    }
+
+    fn dismiss(&mut self, goes: impl Fn(MemberId) -> bool) {
+        self.leaving.extend(self.replicas.extract_if(.., |replica| goes(replica.member)));
+        self.unsettled = true;
+    }
+}
+
+impl Catalog {
+    pub(crate) fn take_step(&mut self, step: &Step) {
+        match step {
+            Step::Partition { key, revision, action } => {
+                if let Some(partition) = self.partition_mut(*key)
+                    && partition.revision == *revision
+                {
+                    partition.act(action);
+                    partition.revision += 1;
+                }
+            }
+            Step::Voters { from, to } if *from == self.voters => {
+                self.leaving_voters.extend(from.iter().filter(|voter| !to.contains(voter)));
+                self.voters.clone_from(to);
+            }
+            Step::Voters { .. } => {}
+            Step::VoterLeft(voter) => self.leaving_voters.retain(|leaving| leaving != voter),
+            Step::WriteOff(member) => {
+                if let Some(entry) = self.nodes.get_mut(&member.node)
+                    && entry.member == *member
+                {
+                    let entry = std::sync::Arc::make_mut(entry);
+                    entry.member.incarnation += 1;
+                    entry.disk = 0;
+                }
+            }
+        }
+    }
+}

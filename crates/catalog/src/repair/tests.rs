@@ -1,0 +1,240 @@
+use std::collections::BTreeSet;
+
+use trefoil_model::{Column, ColumnType, NodeId, Stamp, Table, TableDefinition, TableId};
+
+use crate::{Action, Applicant, Catalog, Change, Health, NodeEntry, Step, place, plan_repairs};
+
+/// A catalog, and a stand-in for the nodes that finishes every move that is begun.
+#[derive(Default)]
+struct Story {
+    catalog: Catalog,
+    health: Health,
+    disks: u128,
+}
+
+impl Story {
+    fn with(nodes: u32, shards: u32) -> Self {
+        let mut story = Self::default();
+        (1..=nodes).for_each(|node| story.join(node, None));
+        story.open_window(shards);
+        story.repair();
+        story
+    }
+
+    fn change(&mut self, change: Change) {
+        self.catalog.apply(Stamp(0), &change).unwrap();
+    }
+
+    /// Starts a node on an empty disk.
+    fn join(&mut self, node: u32, zone: Option<&str>) {
+        let NodeEntry { addresses, zone, .. } = NodeEntry::numbered(node, zone);
+        self.disks += 1;
+        let (node, disk) = (Some(NodeId(node)), self.disks);
+        self.change(Change::Join(Applicant { node, disk, addresses, zone, expected_nodes: 1 }));
+    }
+
+    fn open_window(&mut self, shards: u32) {
+        let column = |name: &str, ty| Column { name: name.into(), ty };
+        let key =
+            [("time", ColumnType::Timestamp), ("a", ColumnType::Text), ("b", ColumnType::Text)];
+        let table = Table::new(TableDefinition {
+            columns: key.map(|(name, ty)| column(name, ty)).into(),
+            primary_key: key.map(|(name, _)| name.into()).into(),
+            ..TableDefinition::default()
+        });
+        self.change(Change::CreateTable { table: table.unwrap().into(), request: 1 });
+        let nodes: Vec<&NodeEntry> = self.catalog.nodes.values().map(|entry| &**entry).collect();
+        let shards = place(&nodes, &[], shards, 3, 0);
+        self.change(Change::OpenWindow { table: TableId(1), time: 0, shards });
+    }
+
+    fn stop(&mut self, node: u32, past_grace: bool) {
+        self.health.down.insert(NodeId(node));
+        self.health.lost.extend(past_grace.then_some(NodeId(node)));
+    }
+
+    /// Repairs until nothing is left to do, and returns the number of replicas built.
+    fn repair(&mut self) -> usize {
+        let mut built = 0;
+        for _ in 0..1000 {
+            let steps = plan_repairs(&self.catalog, &self.health);
+            if steps.is_empty() {
+                return built;
+            }
+            self.change(Change::Repair(steps));
+            let building = self.catalog.partitions().filter(|p| p.incoming.is_some());
+            let finished: Vec<Step> = building.map(|p| p.step(Action::Finish)).collect();
+            built += finished.len();
+            self.change(Change::Repair(finished));
+            let settled = self.catalog.partitions().map(|partition| {
+                let voters = partition.replicas.iter().map(|replica| replica.member).collect();
+                partition.step(Action::Settle { voters, learners: Vec::new() })
+            });
+            let left = self.catalog.leaving_voters.iter().copied().map(Step::VoterLeft);
+            self.change(Change::Repair(settled.chain(left).collect()));
+        }
+        panic!("the repairs never end");
+    }
+
+    /// The fewest and the most that any of `nodes` has of a layout, or of the leads.
+    fn shares(&self, nodes: impl IntoIterator<Item = u32>) -> (usize, usize) {
+        let mut shares = BTreeSet::new();
+        for node in nodes.into_iter().map(NodeId) {
+            let partitions = || self.catalog.partitions();
+            shares.insert(partitions().filter(|p| p.preferred_leader == node).count());
+            for layout in 0..3 {
+                let replicas = partitions().flat_map(|p| &p.replicas);
+                shares.insert(
+                    replicas.filter(|r| (r.member.node, r.layout) == (node, layout)).count(),
+                );
+            }
+        }
+        (*shares.first().unwrap(), *shares.last().unwrap())
+    }
+
+    fn is_whole(&self) -> bool {
+        self.catalog.partitions().all(|partition| {
+            let layouts: BTreeSet<_> = partition.replicas.iter().map(|r| r.layout).collect();
+            let is_there = |r: &crate::Placement| {
+                self.catalog.is_current(r.member) && !self.health.down.contains(&r.member.node)
+            };
+            (layouts.len(), partition.nodes().collect::<BTreeSet<_>>().len()) == (3, 3)
+                && partition.replicas.iter().all(is_there)
+        })
+    }
+
+    fn voters(&self) -> Vec<String> {
+        self.catalog.voters.iter().map(ToString::to_string).collect()
+    }
+}
+
+#[test]
+fn a_freshly_placed_window_needs_no_move() {
+    for (nodes, shards) in (1..10).flat_map(|nodes| (1..25).map(move |shards| (nodes, shards))) {
+        let story = Story::with(nodes, shards);
+        assert!(story.catalog.partitions().flat_map(|p| &p.replicas).all(|r| !r.newcomer));
+    }
+}
+
+#[test]
+fn the_catalog_has_three_voters_and_five_from_five_nodes_up() {
+    let voters: Vec<usize> = (1..=7).map(|nodes| Story::with(nodes, 1).voters().len()).collect();
+    assert_eq!(voters, [1, 2, 3, 3, 5, 5, 5]);
+}
+
+#[test]
+fn nothing_is_rebuilt_for_a_blip() {
+    let mut story = Story::with(6, 12);
+    story.stop(2, false);
+    assert_eq!(plan_repairs(&story.catalog, &story.health), []);
+}
+
+#[test]
+fn a_lost_node_is_rebuilt_on_many_others_at_once_and_loses_its_vote() {
+    let mut story = Story::with(6, 30);
+    story.stop(2, true);
+    let targets =
+        plan_repairs(&story.catalog, &story.health).into_iter().filter_map(|step| match step {
+            Step::Partition { action: Action::Begin(new), .. } => Some(new.placement.member.node),
+            _ => None,
+        });
+    assert_eq!(targets.collect::<BTreeSet<_>>().len(), 5);
+    story.repair();
+    assert!(story.is_whole());
+    assert_eq!(story.shares([1, 3, 4, 5, 6]), (6, 6));
+    assert_eq!(story.voters(), ["1.0", "3.0", "4.0", "5.0", "6.0"]);
+}
+
+#[test]
+fn on_three_nodes_the_rebuild_waits_for_a_replacement() {
+    let mut story = Story::with(3, 6);
+    story.stop(3, true);
+    assert_eq!(plan_repairs(&story.catalog, &story.health), []);
+    story.join(4, None);
+    assert_eq!(story.repair(), 6);
+    assert!(story.is_whole());
+    assert_eq!(story.voters(), ["1.0", "2.0", "4.0"]);
+}
+
+#[test]
+fn a_node_with_a_new_disk_gets_its_own_replicas_back_without_waiting() {
+    let mut story = Story::with(6, 12);
+    story.join(1, None);
+    assert_eq!(story.repair(), 6);
+    assert!(story.is_whole());
+    assert_eq!(story.shares(1..=6), (2, 2));
+    assert!(!story.voters().contains(&"1.0".to_owned()));
+}
+
+#[test]
+fn a_partition_without_a_majority_is_left_alone() {
+    let mut story = Story::with(3, 1);
+    story.join(4, None);
+    story.stop(1, true);
+    story.stop(2, false);
+    assert_eq!(story.repair(), 0);
+}
+
+#[test]
+fn new_nodes_take_their_share_with_few_more_moves_than_that_needs() {
+    let mut story = Story::with(3, 12);
+    (4..=6).for_each(|node| story.join(node, None));
+    // Half of the 36 replicas must move. Choosing greedily, a few move that need not have.
+    assert!((18..=20).contains(&story.repair()));
+    assert_eq!(story.shares(1..=6), (2, 2));
+}
+
+#[test]
+fn a_single_node_gains_its_other_two_layouts_when_others_join() {
+    let mut story = Story::with(1, 4);
+    (2..=3).for_each(|node| story.join(node, None));
+    assert_eq!(story.repair(), 8);
+    assert!(story.is_whole());
+}
+
+#[test]
+fn a_drained_node_ends_empty_handed_but_three_must_remain() {
+    let mut story = Story::with(4, 12);
+    story.change(Change::Drain { node: NodeId(1), draining: true });
+    story.repair();
+    assert!(story.is_whole() && story.catalog.is_empty_handed(NodeId(1)));
+    assert!(
+        story.catalog.apply(Stamp(0), &Change::Drain { node: NodeId(2), draining: true }).is_err()
+    );
+}
+
+#[test]
+fn replicas_that_share_a_zone_are_parted_when_a_third_zone_appears() {
+    let zones = ["a", "a", "b", "b", "c", "c"];
+    let mut story = Story::default();
+    (1..=4).for_each(|node| story.join(node, Some(zones[node as usize - 1])));
+    story.open_window(8);
+    (5..=6).for_each(|node| story.join(node, Some("c")));
+    story.repair();
+    for partition in story.catalog.partitions() {
+        let used: BTreeSet<_> = partition.nodes().map(|node| zones[node.0 as usize - 1]).collect();
+        assert_eq!(used.len(), 3);
+    }
+}
+
+#[test]
+fn a_move_to_a_node_that_is_lost_in_turn_is_made_again_elsewhere() {
+    let mut story = Story::with(5, 1);
+    story.stop(1, true);
+    story.change(Change::Repair(plan_repairs(&story.catalog, &story.health)));
+    let incoming = story.catalog.partitions().next().unwrap().incoming.unwrap();
+    story.stop(incoming.placement.member.node.0, true);
+    assert_eq!(story.repair(), 1);
+    assert!(story.is_whole());
+}
+
+#[test]
+fn a_step_that_arrives_late_changes_nothing() {
+    let mut story = Story::with(4, 4);
+    story.stop(1, true);
+    let early = plan_repairs(&story.catalog, &story.health);
+    story.repair();
+    let before = story.catalog.clone();
+    story.change(Change::Repair(early));
+    assert_eq!((&story.catalog.tables, &story.catalog.voters), (&before.tables, &before.voters));
+}
