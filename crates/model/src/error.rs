@@ -95,6 +95,8 @@ pub enum ErrorKind {
     Protocol,
     /// Stored bytes fail their checksum or their digest.
     Corrupt,
+    /// A node's disk has gone back in time, or the cluster has written it off.
+    StaleDisk,
     /// The operating system failed a read or a write.
     Io,
     /// A bug.
@@ -145,7 +147,7 @@ impl ErrorKind {
             Self::SnapshotTooOld => "72000",
             Self::Cancelled => "57014",
             Self::Protocol => "08P01",
-            Self::Corrupt => "XX001",
+            Self::Corrupt | Self::StaleDisk => "XX001",
             Self::Io => "58030",
             Self::Internal => "XX000",
         }

@@ -43,6 +43,11 @@ number! {
 impl PartitionId {
     /// The Raft group that replicates the catalog.
     pub const CATALOG: Self = Self(0);
+
+    /// The group, as a message names it.
+    pub fn describe(self) -> String {
+        if self == Self::CATALOG { "the catalog".into() } else { format!("partition {self}") }
+    }
 }
 
 /// A node as a member of Raft groups.

@@ -51,6 +51,8 @@ pub enum ReplicaState {
     CatchingUp,
     /// Behind what is left of the log, and copying a peer's checkpoint.
     Copying,
+    /// Restarted on a disk that may be old, and waiting for its peers to show that it is not.
+    InDoubt(String),
     /// Out of service, for the reason given.
     Failed(String),
 }
@@ -63,6 +65,7 @@ impl ReplicaState {
             Self::Sorting => "sorting",
             Self::CatchingUp => "catching_up",
             Self::Copying => "copying",
+            Self::InDoubt(_) => "in_doubt",
             Self::Failed(_) => "failed",
         }
     }

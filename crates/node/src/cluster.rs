@@ -18,6 +18,7 @@ use trefoil_store::View;
 use crate::catalog::client::CatalogClient;
 use crate::fence::fence_all;
 use crate::net::leaders::Leaders;
+use crate::recover::recover;
 use crate::replica::host::Host;
 use crate::replica::upkeep::Tidy;
 use crate::report::Report;
@@ -56,7 +57,12 @@ impl Cluster for ClusterHandle {
     }
 
     async fn view(&self, partition: PartitionId, fence: Option<Fence>) -> Result<View> {
-        self.host.replica(partition).await?.view(fence, FENCE_PATIENCE).await
+        let replica = self.host.replica(partition).await?;
+        if !replica.counts_for(self.leaders.peers.me) {
+            let unchecked = format!("the replica of partition {partition} is being rebuilt");
+            return Err(ErrorKind::Unavailable.error(unchecked));
+        }
+        replica.view(fence, FENCE_PATIENCE).await
     }
 
     fn channel(&self, node: NodeId) -> Result<Channel> {
@@ -106,6 +112,14 @@ impl Cluster for ClusterHandle {
         let each: Vec<_> =
             partitions.iter().map(|p| verify(self.leaders.clone(), p.clone())).collect();
         futures::stream::iter(each).buffered(VERIFIED_AT_ONCE).concat().await
+    }
+
+    async fn drain(&self, node: NodeId, draining: bool) -> Result<()> {
+        self.catalog.change(Change::Drain { node, draining }).await
+    }
+
+    async fn recover(&self, lost: &[NodeId]) -> Result<Vec<String>> {
+        recover(&self.catalog, &self.leaders.peers, lost).await
     }
 
     async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)> {

@@ -1,6 +1,7 @@
 //! What a node is told when it starts.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use trefoil_catalog::Addresses;
 use trefoil_model::NodeId;
@@ -25,4 +26,12 @@ pub struct Config {
     pub threads: Option<usize>,
     /// How much of each log to keep behind the flushed data, for followers that fall behind.
     pub log_tail_bytes: Option<u64>,
+    /// The rack or data centre that it may fail together with. Replicas are kept in different ones.
+    pub zone: Option<String>,
+    /// How long another node may be away before its replicas are rebuilt; five minutes by default.
+    /// The setting of whichever node leads the catalog counts.
+    pub grace: Option<Duration>,
+    /// A directory off the data disk that does not outlive a reboot, for the mark by which a node
+    /// knows that its disk is as it left it. `/dev/shm` by default, where there is one.
+    pub mark_dir: Option<PathBuf>,
 }

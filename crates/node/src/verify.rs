@@ -19,10 +19,23 @@ use crate::replica::lead::Mark;
 /// How long a replica may take to reach the mark.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// Has a replica recompute its content as of the mark at `index`.
 #[derive(Serialize, Deserialize)]
-struct AuditAt {
-    partition: PartitionId,
-    index: LogIndex,
+pub(crate) struct AuditAt {
+    pub partition: PartitionId,
+    pub index: LogIndex,
+}
+
+/// Asks which digest a replica had kept as of the mark at `index`. It reads no file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DigestAt {
+    pub partition: PartitionId,
+    pub index: LogIndex,
+}
+
+impl Call for DigestAt {
+    type Reply = Result<u128>;
+    const NAME: &'static str = "digest";
 }
 
 impl Call for AuditAt {
@@ -32,6 +45,9 @@ impl Call for AuditAt {
 }
 
 pub(crate) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    handlers.serve(host, |host, DigestAt { partition, index }| async move {
+        Ok(host.replica(partition).await?.marked_view(index, PATIENCE).await?.digest())
+    });
     handlers.serve(host, |host, AuditAt { partition, index }| async move {
         let view = host.replica(partition).await?.marked_view(index, PATIENCE).await?;
         host.workshop.audits.run(move || view.audit()).await

@@ -87,6 +87,14 @@ pub trait Cluster: Send + Sync + 'static {
     /// each partition. There is one result for each replica, including those that could not answer.
     async fn verify(&self, partitions: &[Arc<Partition>]) -> Vec<ReplicaAudit>;
 
+    /// Starts moving every replica and vote off a node, or calls that off.
+    async fn drain(&self, node: NodeId, draining: bool) -> Result<()>;
+
+    /// Writes off the disks of nodes that are gone for good, and has every group that was waiting
+    /// for them carry on from its most advanced survivor. Writes that only they held are lost.
+    /// Returns what it did, a line for each group.
+    async fn recover(&self, lost: &[NodeId]) -> Result<Vec<String>>;
+
     /// What each node of the catalog says about itself, or why it does not.
     async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)>;
 }

@@ -99,6 +99,11 @@ impl View {
         self.0.applied.position
     }
 
+    /// The digest of the live rows, as it was kept while entries applied.
+    pub fn digest(&self) -> u128 {
+        self.0.applied.digest.0
+    }
+
     /// What a scan with this filter would read, from the indexes alone.
     pub fn estimate(&self, filter: &Filter) -> Estimate {
         let version = &self.0;

@@ -48,8 +48,8 @@ pub enum Action {
     },
     /// Names the node that should lead.
     Prefer(NodeId),
-    /// The group has been forced down to this one member, after losing its majority for good.
-    Reduce(MemberId),
+    /// Gives up on the replicas of these members, without waiting for successors.
+    WriteOff(Vec<MemberId>),
 }
 
 impl Partition {
@@ -65,9 +65,6 @@ impl Partition {
                 let Some(Incoming { placement, replaces }) = self.incoming.take() else { return };
                 self.dismiss(|member| Some(member) == replaces);
                 self.replicas.push(placement);
-                if !self.nodes().any(|node| node == self.preferred_leader) {
-                    self.preferred_leader = placement.member.node;
-                }
             }
             Action::Abandon => {
                 self.leaving.extend(self.incoming.take().map(|incoming| incoming.placement));
@@ -81,14 +78,9 @@ impl Partition {
                 self.unsettled = !(all_vote && self.leaving.is_empty());
             }
             Action::Prefer(node) => self.preferred_leader = *node,
-            Action::Reduce(survivor) => {
-                let kept = self.placements().find(|place| place.member == *survivor).copied();
-                let Some(kept) = kept else { return };
+            Action::WriteOff(lost) => {
                 self.act(&Action::Abandon);
-                self.dismiss(|_| true);
-                self.leaving.retain(|old| *old != kept);
-                self.replicas.push(kept);
-                self.preferred_leader = survivor.node;
+                self.dismiss(|member| lost.contains(&member));
             }
         }
     }
@@ -108,6 +100,9 @@ impl Catalog {
                 {
                     partition.act(action);
                     partition.revision += 1;
+                    let preferred = partition.preferred_leader;
+                    let fit = partition.nodes().max_by_key(|&node| node == preferred);
+                    partition.preferred_leader = fit.unwrap_or(preferred);
                 }
             }
             Step::Voters { from, to } if *from == self.voters => {

@@ -87,7 +87,7 @@ impl CatalogClient {
     pub async fn announce(&self, applicant: &Applicant) {
         let is_known = |catalog: Arc<Catalog>| {
             let entry = catalog.node_with_disk(applicant.disk);
-            entry.is_some_and(|entry| entry.addresses == applicant.addresses)
+            entry.is_some_and(|e| (&e.addresses, &e.zone) == (&applicant.addresses, &applicant.zone))
         };
         while !is_known(self.copy.get()) {
             if let Err(error) = self.change(Change::Join(applicant.clone())).await {
@@ -95,6 +95,15 @@ impl CatalogClient {
                 tokio::time::sleep(RETRY_AFTER).await;
             }
         }
+    }
+
+    /// Waits, however long it takes, until the copy is as new as the leader's was at some moment
+    /// after this call.
+    pub async fn confirm(&self) -> Arc<Catalog> {
+        while self.stamps(1).await.is_err() {
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+        self.copy.get()
     }
 
     async fn petition(&self, wish: Wish) -> Result<Stamp, Unconfirmed> {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_catalog::{Catalog, Change};
-use trefoil_model::{Result, Stamp};
+use trefoil_model::{ErrorKind, Result, Stamp};
 
 use crate::disk::Disk;
 use crate::threads::blocking;
@@ -32,6 +32,7 @@ pub(crate) struct CatalogCopy {
     current: watch::Sender<Arc<Catalog>>,
     /// The changes that led up to `current`, which changes only under this lock.
     recent: Mutex<VecDeque<(Stamp, Change)>>,
+    settled: watch::Sender<Option<Arc<Catalog>>>,
 }
 
 pub(crate) fn save(disk: &Disk, catalog: &Catalog) -> Result<()> {
@@ -40,11 +41,14 @@ pub(crate) fn save(disk: &Disk, catalog: &Catalog) -> Result<()> {
 
 impl CatalogCopy {
     pub fn load(disk: &Disk) -> Result<Arc<Self>> {
-        Ok(Self::new(disk.load(FILE)?.unwrap_or_default()))
+        // An empty catalog would make this node take itself for a founder.
+        let missing = || ErrorKind::Corrupt.error("the node's copy of the catalog is missing");
+        Ok(Self::new(disk.load(FILE)?.ok_or_else(missing)?))
     }
 
     fn new(catalog: Catalog) -> Arc<Self> {
-        Arc::new(Self { current: watch::Sender::new(catalog.into()), recent: Mutex::default() })
+        let (recent, settled) = Default::default();
+        Arc::new(Self { current: watch::Sender::new(catalog.into()), recent, settled })
     }
 
     pub fn get(&self) -> Arc<Catalog> {
@@ -53,6 +57,11 @@ impl CatalogCopy {
 
     pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
         self.current.subscribe()
+    }
+
+    /// The latest version that is on disk and no older than this process: one to delete things by.
+    pub fn settled(&self) -> watch::Receiver<Option<Arc<Catalog>>> {
+        self.settled.subscribe()
     }
 
     /// What a copy at `version` lacks of this one.
@@ -96,16 +105,19 @@ impl CatalogCopy {
         }
     }
 
-    /// Keeps the file close behind. It is only a head start after a restart, so nothing waits for it.
+    /// Keeps the file close behind. To be started once the catalog's leader has been heard from.
     pub async fn keep_saving(self: Arc<Self>, disk: Arc<Disk>) -> Result<()> {
         let mut changes = self.watch();
         changes.mark_changed();
         while changes.changed().await.is_ok() {
             let (disk, catalog) = (disk.clone(), changes.borrow_and_update().clone());
-            if let Err(error) = blocking(move || save(&disk, &catalog)).await {
-                tracing::warn!("cannot save the catalog: {error}");
-                tokio::time::sleep(Duration::from_secs(1)).await;
-                changes.mark_changed();
+            match blocking(move || save(&disk, &catalog).map(|()| catalog)).await {
+                Ok(saved) => _ = self.settled.send_replace(Some(saved)),
+                Err(error) => {
+                    tracing::warn!("cannot save the catalog: {error}");
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    changes.mark_changed();
+                }
             }
         }
         Ok(())

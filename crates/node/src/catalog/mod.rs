@@ -2,9 +2,10 @@
 //!
 //! Every node keeps a [copy], and is a [client] of the catalog's leader. A few nodes are also
 //! [voters](voter), which apply the catalog's log, and the one that leads them is the [oracle]: it
-//! issues the stamps and makes the changes.
+//! issues the stamps and makes the changes. It is also the [steward], which sees repairs through.
 
 pub(crate) mod client;
 pub(crate) mod copy;
 pub(crate) mod oracle;
+pub(crate) mod steward;
 pub(crate) mod voter;

@@ -11,9 +11,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use trefoil_catalog::{Catalog, Change, StampIssuer, majority_time, place};
-use trefoil_log::{Failure, Group};
-use trefoil_model::{ErrorKind, MemberId, Stamp, TableId, Term};
+use trefoil_catalog::{Catalog, Change, NodeEntry, StampIssuer, Step, majority_time, place};
+use trefoil_log::{Failure, Group, Roster};
+use trefoil_model::{ErrorKind, Stamp, TableId, Term};
 
 use super::copy::Update;
 use super::voter::{Command, State, Voter};
@@ -90,7 +90,7 @@ impl Oracle {
     }
 
     fn check_leading(&self) -> Result<Term, Rebuff> {
-        leading_term(self.voter.group.get().ok_or(Rebuff::NotLeader(None))?)
+        leading_term(&self.voter.group().ok_or(Rebuff::NotLeader(None))?)
     }
 
     async fn petition(self: Arc<Self>, petition: Petition) -> Result<(Stamp, Update), Rebuff> {
@@ -128,11 +128,11 @@ impl Oracle {
         // A new leader's copy may lack the table for a moment yet.
         let definition = &catalog.tables.get(&table).ok_or(Rebuff::NotLeader(None))?.table;
 
-        let members: Vec<MemberId> = catalog.nodes.values().map(|entry| entry.member).collect();
-        let pings = members.iter().map(|member| self.voter.peers.call(member.node, &Ping));
+        let nodes: Vec<&NodeEntry> = catalog.nodes.values().map(|entry| &**entry).filter(|entry| !entry.draining).collect();
+        let pings = nodes.iter().map(|entry| self.voter.peers.call(entry.member.node, &Ping));
         let (mut up, mut away) = (Vec::new(), Vec::new());
-        for (&member, answer) in members.iter().zip(join_all(pings).await) {
-            if answer.is_ok() { &mut up } else { &mut away }.push(member);
+        for (&entry, answer) in nodes.iter().zip(join_all(pings).await) {
+            if answer.is_ok() { &mut up } else { &mut away }.push(entry);
         }
         let layouts = definition.layouts.len();
         let shards = place(&up, &away, definition.shards, layouts, catalog.partitions_placed);
@@ -141,7 +141,14 @@ impl Oracle {
 }
 
 impl OracleTask {
-    pub async fn run(mut self, group: &Group) {
+    /// Answers whoever asked just before this node gave up its seat.
+    pub fn turn_away_the_rest(&mut self) {
+        while let Ok(request) = self.requests.try_recv() {
+            let _ = request.reply.send(Err(Rebuff::NotLeader(None)));
+        }
+    }
+
+    pub async fn run(&mut self, group: &Group) {
         let mut chores = tokio::time::interval(CHORES_EVERY);
         chores.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut reign: Option<Reign> = None;
@@ -258,9 +265,14 @@ impl Reign {
             drop(self.group.propose(self.term, Command::Ceiling(ceiling).encode()));
         }
         let catalog = self.voter.state.borrow().catalog.clone();
-        let seated = self.group.status().borrow().voters.clone();
-        for &voter in catalog.voters.iter().filter(|voter| !seated.contains(voter)) {
-            self.group.add_voter(self.term, voter);
+        if catalog.founder.is_some() {
+            let (epoch, voters) = (catalog.version, catalog.voters.clone());
+            self.group.steer(self.term, Roster { epoch, voters, learners: Vec::new() });
+        }
+        let status = self.group.status().borrow().clone();
+        let has_left = |voter: &&_| !status.voters.contains(voter) && !status.learners.contains(voter);
+        if let Some(&voter) = catalog.leaving_voters.iter().find(has_left) {
+            self.serve(1, Some(Change::Repair(vec![Step::VoterLeft(voter)])), time).await?;
         }
         if catalog.tables.values().any(|entry| entry.is_forgettable(time)) {
             self.serve(1, Some(Change::ForgetDropped), time).await?;

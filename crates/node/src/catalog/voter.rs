@@ -4,10 +4,11 @@
 //! that it covers, and the log is let go behind it. That file is also the checkpoint that a new or
 //! long absent voter copies.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_catalog::{Catalog, Change};
@@ -15,6 +16,7 @@ use trefoil_log::{Entry, Group, GroupSpec, Log};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Stamp};
 
 use super::copy::{CatalogCopy, Update};
+use super::oracle::OracleTask;
 use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
@@ -61,7 +63,7 @@ impl Call for CopyState {
 
 /// This node's seat among the catalog's voters, which stays empty on most nodes.
 pub(crate) struct Voter {
-    pub(super) group: OnceLock<Group>,
+    group: Mutex<Option<Group>>,
     pub(super) state: watch::Sender<State>,
     pub(super) copy: Arc<CatalogCopy>,
     pub(super) peers: Arc<Peers>,
@@ -78,38 +80,59 @@ impl Voter {
         let state: State = disk.load(FILE)?.unwrap_or_default();
         copy.accept(Update::Whole(state.catalog.clone()));
         let state = watch::Sender::new(state);
-        let voter = Arc::new(Self { group: OnceLock::new(), state, copy, peers, disk });
+        let voter = Arc::new(Self { group: Mutex::default(), state, copy, peers, disk });
         handlers.serve(&voter, |voter, CopyState| async move { voter.state.borrow().clone() });
         Ok(voter)
     }
 
+    /// This node's member of the catalog's group, while it has one.
+    pub fn group(&self) -> Option<Group> {
+        self.group.lock().clone()
+    }
+
     /// Whether this node votes in the catalog's group, and whether it leads it.
     pub fn role(&self) -> (bool, bool) {
-        let Some(group) = self.group.get() else { return (false, false) };
+        let Some(group) = self.group() else { return (false, false) };
         let status = group.status().borrow().clone();
         (status.voters.contains(&self.peers.me), status.leading)
     }
 
-    /// Waits until the catalog names this node a voter, and starts its member of the group.
-    pub async fn take_seat(&self, log: &Log) -> Result<Group> {
+    /// Runs a member of the catalog's group, and `oracle` on it, whenever the catalog wants one here.
+    pub async fn keep_seat(self: Arc<Self>, log: Arc<Log>, mut oracle: OracleTask) -> Result<()> {
         let me = self.peers.me;
-        let mut catalog = self.copy.watch();
-        // Only the founder ever has a catalog without voters. It will be the first of them.
-        let seated =
-            |catalog: &Arc<Catalog>| catalog.voters.is_empty() || catalog.voters.contains(&me);
-        let founder = catalog.wait_for(seated).await.map(|catalog| catalog.voters.first().copied());
-        let applied = self.state.borrow().applied;
-        let spec = GroupSpec {
-            id: PartitionId::CATALOG,
-            founders: vec![founder.expect("the copy is held here").unwrap_or(me)],
-            preferred_leader: None,
-            applied,
+        // Only the founder ever has a catalog without one.
+        let has_seat = |catalog: &Arc<Catalog>| {
+            let mut voters = catalog.voters.iter().chain(&catalog.leaving_voters);
+            catalog.founder.is_none() || voters.any(|&voter| voter == me)
         };
-        let group = log.start(spec).await?;
-        Ok(self.group.get_or_init(|| group).clone())
+        let (mut latest, mut settled) = (self.copy.watch(), self.copy.settled());
+        loop {
+            let founder = latest.wait_for(has_seat).await.expect("the copy is held here").founder;
+            let spec = GroupSpec {
+                id: PartitionId::CATALOG,
+                founders: vec![founder.unwrap_or(me)],
+                newcomer: founder.is_some(),
+                preferred_leader: None,
+                applied: self.state.borrow().applied,
+            };
+            let group = log.start(spec).await?;
+            *self.group.lock() = Some(group.clone());
+
+            let has_left = |saved: &Option<Arc<Catalog>>| {
+                saved.as_ref().is_some_and(|saved| !has_seat(saved) && !has_seat(&self.copy.get()))
+            };
+            tokio::select! {
+                outcome = self.keep_applying(&group) => return outcome,
+                () = oracle.run(&group) => {}
+                _ = settled.wait_for(has_left) => {}
+            }
+            *self.group.lock() = None;
+            oracle.turn_away_the_rest();
+            log.remove(PartitionId::CATALOG).await?;
+        }
     }
 
-    pub async fn keep_applying(&self, group: &Group) -> Result<()> {
+    async fn keep_applying(&self, group: &Group) -> Result<()> {
         let mut status = group.status();
         let mut saved = self.state.borrow().applied.index;
         loop {

@@ -3,7 +3,7 @@
 //! The catalog does not know who leads. Each node remembers who last did, and follows the hints of
 //! members that turn it away.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -82,16 +82,15 @@ pub(crate) struct Electorate {
 
 impl From<&Partition> for Electorate {
     fn from(partition: &Partition) -> Self {
-        let mut nodes: Vec<NodeId> = partition.nodes().collect();
-        nodes.sort_by_key(|&node| node != partition.preferred_leader);
-        Self { group: partition.id, nodes }
+        let members = partition.placements().map(|placement| placement.member.node);
+        Self::new(partition.id, [partition.preferred_leader].into_iter().chain(members))
     }
 }
 
 impl From<&Catalog> for Electorate {
     fn from(catalog: &Catalog) -> Self {
-        let nodes = catalog.voters.iter().map(|voter| voter.node).collect();
-        Self { group: PartitionId::CATALOG, nodes }
+        let voters = catalog.voters.iter().chain(&catalog.leaving_voters);
+        Self::new(PartitionId::CATALOG, voters.map(|voter| voter.node))
     }
 }
 
@@ -109,6 +108,7 @@ impl Leaders {
     /// Whom to ask first.
     pub fn guess(&self, electorate: &Electorate) -> NodeId {
         let remembered = self.guesses.lock().get(&electorate.group).copied();
+        let remembered = remembered.filter(|node| electorate.nodes.contains(node));
         // Before the catalog has its first node, the only member can be this one.
         remembered.or(electorate.nodes.first().copied()).unwrap_or(self.peers.me.node)
     }
@@ -155,6 +155,11 @@ impl Leaders {
 }
 
 impl Electorate {
+    fn new(group: PartitionId, members: impl Iterator<Item = NodeId>) -> Self {
+        let mut seen = HashSet::new();
+        Self { group, nodes: members.filter(|&node| seen.insert(node)).collect() }
+    }
+
     /// Whom to ask after `asked`: whom it named, or else the next member in turn.
     fn next(&self, asked: NodeId, hint: Option<NodeId>) -> NodeId {
         let after = self.nodes.iter().skip_while(|&&node| node != asked).nth(1);
@@ -163,10 +168,7 @@ impl Electorate {
     }
 
     fn has_no_leader(&self) -> Error {
-        let group = match self.group {
-            PartitionId::CATALOG => "the catalog".to_owned(),
-            partition => format!("partition {partition}"),
-        };
+        let group = self.group.describe();
         let nodes: Vec<String> = self.nodes.iter().map(NodeId::to_string).collect();
         let nodes = nodes.join(", ");
         ErrorKind::Unavailable.error(format!("{group} has no majority among nodes {nodes}"))

@@ -1,5 +1,5 @@
-//! The replicas on this node: started when the catalog places them here, and removed when it has
-//! forgotten their table.
+//! The replicas on this node: started when the catalog places them here, and removed once it has
+//! moved them elsewhere or forgotten their table.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,12 +8,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
-use trefoil_catalog::{Catalog, Partition};
+use trefoil_catalog::{Catalog, Partition, Placement};
 use trefoil_log::{GroupSpec, Log};
 use trefoil_model::{ErrorKind, PartitionId, ReplicaReport, ReplicaState, Result, Table};
 
 use super::lead::{self, Inbox};
-use super::{Progress, Replica, transfer, upkeep};
+use super::{Progress, Replica, roster, transfer, upkeep};
 use crate::catalog::client::CatalogClient;
 use crate::disk::{Disk, remove_dir_if_present};
 use crate::net::call::Handlers;
@@ -54,7 +54,28 @@ impl Workshop {
 struct Slot {
     /// The replica, or why it could not be started.
     replica: Result<Arc<Replica>>,
+    placement: Placement,
+    /// The latest revision of the partition that it has been told of.
+    revision: u64,
     stop: CancellationToken,
+}
+
+impl Slot {
+    fn revise(&mut self, partition: Arc<Partition>) {
+        self.revision = partition.revision;
+        if let Ok(replica) = &self.replica {
+            replica.group.prefer(Some(partition.preferred_leader));
+            *replica.partition.lock() = partition;
+        }
+    }
+}
+
+/// A copy that the catalog has placed on this node.
+#[derive(Clone)]
+struct Posting {
+    partition: Arc<Partition>,
+    table: Arc<Table>,
+    placement: Placement,
 }
 
 pub(crate) struct Host {
@@ -76,6 +97,7 @@ impl Host {
         let slots = watch::Sender::default();
         let host = Arc::new(Self { workshop, log, catalog, vitals: vitals.clone(), slots });
         lead::serve(&host, handlers);
+        roster::serve(&host, handlers);
         upkeep::serve(&host, handlers);
         transfer::serve(&host, handlers);
         vitals.spawn("hosting replicas", host.clone().keep_hosting());
@@ -84,8 +106,12 @@ impl Host {
 
     /// This node's replica of a partition.
     pub async fn replica(&self, partition: PartitionId) -> Result<Arc<Replica>> {
+        self.wait_for_slot(partition, |_| true).await
+    }
+
+    async fn wait_for_slot(&self, partition: PartitionId, is_ready: impl Fn(&Slot) -> bool) -> Result<Arc<Replica>> {
         let mut slots = self.slots.subscribe();
-        let started = slots.wait_for(|slots| slots.contains_key(&partition));
+        let started = slots.wait_for(|slots| slots.get(&partition).is_some_and(&is_ready));
         match tokio::time::timeout(START_PATIENCE, started).await {
             Ok(Ok(slots)) => slots[&partition].replica.clone(),
             _ => Err(ErrorKind::Unavailable
@@ -115,47 +141,50 @@ impl Host {
         self.slots.borrow().iter().map(report).collect()
     }
 
-    async fn keep_hosting(self: Arc<Self>) -> Result<()> {
-        let mut changes = self.catalog.copy.watch();
-        loop {
-            let catalog = changes.borrow_and_update().clone();
-            let placed = self.placed_here(&catalog);
-            // The newest first, since those are the ones that take writes.
-            let mut new: Vec<_> = placed.values().cloned().collect();
-            new.retain(|(partition, ..)| !self.slots.borrow().contains_key(&partition.id));
-            new.sort_by_key(|(partition, ..)| std::cmp::Reverse(partition.time.first));
-            let start = |(partition, table, layout)| self.clone().host(partition, table, layout);
-            futures::stream::iter(new).for_each_concurrent(STARTING_AT_ONCE, start).await;
+    /// Waits until this node has acted on a partition's `revision`.
+    pub(super) async fn replica_at(&self, id: PartitionId, revision: u64) -> Result<Arc<Replica>> {
+        self.wait_for_slot(id, |slot| slot.revision >= revision).await
+    }
 
-            // Ids above the last are from a catalog that this copy has yet to catch up with.
-            for id in self.stored_partitions()? {
-                if id.0 <= catalog.last_id && !placed.contains_key(&id) {
-                    self.remove(id).await;
+    pub(super) fn running(&self) -> Vec<Arc<Replica>> {
+        self.slots.borrow().values().filter_map(|slot| slot.replica.clone().ok()).collect()
+    }
+
+    async fn keep_hosting(self: Arc<Self>) -> Result<()> {
+        let (mut latest, mut settled) = (self.catalog.copy.watch(), self.catalog.copy.settled());
+        loop {
+            let placed = self.placed_here(&latest.borrow_and_update());
+            // The newest first, since those are the ones that take writes.
+            let mut postings: Vec<Posting> = placed.values().cloned().collect();
+            postings.sort_by_key(|posting| std::cmp::Reverse(posting.partition.time.first));
+            let host = |posting| self.clone().host(posting);
+            futures::stream::iter(postings).for_each_concurrent(STARTING_AT_ONCE, host).await;
+
+            // A copy that is old may not know that a replica has been moved here. And if the saved
+            // one still had a deleted replica here, a restart would bring it back without its votes.
+            let saved = settled.borrow_and_update().clone();
+            if let Some(saved) = saved.map(|saved| self.placed_here(&saved)) {
+                for id in self.stored_partitions()? {
+                    if !placed.contains_key(&id) && !saved.contains_key(&id) {
+                        self.remove(id).await;
+                    }
                 }
             }
-            if changes.changed().await.is_err() {
-                return Ok(());
+            tokio::select! {
+                _ = latest.changed() => {}
+                _ = settled.changed() => {}
             }
         }
     }
 
-    fn placed_here(
-        &self,
-        catalog: &Catalog,
-    ) -> HashMap<PartitionId, (Arc<Partition>, Arc<Table>, usize)> {
+    fn placed_here(&self, catalog: &Catalog) -> HashMap<PartitionId, Posting> {
         let me = self.workshop.peers.me;
-        let mut placed = HashMap::new();
-        for entry in catalog.tables.values() {
-            for partition in entry.partitions() {
-                if let Some(mine) = partition.replicas.iter().find(|replica| replica.member == me) {
-                    placed.insert(
-                        partition.id,
-                        (partition.clone(), entry.table.clone(), mine.layout),
-                    );
-                }
-            }
-        }
-        placed
+        let posting = |partition: &Arc<Partition>| {
+            let placement = *partition.placements().find(|placement| placement.member == me)?;
+            let table = catalog.tables[&partition.table].table.clone();
+            Some((partition.id, Posting { partition: partition.clone(), table, placement }))
+        };
+        catalog.partitions().filter_map(posting).collect()
     }
 
     fn stored_partitions(&self) -> Result<Vec<PartitionId>> {
@@ -164,36 +193,48 @@ impl Host {
         Ok(ids.filter(|&id| id != PartitionId::CATALOG).collect())
     }
 
-    async fn host(self: Arc<Self>, partition: Arc<Partition>, table: Arc<Table>, layout: usize) {
-        let (id, stop) = (partition.id, CancellationToken::new());
-        let replica = self.open(partition, table, layout, &stop).await;
+    /// Starts a replica, or tells the one that is running what has changed.
+    async fn host(self: Arc<Self>, posting: Posting) {
+        let Partition { id, revision, .. } = *posting.partition;
+        let known = self.slots.borrow().get(&id).map(|slot| (slot.placement, slot.revision));
+        match known {
+            Some(known) if known == (posting.placement, revision) => return,
+            Some((placement, _)) if placement == posting.placement => {
+                return self.slots.send_modify(|slots| {
+                    slots.get_mut(&id).expect("only this task removes it").revise(posting.partition)
+                });
+            }
+            // It was moved away and back again before this node heard of either.
+            Some(_) => self.remove(id).await,
+            None => {}
+        }
+        let (placement, stop) = (posting.placement, CancellationToken::new());
+        let replica = self.open(posting, &stop).await;
         if let Err(error) = &replica {
             tracing::error!("cannot start the replica of partition {id}: {error}");
         }
-        self.slots.send_modify(|slots| _ = slots.insert(id, Slot { replica, stop }));
+        let slot = Slot { replica, placement, revision, stop };
+        self.slots.send_modify(|slots| _ = slots.insert(id, slot));
     }
 
-    async fn open(
-        self: &Arc<Self>,
-        partition: Arc<Partition>,
-        table: Arc<Table>,
-        layout: usize,
-        stop: &CancellationToken,
-    ) -> Result<Arc<Replica>> {
+    async fn open(self: &Arc<Self>, posting: Posting, stop: &CancellationToken) -> Result<Arc<Replica>> {
+        let Posting { partition, table, placement } = posting;
         let dir = self.workshop.disk.replicas().join(partition.id.to_string());
-        let layout = table.layouts[layout].clone();
+        let layout = table.layouts[placement.layout].clone();
         let open = move || trefoil_store::Replica::open(&dir, table, layout, Default::default());
         let store = blocking(open).await?;
         let applied = store.applied();
         let spec = GroupSpec {
             id: partition.id,
-            founders: partition.replicas.iter().map(|replica| replica.member).collect(),
+            founders: partition.founders.clone(),
+            newcomer: placement.newcomer,
             preferred_leader: Some(partition.preferred_leader),
             applied,
         };
         let (inbox, requests) = Inbox::new();
         let replica = Arc::new(Replica {
-            partition,
+            id: partition.id,
+            partition: partition.into(),
             store,
             group: self.log.start(spec).await?,
             progress: watch::Sender::new(Progress { applied, setback: None }),

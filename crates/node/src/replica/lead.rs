@@ -129,7 +129,7 @@ impl Replica {
         let size = rows.size().min(UNAPPLIED_BYTES) as u32;
         let admission = self.inbox.unapplied_bytes.clone().acquire_many_owned(size);
         let Ok(Ok(share)) = tokio::time::timeout(ADMISSION_TIMEOUT, admission).await else {
-            let full = format!("partition {} cannot keep up with its writes", self.partition.id);
+            let full = format!("partition {} cannot keep up with its writes", self.id);
             return Err(Rebuff::Refused(ErrorKind::Overloaded.error(full)));
         };
 

@@ -4,11 +4,13 @@
 //! - [apply] feeds committed entries to the store;
 //! - [upkeep] flushes and merges, and lets the log go behind what is flushed;
 //! - [transfer] copies a peer's checkpoint when the log has gone too far ahead;
+//! - [roster] changes who is in the group, when the steward says so;
 //! - [host] starts and removes replicas as the catalog says.
 
 mod apply;
 pub(crate) mod host;
 pub(crate) mod lead;
+pub(crate) mod roster;
 pub(crate) mod transfer;
 pub(crate) mod upkeep;
 
@@ -23,7 +25,7 @@ use tokio::sync::watch;
 use trefoil_catalog::Partition;
 use trefoil_log::Group;
 use trefoil_model::{
-    EncodedRows, Error, ErrorKind, Fence, LogIndex, LogPosition, ReplicaReport, ReplicaState,
+    EncodedRows, Error, ErrorKind, Fence, LogIndex, LogPosition, MemberId, PartitionId, ReplicaReport, ReplicaState,
     Result, Stamp, WriteId,
 };
 use trefoil_store::View;
@@ -50,7 +52,9 @@ impl Command {
 }
 
 pub(crate) struct Replica {
-    partition: Arc<Partition>,
+    id: PartitionId,
+    /// The partition as the catalog last described it.
+    partition: Mutex<Arc<Partition>>,
     store: trefoil_store::Replica,
     group: Group,
     progress: watch::Sender<Progress>,
@@ -76,6 +80,11 @@ impl Replica {
         Ok(self.store.view())
     }
 
+    /// Whether the catalog has accepted this member's copy. One that is being built serves no query.
+    pub fn counts_for(&self, me: MemberId) -> bool {
+        self.partition.lock().incoming.is_none_or(|incoming| incoming.placement.member != me)
+    }
+
     /// The replica as it was at the `Verify` entry at `index`.
     pub async fn marked_view(&self, index: LogIndex, patience: Duration) -> Result<View> {
         self.wait_until(|applied| applied.index >= index, patience).await?;
@@ -88,14 +97,15 @@ impl Replica {
     pub fn report(&self) -> ReplicaReport {
         let (status, stats) = (self.group.status().borrow().clone(), self.store.stats());
         let behind = status.committed.0.saturating_sub(stats.applied.0) > CATCHING_UP_BEYOND;
-        let state = match self.progress.borrow().setback.clone() {
+        let doubt = status.doubt.map(ReplicaState::InDoubt);
+        let state = match self.progress.borrow().setback.clone().or(doubt) {
             Some(setback) => setback,
             None if behind || status.leader.is_none() => ReplicaState::CatchingUp,
             None if stats.foreign_segments > 0 => ReplicaState::Sorting,
             None => ReplicaState::Ready,
         };
         ReplicaReport {
-            partition: self.partition.id,
+            partition: self.id,
             state,
             leader: status.leading,
             first_index: status.first_index,
@@ -123,12 +133,12 @@ impl Replica {
 
     fn unavailable(&self, why: &str) -> Error {
         ErrorKind::Unavailable
-            .error(format!("the replica of partition {} {why}", self.partition.id))
+            .error(format!("the replica of partition {} {why}", self.id))
     }
 
     /// Takes the store out of service. The member keeps voting, since its log is unharmed.
     fn fail(&self, error: &Error) {
-        tracing::error!("the replica of partition {} has failed: {error}", self.partition.id);
+        tracing::error!("the replica of partition {} has failed: {error}", self.id);
         self.progress
             .send_modify(|now| now.setback = Some(ReplicaState::Failed(error.to_string())));
     }

@@ -121,11 +121,11 @@ impl Replica {
         at_least: LogIndex,
         workshop: &Workshop,
     ) -> Result<()> {
-        let id = self.partition.id;
+        let id = self.id;
         self.progress.send_modify(|progress| progress.setback = Some(ReplicaState::Copying));
         // The leader has enough to do.
         let leader = self.group.status().borrow().leader;
-        let mut peers: Vec<NodeId> = self.partition.nodes().collect();
+        let mut peers: Vec<NodeId> = self.partition.lock().nodes().collect();
         peers.retain(|&node| node != workshop.peers.me.node);
         peers.sort_by_key(|&node| Some(node) == leader);
 
@@ -160,7 +160,7 @@ impl Replica {
         workshop: &Workshop,
     ) -> Result<LogPosition> {
         let _turn = workshop.copies.acquire().await;
-        let partition = self.partition.id;
+        let partition = self.id;
         let (loan, files) = workshop.peers.call(peer, &Borrow { partition, at_least }).await??;
 
         let staging = workshop.disk.scratch().join(format!("checkpoint-{partition}"));

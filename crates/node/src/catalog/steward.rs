@@ -1,0 +1,184 @@
+//! Seeing repairs through, on whichever node leads the catalog.
+//!
+//! The steward watches which nodes answer, asks [`plan_repairs`] what to begin, and takes each move
+//! that the catalog shows one stage further. It keeps nothing that a successor would need, and two
+//! stewards at once do no harm: every step and every roster names the revision that it was made for.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use tokio::task::JoinSet;
+use trefoil_catalog::{Action, Catalog, Change, Health, Partition, Step, plan_repairs};
+use trefoil_log::Roster;
+use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, ReplicaState, Result};
+
+use super::client::CatalogClient;
+use super::voter::Voter;
+use crate::net::leaders::{Electorate, Leaders};
+use crate::replica::lead::Mark;
+use crate::replica::roster::{Inspect, Steer};
+use crate::verify::{AuditAt, DigestAt};
+
+const ROUND: Duration = Duration::from_millis(100);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+pub(crate) struct Steward {
+    pub voter: Arc<Voter>,
+    pub catalog: Arc<CatalogClient>,
+    pub leaders: Arc<Leaders>,
+    pub grace: Duration,
+}
+
+impl Steward {
+    pub async fn run(self) -> Result<()> {
+        loop {
+            tokio::time::sleep(ROUND).await;
+            self.serve_while_leading().await;
+        }
+    }
+
+    async fn serve_while_leading(&self) {
+        let mut absences = Absences::default();
+        let mut planned_for = None;
+        let (mut moves, mut moving) = (JoinSet::new(), HashSet::<PartitionId>::new());
+        while self.voter.role().1 {
+            let catalog = self.catalog.copy.get();
+            let health = absences.observe(self.silent_nodes(&catalog), Instant::now(), self.grace);
+            let situation = (catalog.version, health);
+            let mut steps = Vec::new();
+            if planned_for.as_ref() != Some(&situation) {
+                steps = plan_repairs(&catalog, &situation.1);
+                planned_for = steps.is_empty().then_some(situation);
+            }
+
+            let live = catalog.partitions().filter(|p| catalog.tables[&p.table].dropped.is_none());
+            for partition in live.filter(|p| p.incoming.is_some() || p.unsettled) {
+                if moving.insert(partition.id) {
+                    moves.spawn(advance(self.leaders.clone(), partition.clone()));
+                }
+            }
+            while let Some(advanced) = moves.try_join_next() {
+                let (partition, step) = advanced.expect("a move is never aborted here");
+                moving.remove(&partition);
+                steps.extend(step);
+            }
+
+            if !steps.is_empty()
+                && let Err(error) = self.catalog.change(Change::Repair(steps)).await
+            {
+                tracing::warn!("cannot record the progress of repairs: {error}");
+            }
+            tokio::time::sleep(ROUND).await;
+        }
+    }
+
+    fn silent_nodes(&self, catalog: &Catalog) -> Vec<NodeId> {
+        let peers = &self.leaders.peers;
+        catalog.nodes.keys().copied().filter(|&node| peers.clock(node).is_none()).collect()
+    }
+}
+
+/// Since when each silent node has been so. A new leader starts counting afresh.
+#[derive(Default)]
+struct Absences(BTreeMap<NodeId, Instant>);
+
+impl Absences {
+    fn observe(&mut self, silent: Vec<NodeId>, now: Instant, grace: Duration) -> Health {
+        let since = |node| (node, self.0.get(&node).copied().unwrap_or(now));
+        self.0 = silent.into_iter().map(since).collect();
+        let lost = self.0.iter().filter(|&(_, &since)| now - since > grace);
+        Health { down: self.0.keys().copied().collect(), lost: lost.map(|(&node, _)| node).collect() }
+    }
+}
+
+/// Takes a partition's move as far as it can go now, and says what to record of it.
+async fn advance(leaders: Arc<Leaders>, partition: Arc<Partition>) -> (PartitionId, Option<Step>) {
+    let outcome = match partition.incoming {
+        Some(incoming) => build(&leaders, &partition, incoming.placement.member).await,
+        None => settle(&leaders, &partition).await,
+    };
+    let action = outcome.unwrap_or_else(|error| {
+        tracing::debug!("partition {} cannot move yet: {error}", partition.id);
+        None
+    });
+    if action.is_none() {
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+    (partition.id, action.map(|action| partition.step(action)))
+}
+
+async fn build(leaders: &Leaders, partition: &Partition, new: MemberId) -> Result<Option<Action>> {
+    let (id, revision) = (partition.id, partition.revision);
+    let report = leaders.peers.call(new.node, &Inspect { partition: id, revision }).await??;
+    let (_, learners) = steer(leaders, partition, vec![new]).await?;
+    let is_whole = matches!(report.state, ReplicaState::Ready | ReplicaState::Sorting);
+    if !is_whole || !learners.contains(&new) {
+        return Ok(None);
+    }
+    if agrees_with_a_replica(leaders, partition, new.node).await? {
+        tracing::info!("node {} has built a replica of partition {id}", new.node);
+        return Ok(Some(Action::Finish));
+    }
+    tracing::error!("the replica of partition {id} that node {} built is wrong", new.node);
+    Ok(Some(Action::Abandon))
+}
+
+/// The new replica recomputes its digest from its files. The others are busy standing in for the one
+/// that is missing, so they only say which digest they had at that position.
+async fn agrees_with_a_replica(leaders: &Leaders, partition: &Partition, new: NodeId) -> Result<bool> {
+    let mark = leaders.ask(&Electorate::from(partition), &Mark(partition.id)).await;
+    let (id, index) = (partition.id, mark.map_err(|unconfirmed| unconfirmed.error)?);
+    let (audit, digest) = (AuditAt { partition: id, index }, DigestAt { partition: id, index });
+    let others = partition.nodes().filter(|&node| node != new);
+    let (audit, digests) = tokio::join!(
+        leaders.peers.call(new, &audit),
+        join_all(others.map(|node| leaders.peers.call(node, &digest))),
+    );
+    let digests: Vec<u128> = digests.into_iter().flatten().flatten().collect();
+    match audit? {
+        Ok(_) if digests.is_empty() => Err(ErrorKind::Unavailable.error("no replica to compare with")),
+        Ok(audit) => Ok(digests.contains(&audit.digest)),
+        Err(error) if error.kind == ErrorKind::Corrupt => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+async fn settle(leaders: &Leaders, partition: &Partition) -> Result<Option<Action>> {
+    let (voters, learners) = steer(leaders, partition, Vec::new()).await?;
+    let is_in = |member| voters.contains(member) || learners.contains(member);
+    let one_has_left = partition.leaving.iter().any(|old| !is_in(&old.member));
+    let all_vote = partition.replicas.iter().all(|replica| voters.contains(&replica.member));
+    let is_news = one_has_left || (all_vote && partition.leaving.is_empty());
+    Ok(is_news.then_some(Action::Settle { voters, learners }))
+}
+
+async fn steer(
+    leaders: &Leaders,
+    partition: &Partition,
+    learners: Vec<MemberId>,
+) -> Result<(Vec<MemberId>, Vec<MemberId>)> {
+    let voters = partition.replicas.iter().map(|replica| replica.member).collect();
+    let roster = Roster { epoch: partition.revision, voters, learners };
+    let call = Steer { partition: partition.id, roster };
+    leaders.ask(&Electorate::from(partition), &call).await.map_err(|unconfirmed| unconfirmed.error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_lost_only_after_an_unbroken_silence_longer_than_the_grace_time() {
+        let (mut absences, start) = (Absences::default(), Instant::now());
+        let mut is_lost_at = |second, silent: bool| {
+            let silent = Vec::from_iter(silent.then_some(NodeId(2)));
+            let now = start + Duration::from_secs(second);
+            !absences.observe(silent, now, Duration::from_secs(10)).lost.is_empty()
+        };
+        let story = [(0, true), (9, true), (10, false), (11, true), (20, true), (22, true)];
+        let lost = story.map(|(second, silent)| is_lost_at(second, silent));
+        assert_eq!(lost, [false, false, false, false, false, true]);
+    }
+}
