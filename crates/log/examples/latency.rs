@@ -30,6 +30,7 @@ async fn start(logs: &[Log], founders: &[MemberId], id: usize) -> (Group, Term) 
     let spec = GroupSpec {
         id: PartitionId(id as u64),
         founders: founders.to_vec(),
+        newcomer: false,
         preferred_leader: Some(founders[leader].node),
         applied: LogPosition::default(),
     };

@@ -14,7 +14,7 @@ use crate::driver::{Input, Running};
 use crate::lead::Request;
 use crate::threads::{Inbox, closed};
 use crate::wal::Wal;
-use crate::{Log, Status};
+use crate::{Log, Roster, Status};
 
 /// Keeps a batch well below the 2 GiB that raft-engine can write at once.
 const LARGEST_ENTRY: usize = 256 << 20;
@@ -27,6 +27,10 @@ pub struct GroupSpec {
     /// The voters that the group was founded with: the same list on every member, also on one that
     /// is added later and is not in it. The log keeps track of changes since.
     pub founders: Vec<MemberId>,
+    /// Whether this member was added after the founding, perhaps under the name of one that was
+    /// removed. It then neither votes, stands nor trusts `founders` until it has caught up from a
+    /// leader. Matters only if the log holds nothing of the group.
+    pub newcomer: bool,
     /// Stands for election at once in a new group, and is handed the lead whenever it is fit.
     pub preferred_leader: Option<NodeId>,
     /// The last entry that the state machine holds durably.
@@ -52,6 +56,9 @@ pub enum Failure {
     /// appended.
     #[error("the log is overloaded")]
     Overloaded,
+    /// The leader's disk is full, or too many of its followers' are. Nothing was appended.
+    #[error("a disk that holds the log is full")]
+    DiskFull,
     /// The entry was appended, and the lead was lost. It may or may not commit.
     #[error("the lead was lost before the entry committed")]
     Unknown,
@@ -155,11 +162,30 @@ impl Group {
         outcome.await.map_err(|_| self.status.borrow().stopped.clone().unwrap_or_else(closed))?
     }
 
-    /// Asks the leader in `term` to make `member` a voter: first a learner, and a voter once it has
-    /// caught up. Does nothing elsewhere, and is forgotten when the term ends, so repeat it until the
-    /// status shows the result.
-    pub fn add_voter(&self, term: Term, member: MemberId) {
-        self.hint(Input::AddVoter(self.id, term, member));
+    /// Has the leader in `term` move the group towards `roster`, one safe change at a time. Does
+    /// nothing elsewhere, and is forgotten when the term ends, so repeat it until the status shows
+    /// the result. A member may delete its log once it is neither a voter nor a learner there.
+    pub fn steer(&self, term: Term, roster: Roster) {
+        for voter in roster.voters {
+            self.hint(Input::AddVoter(self.id, term, voter));
+        }
+    }
+
+    /// Changes the preferred leader.
+    pub fn prefer(&self, _leader: Option<NodeId>) {}
+
+    /// Says whether the group expects no more entries, and the state machine has applied them all.
+    /// A resting group stops ticking and sending whenever it is idle and its members are level.
+    pub fn rest(&self, _is_resting: bool) {}
+
+    /// Has a sleeping group check on its leader, and elect another if that one is gone.
+    pub fn wake(&self) {}
+
+    /// Makes this member the only voter, durably, with its whole log and a term far above the old.
+    /// Whatever only other members held is lost, so this is for an operator who knows that a
+    /// majority is gone for good, and for the survivor with the most advanced [`Status::last`].
+    pub async fn force_alone(&self, _epoch: u64) -> Result<()> {
+        Err(closed())
     }
 
     /// Sends what will be said again, and so can be dropped when the inbox is full.

@@ -45,6 +45,7 @@ mod packet;
 #[cfg(test)]
 mod simulation;
 mod status;
+mod steering;
 mod storage;
 mod threads;
 mod trace;
@@ -56,4 +57,5 @@ pub use group::{Entry, Failure, Group, GroupSpec};
 pub use log::Log;
 pub use options::Options;
 pub use status::Status;
+pub use steering::Roster;
 pub use transport::{Lane, Transport};

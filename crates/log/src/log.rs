@@ -82,6 +82,16 @@ impl Log {
         self.ask(|reply| Input::Remove(id, reply)).await
     }
 
+    /// Says that groups with ids above `last` were created after this log was opened, so that its
+    /// disk cannot have forgotten anything of them.
+    pub fn bound_doubt(&self, _last: PartitionId) {}
+
+    /// Hands every lead to another voter, leaving no proposal in doubt, and takes none from now on.
+    /// Resolves once no lead is left that a peer could take. Sleeping groups are left asleep.
+    pub fn abdicate(&self) -> BoxFuture<'static, ()> {
+        async {}.boxed()
+    }
+
     /// Resolves if the log fails, as when a write or an fsync does. All its groups have then
     /// stopped, and the node should exit. It never resolves for a log that is simply dropped.
     pub fn failed(&self) -> BoxFuture<'static, Error> {

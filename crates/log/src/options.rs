@@ -1,5 +1,6 @@
 //! Timing and limits.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::election::ELECTION_TICKS;
@@ -28,6 +29,13 @@ pub struct Options {
     /// The size at which old files of the write-ahead log are deleted, after moving what is still
     /// needed out of them.
     pub wal_bytes: usize,
+    /// Bytes of the disk that are set aside, so that elections go on when it is otherwise full.
+    pub reserve_bytes: u64,
+    /// A file off the data disk that does not outlive a reboot, which shows at a restart whether the
+    /// disk has gone back in time. Without one, every start is taken for a reboot.
+    pub mark: Option<PathBuf>,
+    /// Set only on the start at which this member joined, when it cannot have forgotten anything.
+    pub new_disk: bool,
 }
 
 impl Default for Options {
@@ -40,6 +48,9 @@ impl Default for Options {
             backlog_bytes: 256 * MIB,
             cache_bytes: 64 * MIB,
             wal_bytes: 512 * MIB,
+            reserve_bytes: 32 << 20,
+            mark: None,
+            new_disk: false,
         }
     }
 }

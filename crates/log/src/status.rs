@@ -1,6 +1,6 @@
 //! What a member tells the world about its group.
 
-use trefoil_model::{Error, LogIndex, MemberId, NodeId, Term};
+use trefoil_model::{Error, LogIndex, LogPosition, MemberId, NodeId, Term};
 
 /// What a member knows of its group.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -15,6 +15,8 @@ pub struct Status {
     pub first_index: LogIndex,
     /// The last entry that is committed and can be read here.
     pub committed: LogIndex,
+    /// The end of this member's log, committed or not. A change of this alone wakes no watcher.
+    pub last: LogPosition,
     /// The voters.
     pub voters: Vec<MemberId>,
     /// Members that receive the log but do not vote yet.
@@ -23,6 +25,10 @@ pub struct Status {
     /// from this one: it must get a checkpoint at or above this index from a peer, then call
     /// [`Group::restore`](crate::Group::restore).
     pub needs_checkpoint: Option<LogIndex>,
+    /// What the member waits for, while it cannot be sure that its disk has forgotten nothing.
+    pub doubt: Option<String>,
+    /// Whether it has stopped ticking. A change of this alone wakes no watcher.
+    pub asleep: bool,
     /// Why the member has stopped for good, if it has. It then neither votes nor acknowledges.
     pub stopped: Option<Error>,
 }

@@ -118,6 +118,7 @@ impl Node {
         GroupSpec {
             id,
             founders: founders.map(member).collect(),
+            newcomer: false,
             preferred_leader: preferred.map(|node| member(node).node),
             applied: self.replicas[&id].flushed,
         }

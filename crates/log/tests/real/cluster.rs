@@ -59,7 +59,13 @@ impl Cluster {
     /// Node 1 is the preferred leader.
     pub fn spec(&self, applied: LogPosition) -> GroupSpec {
         let founders = (1..=self.founders).map(member).collect();
-        GroupSpec { id: GROUP, founders, preferred_leader: Some(NodeId(1)), applied }
+        GroupSpec {
+            id: GROUP,
+            founders,
+            newcomer: false,
+            preferred_leader: Some(NodeId(1)),
+            applied,
+        }
     }
 
     pub async fn start_at(&mut self, node: u32, applied: LogPosition) -> Group {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::{select_all, try_join_all};
-use trefoil_log::{Failure, GroupSpec, Options};
+use trefoil_log::{Failure, GroupSpec, Options, Roster};
 use trefoil_model::{LogIndex, LogPosition, MemberId, PartitionId, Term};
 
 use crate::cluster::{Cluster, GROUP, member, poll, read, soon, until, write};
@@ -72,8 +72,10 @@ async fn a_lone_founder_grows_to_three_voters_and_is_then_not_needed() {
     let last = write(&founder, term, 3, 10).await;
     let newcomers = [cluster.start(2).await, cluster.start(3).await];
     poll(|| {
-        founder.add_voter(term, member(2));
-        founder.add_voter(term, member(3));
+        founder.steer(
+            term,
+            Roster { epoch: 1, voters: [1, 2, 3].map(member).into(), learners: vec![] },
+        );
         newcomers.iter().all(|group| group.status().borrow().voters.len() == 3)
     })
     .await;

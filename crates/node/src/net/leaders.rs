@@ -38,6 +38,7 @@ impl Rebuff {
         match failure {
             Failure::NotLeader => Self::NotLeader(group.status().borrow().leader),
             Failure::Unknown => Self::Deposed,
+            Failure::DiskFull => Self::Refused(ErrorKind::DiskFull.error(failure.to_string())),
             Failure::Overloaded => Self::Refused(ErrorKind::Overloaded.error(failure.to_string())),
         }
     }
