@@ -8,6 +8,8 @@
 //! voter         on a voter of the catalog: its state machine, as of a position in its log
 //! log/          the write-ahead log of all its Raft groups
 //! replicas/N/   its replica of partition N
+//! retired       present from when the disk is found old or damaged until the node has a new name
+//! former-*/     what the disk held before that, until all of it has been rebuilt
 //! scratch/      checkpoints on their way in, and queries' spills; emptied at each start
 //! ```
 
@@ -46,6 +48,10 @@ impl Disk {
         Ok(disk)
     }
 
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
     pub fn log(&self) -> PathBuf {
         self.root.join("log")
     }
@@ -64,12 +70,21 @@ impl Disk {
         let (path, draft) = (self.root.join(name), self.root.join(format!("{name}.new")));
         let write = || {
             let mut file = File::create(&draft)?;
-            file.write_all(&[&MAGIC[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat())?;
+            let content = [&MAGIC[..], &body].concat();
+            file.write_all(&[&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat())?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;
             File::open(&self.root)?.sync_all()
         };
         write().map_err(|error| Error::from(error).context(path.display()))
+    }
+
+    /// Removes a small file, durably.
+    pub fn forget(&self, name: &str) -> Result<()> {
+        match fs::remove_file(self.root.join(name)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(File::open(&self.root)?.sync_all()?),
+        }
     }
 
     /// Reads what [`save`](Self::save) wrote, if it ever did.
@@ -79,14 +94,16 @@ impl Disk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             outcome => outcome.map_err(|error| Error::from(error).context(path.display()))?,
         };
-        let parse = || {
-            let (checksum, body) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
-            let intact = crc32fast::hash(body) == u32::from_le_bytes(*checksum);
-            postcard::from_bytes(intact.then_some(body)?).ok()
-        };
-        parse().map(Some).ok_or_else(|| {
-            ErrorKind::Corrupt
-                .error(format!("{} is damaged, or from another version", path.display()))
+        let damaged = || ErrorKind::Corrupt.error(format!("{} is damaged", path.display()));
+        let (checksum, content) = bytes.split_first_chunk().ok_or_else(damaged)?;
+        if content.is_empty() || crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
+            return Err(damaged());
+        }
+        let value = content.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
+        value.map(Some).ok_or_else(|| {
+            ErrorKind::Unsupported
+                .error(format!("{} is from another version of Trefoil", path.display()))
+                .with_hint("Run the version that wrote it.")
         })
     }
 }

@@ -34,53 +34,57 @@ impl Identity {
     pub fn load(disk: &Disk) -> Result<Option<Self>> {
         let identity = disk.load("identity")?;
         if identity.is_some() && !disk.log().is_dir() {
-            return Err(ErrorKind::Corrupt
-                .error(format!(
-                    "{} is missing, and with it this node's votes",
-                    disk.log().display()
-                ))
-                .with_hint("Restore it, or empty the whole data directory to join afresh."));
+            let missing = format!("{} is missing, and with it this node's votes", disk.log().display());
+            return Err(ErrorKind::Corrupt.error(missing));
         }
         Ok(identity)
     }
+
+    /// Makes the disk this member's. The identity goes last, since it says that the rest is there.
+    pub fn save(self, disk: &Disk, catalog: &Catalog) -> Result<Self> {
+        std::fs::create_dir_all(disk.log())?;
+        copy::save(disk, catalog)?;
+        disk.save("identity", &self).map(|()| self)
+    }
+}
+
+/// The data directory's random id. It is saved before it is used, so that a node which crashes while
+/// joining is known the next time.
+pub(crate) fn disk_id(disk: &Disk) -> Result<u128> {
+    match disk.load("disk")? {
+        Some(id) => Ok(id),
+        None => set_disk_id(disk, rand::random()),
+    }
+}
+
+pub(crate) fn set_disk_id(disk: &Disk, id: u128) -> Result<u128> {
+    disk.save("disk", &id).map(|()| id)
 }
 
 /// What this node tells the catalog about itself.
-pub(crate) fn applicant(config: &Config, disk: &Disk) -> Result<Applicant> {
-    // Saved before it is used, so that a node which crashes while joining is known next time.
-    let id = match disk.load("disk")? {
-        Some(id) => id,
-        None => {
-            let id = rand::random();
-            disk.save("disk", &id)?;
-            id
-        }
-    };
+pub(crate) fn applicant(config: &Config, disk: u128) -> Applicant {
     let expected_nodes = if may_found(config) { config.join.len().clamp(1, REPLICAS) } else { 1 };
-    Ok(Applicant { node: config.id, disk: id, addresses: config.advertise.clone(), expected_nodes })
+    let (addresses, zone) = (config.advertise.clone(), config.zone.clone());
+    Applicant { node: config.id, disk, addresses, zone, expected_nodes }
 }
 
 /// Joins or founds a cluster, however long its seeds take to appear, and saves the result.
 pub(crate) async fn enter(config: &Config, disk: &Disk, applicant: &Applicant) -> Result<Identity> {
-    let (identity, catalog) = find_cluster(config, applicant).await?;
-    std::fs::create_dir_all(disk.log())?;
-    copy::save(disk, &catalog)?;
-    disk.save("identity", &identity)?;
-    Ok(identity)
+    let (identity, catalog) = find_cluster(&config.join, may_found(config), applicant).await?;
+    identity.save(disk, &catalog)
 }
 
 fn may_found(config: &Config) -> bool {
     config.join.first().is_none_or(|first| *first == config.advertise.peer)
 }
 
-async fn find_cluster(config: &Config, applicant: &Applicant) -> Result<(Identity, Catalog)> {
-    let seeds: Vec<&String> =
-        config.join.iter().filter(|&seed| *seed != config.advertise.peer).collect();
+pub(crate) async fn find_cluster(seeds: &[String], may_found: bool, applicant: &Applicant) -> Result<(Identity, Catalog)> {
+    let seeds: Vec<&String> = seeds.iter().filter(|&seed| *seed != applicant.addresses.peer).collect();
     for round in 1.. {
         let answers = join_all(seeds.iter().map(|seed| which_cluster(seed))).await;
-        if may_found(config) && answers.iter().all(|answer| matches!(answer, Ok(None))) {
+        if may_found && answers.iter().all(|answer| matches!(answer, Ok(None))) {
             tracing::info!("founding a new cluster");
-            let member = MemberId { node: config.id.unwrap_or(NodeId(1)), incarnation: 0 };
+            let member = MemberId { node: applicant.node.unwrap_or(NodeId(1)), incarnation: 0 };
             let identity = Identity { cluster: ClusterId(rand::random()), member };
             return Ok((identity, Catalog::default()));
         }
@@ -100,7 +104,8 @@ async fn find_cluster(config: &Config, applicant: &Applicant) -> Result<(Identit
             }
         }
         if round % ROUNDS_BETWEEN_COMPLAINTS == 0 {
-            tracing::warn!("still waiting to join ({})", obstacles.join("; "));
+            let obstacles = obstacles.join("; ");
+            tracing::warn!("waiting for a cluster with a majority to admit this node ({obstacles})");
         }
         tokio::time::sleep(ASK_EVERY).await;
     }

@@ -14,6 +14,8 @@ mod disk;
 mod fence;
 mod join;
 mod net;
+mod recover;
+mod renew;
 mod replica;
 mod report;
 mod threads;
@@ -23,17 +25,19 @@ mod write;
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::runtime::Handle;
 pub use trefoil_catalog::Addresses;
 use trefoil_log::Log;
-use trefoil_model::{Error, Result};
+use trefoil_model::{Error, PartitionId, Result};
 use trefoil_query::{Engine, EngineOptions};
 
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
 use crate::catalog::oracle::Oracle;
+use crate::catalog::steward::Steward;
 use crate::catalog::voter::Voter;
 use crate::cluster::ClusterHandle;
 pub use crate::config::Config;
@@ -44,16 +48,23 @@ use crate::net::door::Door;
 use crate::net::leaders::Leaders;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
+pub use crate::renew::trust_disk;
 use crate::replica::host::{Host, Workshop};
 use crate::threads::Threads;
 use crate::vital::Vitals;
 use crate::write::Writer;
 
 const DEFAULT_QUERY_MEMORY_BYTES: usize = 1 << 30;
+const DEFAULT_GRACE: Duration = Duration::from_secs(300);
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
 
-/// A running node. It has no orderly way to stop: its process just ends.
+/// A running node. It has nothing to save when it stops: its process just ends.
+///
+/// If starting or running fails with `StaleDisk`, the process should start over.
 pub struct Node {
     engine: Arc<Engine>,
+    log: Arc<Log>,
+    disk: Arc<Disk>,
     vitals: Vitals,
     threads: Threads,
 }
@@ -68,8 +79,11 @@ impl Node {
         let cores = config.threads.unwrap_or_else(all_cores).max(1);
         let threads = Threads::start(cores)?;
         let vitals = Vitals::default();
-        let engine = threads.control.block_on(assemble(config, peers, &threads, cores, &vitals))?;
-        Ok(Self { engine, vitals, threads })
+        let disk = Arc::new(Disk::open(&config.data_dir)?);
+        let assembly = assemble(config, peers, disk.clone(), &threads, cores, &vitals);
+        let assembled = threads.control.block_on(assembly);
+        let (engine, log) = assembled.map_err(|error| renew::retire_if_at_fault(&disk, error))?;
+        Ok(Self { engine, log, disk, vitals, threads })
     }
 
     /// Its query engine.
@@ -84,36 +98,46 @@ impl Node {
 
     /// Resolves if the node cannot go on.
     pub async fn failed(&self) -> Error {
-        self.vitals.failed().await
+        renew::retire_if_at_fault(&self.disk, self.vitals.failed().await)
+    }
+
+    /// Hands every lead to another node, if they will take them, so that stopping stalls nobody.
+    pub async fn step_down(&self) {
+        let _ = tokio::time::timeout(HANDOVER_PATIENCE, self.log.abdicate()).await;
     }
 }
 
 async fn assemble(
     config: Config,
     listener: TcpListener,
+    disk: Arc<Disk>,
     threads: &Threads,
     cores: usize,
     vitals: &Vitals,
-) -> Result<Arc<Engine>> {
-    let disk = Arc::new(Disk::open(&config.data_dir)?);
-    let applicant = join::applicant(&config, &disk)?;
+) -> Result<(Arc<Engine>, Arc<Log>)> {
+    let renewed = renew::renew_if_retired(&config, &disk).await?;
+    let applicant = join::applicant(&config, join::disk_id(&disk)?);
     let known = Identity::load(&disk)?;
     let door = Door::open(listener, known.map(|identity| identity.cluster))?;
+    // Without its identity, a log that exists is not new, whatever else is true of it.
+    let new_disk = renewed || (known.is_none() && !disk.log().exists());
     let identity = match known {
         Some(identity) => identity,
         None => join::enter(&config, &disk, &applicant).await?,
     };
     door.belong_to(identity.cluster);
+    let me = identity.member;
 
     let copy = CatalogCopy::load(&disk)?;
     let peers =
-        Peers::new(identity.member, identity.cluster, copy.watch(), threads.queries.clone());
+        Peers::new(me, identity.cluster, copy.watch(), threads.queries.clone());
     let leaders = Leaders::new(peers.clone());
-    let mut log_options = trefoil_log::Options::default();
+    let mark = renew::mark(&config, applicant.disk)?;
+    let mut log_options = trefoil_log::Options { mark, new_disk, ..Default::default() };
     if let Some(bytes) = config.log_tail_bytes {
         log_options.tail_bytes = bytes as usize;
     }
-    let log = Log::open(&disk.log(), identity.member, log_options, Outbox::new(peers.clone()))?;
+    let log = Log::open(&disk.log(), me, log_options, Outbox::new(peers.clone()))?;
     vitals.spawn("the log", log.failed().map(Err));
     let log = Arc::new(log);
 
@@ -125,17 +149,16 @@ async fn assemble(
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
     report::serve(voter.clone(), host.clone(), &mut handlers);
+    recover::serve(voter.clone(), host.clone(), &mut handlers);
     let calls = peers.serve(handlers).routes();
 
-    let voter_log = log.clone();
-    vitals.spawn("the catalog's voter", async move {
-        let group = voter.take_seat(&voter_log).await?;
-        tokio::select! {
-            outcome = voter.keep_applying(&group) => outcome,
-            () = oracle.run(&group) => Ok(()),
-        }
-    });
-    vitals.spawn("saving the catalog", copy.clone().keep_saving(disk.clone()));
+    let grace = config.grace.unwrap_or(DEFAULT_GRACE);
+    let steward = Steward { voter: voter.clone(), catalog: catalog.clone(), leaders: leaders.clone(), grace };
+    vitals.spawn("the steward", steward.run());
+    vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle));
+    vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
+    vitals.spawn("the disk", renew::watch_for_successor(copy.clone(), me));
+    vitals.spawn("the disk", renew::discard_former(disk.clone(), copy, me));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let cluster = ClusterHandle { catalog: catalog.clone(), leaders, host, writer };
@@ -149,11 +172,17 @@ async fn assemble(
         let engine = Engine::new(Arc::new(cluster), options)?;
         (engine.clone(), engine.routes())
     };
-    door.serve(peers, log, calls, (queries, &threads.queries));
+    door.serve(peers, log.clone(), calls, (queries, &threads.queries));
 
     let announcing = tokio::spawn(async move { catalog.announce(&applicant).await });
     if known.is_none() {
         threads::finish(announcing).await;
     }
-    Ok(engine)
+    Ok((engine, log))
+}
+
+/// Starts what must wait until this process has heard from the catalog's leader.
+async fn settle_in(catalog: Arc<CatalogClient>, log: Arc<Log>, disk: Arc<Disk>) -> Result<()> {
+    log.bound_doubt(PartitionId(catalog.confirm().await.last_id));
+    catalog.copy.clone().keep_saving(disk).await
 }

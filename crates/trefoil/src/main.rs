@@ -10,9 +10,11 @@ mod bench;
 mod claim;
 mod client;
 mod demo;
+mod drain;
 mod inspect;
 mod local;
 mod node;
+mod recover;
 mod settings;
 mod signal;
 mod status;
@@ -48,6 +50,10 @@ enum Command {
     Status(client::Options),
     /// Have every replica recompute its digest, and compare them. Exits 0 only if all agree.
     Verify(client::Options),
+    /// Move everything off a node, so that it can be stopped for good.
+    Drain(drain::Options),
+    /// Carry on after losing two replicas for good. Saved writes may be lost.
+    Recover(recover::Options),
     /// Load a cluster with a generated fleet and its dashboards, and check the answers.
     Bench(Box<trefoil_fleet::BenchOptions>),
     /// Show the order, blocks and rows of segments as they are stored.
@@ -72,6 +78,8 @@ fn run(command: Command) -> Result<()> {
         Command::Node(options) => on_this_thread(node::run(options)),
         Command::Status(options) => on_this_thread(status::run(options)),
         Command::Verify(options) => on_this_thread(verify::run(options)),
+        Command::Drain(options) => on_this_thread(drain::run(options)),
+        Command::Recover(options) => on_this_thread(recover::run(options)),
         Command::Bench(options) => on_all_cores(bench::run(*options)),
         Command::Inspect(options) => inspect::run(options),
     }

@@ -4,10 +4,12 @@
 //! by mistake leaves no trace: not in the data, and not in the running node's pid file.
 //!
 //! Stopping saves nothing, because everything acknowledged is already durable. Every restart
-//! therefore takes the path that a restart after a crash takes, and that path is never rusty.
+//! therefore takes the path that a restart after a crash takes, and that path is never rusty. A node
+//! that is asked to stop only hands its leads to others first.
 
 use std::fs::File;
 use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,6 +17,7 @@ use anyhow::{Context, Result, bail};
 use tracing::{error, info, warn};
 use tracing_subscriber::EnvFilter;
 use trefoil_gateway::Listeners;
+use trefoil_model::{Error, ErrorKind};
 use trefoil_node::{Config, Node};
 
 use crate::settings::{Ports, Service, Settings};
@@ -62,38 +65,50 @@ pub async fn run(options: Options) -> Result<()> {
     start_logging(settings.log_file.as_deref())?;
     announce(&config, ports);
 
-    // The process ends from inside this `select`, so that the node is never dropped and the claims
+    // The process ends from inside this function, so that the node is never dropped and the claims
     // are held for as long as any of its threads can run.
-    let mut serving = std::pin::pin!(serve(config, peers, clients));
-    tokio::select! {
-        signal = stop.next() => {
+    let outcome = tokio::select! {
+        signal = stop.next() => Ok((signal, None)),
+        started = start(config, peers) => match started {
+            Err(failure) => Err(failure),
+            Ok(node) => tokio::select! {
+                signal = stop.next() => Ok((signal, Some(node))),
+                Err(failure) = serve(node, clients) => Err(failure),
+            },
+        },
+    };
+    match outcome {
+        Ok((signal, node)) => {
             info!("stopping on {signal}");
+            if let Some(node) = node {
+                node.step_down().await;
+            }
             std::process::exit(0)
         }
-        Err(failure) = &mut serving => {
-            let failure = display::failure(&failure);
-            error!("the node cannot go on: {failure}");
+        Err(failure) => {
+            error!("the node cannot go on: {failure:#}");
+            if failure.downcast_ref::<Error>().is_some_and(|e| e.kind == ErrorKind::StaleDisk) {
+                error!("it cannot start over either: {}", start_over());
+            }
             if settings.log_file.is_some() && !options.tethered {
-                eprintln!("error: {failure}");
+                eprintln!("error: {failure:#}");
             }
             std::process::exit(1)
         }
     }
 }
 
-/// Starts the node and serves its clients until either fails.
-async fn serve(
-    config: Config,
-    peers: std::net::TcpListener,
-    clients: Listeners,
-) -> Result<std::convert::Infallible> {
-    // Starting blocks, for as long as it takes to find the cluster, and builds runtimes of its own.
+/// Starting blocks, for as long as it takes to find the cluster, and builds runtimes of its own.
+async fn start(config: Config, peers: std::net::TcpListener) -> Result<&'static Node> {
     let (started, starting) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("start".into()).spawn(move || {
-        let _ = started.send(Node::start(config, peers));
+        let _ = started.send(Node::start(config, peers).map(|node| &*Box::leak(Box::new(node))));
     })?;
-    let node: &Node = Box::leak(Box::new(starting.await.context("starting panicked")??));
+    Ok(starting.await.context("starting panicked")??)
+}
 
+/// Serves the node's clients until either fails.
+async fn serve(node: &Node, clients: Listeners) -> Result<std::convert::Infallible> {
     let gateway = node.query_runtime().spawn(trefoil_gateway::serve(node.engine(), clients));
     info!("serving clients");
     tokio::select! {
@@ -103,6 +118,13 @@ async fn serve(
             bail!("the gateway stopped")
         }
     }
+}
+
+/// Replaces this process by a new run of the same command, with the same id. Returns only if it fails.
+fn start_over() -> std::io::Error {
+    let mut arguments = std::env::args_os();
+    let program = arguments.next().unwrap_or_default();
+    std::process::Command::new(program).args(arguments).exec()
 }
 
 fn announce(config: &Config, ports: Ports) {

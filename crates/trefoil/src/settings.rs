@@ -8,6 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,20 @@ pub struct Settings {
     #[arg(long, env = "TREFOIL_LOG_TAIL", value_name = "SIZE")]
     pub log_tail: Option<Size>,
 
+    /// The rack or data centre that this node may fail together with. A partition's replicas are
+    /// kept in different zones.
+    #[arg(long, env = "TREFOIL_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
+
+    /// How long a node may be away before its replicas are rebuilt elsewhere [default: 5m]
+    #[arg(long, env = "TREFOIL_GRACE", value_name = "TIME")]
+    pub grace: Option<Span>,
+
+    /// A folder that a reboot empties, for the mark by which a node knows that its disk is as it
+    /// left it. It must not be on the data disk [default: /dev/shm]
+    #[arg(long, env = "TREFOIL_MARK_DIR", value_name = "DIR")]
+    pub mark_dir: Option<PathBuf>,
+
     /// A file to write the process id to at each start
     #[arg(long, env = "TREFOIL_PID_FILE", value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
@@ -90,7 +105,7 @@ impl Settings {
         let mut settings: Self = toml::from_str(&text).with_context(cannot_read)?;
         let folder = file.parent().unwrap_or(Path::new(""));
         settings.data_dir.get_or_insert_with(|| DEFAULT_DIR.into());
-        let paths = [&mut settings.data_dir, &mut settings.pid_file, &mut settings.log_file];
+        let paths = [&mut settings.data_dir, &mut settings.mark_dir, &mut settings.pid_file, &mut settings.log_file];
         paths.into_iter().flatten().for_each(|path| *path = folder.join(&path));
         Ok(settings)
     }
@@ -107,6 +122,9 @@ impl Settings {
             threads: self.threads.or(fallback.threads),
             query_memory: self.query_memory.or(fallback.query_memory),
             log_tail: self.log_tail.or(fallback.log_tail),
+            zone: self.zone.or(fallback.zone),
+            grace: self.grace.or(fallback.grace),
+            mark_dir: self.mark_dir.or(fallback.mark_dir),
             pid_file: self.pid_file.or(fallback.pid_file),
             log_file: self.log_file.or(fallback.log_file),
         }
@@ -155,12 +173,42 @@ impl Settings {
             query_memory_bytes: self.query_memory.map(|size| size.0.try_into()).transpose()?,
             threads: self.threads.map(NonZeroUsize::get),
             log_tail_bytes: self.log_tail.map(|size| size.0),
+            zone: self.zone.clone(),
+            grace: self.grace.map(|span| span.0),
+            mark_dir: self.mark_dir.clone(),
         })
     }
 }
 
 fn has_port(address: &str) -> bool {
     address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+}
+
+/// A length of time, written as `90s` or `5m`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Span(pub Duration);
+
+impl FromStr for Span {
+    type Err = humantime::DurationError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        humantime::parse_duration(text).map(Self)
+    }
+}
+
+impl TryFrom<String> for Span {
+    type Error = humantime::DurationError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Span> for String {
+    fn from(span: Span) -> Self {
+        humantime::format_duration(span.0).to_string()
+    }
 }
 
 /// What a node listens for, in the order of its ports.

@@ -83,7 +83,7 @@ pub async fn run(options: Options) -> Result<()> {
 
 impl Node {
     fn is_up(&self) -> bool {
-        self.state == "up"
+        matches!(self.state.as_str(), "up" | "draining" | "drained")
     }
 }
 
@@ -94,7 +94,8 @@ impl Replica {
 
     /// Whether its node is there to vote and to store entries.
     fn counts_to_a_majority(&self, nodes: &[Node]) -> bool {
-        self.state != "failed" && nodes.iter().any(|node| node.node == self.node && node.is_up())
+        let votes = !matches!(self.state.as_str(), "failed" | "lost" | "in_doubt");
+        votes && nodes.iter().any(|node| node.node == self.node && node.is_up())
     }
 }
 
@@ -104,13 +105,14 @@ fn warnings(nodes: &[Node], replicas: &[Replica]) -> Vec<String> {
     let mut partitions = BTreeMap::<_, Vec<_>>::new();
     replicas
         .iter()
+        .filter(|replica| replica.state != "rebuilding")
         .for_each(|replica| partitions.entry(replica.partition).or_default().push(replica));
     let of_all = |some: usize| format!("{some} of {}", counted(partitions.len(), "partition"));
 
     let thin = partitions.values().filter(|replicas| replicas.len() < nodes.len().min(3)).count();
     if thin > 0 {
         warnings
-            .push(format!("too few replicas, from when there were fewer nodes: {}", of_all(thin)));
+            .push(format!("too few replicas: {}", of_all(thin)));
     }
     let unready = replicas.iter().filter(|replica| !replica.is_ready()).count();
     if unready > 0 {

@@ -7,7 +7,7 @@ use anyhow::Result;
 
 use crate::display::{self, Columns, counted};
 use crate::local::{LocalCluster, Plan};
-use crate::settings::{DEFAULT_DIR, Service, Settings, Size};
+use crate::settings::{DEFAULT_DIR, Service, Settings, Size, Span};
 use crate::signal::StopRequests;
 
 #[derive(clap::Args)]
@@ -36,11 +36,15 @@ pub struct Options {
     /// Log that each new node keeps for a follower that is away
     #[arg(long, value_name = "SIZE")]
     log_tail: Option<Size>,
+
+    /// How long a node may be away before its replicas are rebuilt elsewhere [default: 5m]
+    #[arg(long, value_name = "TIME")]
+    grace: Option<Span>,
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let Options { nodes, dir, base_port, threads, query_memory, log_tail } = options;
-    let shared = Settings { threads, query_memory, log_tail, ..Settings::default() };
+    let Options { nodes, dir, base_port, threads, query_memory, log_tail, grace } = options;
+    let shared = Settings { threads, query_memory, log_tail, grace, ..Settings::default() };
     let mut stop = StopRequests::listen()?;
     let mut cluster =
         LocalCluster::start(Plan { dir: dir.clone(), nodes, base_port, shared }).await?;

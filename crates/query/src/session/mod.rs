@@ -159,6 +159,7 @@ impl Session {
                 (insert::parameter_types(engine, settings, target, values, declared).await?, None)
             }
             Command::Show(name) => (as_declared(), Some(self.show(name.as_deref())?.schema)),
+            Command::Recover { .. } => (as_declared(), Some(recovered(&[]).schema)),
             _ => (as_declared(), None),
         };
         Ok(Signature { parameters, schema })
@@ -209,6 +210,14 @@ impl Session {
             Command::Checkpoint => {
                 engine.cluster().checkpoint().await?;
                 Outcome::Done("CHECKPOINT")
+            }
+            Command::Drain { node, draining } => {
+                self.define(engine.cluster().drain(*node, *draining), None).await?;
+                Outcome::Done(if *draining { "DRAIN NODE" } else { "UNDRAIN NODE" })
+            }
+            Command::Recover { lost } => {
+                self.check_writable()?;
+                Outcome::Rows(recovered(&engine.cluster().recover(lost).await?))
             }
             Command::Set { name, value: Some(value), local } => {
                 self.set(name, value, *local).await?;
@@ -328,19 +337,13 @@ impl Session {
 
     /// Shows one variable, or all.
     fn show(&self, name: Option<&str>) -> Result<Answer> {
-        let column =
-            |name, texts: Vec<&str>| (name, Arc::new(StringArray::from(texts)) as ArrayRef);
-        let columns = match name {
-            Some(name) => {
-                self.variables.get(name).map(|(name, value)| vec![column(name, vec![value])])?
-            }
+        Ok(texts(match name {
+            Some(name) => self.variables.get(name).map(|(name, value)| vec![(name, vec![value])])?,
             None => {
                 let (names, values) = self.variables.all().unzip();
-                vec![column("name", names), column("setting", values)]
+                vec![("name", names), ("setting", values)]
             }
-        };
-        let batch = RecordBatch::try_from_iter(columns).expect("the columns are equally long");
-        Ok(Answer { schema: batch.schema(), batches: futures::stream::iter([Ok(batch)]).boxed() })
+        }))
     }
 
     fn check_transaction(&self, statement: &Statement) -> Result<()> {
@@ -382,6 +385,18 @@ impl Session {
             .error("cannot roll back: this transaction's writes were saved as they were made")
             .with_hint("The transaction has ended. To correct a row, write its key again."))
     }
+}
+
+/// An answer of text columns, each with its name.
+fn texts(columns: Vec<(&str, Vec<&str>)>) -> Answer {
+    let column = |(name, texts)| (name, Arc::new(StringArray::from(texts)) as ArrayRef);
+    let batch = RecordBatch::try_from_iter(columns.into_iter().map(column));
+    let batch = batch.expect("the columns are equally long");
+    Answer { schema: batch.schema(), batches: futures::stream::iter([Ok(batch)]).boxed() }
+}
+
+fn recovered(done: &[String]) -> Answer {
+    texts(vec![("outcome", done.iter().map(String::as_str).collect())])
 }
 
 /// Casts each parameter to the type that its statement was prepared with.

@@ -12,6 +12,7 @@ use crate::{Cluster, NodeReport};
 pub(super) struct NodeRow {
     entry: Arc<NodeEntry>,
     report: Option<NodeReport>,
+    is_drained: bool,
 }
 
 pub(super) async fn nodes(cluster: Arc<dyn Cluster>, catalog: Arc<Catalog>) -> Vec<NodeRow> {
@@ -19,6 +20,7 @@ pub(super) async fn nodes(cluster: Arc<dyn Cluster>, catalog: Arc<Catalog>) -> V
     let row = |(node, entry): (_, &Arc<NodeEntry>)| NodeRow {
         entry: entry.clone(),
         report: reports.remove(node).and_then(Result::ok),
+        is_drained: entry.draining && catalog.is_empty_handed(entry.member.node),
     };
     catalog.nodes.iter().map(row).collect()
 }
@@ -26,7 +28,15 @@ pub(super) async fn nodes(cluster: Arc<dyn Cluster>, catalog: Arc<Catalog>) -> V
 pub(super) fn node_columns(columns: &mut Columns<'_, NodeRow>) {
     columns.integer("node", |row| Some(row.entry.member.node.0));
     columns.text("address", |row| Some(row.entry.addresses.peer.clone()));
-    columns.text("state", |row| Some(if row.report.is_some() { "up" } else { "down" }.into()));
+    columns.text("state", |row| {
+        let state = match (&row.report, row.entry.draining) {
+            _ if row.is_drained => "drained",
+            (None, _) => "down",
+            (Some(_), true) => "draining",
+            (Some(_), false) => "up",
+        };
+        Some(state.into())
+    });
     columns.text("postgres_address", |row| Some(row.entry.addresses.postgres.clone()));
     columns.text("http_address", |row| Some(row.entry.addresses.http.clone()));
     columns.text("flight_address", |row| Some(row.entry.addresses.flight.clone()));
@@ -40,6 +50,8 @@ pub(super) fn node_columns(columns: &mut Columns<'_, NodeRow>) {
     columns.float("cpu_seconds", |row| Some(row.report.as_ref()?.cpu_seconds));
     columns.integer("memory_bytes", |row| Some(row.report.as_ref()?.memory_bytes));
     columns.integer("peak_memory_bytes", |row| Some(row.report.as_ref()?.peak_memory_bytes));
+    columns.text("zone", |row| row.entry.zone.clone());
+    columns.integer("incarnation", |row| Some(row.entry.member.incarnation));
 }
 
 pub(super) struct ReplicaRow {
@@ -49,6 +61,8 @@ pub(super) struct ReplicaRow {
     report: Option<ReplicaReport>,
     /// Why its node did not answer.
     unreachable: Option<String>,
+    /// Whether the disk that it was on is gone.
+    is_lost: bool,
 }
 
 pub(super) async fn replicas(
@@ -64,15 +78,21 @@ pub(super) async fn replicas(
             Err(error) => down.extend([(node, error.message)]),
         }
     }
+    let catalog = cluster.catalog();
     let mut rows = Vec::new();
     for entry in &tables {
         for partition in entry.partitions() {
-            rows.extend(partition.replicas.iter().map(|&placement| ReplicaRow {
-                table: entry.table.clone(),
-                partition: partition.clone(),
-                placement,
-                report: reports.remove(&(placement.member.node, partition.id)),
-                unreachable: down.get(&placement.member.node).cloned(),
+            let incoming = partition.incoming.iter().map(|incoming| &incoming.placement);
+            rows.extend(partition.replicas.iter().chain(incoming).map(|&placement| {
+                let (node, is_lost) = (placement.member.node, !catalog.is_current(placement.member));
+                ReplicaRow {
+                    table: entry.table.clone(),
+                    partition: partition.clone(),
+                    placement,
+                    report: if is_lost { None } else { reports.remove(&(node, partition.id)) },
+                    unreachable: down.get(&node).cloned(),
+                    is_lost,
+                }
             }));
         }
     }
@@ -86,8 +106,15 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     columns.integer("node", |row| Some(row.placement.member.node.0));
     columns.text("layout", |row| Some(row.table.layouts[row.placement.layout].name.clone()));
     columns.text("state", |row| {
-        let silent = if row.unreachable.is_some() { "unreachable" } else { "starting" };
-        Some(row.report.as_ref().map_or(silent, |report| report.state.name()).into())
+        let is_incoming = row.partition.incoming.is_some_and(|new| new.placement == row.placement);
+        let state = match &row.report {
+            _ if row.is_lost => "lost",
+            None if row.unreachable.is_some() => "unreachable",
+            _ if is_incoming => "rebuilding",
+            None => "starting",
+            Some(report) => report.state.name(),
+        };
+        Some(state.into())
     });
     columns.integer("applied_index", |row| Some(stats(row)?.applied.0));
     columns.integer("rows", |row| Some(stats(row)?.rows));
@@ -103,7 +130,7 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     columns.integer("series", |row| Some(stats(row)?.series));
     columns.text("digest", |row| Some(format!("{:032x}", stats(row)?.digest)));
     columns.text("detail", |row| match &row.report {
-        Some(ReplicaReport { state: ReplicaState::Failed(why), .. }) => Some(why.clone()),
+        Some(ReplicaReport { state: ReplicaState::Failed(why) | ReplicaState::InDoubt(why), .. }) => Some(why.clone()),
         _ => row.unreachable.clone(),
     });
 }

@@ -9,7 +9,7 @@ mod values;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast;
-use trefoil_model::{Error, ErrorKind, Result, Table};
+use trefoil_model::{Error, ErrorKind, NodeId, Result, Table};
 
 pub use copy::{CopyFormat, Delimited, Quoting};
 use lexer::{Lexer, Token};
@@ -43,6 +43,8 @@ pub(super) enum Command {
     DiscardAll,
     Deallocate(Option<String>),
     Checkpoint,
+    Drain { node: NodeId, draining: bool },
+    Recover { lost: Vec<NodeId> },
 }
 
 /// Where rows are written.
@@ -98,6 +100,11 @@ fn split(sql: &str) -> Result<Vec<&str>> {
     }
 }
 
+fn node(lexer: &mut Lexer) -> Result<NodeId> {
+    let start = *lexer;
+    lexer.value()?.parse().map(NodeId).map_err(|_| start.expected("a node's number"))
+}
+
 fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
     let lexer = &mut Lexer::new(sql);
     let Token::Word(verb) = lexer.next()? else {
@@ -129,6 +136,9 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
             Command::Deallocate(all_or(lexer, Lexer::name)?)
         }
         "checkpoint" => Command::Checkpoint,
+        "drain" if lexer.keywords("node") => Command::Drain { node: node(lexer)?, draining: true },
+        "undrain" if lexer.keywords("node") => Command::Drain { node: node(lexer)?, draining: false },
+        "recover" if lexer.keywords("without node") => Command::Recover { lost: lexer.list(node)? },
         _ => return allowance.parse(sql).map(Command::Query),
     };
     lexer.expect_end()?;

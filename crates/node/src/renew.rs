@@ -1,0 +1,138 @@
+//! Starting afresh on a disk that cannot be trusted.
+//!
+//! A disk that has gone back in time, or whose log is damaged, has forgotten votes and
+//! acknowledgements that others rely on. Its member must never be heard from again. So the disk is
+//! *retired*, the process starts over, and the node applies to its cluster as a new incarnation, whose
+//! replicas are rebuilt like those of any new node.
+//!
+//! Nothing is deleted on the way. The old files stay where they are until a majority without this
+//! node has admitted the new incarnation, and beside it until everything has been rebuilt. And such a
+//! node never founds a cluster: if all nodes go back in time together, they all wait for an operator.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::Catalog;
+use trefoil_model::{Error, ErrorKind, MemberId, Result};
+
+use crate::catalog::copy::CatalogCopy;
+use crate::disk::{Disk, remove_dir_if_present};
+use crate::threads::blocking;
+use crate::{Config, join};
+
+const FILE: &str = "retired";
+const FORMER: &str = "former-";
+const STATE: [&str; 6] = ["identity", "disk", "catalog", "voter", "log", "replicas"];
+
+#[derive(Serialize, Deserialize)]
+struct Retirement {
+    why: String,
+    next_disk_id: u128,
+    /// The nodes that the old catalog knew of.
+    peers: Vec<String>,
+}
+
+/// Retires the disk if `error` is its fault. The error is then `StaleDisk`: start the node again.
+pub(crate) fn retire_if_at_fault(disk: &Disk, error: Error) -> Error {
+    if !matches!(error.kind, ErrorKind::Corrupt | ErrorKind::StaleDisk) {
+        return error;
+    }
+    let catalog = CatalogCopy::load(disk).map(|copy| copy.get()).unwrap_or_default();
+    let voters = catalog.voters.iter().map(|voter| &catalog.nodes[&voter.node]);
+    let peers = voters.map(|entry| entry.addresses.peer.clone()).collect();
+    let retirement = Retirement { why: error.to_string(), next_disk_id: rand::random(), peers };
+    disk.save(FILE, &retirement).err().unwrap_or(Error { kind: ErrorKind::StaleDisk, ..error })
+}
+
+/// If the disk is retired, gets the node a new name and an empty disk, and says that it did.
+pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<bool> {
+    let Some(Retirement { why, next_disk_id, peers }) = disk.load(FILE)? else { return Ok(false) };
+    tracing::warn!(
+        "this disk can neither vote nor answer ({why}), so the node asks to start afresh; \
+         if it holds the best copy that is left, stop it and see `trefoil recover --help`"
+    );
+    let seeds = [&config.join[..], &peers].concat();
+    let applicant = join::applicant(config, next_disk_id);
+    let (identity, catalog) = join::find_cluster(&seeds, false, &applicant).await?;
+
+    let former = disk.root().join(format!("{FORMER}{next_disk_id:032x}"));
+    fs::create_dir_all(&former)?;
+    for name in STATE {
+        // After a crash in here, what is in place may be the new incarnation's, and still unused.
+        if disk.root().join(name).exists() && !former.join(name).exists() {
+            fs::rename(disk.root().join(name), former.join(name))?;
+        }
+    }
+    fs::create_dir_all(disk.replicas())?;
+    join::set_disk_id(disk, next_disk_id)?;
+    identity.save(disk, &catalog)?;
+    disk.forget(FILE).map(|()| true)
+}
+
+/// Fails once the catalog has given this node's name to a later disk.
+pub(crate) async fn watch_for_successor(copy: Arc<CatalogCopy>, me: MemberId) -> Result<()> {
+    let is_succeeded = |catalog: &Arc<Catalog>| catalog.nodes.get(&me.node).is_some_and(|entry| entry.member > me);
+    let _ = copy.watch().wait_for(is_succeeded).await;
+    Err(ErrorKind::StaleDisk.error("the cluster has written this disk off"))
+}
+
+/// Deletes what earlier incarnations left, once the cluster no longer counts on any of it.
+pub(crate) async fn discard_former(disk: Arc<Disk>, copy: Arc<CatalogCopy>, me: MemberId) -> Result<()> {
+    let former = entries_named(disk.root(), FORMER);
+    let is_rebuilt = |catalog: &Option<Arc<Catalog>>| {
+        let Some(catalog) = catalog else { return false };
+        let mut replicas = catalog.partitions().flat_map(|partition| &partition.replicas);
+        !replicas.any(|replica| replica.member.node == me.node && replica.member != me)
+    };
+    if !former.is_empty() && copy.settled().wait_for(is_rebuilt).await.is_ok() {
+        let discard = move || former.iter().try_for_each(|dir| remove_dir_if_present(dir));
+        if let Err(error) = blocking(discard).await {
+            tracing::warn!("cannot delete what an earlier incarnation left: {error}");
+        }
+    }
+    Ok(())
+}
+
+/// Where the log keeps the mark by which it knows this disk, if there is a place for one.
+///
+/// The name depends on the directory's path too, so that a copy which is run elsewhere is not taken
+/// for the original gone back in time. Marks of the directory's earlier ids are removed.
+pub(crate) fn mark(config: &Config, disk_id: u128) -> Result<Option<PathBuf>> {
+    let Some((dir, prefix)) = marks(config)? else { return Ok(None) };
+    let mark = dir.join(format!("{prefix}{disk_id:032x}"));
+    for earlier in entries_named(&dir, &prefix).iter().filter(|&other| *other != mark) {
+        fs::remove_file(earlier)?;
+    }
+    Ok(Some(mark))
+}
+
+/// Has a stopped node take its disk as it is, although it is known to be old.
+///
+/// This is for restoring a whole cluster from copies of its disks. The node then starts as it does
+/// after a power cut, and whatever was saved after the copies were made is lost.
+pub fn trust_disk(config: &Config) -> Result<()> {
+    let disk = Disk::open(&config.data_dir)?;
+    if let Some((dir, prefix)) = marks(config)? {
+        entries_named(&dir, &prefix).iter().try_for_each(fs::remove_file)?;
+    }
+    disk.forget(FILE)
+}
+
+/// The directory of marks, and how the names of this data directory's marks begin.
+fn marks(config: &Config) -> Result<Option<(PathBuf, String)>> {
+    let dir = match &config.mark_dir {
+        Some(dir) => fs::create_dir_all(dir).map(|()| dir.clone())?,
+        None => PathBuf::from("/dev/shm"),
+    };
+    let path = fs::canonicalize(&config.data_dir)?;
+    let prefix = format!("trefoil-{:08x}-", crc32fast::hash(path.as_os_str().as_encoded_bytes()));
+    Ok(dir.is_dir().then_some((dir, prefix)))
+}
+
+fn entries_named(dir: &Path, prefix: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    let named = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
+    named.map(|entry| entry.path()).collect()
+}

@@ -1,0 +1,51 @@
+//! `trefoil recover`: the two decisions that only an operator can make, since both may lose writes.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use console::style;
+use serde_json::json;
+
+use crate::client::{self, Client};
+use crate::settings::Settings;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("what").required(true))]
+pub struct Options {
+    /// Nodes that are gone for good. Every partition that is waiting for them carries on from its
+    /// most advanced survivor, and writes that only they held are lost. Never start them again on
+    /// their old disks: together they could outvote the survivor among themselves.
+    #[arg(long, group = "what", value_name = "NODE", value_delimiter = ',')]
+    lost: Vec<u32>,
+
+    /// The config file of a stopped node whose disk is known to be old, and is to be used all the
+    /// same. For restoring every node of a cluster from copies; later writes are lost.
+    #[arg(long, group = "what", value_name = "FILE")]
+    trust_disk: Option<PathBuf>,
+
+    #[command(flatten)]
+    client: client::Options,
+}
+
+pub async fn run(Options { lost, trust_disk, client: options }: Options) -> Result<()> {
+    let done: Vec<String> = match trust_disk {
+        Some(file) => {
+            let config = Settings::read(&file)?.config()?;
+            trefoil_node::trust_disk(&config)?;
+            vec![format!("the node will start from {} as it is", config.data_dir.display())]
+        }
+        None => {
+            let nodes: Vec<String> = lost.iter().map(u32::to_string).collect();
+            let statement = format!("RECOVER WITHOUT NODE {}", nodes.join(", "));
+            let answer = Client::connect(&options.url).await?.run(&statement).await?;
+            answer.rows.into_iter().flatten().flatten().collect()
+        }
+    };
+    if options.json {
+        say!("{:#}", json!({ "done": done }));
+    } else {
+        done.iter().for_each(|line| say!("{line}"));
+        say!("{} `trefoil status` shows the repairs that follow", style("ok:").green().bold());
+    }
+    Ok(())
+}
