@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import subprocess
+import zlib
 from pathlib import Path
 
 import psycopg
@@ -86,6 +87,11 @@ class Node:
         wait_until(has_started, f"{self} has written its pid")
         return process
 
+    def forget_mark(self):
+        """Does to a stopped node what a reboot does: removes the mark that it keeps off its disk."""
+        for mark in Path("/dev/shm").glob(f"trefoil-{zlib.crc32(bytes(self.data.resolve())):08x}-*"):
+            mark.unlink()
+
     @contextlib.contextmanager
     def paused(self):
         """Freezes the process. Unlike a dead one, it keeps its sockets open and never answers."""
@@ -131,6 +137,18 @@ class Cluster:
         wait_until(is_ready, "up is ready")
         return self
 
+    def add_node(self, *arguments):
+        """Starts one more node by hand, with the settings of the first, and has it join."""
+        node = Node(self, len(self.nodes) + 1)
+        seeds = ",".join(f"127.0.0.1:{seed.peer_port}" for seed in self.nodes)
+        node.start(
+            *("--config", self.node(1).dir / "config.toml", "--id", node.number, "--join", seeds),
+            *("--base-port", node.port, "--data-dir", node.data, *arguments),
+            *("--pid-file", node.dir / "pid", "--log-file", node.dir / "log"),
+        )
+        self.nodes.append(node)
+        return node
+
     def stop(self, how=signal.SIGTERM):
         """Stops `trefoil up`, and returns its exit code."""
         self.up.send_signal(how)
@@ -150,6 +168,8 @@ class Cluster:
                 process.wait(10)
             process.kill()
             process.wait()
+        for node in self.nodes:
+            node.forget_mark()
 
     def output(self):
         """All that `trefoil up` has printed."""

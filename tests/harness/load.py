@@ -52,6 +52,10 @@ class Load:
 
         wait_until(has_advanced, f"{batches} more batches are saved by each writer")
 
+    def failures(self):
+        """How many batches were refused, or got no answer."""
+        return sum(writer.failures for writer in self._writers)
+
     def check(self, through, **settings):
         """Reads the table, and holds it against what the writers were told before the read."""
         saved = [batch for writer in self._writers for batch in list(writer.saved)]
@@ -74,6 +78,7 @@ class Writer:
         self.node = node
         self.number = number
         self.sent, self.saved, self.refused = [], [], []
+        self.failures = 0
 
     def run(self, stop):
         while not stop.is_set():
@@ -94,6 +99,7 @@ class Writer:
         try:
             connection.execute(*readings.insert_statement(rows))
         except psycopg.Error as error:
+            self.failures += 1
             if error.sqlstate in REFUSED:
                 self.refused.append(rows[0].time)
             raise

@@ -1,0 +1,111 @@
+"""A disk comes back empty, or as it was some time ago. Its node catches up before it counts."""
+
+import shutil
+
+import psycopg
+import pytest
+
+from harness import eventually, readings, trefoil, wait_until
+from harness.readings import LAYOUTS, grid
+
+
+def back_up(node):
+    """Copies a node's disk, and returns what puts that copy back while the node is stopped."""
+    copy = node.dir / "backup"
+    with node.paused():
+        shutil.copytree(node.data, copy)
+
+    def restore():
+        shutil.rmtree(node.data)
+        shutil.copytree(copy, node.data)
+
+    return restore
+
+
+def wipe(node):
+    return lambda: shutil.rmtree(node.data)
+
+
+def assert_all_there(cluster, rows):
+    wait_until(lambda: len(cluster.sql("SELECT * FROM system.nodes WHERE catalog_voter")) == 3, "all vote")
+    cluster.settle()
+    for node, layout in zip(cluster.nodes, LAYOUTS):
+        assert eventually(lambda: readings.read(node, layout=layout)) == sorted(rows)
+    cluster.verify()
+
+
+@pytest.mark.parametrize("rebooted", [False, True], ids=["restarted", "rebooted"])
+@pytest.mark.parametrize("mishap", [wipe, back_up], ids=["empty", "old"])
+def test_while_the_only_other_holder_of_a_write_is_down_the_cluster_waits(cluster, mishap, rebooted):
+    forgetful, holder, ignorant = cluster.nodes
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(range(0, 5)))
+    cluster.settle()
+    damage = mishap(forgetful)
+
+    ignorant.kill()
+    eventually(lambda: readings.copy(holder, grid(range(5, 10))))
+    cluster.kill([forgetful, holder])
+    damage()
+    if rebooted:
+        forgetful.forget_mark()
+    forgetful.start()
+    ignorant.start()
+
+    # These two are a majority, and neither has the second write.
+    for _ in range(2):
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            ignorant.sql("SELECT count(*) FROM readings")
+    assert "waiting" in forgetful.log() or any(r.state == "in_doubt" for r in ignorant.sql("SELECT state FROM system.replicas"))
+
+    holder.start()
+    assert eventually(lambda: readings.read(ignorant)) == sorted(grid(10))
+    assert_all_there(cluster, grid(10))
+
+
+def test_after_a_power_cut_the_whole_cluster_comes_back_by_itself(cluster):
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(10))
+    cluster.kill(cluster.nodes)
+    for node in cluster.nodes:
+        node.forget_mark()
+        node.start()
+    assert_all_there(cluster, grid(10))
+    assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
+
+
+def test_a_node_whose_log_is_damaged_starts_afresh(cluster):
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(10))
+    victim = cluster.node(2)
+    victim.kill()
+    log = max((victim.data / "log").iterdir(), key=lambda file: file.stat().st_size * file.name.endswith("raftlog"))
+    with log.open("r+b") as file:
+        file.seek(100)
+        file.write(b"damage")
+    victim.start()
+    wait_until(lambda: cluster.value("SELECT incarnation FROM system.nodes WHERE node = 2") == 1, "it has a new name")
+    assert_all_there(cluster, grid(10))
+    wait_until(lambda: not list(victim.data.glob("former-*")), "its old files are gone")
+
+
+def test_a_cluster_restored_from_copies_waits_until_an_operator_trusts_them(cluster):
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(5))
+    cluster.settle()
+    restores = [back_up(node) for node in cluster.nodes]
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    cluster.settle()
+    cluster.kill(cluster.nodes)
+    for node, restore in zip(cluster.nodes, restores):
+        restore()
+        node.start()
+    for node in cluster.nodes:
+        wait_until(lambda: "can neither vote nor answer" in node.log(), f"{node} says why it waits")
+
+    cluster.kill(cluster.nodes)
+    for node in cluster.nodes:
+        trefoil("recover", "--trust-disk", node.dir / "config.toml")
+    for node in cluster.nodes:
+        node.start()
+    assert_all_there(cluster, grid(5))
