@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http_body_util::{BodyExt, Full};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde::de::DeserializeOwned;
 use tonic::transport::Channel;
 use tower::ServiceExt;
@@ -34,7 +34,7 @@ pub(crate) trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
 }
 
 /// Why a call got no reply.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct NoReply {
     /// Whether the node may have received the request, and so may act on it.
     pub maybe_received: bool,
@@ -98,9 +98,13 @@ impl Handlers {
 
 /// Makes a call over a channel.
 pub(crate) async fn send<C: Call>(channel: Channel, call: &C) -> Result<C::Reply, NoReply> {
-    let request = Request::post(format!("/{}", C::NAME))
-        .body(tonic::body::Body::new(Full::new(encode(call))))
-        .expect("a call's name is a valid path");
+    decode::<C>(&send_encoded(channel, C::NAME, encode(call)).await?)
+}
+
+pub(super) async fn send_encoded(channel: Channel, name: &str, call: Bytes) -> Result<Bytes, NoReply> {
+    let request = Request::post(format!("/{name}"))
+        .body(tonic::body::Body::new(Full::new(call)))
+        .map_err(NoReply::unsent)?;
     let response = channel.oneshot(request).await.map_err(|error| {
         let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
         match causes.find(|cause| cause.is::<tonic::ConnectError>()) {
@@ -111,7 +115,7 @@ pub(crate) async fn send<C: Call>(channel: Channel, call: &C) -> Result<C::Reply
     if !response.status().is_success() {
         return Err(NoReply::lost(response.status()));
     }
-    decode::<C>(&response.into_body().collect().await.map_err(NoReply::lost)?.to_bytes())
+    Ok(response.into_body().collect().await.map_err(NoReply::lost)?.to_bytes())
 }
 
 pub(super) fn encode(message: &impl Serialize) -> Bytes {

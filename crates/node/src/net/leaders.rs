@@ -124,7 +124,14 @@ impl Leaders {
         let mut node = self.guess(electorate);
         loop {
             let mut hint = None;
-            match self.peers.call(node, call).await {
+            let mut reply = self.peers.call(node, call).await;
+            // A leader that a majority still follows is not replaced just because we cannot reach it.
+            if let Ok(Err(Rebuff::NotLeader(Some(leader)))) = reply
+                && self.peers.is_suspect(leader)
+            {
+                reply = self.peers.call_via(node, leader, call).await;
+            }
+            match reply {
                 Ok(Ok(reply)) => {
                     self.remember(electorate.group, node);
                     return Ok(reply);

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -32,6 +33,21 @@ impl Call for Ping {
     type Reply = Stamp;
     const NAME: &'static str = "ping";
     const TIMEOUT: Duration = PING_TIMEOUT;
+}
+
+/// Has a node pass a call on, and its reply back.
+#[derive(Serialize, Deserialize)]
+struct Relay {
+    to: NodeId,
+    name: String,
+    call: Bytes,
+}
+
+impl Call for Relay {
+    type Reply = Result<Bytes, NoReply>;
+    const NAME: &'static str = "relay";
+    const LANE: Lane = Lane::Bulk;
+    const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
 /// This node's way to every node, itself included.
@@ -75,32 +91,31 @@ impl Peers {
     /// Completes this node's handlers, and has calls to itself go straight to them.
     pub fn serve(self: &Arc<Self>, mut handlers: Handlers) -> Arc<Handlers> {
         handlers.serve(self, |_, Ping| async { wall_clock() });
+        handlers.serve(self, |peers, Relay { to, name, call }| async move {
+            peers.exchange(to, Relay::LANE, &name, call).await
+        });
         self.own_handlers.get_or_init(|| Arc::new(handlers)).clone()
     }
 
     /// Makes a call, once.
-    pub async fn call<C: Call>(
-        self: &Arc<Self>,
-        node: NodeId,
-        call: &C,
-    ) -> Result<C::Reply, NoReply> {
-        let outcome = match tokio::time::timeout(C::TIMEOUT, self.exchange(node, call)).await {
-            Ok(outcome) => outcome,
-            Err(_) => Err(NoReply::lost("no answer in time")),
-        };
-        outcome
-            .map_err(|failure| NoReply { why: format!("node {node}: {}", failure.why), ..failure })
+    pub async fn call<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<C::Reply, NoReply> {
+        let exchange = self.exchange(node, C::LANE, C::NAME, call::encode(call));
+        let reply = tokio::time::timeout(C::TIMEOUT, exchange).await;
+        let reply = reply.unwrap_or_else(|_| Err(NoReply::lost("no answer in time")));
+        let named = |failure: NoReply| NoReply { why: format!("node {node}: {}", failure.why), ..failure };
+        call::decode::<C>(&reply.map_err(named)?)
     }
 
-    async fn exchange<C: Call>(
-        self: &Arc<Self>,
-        node: NodeId,
-        call: &C,
-    ) -> Result<C::Reply, NoReply> {
+    /// Makes a call through a third node, for when only the link between the two is cut.
+    pub async fn call_via<C: Call>(self: &Arc<Self>, via: NodeId, to: NodeId, call: &C) -> Result<C::Reply, NoReply> {
+        let relay = Relay { to, name: C::NAME.into(), call: call::encode(call) };
+        call::decode::<C>(&self.call(via, &relay).await??)
+    }
+
+    async fn exchange(self: &Arc<Self>, node: NodeId, lane: Lane, name: &str, call: Bytes) -> Result<Bytes, NoReply> {
         if node == self.me.node {
             let handlers = self.own_handlers.get().ok_or(NoReply::unsent("still starting"))?;
-            let reply = handlers.answer(C::NAME, call::encode(call)).await;
-            return call::decode::<C>(&reply.expect("a node serves every call that it makes"));
+            return handlers.answer(name, call).await.ok_or(NoReply::unsent("no such call"));
         }
         let peer = self.peer(node)?;
         let mut suspect = peer.suspect.subscribe();
@@ -108,7 +123,7 @@ impl Peers {
             return Err(NoReply::unsent("not answering"));
         }
         tokio::select! {
-            reply = call::send(self.channel_to(&peer, C::LANE), call) => reply,
+            reply = call::send_encoded(self.channel_to(&peer, lane), name, call) => reply,
             _ = suspect.wait_for(|&suspect| suspect) => Err(NoReply::lost("stopped answering")),
         }
     }
