@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
@@ -50,6 +50,16 @@ fn settle(mut call: AggregateFunction, schema: &DFSchema) -> Result<AggregateFun
     }
     if ORDERED.contains(&call.func.name()) {
         params.order_by = keys::canonical(std::mem::take(&mut params.order_by), schema)?;
+        if params.distinct {
+            let by_argument =
+                keys::canonical(vec![params.args[0].clone().sort(true, false)], schema)?;
+            if params.order_by.iter().any(|key| key.expr != by_argument[0].expr) {
+                return plan_err!(
+                    "with DISTINCT, {} can be ordered only by its argument",
+                    call.func.name()
+                );
+            }
+        }
         keys::break_ties(&mut params.order_by, params.args.first().cloned(), schema)?;
     }
     Ok(call)
@@ -66,8 +76,16 @@ pub fn distinct_on(distinct: DistinctOn) -> Result<LogicalPlan> {
     // The planner has checked that an ORDER BY starts with the expressions of the ON.
     let mut outer = sort_expr.unwrap_or_default();
     let mut order = keys::canonical(outer.split_off(on_expr.len().min(outer.len())), schema)?;
-    let on_expr: Vec<Expr> = on_expr.into_iter().map(unaliased).collect();
     let select_expr: Vec<Expr> = select_expr.into_iter().map(unaliased).collect();
+    let on_expr = on_expr.into_iter().map(|key| match unaliased(key) {
+        Expr::Literal(ScalarValue::Int64(Some(position)), _) => {
+            (select_expr.get((position as usize).wrapping_sub(1)).cloned()).ok_or_else(|| {
+                plan_datafusion_err!("DISTINCT ON position {position} is not in the select list")
+            })
+        }
+        key => Ok(key),
+    });
+    let on_expr: Vec<Expr> = on_expr.collect::<Result<_>>()?;
     keys::break_ties(&mut order, select_expr.iter().cloned(), schema)?;
     order.retain(|key| !on_expr.contains(&key.expr));
 

@@ -68,6 +68,12 @@ pub fn canonical_columns(plan: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
 pub fn comparison(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     use Operator::*;
     let subquery = match &mut expr {
+        // The optimiser can lift this out of a subquery's aggregate only while the column is bare.
+        Expr::BinaryExpr(BinaryExpr { left, op: Eq, right })
+            if is_correlation(left, right) || is_correlation(right, left) =>
+        {
+            return Ok(Transformed::no(expr));
+        }
         Expr::BinaryExpr(BinaryExpr {
             op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
             ..
@@ -86,6 +92,10 @@ pub fn comparison(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>
     let mut result = expr.map_children(|operand| wrap(operand, schema))?;
     result.transformed |= transformed;
     Ok(result)
+}
+
+fn is_correlation(inner: &Expr, outer: &Expr) -> bool {
+    matches!(inner, Expr::Column(_)) && outer.contains_outer()
 }
 
 /// Makes the keys of `USING`, `INTERSECT` and `EXCEPT` canonical. Those of `ON` are comparisons.

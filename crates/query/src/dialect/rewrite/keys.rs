@@ -5,11 +5,15 @@ use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
 
 use super::{floats, unaliased};
 use crate::dialect::scalar::float::RANK;
+use crate::dialect::scalar::nested::BYTES;
 
 /// The same keys, with floats in PostgreSQL's order.
 pub fn canonical(keys: Vec<SortExpr>, schema: &DFSchema) -> Result<Vec<SortExpr>> {
     keys.into_iter()
-        .map(|key| Ok(SortExpr { expr: floats::canonical(unaliased(key.expr), schema)?, ..key }))
+        .map(|key| {
+            let expr = floats::canonical(flat(unaliased(key.expr), schema)?, schema)?;
+            Ok(SortExpr { expr, ..key })
+        })
         .collect()
 }
 
@@ -26,12 +30,20 @@ pub fn break_ties(
         if matches!(value, Expr::Literal(..)) || value.get_type(schema)?.is_null() {
             continue;
         }
-        let key = if floats::is_raw(&value, schema)? { RANK.call(vec![value]) } else { value };
+        let key = if floats::is_raw(&value, schema)? {
+            RANK.call(vec![value])
+        } else {
+            flat(value, schema)?
+        };
         if keys.iter().all(|existing| existing.expr != key) {
             keys.push(key.sort(true, false));
         }
     }
     Ok(())
+}
+
+fn flat(key: Expr, schema: &DFSchema) -> Result<Expr> {
+    Ok(if key.get_type(schema)?.is_nested() { BYTES.call(vec![key]) } else { key })
 }
 
 pub fn columns(schema: &DFSchema) -> impl Iterator<Item = Expr> {

@@ -4,6 +4,8 @@
 //! that still tie are identical and it cannot matter which is taken. This happens once, after types
 //! are settled and before the optimiser runs: the keys then follow from the text of the query
 //! alone, and not from statistics or the shape of the cluster, and the optimiser must respect them.
+//!
+//! The same pass mends two constructs that DataFusion answers wrongly: `multisets` and `quantified`.
 
 mod aggregates;
 mod by_position;
@@ -12,6 +14,8 @@ mod floats;
 mod guards;
 mod keys;
 
+mod multisets;
+mod quantified;
 mod sorts;
 mod windows;
 
@@ -55,6 +59,9 @@ fn rewrite_node(plan: LogicalPlan) -> Result<LogicalPlan> {
         LogicalPlan::Distinct(Distinct::All(input)) => {
             Ok(LogicalPlan::Distinct(Distinct::All(floats::canonical_columns(input)?)))
         }
+        LogicalPlan::Join(join) if multisets::is_set_operation_with_all(&join) => {
+            multisets::count_copies(join)
+        }
         LogicalPlan::Join(join) => floats::join(join),
         other => Ok(other),
     }
@@ -76,6 +83,7 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
         let rewritten = expr.transform_up(|expr| {
             epoch::bucket(expr, &schema)?
                 .transform_data(|expr| floats::comparison(expr, &schema))?
+                .transform_data(quantified::rename_subquery)?
                 .transform_data(|expr| Ok(sorts::exists(expr)))
         })?;
         Ok(if rewritten.transformed {

@@ -3,6 +3,7 @@
 pub mod bucket;
 pub mod epoch;
 pub mod float;
+pub mod nested;
 mod to_timestamp;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&epoch::EPOCH_BUCKET),
         Arc::clone(&float::CANONICAL),
         Arc::clone(&float::RANK),
+        Arc::clone(&nested::BYTES),
     ]
 }
 

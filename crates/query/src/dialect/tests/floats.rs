@@ -24,6 +24,8 @@ async fn there_is_one_zero_and_one_nan_which_is_the_greatest() {
         ("SELECT n FROM t WHERE v = 'NaN'::double OR v BETWEEN 0 AND 1", "0, 1, 2, 3"),
         ("SELECT n FROM t WHERE v IN (-0.0, 1, 2, 3, 4)", "0, 1"),
         ("SELECT n FROM t WHERE v IN (SELECT v FROM t WHERE n IN (1, 3))", "0, 1, 2, 3"),
+        ("SELECT (SELECT count(*) FROM t u WHERE u.v = t.v) FROM t WHERE n < 2", "2, 2"),
+        ("SELECT n FROM t WHERE v > ALL (SELECT u.v FROM t u WHERE u.n < 2)", "2, 3, 5"),
         ("SELECT count(*) FROM t a JOIN t b ON a.v = b.v", "10"),
         ("SELECT count(v) FROM t a JOIN t b USING (v)", "10"),
         (

@@ -1,7 +1,7 @@
 use arrow::array::RecordBatch;
 use datafusion::prelude::SessionConfig;
 
-use super::shuffle::{answer, awkward, check, context, table};
+use super::shuffle::{answer, awkward, check, check_refused, context, table};
 
 pub fn tied() -> RecordBatch {
     table(&[
@@ -41,6 +41,7 @@ async fn a_limit_without_an_order_takes_the_least_rows() {
         ("SELECT n FROM t UNION ALL SELECT -n FROM t LIMIT 2", "-2, -1"),
         ("SELECT tag FROM (SELECT * FROM t ORDER BY n DESC) s LIMIT 2", "a, c"),
         ("SELECT tag FROM (SELECT * FROM t ORDER BY n DESC) s OFFSET 4", "a, b"),
+        ("SELECT [v] FROM t LIMIT 2", "[1.0], [2.0]"),
         ("SELECT 1 FROM t LIMIT 2", "1, 1"),
         ("SELECT n FROM t WHERE EXISTS (SELECT u.v FROM t u WHERE u.n = t.n + 2 LIMIT 1)", "0, 0"),
         ("SELECT (SELECT v FROM t LIMIT 1)", "1.0"),
@@ -57,6 +58,7 @@ async fn distinct_on_takes_all_its_columns_from_one_row() {
         ),
         ("SELECT DISTINCT ON (tag) v, n FROM t", "1.0 1, 3.0 0, 3.0 2"),
         ("SELECT DISTINCT ON (n % 2) tag, v FROM t ORDER BY n % 2 DESC, v LIMIT 1", "b 1.0"),
+        ("SELECT DISTINCT ON (1) tag, n FROM t", "a 0, b 0, c 2"),
         ("SELECT DISTINCT ON (tag) tag FROM t ORDER BY tag", "a, b, c"),
     ];
     check(&tied(), &cases).await;
@@ -79,6 +81,36 @@ async fn aggregates_that_see_an_order_go_by_their_argument_last() {
             "0 a, 1 a, 2 c",
         ),
         ("SELECT (array_agg(v))[2] FROM t", "2.0"),
+    ];
+    check(&tied(), &cases).await;
+    check_refused(
+        &tied(),
+        "SELECT array_agg(DISTINCT tag ORDER BY n) FROM t",
+        "only by its argument",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn set_operations_with_all_count_the_copies_of_a_row() {
+    let cases = [
+        ("SELECT v FROM t INTERSECT ALL SELECT v FROM t WHERE n > 0", "null, 1.0, 3.0, 3.0"),
+        ("SELECT v FROM t EXCEPT ALL SELECT v FROM t WHERE n > 0", "2.0, 3.0"),
+        ("SELECT tag FROM t EXCEPT ALL SELECT 'b' EXCEPT ALL SELECT 'a'", "a, b, b, c"),
+        ("SELECT v FROM t EXCEPT SELECT v FROM t WHERE n > 0", "2.0"),
+    ];
+    check(&tied(), &cases).await;
+}
+
+#[tokio::test]
+async fn any_and_all_tell_a_subquery_from_the_query_around_it() {
+    let cases = [
+        ("SELECT n FROM t WHERE n > ALL (SELECT n FROM t WHERE v < 3)", "2"),
+        ("SELECT n FROM t WHERE v < ANY (SELECT v FROM t WHERE v < 3)", "1"),
+        (
+            "SELECT n, tag FROM t WHERE n >= ALL (SELECT u.n FROM t u WHERE u.tag = t.tag AND u.v < 3)",
+            "0 a, 1 a, 1 b, 1 b, 2 c",
+        ),
     ];
     check(&tied(), &cases).await;
 }
