@@ -11,7 +11,14 @@ use crate::rowset::{Life, RowSet};
 use crate::series::Dictionary;
 use crate::version::Version;
 
-/// Reads every byte of every file, one segment at a time, and every row of the buffer.
+/// Checks the manifest beside the version's files. It may be newer than the version, so only its
+/// checksum can be judged.
+pub fn check_manifest(version: &Version) -> Result<()> {
+    let beside = version.files().next().map(|file| file.path.with_file_name(MANIFEST));
+    beside.map_or(Ok(()), |path| Manifest::read(&path).map(drop))
+}
+
+/// Reads every byte of every numbered file, one segment at a time, and every row of the buffer.
 pub fn audit(version: &Version) -> Result<Audit> {
     let mut tally = Tally { horizon: version.applied.stamp.horizon(), ..Tally::default() };
     let mut rows = RowSet::new(&version.table);
@@ -34,10 +41,6 @@ pub fn audit(version: &Version) -> Result<Audit> {
         chunk.read_all(Life::NEVER, &mut rows)?;
         tally.add(&rows, &version.dictionary);
         rows.clear();
-    }
-    // The manifest may be newer than the version, so only its checksum can be judged.
-    if let Some(file) = version.files().next() {
-        Manifest::read(&file.path.with_file_name(MANIFEST))?;
     }
 
     let kept = version.applied;

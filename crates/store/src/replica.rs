@@ -68,12 +68,14 @@ impl Replica {
             return Err(corrupt(&path, "is missing"));
         };
 
-        let listed: HashSet<u64> = version.files().map(|file| file.number).collect();
-        let mut orphans = files.iter().filter(|(number, _)| !listed.contains(number)).peekable();
-        if orphans.peek().is_some() {
-            // A process that died may have left this manifest in place but not yet durable.
+        if has_manifest {
+            // A process that died may have left this manifest in place but not yet durable. It
+            // must be, before files are removed or the log is cut on the strength of it.
             directory.sync(&fs::File::open(dir).map_err(failed(dir))?, dir)?;
-            orphans.try_for_each(|(_, orphan)| fs::remove_file(orphan).map_err(failed(orphan)))?;
+        }
+        let listed: HashSet<u64> = version.files().map(|file| file.number).collect();
+        for (_, orphan) in files.iter().filter(|(number, _)| !listed.contains(number)) {
+            fs::remove_file(orphan).map_err(failed(orphan))?;
         }
 
         let replica = Self {

@@ -15,6 +15,7 @@ use trefoil_model::{
     TimeRange,
 };
 
+use crate::audit::{audit, check_manifest};
 use crate::cells::Cells;
 use crate::rowset::{Life, RowSet};
 use crate::segment::{Reader, Segment};
@@ -178,7 +179,8 @@ impl View {
     /// Recomputes the content from the files, bypassing every cache, and from the buffer. Fails
     /// with `Corrupt` if a checksum is wrong or the result is not the digest that was kept.
     pub fn audit(&self) -> Result<Audit> {
-        crate::audit::audit(&self.0)
+        check_manifest(&self.0)?;
+        audit(&self.0)
     }
 
     fn pieces<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = Piece> + 'a {

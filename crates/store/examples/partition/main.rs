@@ -11,12 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use arrow::array::AsArray;
+use arrow::datatypes::Float64Type;
 use clap::Parser;
 use cpu_time::ThreadTime;
-use trefoil_model::{Layout, LogIndex, LogPosition, Stamp, Term};
-use trefoil_store::{Options, Replica, View};
+use trefoil_model::{Layout, LogIndex, LogPosition, Stamp, Term, WriteId};
+use trefoil_store::{Options, Replica, View, Write};
 
 use crate::workload::{Query, Workload};
+
+const RESENT_WRITES: usize = 24;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -74,6 +78,7 @@ fn main() -> Result<()> {
         if arguments.parquet {
             parquet::measure(&replica.view(), &workload, arguments.repeats)?;
         }
+        resend(&replica, &workload)?;
         digests.push(replica.view().audit()?);
     }
     ensure!(digests.iter().all(|audit| *audit == digests[0]), "the layouts disagree");
@@ -124,6 +129,29 @@ fn load(replica: &Replica, layout: &Layout, workload: &Workload, age: Duration) 
     );
     let [applying, flushing, merging] = [applying, flushing, merging].map(each);
     println!("  ns a row: apply {applying:.0}, flush {flushing:.0}, merge {merging:.0}");
+    Ok(())
+}
+
+/// Sends some old writes again as they were, and then others with every value changed.
+fn resend(replica: &Replica, workload: &Workload) -> Result<()> {
+    let mut stamp = workload.writes[workload.writes.len() - 1].stamp;
+    let mut old = workload.writes[workload.writes.len() / 4..].iter();
+    for (name, change) in [("repeated", 0.0), ("replaced", 1.0)] {
+        let (mut time, mut rows) = (Duration::ZERO, 0);
+        for write in old.by_ref().take(RESENT_WRITES) {
+            let position =
+                LogPosition { index: LogIndex(replica.applied().index.0 + 1), term: Term(1) };
+            stamp.0 += 1;
+            let id = WriteId { writer: 0, sequence: position.index.0, settled_below: 0 };
+            let mut write = Write { id, stamp, rows: write.rows.clone() };
+            let values = write.rows.values[0].as_primitive::<Float64Type>();
+            write.rows.values[0] = Arc::new(values.unary::<_, Float64Type>(|value| value + change));
+            timed(&mut time, || replica.apply(position, Some(&write)))?;
+            rows += write.rows.len();
+        }
+        let (each, whole) = (time.as_nanos() as f64 / rows as f64, time / RESENT_WRITES as u32);
+        println!("  old rows {name}: {each:.0} ns a row, {whole:.1?} a write");
+    }
     Ok(())
 }
 
