@@ -40,10 +40,15 @@ pub fn put_section(out: &mut Vec<u8>, bytes: &[u8]) {
 
 /// Appends a section, compressed if that makes it smaller.
 pub fn put_compressed(out: &mut Vec<u8>, bytes: &[u8]) {
-    let compressed = (bytes.len() >= MIN_COMPRESSED)
+    put_compressed_to_save(out, bytes, 0);
+}
+
+/// Appends a section, compressed if that saves more than `saving` bytes.
+pub fn put_compressed_to_save(out: &mut Vec<u8>, bytes: &[u8], saving: usize) {
+    let compressed = (bytes.len() >= MIN_COMPRESSED + saving)
         .then(|| COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes).ok()))
         .flatten()
-        .filter(|compressed| compressed.len() < bytes.len());
+        .filter(|compressed| compressed.len() + saving < bytes.len());
     put_unsigned(out, bytes.len() as u64);
     put_section(out, compressed.as_deref().unwrap_or(bytes));
 }

@@ -107,6 +107,8 @@ fn queries(fleet: &Fleet, now: i64) -> Vec<Query> {
     let model = ("model", &[MODELS[one.model]][..]);
     let sensor = ("sensor", &["active_power_01"][..]);
     let sensors = ("sensor", &["energy_01", "oil_temp_02", "rotor_speed_01", "wind_speed_01"][..]);
+    let mut past = query("all series, 10 s, half an hour ago", 1800, &[], &["site", "turbine"]);
+    past.filter.time.last = past.filter.time.first + 10 * SECOND;
     vec![
         query("site and sensor, an hour", 3600, &[site, sensor], &["time", "value"]),
         query(
@@ -120,6 +122,7 @@ fn queries(fleet: &Fleet, now: i64) -> Vec<Query> {
         query("sensor and model, an hour", 3600, &[sensor, model], &["turbine", "value"]),
         query("sensor, an hour", 3600, &[sensor], &["time", "value"]),
         query("all series, 10 s", 10, &[], &["site", "turbine"]),
+        past,
         query("every value", now / SECOND, &[], &["value"]),
     ]
 }

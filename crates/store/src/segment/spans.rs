@@ -10,10 +10,12 @@ use trefoil_model::Stamp;
 
 use super::page::PAGE_RANKS;
 use crate::rowset::Life;
-use crate::wire::{Compressed, put_compressed, put_signed, put_unsigned};
+use crate::wire::{Compressed, put_compressed, put_compressed_to_save, put_signed, put_unsigned};
 
 /// The symbol for a step that is written out. The first so many of those get symbols of their own.
 const NEW_STEP: u8 = u8::MAX;
+/// Every scan of a block expands its keys, so compressing them must save half a bit a row.
+const ROWS_PER_BYTE_SAVED: usize = 16;
 
 /// Rows of one time and life, and of consecutive ranks within one page.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,7 +75,8 @@ pub fn encode(spans: &[Span], out: &mut Vec<u8>) {
         put_unsigned(&mut keys, at as u64);
         put_signed(&mut keys, span.until.0);
     }
-    put_compressed(out, &keys);
+    let rows: usize = spans.iter().map(|span| span.len as usize).sum();
+    put_compressed_to_save(out, &keys, rows / ROWS_PER_BYTE_SAVED);
 
     let (mut stamps, mut previous) = (Vec::with_capacity(spans.len()), 0);
     for span in spans {
