@@ -7,9 +7,7 @@ use std::io;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
-
-/// DataFusion recurses over plans and expressions.
-const QUERY_STACK_BYTES: usize = 8 << 20;
+use trefoil_query::STACK_BYTES;
 
 pub(crate) struct Threads {
     /// Peers, stamps and fences: many small tasks that never compute for long.
@@ -29,7 +27,7 @@ impl Threads {
             builder
         };
         let control = runtime("control", (cores / 4).clamp(2, 4)).build()?;
-        let queries = runtime("query", cores).thread_stack_size(QUERY_STACK_BYTES).build()?;
+        let queries = runtime("query", cores).thread_stack_size(STACK_BYTES).build()?;
         let background = runtime("background", 1).on_thread_start(step_aside).build()?;
         Ok(Self {
             control: control.handle().clone(),

@@ -26,7 +26,8 @@ impl Bulk {
     pub fn new(threads: usize) -> Result<Self> {
         let runtime = Builder::new_multi_thread()
             .worker_threads(threads)
-            .thread_name("trefoil-bulk")
+            .thread_name("bulk")
+            .thread_stack_size(crate::STACK_BYTES)
             .enable_all()
             .build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })

@@ -136,7 +136,13 @@ impl Cursor {
     async fn next_rows(&mut self) -> Result<Option<RecordBatch>> {
         loop {
             let batches = self.batches.get_or_insert_with(|| start(&self.attempt, &self.execution));
-            match batches.try_next().await {
+            let (dispatcher, workers) = (&self.execution.engine.dispatcher, &self.attempt.workers);
+            let batch = tokio::select! {
+                biased;
+                batch = batches.try_next() => batch,
+                silent = dispatcher.suspicion(workers), if workers.len() > 1 && !self.sent => Err(silent),
+            };
+            match batch {
                 Ok(Some(batch)) if batch.num_rows() == 0 => {}
                 Ok(batch) => {
                     self.sent |= batch.is_some();

@@ -11,6 +11,7 @@ mod execution;
 mod explain;
 mod failure;
 mod leaf;
+mod memory;
 mod plan;
 pub mod session;
 mod settings;
@@ -19,5 +20,6 @@ mod system;
 
 pub use cluster::{Cluster, NodeReport, Snapshot};
 pub use engine::{Answer, Engine, EngineOptions, PreparedQuery};
+pub use plan::statement::STACK_BYTES;
 pub use session::Session;
 pub use settings::{Distribute, Settings};

@@ -29,8 +29,11 @@ const MAX_REMEMBERED: usize = 1 << 16;
 /// The estimates of those of a partition's replicas that gave one.
 pub(super) type ByNode = BTreeMap<NodeId, Estimate>;
 
+type Key = (PartitionId, Arc<Shape>);
+
+/// Estimates, and when they expire.
 #[derive(Default)]
-pub(super) struct Remembered(Mutex<HashMap<(PartitionId, Arc<Shape>), (ByNode, Instant)>>);
+pub(super) struct Remembered(Mutex<HashMap<Key, (ByNode, Instant)>>);
 
 impl Remembered {
     fn recall(&self, partition: PartitionId, shape: &Arc<Shape>, now: Instant) -> Option<ByNode> {

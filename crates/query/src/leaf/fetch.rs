@@ -9,10 +9,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -28,8 +27,6 @@ use super::wire;
 use crate::failure::from_datafusion;
 
 const MAX_HELD_BYTES: usize = 8 << 20;
-/// How often a request that is waiting looks whether its node has fallen under suspicion.
-const SUSPICION_CHECK: Duration = Duration::from_millis(50);
 
 /// One lane of a leaf.
 pub(super) struct Fetch {
@@ -107,12 +104,14 @@ impl Fetch {
             true => scanner.clone().read(read),
             false => wire::read(cluster.clone(), node, read),
         };
+        let asked = [node];
         loop {
+            let can_give_up = can_go_elsewhere && !held.is_streaming();
             let piece = tokio::select! {
                 biased;
                 piece = pieces.next() => piece,
-                () = self.suspicion(node), if can_go_elsewhere && !held.is_streaming() => {
-                    return Err(wire::unreachable_node(node, "it has gone silent").into());
+                silent = self.dispatcher.suspicion(&asked), if can_give_up => {
+                    return Err(silent.into());
                 }
             };
             match piece {
@@ -136,16 +135,6 @@ impl Fetch {
         for batch in held.batches.drain(..) {
             // If nobody listens any more, this task is about to be stopped.
             let _ = self.output.send(Ok(batch)).await;
-        }
-    }
-
-    /// Ends when the node falls under suspicion, which may be sooner than its channel gives up.
-    async fn suspicion(&self, node: NodeId) {
-        loop {
-            tokio::time::sleep(SUSPICION_CHECK).await;
-            if self.dispatcher.is_suspect(node) {
-                return;
-            }
         }
     }
 
@@ -186,8 +175,13 @@ impl Fetch {
 
 /// The memory of a batch's own rows. Its buffers may be shared with many other batches.
 fn bytes_of(batch: &RecordBatch) -> usize {
-    let bytes = |column: &arrow::array::ArrayRef| {
-        column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size())
+    let bytes = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View => {
+            size_of::<u128>() * column.len() + column.as_string_view().total_buffer_bytes_used()
+        }
+        // Views further down would go uncounted in a slice's size.
+        ty if ty.is_nested() || *ty == DataType::BinaryView => column.get_buffer_memory_size(),
+        _ => column.to_data().get_slice_memory_size().unwrap_or(MAX_HELD_BYTES),
     };
     batch.columns().iter().map(bytes).sum::<usize>() + size_of::<RecordBatch>()
 }

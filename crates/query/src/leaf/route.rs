@@ -3,18 +3,21 @@
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Partition, TableEntry};
-use trefoil_model::{ErrorKind, Fence, Filter, NodeId, PartitionId, Result, Stamp, Table};
+use trefoil_model::{Error, ErrorKind, Fence, Filter, NodeId, PartitionId, Result, Stamp, Table};
 use trefoil_router::{Candidate, rank};
 
 use super::estimates::{ByNode, Remembered};
 use super::scanner::Scanner;
 use super::tally::{Tallies, Tally};
 use super::weather::Weather;
+use super::wire;
 use crate::{Cluster, Settings};
+
+const SUSPICION_CHECK: Duration = Duration::from_millis(50);
 
 /// One node's means of sending scans to replicas, its own included.
 pub(crate) struct Dispatcher {
@@ -69,6 +72,16 @@ impl Dispatcher {
 
     pub(super) fn is_suspect(&self, node: NodeId) -> bool {
         node != self.cluster.node() && self.cluster.is_suspect(node)
+    }
+
+    /// Ends when one of the nodes falls under suspicion, which is sooner than its channel gives up.
+    pub async fn suspicion(&self, nodes: &[NodeId]) -> Error {
+        loop {
+            tokio::time::sleep(SUSPICION_CHECK).await;
+            if let Some(&node) = nodes.iter().find(|&&node| self.is_suspect(node)) {
+                return wire::unreachable_node(node, "it has gone silent");
+            }
+        }
     }
 
     /// Fences and routes a scan at `stamp`. If `thorough`, no remembered estimate is used.

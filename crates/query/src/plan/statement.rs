@@ -3,17 +3,25 @@
 //! It also bounds how deep a plan can get. Much of planning and execution recurses, and a stack
 //! overflow, unlike a panic, would take the whole node down.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, SetExpr, Statement, TableFactor, Visit, Visitor,
+    Expr, ObjectName, Query, SetExpr, Statement, TableFactor, Visit, Visitor,
 };
 use trefoil_model::{Error, ErrorKind, Result};
 
+/// The stack that a thread needs to plan and run the deepest query that is let through.
+pub const STACK_BYTES: usize = 16 << 20;
+
 /// How deeply expressions may nest. A chain such as `a OR b OR c` counts one for each operator.
 const MAX_DEPTH: usize = 200;
+/// The same, summed over a statement's subqueries, whose expressions the optimiser may splice together.
+const MAX_SPLICED_DEPTH: usize = 500;
 /// How many `SELECT`s and tables one statement may have.
 const MAX_RELATIONS: usize = 200;
+/// The same, counting a CTE's at each use. CTEs that each use the one before twice double this.
+const MAX_EXPANDED_RELATIONS: usize = 1000;
 
 /// What a statement wants of its query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,17 +63,44 @@ fn not_a_query() -> Error {
 #[derive(Default)]
 struct Gate {
     depth: usize,
+    spliced_depth: usize,
     relations: usize,
+    /// The queries that are being visited, outermost first.
+    open: Vec<Extent>,
+    /// The names of CTEs, by where their queries are in the tree.
+    cte_names: HashMap<*const Query, String>,
+    cte_relations: HashMap<String, usize>,
+}
+
+#[derive(Default)]
+struct Extent {
+    depth: usize,
+    expanded_relations: usize,
+}
+
+fn at_most(limit: usize, found: usize, what: &str) -> ControlFlow<Error> {
+    if found <= limit {
+        return ControlFlow::Continue(());
+    }
+    let error = ErrorKind::TooLarge.error(format!("a query has at most {limit} {what}"));
+    ControlFlow::Break(error.with_hint("Simplify it: a long chain of ORs can be an IN list."))
 }
 
 impl Gate {
     fn count_relation(&mut self) -> ControlFlow<Error> {
         self.relations += 1;
-        if self.relations <= MAX_RELATIONS {
-            return ControlFlow::Continue(());
-        }
-        let message = format!("a query has at most {MAX_RELATIONS} SELECTs and tables");
-        ControlFlow::Break(ErrorKind::TooLarge.error(message))
+        at_most(MAX_RELATIONS, self.relations, "SELECTs and tables")?;
+        self.expand(1)
+    }
+
+    fn expand(&mut self, relations: usize) -> ControlFlow<Error> {
+        let Some(query) = self.open.last_mut() else { return ControlFlow::Continue(()) };
+        query.expanded_relations += relations;
+        at_most(
+            MAX_EXPANDED_RELATIONS,
+            query.expanded_relations,
+            "SELECTs and tables, with those of its CTEs",
+        )
     }
 }
 
@@ -73,6 +108,10 @@ impl Visitor for Gate {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        self.open.push(Extent::default());
+        for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
+            self.cte_names.insert(&raw const *cte.query, cte.alias.name.value.to_lowercase());
+        }
         let mut bodies = vec![&*query.body];
         while let Some(body) = bodies.pop() {
             match body {
@@ -87,17 +126,39 @@ impl Visitor for Gate {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        let Extent { depth, expanded_relations } = self.open.pop().unwrap_or_default();
+        match self.cte_names.remove(&std::ptr::from_ref(query)) {
+            Some(name) => {
+                let largest_of_that_name = self.cte_relations.entry(name).or_default();
+                *largest_of_that_name = expanded_relations.max(*largest_of_that_name);
+            }
+            None => self.expand(expanded_relations)?,
+        }
+        self.spliced_depth += depth;
+        at_most(
+            MAX_SPLICED_DEPTH,
+            self.spliced_depth,
+            "levels of expressions across its subqueries",
+        )
+    }
+
     fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<Error> {
         self.count_relation()
     }
 
+    fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Error> {
+        let name = name.0.last().and_then(|part| part.as_ident());
+        let cte = name.and_then(|name| self.cte_relations.get(&name.value.to_lowercase()));
+        self.expand(cte.copied().unwrap_or(0))
+    }
+
     fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<Error> {
         self.depth += 1;
-        if self.depth <= MAX_DEPTH {
-            return ControlFlow::Continue(());
+        if let Some(query) = self.open.last_mut() {
+            query.depth = query.depth.max(self.depth);
         }
-        let error = ErrorKind::TooLarge.error(format!("expressions nest at most {MAX_DEPTH} deep"));
-        ControlFlow::Break(error.with_hint("Write a long chain of ORs as an IN list."))
+        at_most(MAX_DEPTH, self.depth, "levels in an expression")
     }
 
     fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<Error> {

@@ -7,7 +7,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
-use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::planner::TypePlanner;
@@ -17,6 +16,7 @@ use trefoil_model::{ErrorKind, Result};
 use super::{clock, identity};
 use crate::failure::from_datafusion;
 use crate::leaf::PushIntoLeaves;
+use crate::memory::QueryMemory;
 use crate::{EngineOptions, dialect};
 
 const MAX_ZONES: usize = 64;
@@ -44,7 +44,7 @@ impl States {
     pub fn new(options: &EngineOptions) -> Result<Self> {
         std::fs::create_dir_all(&options.spill_dir)?;
         let runtime = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(FairSpillPool::new(options.memory_bytes)))
+            .with_memory_pool(Arc::new(QueryMemory::new(options.memory_bytes)))
             .with_temp_file_path(&options.spill_dir)
             .build_arc()
             .map_err(from_datafusion)?;

@@ -8,7 +8,7 @@ use trefoil_model::{Error, ErrorKind, Result, Stamp};
 use trefoil_router::Policy;
 
 use super::literal::{self, excerpt};
-use crate::Settings;
+use crate::{Distribute, Settings};
 
 const MAX_VALUE_BYTES: usize = 1024;
 
@@ -32,6 +32,7 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("trefoil.layout", "auto", Rule::Applied(layout)),
     ("trefoil.routing", "adaptive", Rule::Applied(routing)),
     ("trefoil.shortcuts", "on", Rule::Applied(shortcuts)),
+    ("trefoil.distribute", "auto", Rule::Applied(distribute)),
     ("TimeZone", "UTC", Rule::Applied(time_zone)),
     ("statement_timeout", "0", Rule::Applied(statement_timeout)),
     ("default_transaction_read_only", "off", Rule::Applied(read_only)),
@@ -138,6 +139,17 @@ fn max_staleness(variables: &mut Variables, value: &str) -> Result<String> {
 fn layout(variables: &mut Variables, value: &str) -> Result<String> {
     variables.settings.layout = (!value.eq_ignore_ascii_case("auto")).then(|| value.into());
     Ok(value.into())
+}
+
+fn distribute(variables: &mut Variables, value: &str) -> Result<String> {
+    let (name, distribute) = match literal::boolean(value) {
+        Ok(true) => ("on", Distribute::On),
+        Ok(false) => ("off", Distribute::Off),
+        Err(_) if value.eq_ignore_ascii_case("auto") => ("auto", Distribute::Auto),
+        Err(_) => return Err(invalid(value, "auto, on or off")),
+    };
+    variables.settings.distribute = distribute;
+    Ok(name.into())
 }
 
 fn routing(variables: &mut Variables, value: &str) -> Result<String> {

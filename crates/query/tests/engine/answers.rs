@@ -1,0 +1,152 @@
+//! An answer does not depend on which replicas gave it, nor on where the plan ran.
+
+use std::sync::Arc;
+
+use datafusion::datasource::MemTable;
+use datafusion::execution::SessionStateBuilder;
+use datafusion::prelude::{SessionConfig, SessionContext};
+use trefoil_model::{ErrorKind, Stamp};
+use trefoil_query::{Distribute, Settings, dialect};
+use trefoil_router::Policy;
+
+use crate::cluster::{LAYOUTS, TestCluster, lines, on_layout};
+
+const QUERIES: &[&str] = &[
+    "SELECT count(*), sum(value), min(time), max(site) FROM readings",
+    "SELECT count(*), avg(value) FROM readings WHERE site = 'nowhere' AND site = 'elsewhere'",
+    "SELECT 1 FROM readings WHERE turbine = 3 AND sensor = 's1'",
+    "SELECT * FROM readings WHERE value > 125 ORDER BY time, turbine, sensor",
+    "SELECT date_bin('10 seconds', time) b, avg(value), count(value) FROM readings
+     WHERE sensor = 's3' AND value < 100 GROUP BY 1 ORDER BY 1",
+    "SELECT floor(extract(epoch from time) / 60) * 60, sensor, max(value) FROM readings
+     WHERE turbine IN (1, 2) GROUP BY 1, 2 ORDER BY 1, 2",
+    "SELECT turbine, sum(value) s FROM readings GROUP BY 1 ORDER BY s DESC, 1 LIMIT 5",
+    "SELECT turbine, last_value(value ORDER BY time) FROM readings WHERE sensor = 's0'
+     GROUP BY 1 ORDER BY 1",
+    "SELECT sensor, array_agg(value ORDER BY time DESC) FROM readings WHERE turbine = 7
+     GROUP BY 1 ORDER BY 1",
+    "SELECT region, sensor, count(*) FILTER (WHERE value > 60) FROM readings
+     GROUP BY ROLLUP (region, sensor) ORDER BY 1, 2",
+    "SELECT region, count(DISTINCT turbine), count(DISTINCT value), median(value) FROM readings
+     GROUP BY 1 ORDER BY 1",
+    "SELECT DISTINCT site, turbine FROM readings ORDER BY 2",
+    "SELECT time, turbine, sensor, value FROM readings
+     ORDER BY value DESC NULLS LAST, 1, 2, 3 LIMIT 7 OFFSET 3",
+    "SELECT count(*) FROM (SELECT value FROM readings LIMIT 1000 OFFSET 5) t",
+    "SELECT round(w.value / 10) bin, avg(p.value), count(*) FROM readings w JOIN readings p
+     USING (time, turbine) WHERE w.sensor = 's1' AND p.sensor = 's2' GROUP BY 1 ORDER BY 1",
+    "SELECT count(*), count(b.value) FROM (SELECT * FROM readings WHERE sensor = 's1') a
+     FULL JOIN (SELECT * FROM readings WHERE sensor = 's2' AND value > 50) b USING (time, turbine)",
+    "SELECT turbine, time, value - lag(value) OVER (PARTITION BY turbine ORDER BY time)
+     FROM readings WHERE sensor = 's4' ORDER BY 1, 2",
+    "SELECT count(*) FROM readings WHERE value > (SELECT max(value) - 1 FROM readings)",
+    "SELECT count(*) FROM readings WHERE turbine NOT IN (SELECT turbine FROM readings WHERE value > 125.9)",
+    "SELECT site FROM readings WHERE turbine = 1 UNION SELECT sensor FROM readings ORDER BY 1",
+    "WITH RECURSIVE n AS (SELECT 0 AS i UNION ALL SELECT i + 1 FROM n WHERE i < 2)
+     SELECT i, count(*) FROM n JOIN readings ON turbine = i GROUP BY 1 ORDER BY 1",
+    "SELECT v.name, count(*) FROM (VALUES (1, 'one'), (2, 'two')) v (id, name)
+     JOIN readings ON turbine = v.id GROUP BY 1 ORDER BY 1",
+];
+
+fn staged() -> Settings {
+    Settings { distribute: Distribute::On, ..Settings::default() }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn every_layout_policy_and_place_gives_what_one_table_in_memory_gives() {
+    let cluster = TestCluster::with_readings(70).await;
+    let all =
+        cluster.batches("SELECT * FROM readings", Vec::new(), &Settings::default()).await.unwrap();
+    assert_eq!(all.iter().map(|batch| batch.num_rows()).sum::<usize>(), 70 * 240);
+    let builder = SessionStateBuilder::new().with_default_features();
+    let oracle =
+        dialect::install(builder.with_config(SessionConfig::new().with_target_partitions(1)));
+    let oracle = SessionContext::new_with_state(oracle.build());
+    let table = MemTable::try_new(all[0].schema(), vec![all]).unwrap();
+    oracle.register_table("readings", Arc::new(table)).unwrap();
+
+    let mixed = Settings { routing: Policy::RoundRobin, ..Settings::default() };
+    let ways = [LAYOUTS.map(on_layout), [Settings::default(), mixed, staged()]].concat();
+    for sql in QUERIES {
+        let expected = lines(&oracle.sql(sql).await.unwrap().collect().await.unwrap());
+        assert!(!expected.is_empty(), "{sql}");
+        for settings in &ways {
+            let found = cluster.try_rows(sql, settings).await;
+            assert_eq!(found.as_ref(), Ok(&expected), "{sql} with {settings:?}");
+        }
+    }
+}
+
+/// A failed stage is run again on the gateway, which would hide a plan that cannot be shipped.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn stages_really_run_when_asked_for_and_not_for_small_plans() {
+    let cluster = TestCluster::with_readings(20).await;
+    let stays = |sql: &&&str| ["SELECT 1 ", "RECURSIVE", "nowhere"].iter().any(|s| sql.contains(s));
+    for sql in QUERIES.iter().filter(|sql| !stays(sql)) {
+        let sql = format!("EXPLAIN ANALYZE {sql}");
+        let plan = cluster.try_rows(&sql, &staged()).await.unwrap().join("\n");
+        assert!(plan.contains("Stage 1") && !plan.contains("blocks read: 0"), "{sql}\n{plan}");
+        let plan = cluster.rows(&sql).await.join("\n");
+        assert!(!plan.contains("Stage") && !plan.contains("Repartition"), "{sql}\n{plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn filters_partial_aggregates_and_top_k_run_on_the_replicas() {
+    let cluster = TestCluster::with_readings(5).await;
+    for (sql, operators) in [
+        (
+            "SELECT sensor, avg(value) FROM readings WHERE value > 1 GROUP BY 1",
+            ["AggregateExec: mode=Partial", "FilterExec"],
+        ),
+        (
+            "SELECT value FROM readings ORDER BY value LIMIT 3",
+            ["SortExec: TopK(fetch=3)", "ScanExec: columns=[value]"],
+        ),
+    ] {
+        let plan = cluster.rows(&format!("EXPLAIN {sql}")).await.join("\n");
+        assert!(operators.iter().all(|operator| plan.contains(&format!("| {operator}"))), "{plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_pinned_snapshot_keeps_its_rows_its_tables_and_its_now() {
+    let cluster = TestCluster::with_readings(5).await;
+    let sql = "SELECT trefoil_snapshot(), count(*), now(), current_date FROM readings";
+    let before = cluster.rows(sql).await;
+    let stamp = Stamp(before[0].split('|').next().unwrap().parse().unwrap());
+    assert!(before[0].contains("|1200|2030-01-01T00:10:00.") && before[0].ends_with("|2030-01-01"));
+
+    cluster.write_readings(0..1).await;
+    assert_eq!(cluster.rows("SELECT count(*) FROM readings").await, ["1440"]);
+    cluster.engine.cluster().drop_table("readings").await.unwrap();
+    assert_eq!(cluster.error(sql).await.kind, ErrorKind::UndefinedTable);
+    let pinned = Settings { snapshot: Some(stamp), ..Settings::default() };
+    assert_eq!(cluster.try_rows(sql, &pinned).await, Ok(before));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn days_and_literals_are_those_of_the_sessions_zone_on_every_node() {
+    let cluster = TestCluster::with_readings(5).await;
+    let sql = "SELECT date_trunc('day', time), count(*) FROM readings
+               WHERE time >= '2029-12-31 19:09:58' GROUP BY 1";
+    for settings in [Settings::default(), staged()] {
+        let settings = Settings { time_zone: "America/New_York".into(), ..settings };
+        assert_eq!(
+            cluster.try_rows(sql, &settings).await.unwrap(),
+            ["2029-12-31T00:00:00-05:00|480"]
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_query_short_of_memory_spills_or_fails_alone() {
+    let cluster = TestCluster::start(48 << 20).await;
+    let sorted = "SELECT count(*), sum(n) FROM (SELECT row_number() OVER (ORDER BY v % 1000, v) n
+                  FROM generate_series(1, 2000000) s (v)) t";
+    assert_eq!(cluster.rows(sorted).await, ["2000000|2000001000000"]);
+    let joined = "SELECT count(*) FROM generate_series(1, 9000000) a (v)
+                  JOIN generate_series(1, 9000000) b (v) USING (v)";
+    assert_eq!(cluster.error(joined).await.kind, ErrorKind::OutOfMemory);
+    assert_eq!(cluster.rows("SELECT max(v) FROM generate_series(1, 9) s (v)").await, ["9"]);
+}

@@ -1,0 +1,368 @@
+//! A cluster without a log: writes are applied to all replicas at once, and faults are on request.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use arrow::array::{
+    Float64Array, Int32Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
+};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use async_trait::async_trait;
+use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use tonic::transport::{Channel, Endpoint};
+use trefoil_catalog::{Addresses, Applicant, Catalog, Change, Partition, place};
+use trefoil_model::{
+    Column, ColumnType, Error, ErrorKind, Fence, LogIndex, LogPosition, NodeId, PartitionId,
+    ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Stamp, Table, TableDefinition,
+    TableId, Term, WriteId,
+};
+use trefoil_query::{Cluster, Engine, EngineOptions, NodeReport, Settings, Snapshot};
+use trefoil_store::{Options, Replica, View, Write};
+
+use crate::link::Link;
+
+/// 2030-01-01 00:10:00 UTC, when every test cluster is founded.
+pub const NOW: i64 = 1_893_456_600_000_000;
+pub const LAYOUTS: [&str; 3] = ["by_time", "by_region", "by_sensor"];
+
+/// What a replica does when it is asked to pass a fence.
+#[derive(Clone)]
+pub enum Fault {
+    Fail(Error),
+    Hang,
+    Panic,
+}
+
+/// What all the nodes agree on, and the faults that a test has arranged.
+#[derive(Default)]
+pub struct World {
+    clock: AtomicI64,
+    catalog: Mutex<Arc<Catalog>>,
+    replicas: Mutex<BTreeMap<(PartitionId, NodeId), Arc<Replica>>>,
+    channels: OnceLock<Vec<Channel>>,
+    pub faults: Mutex<HashMap<(PartitionId, NodeId), Fault>>,
+    pub suspects: Mutex<HashSet<NodeId>>,
+    pub no_majority: AtomicBool,
+    /// The requests that are stuck in a [`Fault::Hang`].
+    pub hanging: AtomicUsize,
+}
+
+impl World {
+    fn stamp(&self) -> Stamp {
+        Stamp(NOW + self.clock.fetch_add(1, SeqCst))
+    }
+
+    fn change(&self, change: Change) -> Result<()> {
+        Arc::make_mut(&mut self.catalog.lock()).apply(self.stamp(), &change)
+    }
+
+    /// Gives the fault to each replica for which `chosen(partition, node)`.
+    pub fn afflict(&self, fault: Fault, chosen: impl Fn(PartitionId, NodeId) -> bool) {
+        let replicas = self.replicas.lock();
+        let chosen = replicas.keys().filter(|&&(partition, node)| chosen(partition, node));
+        self.faults.lock().extend(chosen.map(|&replica| (replica, fault.clone())));
+    }
+}
+
+struct Node {
+    id: NodeId,
+    world: Arc<World>,
+    dir: Arc<tempfile::TempDir>,
+}
+
+#[async_trait]
+impl Cluster for Node {
+    fn node(&self) -> NodeId {
+        self.id
+    }
+
+    fn catalog(&self) -> Arc<Catalog> {
+        self.world.catalog.lock().clone()
+    }
+
+    async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot> {
+        if self.world.no_majority.load(SeqCst) {
+            return Err(ErrorKind::Unavailable.error("the catalog has no majority"));
+        }
+        Ok(Snapshot {
+            stamp: pinned.unwrap_or_else(|| self.world.stamp()),
+            catalog: self.catalog(),
+        })
+    }
+
+    async fn fence(&self, partitions: &[Arc<Partition>]) -> Result<Vec<Fence>> {
+        Ok(vec![Fence { index: LogIndex(0), term: Term(1) }; partitions.len()])
+    }
+
+    async fn view(&self, partition: PartitionId, fence: Option<Fence>) -> Result<View> {
+        struct Hanging<'a>(&'a AtomicUsize);
+        impl Drop for Hanging<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, SeqCst);
+            }
+        }
+        let fault = self.world.faults.lock().get(&(partition, self.id)).cloned();
+        match fault.filter(|_| fence.is_some()) {
+            None => Ok(self.world.replicas.lock()[&(partition, self.id)].view()),
+            Some(Fault::Fail(error)) => Err(error),
+            Some(Fault::Panic) => panic!("a replica has a bug"),
+            Some(Fault::Hang) => {
+                self.world.hanging.fetch_add(1, SeqCst);
+                let _hanging = Hanging(&self.world.hanging);
+                std::future::pending().await
+            }
+        }
+    }
+
+    fn channel(&self, node: NodeId) -> Result<Channel> {
+        Ok(self.world.channels.get().unwrap()[node.0 as usize - 1].clone())
+    }
+
+    fn is_suspect(&self, node: NodeId) -> bool {
+        self.world.suspects.lock().contains(&node)
+    }
+
+    async fn create_table(&self, table: Table) -> Result<()> {
+        self.world.change(Change::CreateTable { table: table.into(), request: rand::random() })
+    }
+
+    async fn drop_table(&self, name: &str) -> Result<()> {
+        let id = self.catalog().table_at(name, self.world.stamp()).unwrap().id;
+        self.world.change(Change::DropTable(id))
+    }
+
+    async fn write(&self, _: &Snapshot, id: TableId, rows: Rows) -> Result<()> {
+        let table = self.catalog().tables[&id].table.clone();
+        for ((time, shard), rows) in rows.split(&table, |_| table.shards) {
+            let catalog = self.catalog();
+            if !catalog.tables[&id].windows.contains_key(&time) {
+                let up: Vec<_> = catalog.nodes.values().map(|node| node.member).collect();
+                let placed = catalog.partitions_placed;
+                let shards = place(&up, &[], table.shards, table.layouts.len(), placed);
+                self.world.change(Change::OpenWindow { table: id, time, shards })?;
+            }
+            let window = self.catalog().tables[&id].windows[&time].clone();
+            let mut replicas = self.world.replicas.lock();
+            for partition in &window.partitions {
+                for placement in &partition.replicas {
+                    let node = placement.member.node;
+                    replicas.entry((partition.id, node)).or_insert_with(|| {
+                        let dir = self.dir.path().join(format!("{}-{node}", partition.id));
+                        let layout = table.layouts[placement.layout].clone();
+                        let options = Options { block_rows: 64, ..Options::default() };
+                        Replica::open(&dir, table.clone(), layout, options).unwrap().into()
+                    });
+                }
+            }
+            let (partition, stamp) = (&window.partitions[shard as usize], self.world.stamp());
+            let id = WriteId { writer: 1, sequence: stamp.0 as u64, settled_below: 0 };
+            let write = Write { id, stamp, rows };
+            for placement in &partition.replicas {
+                let replica = &replicas[&(partition.id, placement.member.node)];
+                let index = LogIndex(replica.applied().index.0 + 1);
+                replica.apply(LogPosition { index, term: Term(1) }, Some(&write))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn checkpoint(&self) -> Result<()> {
+        self.world.replicas.lock().values().try_for_each(|replica| replica.flush().map(drop))
+    }
+
+    async fn verify(&self, _: &[Arc<Partition>]) -> Vec<ReplicaAudit> {
+        let replicas = self.world.replicas.lock();
+        let up = replicas.iter().filter(|((_, node), _)| !self.is_suspect(*node));
+        up.map(|(&(partition, node), replica)| {
+            let (index, outcome) = (Some(replica.applied().index), replica.view().audit());
+            ReplicaAudit { partition, node, index, outcome }
+        })
+        .collect()
+    }
+
+    async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)> {
+        let report = |node| {
+            if self.is_suspect(node) {
+                return Err(ErrorKind::Unavailable.error("no answer"));
+            }
+            let replicas = self.world.replicas.lock();
+            let own = replicas.iter().filter(|((_, holder), _)| *holder == node);
+            let replicas = own.map(|(&(partition, _), replica)| ReplicaReport {
+                partition,
+                state: ReplicaState::Ready,
+                leader: false,
+                first_index: LogIndex(1),
+                committed: replica.applied().index,
+                stats: replica.stats(),
+            });
+            Ok(NodeReport {
+                catalog_voter: true,
+                catalog_leader: node == NodeId(1),
+                uptime_seconds: 1.0,
+                cpu_seconds: 1.0,
+                memory_bytes: 1,
+                peak_memory_bytes: 1,
+                replicas: replicas.collect(),
+            })
+        };
+        self.catalog().nodes.keys().map(|&node| (node, report(node))).collect()
+    }
+}
+
+/// Four nodes, so that none has every partition. Queries go to the first.
+pub struct TestCluster {
+    pub world: Arc<World>,
+    pub engine: Arc<Engine>,
+    links: Vec<Arc<Link>>,
+}
+
+impl TestCluster {
+    pub async fn start(memory_bytes: usize) -> Self {
+        let (world, dir) = (Arc::new(World::default()), Arc::new(tempfile::tempdir().unwrap()));
+        let (mut engines, mut links) = (Vec::new(), Vec::new());
+        for id in (1..=4).map(NodeId) {
+            let addresses = Addresses { peer: format!("node-{id}"), ..Addresses::default() };
+            let disk = id.0.into();
+            let applicant = Applicant { node: Some(id), disk, addresses, expected_nodes: 4 };
+            world.change(Change::Join(applicant)).unwrap();
+            let spill_dir = dir.path().join(format!("spill-{id}"));
+            let node = Arc::new(Node { id, world: world.clone(), dir: dir.clone() });
+            let engine = Engine::new(node, EngineOptions { memory_bytes, threads: 3, spill_dir });
+            let engine = engine.unwrap();
+            links.push(Link::open(engine.routes()).await);
+            engines.push(engine);
+        }
+        let endpoint =
+            |link: &Arc<Link>| Endpoint::new(format!("http://{}", link.address)).unwrap();
+        world.channels.get_or_init(|| links.iter().map(|l| endpoint(l).connect_lazy()).collect());
+        Self { world, engine: engines.swap_remove(0), links }
+    }
+
+    /// A cluster whose `readings` cover the `seconds` before [`NOW`]: see [`Self::write_readings`].
+    pub async fn with_readings(seconds: i64) -> Self {
+        let cluster = Self::start(1 << 30).await;
+        cluster.create_readings(seconds).await;
+        cluster
+    }
+
+    pub async fn create_readings(&self, seconds: i64) {
+        use ColumnType::{Float64, Int32, Text, Timestamp};
+        let names = |names: &str| names.split(' ').map(String::from).collect::<Vec<_>>();
+        let columns = names("time region site turbine sensor value").into_iter();
+        let columns = columns.zip([Timestamp, Text, Text, Int32, Text, Float64]);
+        let orders = ["time site", "region turbine time", "sensor time"].map(names);
+        let table = Table::new(TableDefinition {
+            name: "readings".into(),
+            columns: columns.map(|(name, ty)| Column { name, ty }).collect(),
+            primary_key: names("time region site turbine sensor"),
+            layouts: LAYOUTS.map(String::from).into_iter().zip(orders).collect(),
+            shard_by: names("site"),
+            shards: Some(4),
+            time_window: Some(Duration::from_secs(300)),
+            retention: None,
+        });
+        self.engine.cluster().create_table(table.unwrap()).await.unwrap();
+        self.write_readings(-seconds..-2).await;
+        self.engine.cluster().checkpoint().await.unwrap();
+        self.write_readings(-2..0).await;
+    }
+
+    /// Writes 240 series each second: 24 turbines on 8 sites in 2 regions, with 10 sensors each.
+    pub async fn write_readings(&self, seconds: std::ops::Range<i64>) {
+        let cluster = self.engine.cluster();
+        let snapshot = cluster.snapshot(None).await.unwrap();
+        let entry = snapshot.catalog.table_at("readings", snapshot.stamp).unwrap();
+        let keys = || seconds.clone().flat_map(|s| (0..240).map(move |n| (s, n / 10, n % 10)));
+        let text = |name: fn(i64, i64) -> String| {
+            Arc::new(StringViewArray::from_iter_values(keys().map(|(_, t, s)| name(t, s))))
+        };
+        let times =
+            TimestampMicrosecondArray::from_iter_values(keys().map(|k| NOW + k.0 * 1_000_000));
+        let value = |(second, turbine, sensor): (i64, i64, i64)| {
+            let noise = (second * 7919 + turbine * 104_729 + sensor * 31).rem_euclid(1009);
+            (noise > 20).then_some(noise as f64 / 8.0)
+        };
+        let columns: Vec<arrow::array::ArrayRef> = vec![
+            Arc::new(times.with_timezone_utc()),
+            text(|turbine, _| ["north", "south"][turbine as usize / 3 % 2].into()),
+            text(|turbine, _| format!("a site with a long name {}", turbine / 3)),
+            Arc::new(Int32Array::from_iter_values(keys().map(|key| key.1 as i32))),
+            text(|_, sensor| format!("s{sensor}")),
+            Arc::new(keys().map(value).collect::<Float64Array>()),
+        ];
+        let batch = RecordBatch::try_new(entry.table.arrow_schema(), columns).unwrap();
+        let rows = Rows::from_batches(&entry.table, &[batch]).unwrap();
+        cluster.write(&snapshot, entry.id, rows).await.unwrap();
+    }
+
+    pub fn link(&self, node: u32) -> &Link {
+        &self.links[node as usize - 1]
+    }
+
+    pub async fn batches(
+        &self,
+        sql: &str,
+        parameters: Vec<ScalarValue>,
+        settings: &Settings,
+    ) -> Result<Vec<RecordBatch>> {
+        let answer = self.engine.run(&parse(sql), parameters, settings).await?;
+        let batches: Vec<RecordBatch> = answer.batches.try_collect().await?;
+        let types = |schema: &arrow::datatypes::Schema| -> Vec<_> {
+            schema.fields().iter().map(|field| field.data_type().clone()).collect()
+        };
+        assert!(
+            batches.iter().all(|batch| types(&batch.schema()) == types(&answer.schema)),
+            "{sql}"
+        );
+        Ok(batches)
+    }
+
+    pub async fn try_rows(&self, sql: &str, settings: &Settings) -> Result<Vec<String>> {
+        Ok(lines(&self.batches(sql, Vec::new(), settings).await?))
+    }
+
+    pub async fn rows(&self, sql: &str) -> Vec<String> {
+        self.try_rows(sql, &Settings::default()).await.unwrap_or_else(|e| panic!("{sql}: {e:?}"))
+    }
+
+    pub async fn error(&self, sql: &str) -> Error {
+        self.try_rows(sql, &Settings::default()).await.expect_err(sql)
+    }
+}
+
+pub fn parse(sql: &str) -> ast::Statement {
+    Parser::parse_sql(&PostgreSqlDialect {}, sql).unwrap().remove(0)
+}
+
+pub fn on_layout(layout: &str) -> Settings {
+    Settings { layout: Some(layout.into()), ..Settings::default() }
+}
+
+/// Each row as text, with `|` between its values.
+pub fn lines(batches: &[RecordBatch]) -> Vec<String> {
+    let (options, mut lines) = (FormatOptions::new().with_null("null"), Vec::new());
+    for batch in batches {
+        let columns = batch.columns().iter();
+        let columns: Vec<_> =
+            columns.map(|c| ArrayFormatter::try_new(c, &options).unwrap()).collect();
+        lines.extend((0..batch.num_rows()).map(|row| {
+            columns.iter().map(|c| c.value(row).to_string()).collect::<Vec<_>>().join("|")
+        }));
+    }
+    lines
+}
+
+/// Waits for a condition, and fails the test if it never comes.
+pub async fn until(what: &str, condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll).await.expect(what);
+}

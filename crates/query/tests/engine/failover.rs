@@ -1,0 +1,148 @@
+//! A failed replica or node costs time, or at worst the query, but never a row too few or too many.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use futures::StreamExt;
+use trefoil_model::{ErrorKind, NodeId};
+use trefoil_query::{Distribute, Settings};
+
+use crate::cluster::{Fault, TestCluster, on_layout, parse, until};
+
+const TOTALS: &str = "SELECT count(*), sum(value) FROM readings";
+
+fn on_node(node: u32) -> impl Fn(trefoil_model::PartitionId, NodeId) -> bool {
+    move |_, holder| holder == NodeId(node)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_dead_node_is_gone_round_unless_its_layout_is_insisted_on() {
+    let cluster = TestCluster::with_readings(10).await;
+    let expected = cluster.rows(TOTALS).await;
+    cluster.link(2).cut();
+    assert_eq!(cluster.rows(TOTALS).await, expected);
+    let error = cluster.try_rows(TOTALS, &on_layout("by_sensor")).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn one_sound_replica_of_each_partition_is_enough() {
+    let cluster = TestCluster::with_readings(10).await;
+    let expected = cluster.rows(TOTALS).await;
+    let table = cluster.engine.cluster().catalog().tables.values().next().unwrap().clone();
+    let rotten = Fault::Fail(ErrorKind::Corrupt.error("a bad checksum"));
+    // Every node now fails for some partition, and is the only hope of another.
+    cluster.world.afflict(rotten.clone(), |id, node| {
+        let partition = table.partitions().find(|partition| partition.id == id).unwrap();
+        partition.replicas.iter().any(|replica| replica.member.node == node && replica.layout < 2)
+    });
+    assert_eq!(cluster.rows(TOTALS).await, expected);
+
+    cluster.world.afflict(rotten, |_, _| true);
+    assert_eq!(cluster.error(TOTALS).await.kind, ErrorKind::Corrupt);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_reply_that_breaks_off_is_not_counted() {
+    let sql = "SELECT time, turbine, sensor, value FROM readings";
+    let cluster = TestCluster::with_readings(300).await;
+    let mut expected = cluster.rows(sql).await;
+    cluster.link(3).cut_after(400_000);
+    let mut found = cluster.rows(sql).await;
+    assert!(cluster.link(3).is_cut());
+    expected.sort();
+    found.sort();
+    assert!(found == expected, "{} rows instead of {}", found.len(), expected.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_long_reply_that_breaks_off_restarts_the_query_or_fails_it() {
+    let cluster = TestCluster::with_readings(300).await;
+    let wide = "SELECT time, repeat(sensor, 400) AS padding FROM readings";
+    // The window keeps the aggregate out of the leaf, and holds the answer back until the end.
+    let counted = format!("SELECT max(n) FROM (SELECT count(padding) OVER () n FROM ({wide}) a) b");
+    cluster.link(3).cut_after(12 << 20);
+    assert_eq!(cluster.rows(&counted).await, ["72000"]);
+    assert!(cluster.link(3).is_cut());
+
+    let cluster = TestCluster::with_readings(300).await;
+    cluster.link(3).cut_after(12 << 20);
+    let error = cluster.error(wide).await;
+    assert_eq!((error.kind, error.advice()), (ErrorKind::Unavailable, "Run the query again."));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_frozen_node_is_given_up_once_it_is_suspect() {
+    let cluster = TestCluster::with_readings(10).await;
+    let expected = cluster.rows(TOTALS).await;
+    cluster.world.afflict(Fault::Hang, on_node(2));
+    let (found, ()) = tokio::join!(cluster.rows(TOTALS), async {
+        until("the node is asked", || cluster.world.hanging.load(SeqCst) > 0).await;
+        cluster.world.suspects.lock().insert(NodeId(2));
+    });
+    assert_eq!(found, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_lost_stage_is_run_again_at_the_same_snapshot() {
+    let cluster = TestCluster::with_readings(10).await;
+    let sql = "SELECT sensor, count(*), sum(value) FROM readings GROUP BY 1 ORDER BY 1";
+    let staged = Settings { distribute: Distribute::On, ..Settings::default() };
+    let expected = cluster.rows(sql).await;
+    cluster.world.afflict(Fault::Hang, on_node(2));
+    let (found, ()) = tokio::join!(cluster.try_rows(sql, &staged), async {
+        until("the stage has begun", || cluster.world.hanging.load(SeqCst) > 0).await;
+        cluster.write_readings(-20..-19).await;
+        cluster.link(2).cut();
+    });
+    assert_eq!(found, Ok(expected));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_frozen_stage_is_given_up_once_its_node_is_suspect() {
+    let cluster = TestCluster::with_readings(10).await;
+    let staged = Settings { distribute: Distribute::On, ..Settings::default() };
+    let expected = cluster.rows(TOTALS).await;
+    cluster.world.afflict(Fault::Hang, on_node(2));
+    let (found, ()) = tokio::join!(cluster.try_rows(TOTALS, &staged), async {
+        until("the stage has begun", || cluster.world.hanging.load(SeqCst) > 0).await;
+        cluster.world.suspects.lock().insert(NodeId(2));
+    });
+    assert_eq!(found, Ok(expected));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn dropping_an_answer_stops_the_work_on_every_node() {
+    let cluster = TestCluster::with_readings(10).await;
+    cluster.world.afflict(Fault::Hang, |_, _| true);
+    let hanging = || cluster.world.hanging.load(SeqCst);
+    for distribute in [Distribute::Off, Distribute::On] {
+        let settings = Settings { distribute, ..Settings::default() };
+        let mut answer = cluster.engine.run(&parse(TOTALS), Vec::new(), &settings).await.unwrap();
+        tokio::select! {
+            _ = answer.batches.next() => panic!("no replica has answered"),
+            () = until("every partition is asked", || hanging() == 4) => drop(answer),
+        }
+        until("the work stops", || hanging() == 0).await;
+    }
+    let states = cluster.rows("SELECT state FROM system.queries ORDER BY id").await;
+    assert_eq!(states, ["cancelled", "cancelled", "running"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn errors_and_panics_on_replicas_reach_the_client_as_they_are() {
+    let cluster = TestCluster::with_readings(10).await;
+    for distribute in [Distribute::Off, Distribute::On] {
+        let settings = Settings { distribute, ..Settings::default() };
+        let error = async |sql| cluster.try_rows(sql, &settings).await.unwrap_err();
+        let division = error("SELECT sum(1 / (turbine - 20)) FROM readings").await;
+        assert_eq!(division.kind, ErrorKind::DivisionByZero);
+
+        let too_old = ErrorKind::SnapshotTooOld.error("too old").with_hint("Be quicker.");
+        cluster.world.afflict(Fault::Fail(too_old.clone()), on_node(3));
+        assert_eq!(error(TOTALS).await, too_old);
+        cluster.world.afflict(Fault::Panic, on_node(3));
+        assert!(error(TOTALS).await.message.contains("a replica has a bug"));
+        cluster.world.faults.lock().clear();
+        assert!(cluster.try_rows(TOTALS, &settings).await.is_ok());
+    }
+}

@@ -1,0 +1,8 @@
+//! The engine on several nodes in one process, with real replicas and real sockets.
+
+mod answers;
+mod cluster;
+mod failover;
+mod link;
+mod pruning;
+mod statements;
