@@ -57,6 +57,10 @@ pub enum Kind {
     OneWay,
     /// Cut two nodes from each other, but not from the rest
     Bridge,
+    /// Cut off one node after another, briefly, losing whatever was on its way
+    Flap,
+    /// Cut every node from every other, for so long that they give up on requests
+    Outage,
     /// Delay what one node is sent, so that its replicas lag
     Slow,
     /// Restart each node in turn with SIGTERM; no request to another node may fail
@@ -172,7 +176,7 @@ impl<'a> Nemesis<'a> {
         let hit = match kind {
             Kind::KillTwo | Kind::Bridge => &nodes[..2],
             Kind::Split => &nodes[..nodes.len() / 2],
-            Kind::KillAll => nodes,
+            Kind::KillAll | Kind::Flap | Kind::Outage => nodes,
             Kind::Reboot | Kind::FillDisk if heads => nodes,
             _ => &nodes[..1],
         };
@@ -195,6 +199,22 @@ impl<'a> Nemesis<'a> {
             Kind::OneWay => {
                 detail = if heads { "unheard" } else { "deaf" }.into();
                 self.cut(&if heads { links(hit, rest) } else { links(rest, hit) }).await;
+            }
+            Kind::Flap => {
+                for _ in 0..5 {
+                    let one = [nodes[self.rng.random_range(0..nodes.len())]];
+                    let cut = if heads { both_ways(&one, nodes) } else { links(nodes, &one) };
+                    self.cluster.network.set(&cut, Condition::Cut);
+                    self.wait(100..1_500).await;
+                    self.break_connections(&cut).await;
+                    self.cluster.network.heal();
+                    self.wait(200..600).await;
+                }
+            }
+            Kind::Outage => {
+                self.cluster.network.set(&links(nodes, nodes), Condition::Cut);
+                self.wait(8_000..9_000).await;
+                self.cut(&links(nodes, nodes)).await;
             }
             Kind::Slow => {
                 let delay = Duration::from_millis(self.rng.random_range(20..400));
