@@ -1,5 +1,8 @@
 """Nodes die, freeze and come back. No saved write is lost, and no answer is wrong."""
 
+import os
+import random
+
 import psycopg
 import pytest
 
@@ -178,3 +181,31 @@ def test_a_follower_behind_the_truncated_log_copies_a_checkpoint_and_sorts_it_it
     assert readings.read(victim, layout=behind.layout) == sorted(rows)
     assert readings.read(victim, layout=behind.layout, snapshot=pinned) == pinned_rows
     cluster.verify()
+
+
+def test_a_storm_of_kills_and_pauses_under_load_breaks_no_promise(up):
+    seed = int(os.environ.get("STORM_SEED", 1))
+    chance = random.Random(seed)
+    # With so little log kept, a node that returns often has to copy a checkpoint.
+    cluster = up(nodes=chance.choice([3, 5]), log_tail="16KiB")
+    cluster.sql(readings.create())
+    with Load(cluster.nodes) as load:
+        load.advance()
+        for _ in range(12):
+            victim = chance.choice([cluster.catalog_leader(), *cluster.nodes])
+            others = [node for node in cluster.nodes if node is not victim]
+            fault = chance.choice(["kill", "pause", "kill and restart at once"])
+            print(f"seed {seed}: {fault} {victim}")
+            if fault == "pause":
+                with victim.paused():
+                    load.advance(through=others)
+            else:
+                victim.kill()
+                if fault == "kill":
+                    load.advance(through=others)
+                    eventually(lambda: others[0].sql("CHECKPOINT"))
+                victim.start()
+            # The next fault may come before this node has caught up.
+            eventually(lambda: load.check(victim))
+        load.advance()
+    assert_whole(cluster, load)
