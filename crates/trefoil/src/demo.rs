@@ -190,7 +190,7 @@ fn invite(cluster: &LocalCluster, dir: &Path) {
         ("Send your own SQL to the table readings", Some(format!("psql {url}"))),
         ("See the nodes and replicas", Some(format!("{trefoil} status --url {url}"))),
         ("Check that the three orders agree", Some(format!("{trefoil} verify --url {url}"))),
-        ("Look at the rows as stored", Some(format!("{trefoil} inspect {}", dir.display()))),
+        ("Look at the rows as stored", Some(format!("{trefoil} inspect {} | less", dir.display()))),
         ("Kill a node: writes and queries go on", victim.map(|pid| format!("kill -9 {pid}"))),
     ];
     for (purpose, command) in ideas {

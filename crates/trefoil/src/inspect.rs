@@ -1,5 +1,6 @@
 //! `trefoil inspect`: segments as they lie on disk. It needs no running node, and disturbs none.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -40,13 +41,29 @@ pub fn run(options: Options) -> Result<()> {
             options.path.display()
         ),
         1 => {}
-        many => {
-            let rows = segments.iter().map(|segment| segment.rows).sum();
-            let size = segments.iter().map(|segment| segment.bytes).sum();
-            say!("{}: {}", counted(many, "segment"), weight(rows, size));
-        }
+        _ => say!("{}\n{}", style("All together").bold(), summary(&segments)),
     }
     Ok(())
+}
+
+/// One line for each order that was found.
+fn summary(segments: &[SegmentDescription]) -> Columns {
+    let mut orders = BTreeMap::<_, Vec<_>>::new();
+    for segment in segments {
+        orders.entry((&segment.table, &segment.layout, &segment.order)).or_default().push(segment);
+    }
+    let mut listing = Columns::new(["table", "layout", "order", "segments", "rows", "size"]);
+    for ((table, layout, order), segments) in orders {
+        listing.row([
+            table.clone(),
+            layout.clone(),
+            order.join(", "),
+            count(segments.len() as u64),
+            count(segments.iter().map(|segment| segment.rows).sum()),
+            bytes(segments.iter().map(|segment| segment.bytes).sum()),
+        ]);
+    }
+    listing
 }
 
 fn show(segment: &SegmentDescription, max_blocks: usize) {
