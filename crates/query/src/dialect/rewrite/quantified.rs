@@ -5,13 +5,17 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, SubqueryAlias};
 
-/// Gives the subquery a name that the query around it cannot have used.
+/// Gives the subquery another name, if its column has the same as one on the other side.
 pub fn rename_subquery(mut expr: Expr) -> Result<Transformed<Expr>> {
     let Expr::SetComparison(test) = &mut expr else { return Ok(Transformed::no(expr)) };
+    let compared = Column::from(test.subquery.subquery.schema().qualified_field(0));
+    if !test.expr.column_refs().contains(&compared) {
+        return Ok(Transformed::no(expr));
+    }
     let renamed = SubqueryAlias::try_new(Arc::clone(&test.subquery.subquery), "__quantified")?;
     test.subquery.subquery = Arc::new(LogicalPlan::SubqueryAlias(renamed));
     Ok(Transformed::yes(expr))
