@@ -52,9 +52,9 @@ pub struct TagColumn {
 pub struct Rows {
     /// Each row's time.
     pub times: Vec<i64>,
-    /// One column for each of [`Table::tags`].
+    /// One column for each of [`Table::tags`](crate::Table::tags).
     pub tags: Vec<TagColumn>,
-    /// One array for each of [`Table::values`], of that column's Arrow type.
+    /// One array for each of [`Table::values`](crate::Table::values), of that column's Arrow type.
     pub values: Vec<ArrayRef>,
 }
 
