@@ -34,7 +34,8 @@ impl Identity {
     pub fn load(disk: &Disk) -> Result<Option<Self>> {
         let identity = disk.load("identity")?;
         if identity.is_some() && !disk.log().is_dir() {
-            let missing = format!("{} is missing, and with it this node's votes", disk.log().display());
+            let missing =
+                format!("{} is missing, and with it this node's votes", disk.log().display());
             return Err(ErrorKind::Corrupt.error(missing));
         }
         Ok(identity)
@@ -78,8 +79,13 @@ fn may_found(config: &Config) -> bool {
     config.join.first().is_none_or(|first| *first == config.advertise.peer)
 }
 
-pub(crate) async fn find_cluster(seeds: &[String], may_found: bool, applicant: &Applicant) -> Result<(Identity, Catalog)> {
-    let seeds: Vec<&String> = seeds.iter().filter(|&seed| *seed != applicant.addresses.peer).collect();
+pub(crate) async fn find_cluster(
+    seeds: &[String],
+    may_found: bool,
+    applicant: &Applicant,
+) -> Result<(Identity, Catalog)> {
+    let seeds: Vec<&String> =
+        seeds.iter().filter(|&seed| *seed != applicant.addresses.peer).collect();
     for round in 1.. {
         let answers = join_all(seeds.iter().map(|seed| which_cluster(seed))).await;
         if may_found && answers.iter().all(|answer| matches!(answer, Ok(None))) {
@@ -105,7 +111,9 @@ pub(crate) async fn find_cluster(seeds: &[String], may_found: bool, applicant: &
         }
         if round % ROUNDS_BETWEEN_COMPLAINTS == 0 {
             let obstacles = obstacles.join("; ");
-            tracing::warn!("waiting for a cluster with a majority to admit this node ({obstacles})");
+            tracing::warn!(
+                "waiting for a cluster with a majority to admit this node ({obstacles})"
+            );
         }
         tokio::time::sleep(ASK_EVERY).await;
     }

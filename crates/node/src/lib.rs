@@ -129,8 +129,7 @@ async fn assemble(
     let me = identity.member;
 
     let copy = CatalogCopy::load(&disk)?;
-    let peers =
-        Peers::new(me, identity.cluster, copy.watch(), threads.queries.clone());
+    let peers = Peers::new(me, identity.cluster, copy.watch(), threads.queries.clone());
     let leaders = Leaders::new(peers.clone());
     let mark = renew::mark(&config, applicant.disk)?;
     let mut log_options = trefoil_log::Options { mark, new_disk, ..Default::default() };
@@ -153,7 +152,8 @@ async fn assemble(
     let calls = peers.serve(handlers).routes();
 
     let grace = config.grace.unwrap_or(DEFAULT_GRACE);
-    let steward = Steward { voter: voter.clone(), catalog: catalog.clone(), leaders: leaders.clone(), grace };
+    let steward =
+        Steward { voter: voter.clone(), catalog: catalog.clone(), leaders: leaders.clone(), grace };
     vitals.spawn("the steward", steward.run());
     vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));

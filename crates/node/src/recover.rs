@@ -75,7 +75,11 @@ pub(crate) fn serve(voter: Arc<Voter>, host: Arc<Host>, handlers: &mut Handlers)
 }
 
 /// Returns what it did, a line for each group.
-pub(crate) async fn recover(client: &CatalogClient, peers: &Arc<Peers>, lost: &[NodeId]) -> Result<Vec<String>> {
+pub(crate) async fn recover(
+    client: &CatalogClient,
+    peers: &Arc<Peers>,
+    lost: &[NodeId],
+) -> Result<Vec<String>> {
     let known = client.copy.get();
     let recovery = Recovery::survey(peers, &known, lost).await?;
     let mut done = Vec::new();
@@ -131,14 +135,21 @@ impl<'a> Recovery<'a> {
     }
 
     /// Gives a group a leader again, if it has none because some of its members are gone.
-    async fn revive(&self, catalog: &Catalog, group: PartitionId, members: Vec<MemberId>, epoch: u64) -> Result<Option<String>> {
+    async fn revive(
+        &self,
+        catalog: &Catalog,
+        group: PartitionId,
+        members: Vec<MemberId>,
+        epoch: u64,
+    ) -> Result<Option<String>> {
         let name = group.describe();
         if !members.iter().any(|&member| self.is_gone(catalog, member)) {
             return Ok(None);
         }
         let survivors = members.into_iter().filter(|&member| !self.is_gone(catalog, member));
         let standing = |node: NodeId| self.standings.get(&node).map(|all| all.get(&group).copied());
-        let survivors: Vec<_> = survivors.map(|member| (member.node, standing(member.node))).collect();
+        let survivors: Vec<_> =
+            survivors.map(|member| (member.node, standing(member.node))).collect();
         if survivors.iter().any(|(_, standing)| standing.flatten().is_some_and(|it| it.leading)) {
             return Ok(None);
         }

@@ -73,13 +73,18 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
 
 /// Fails once the catalog has given this node's name to a later disk.
 pub(crate) async fn watch_for_successor(copy: Arc<CatalogCopy>, me: MemberId) -> Result<()> {
-    let is_succeeded = |catalog: &Arc<Catalog>| catalog.nodes.get(&me.node).is_some_and(|entry| entry.member > me);
+    let is_succeeded =
+        |catalog: &Arc<Catalog>| catalog.nodes.get(&me.node).is_some_and(|entry| entry.member > me);
     let _ = copy.watch().wait_for(is_succeeded).await;
     Err(ErrorKind::StaleDisk.error("the cluster has written this disk off"))
 }
 
 /// Deletes what earlier incarnations left, once the cluster no longer counts on any of it.
-pub(crate) async fn discard_former(disk: Arc<Disk>, copy: Arc<CatalogCopy>, me: MemberId) -> Result<()> {
+pub(crate) async fn discard_former(
+    disk: Arc<Disk>,
+    copy: Arc<CatalogCopy>,
+    me: MemberId,
+) -> Result<()> {
     let former = entries_named(disk.root(), FORMER);
     let is_rebuilt = |catalog: &Option<Arc<Catalog>>| {
         let Some(catalog) = catalog else { return false };

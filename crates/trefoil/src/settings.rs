@@ -105,7 +105,12 @@ impl Settings {
         let mut settings: Self = toml::from_str(&text).with_context(cannot_read)?;
         let folder = file.parent().unwrap_or(Path::new(""));
         settings.data_dir.get_or_insert_with(|| DEFAULT_DIR.into());
-        let paths = [&mut settings.data_dir, &mut settings.mark_dir, &mut settings.pid_file, &mut settings.log_file];
+        let paths = [
+            &mut settings.data_dir,
+            &mut settings.mark_dir,
+            &mut settings.pid_file,
+            &mut settings.log_file,
+        ];
         paths.into_iter().flatten().for_each(|path| *path = folder.join(&path));
         Ok(settings)
     }

@@ -111,8 +111,7 @@ fn warnings(nodes: &[Node], replicas: &[Replica]) -> Vec<String> {
 
     let thin = partitions.values().filter(|replicas| replicas.len() < nodes.len().min(3)).count();
     if thin > 0 {
-        warnings
-            .push(format!("too few replicas: {}", of_all(thin)));
+        warnings.push(format!("too few replicas: {}", of_all(thin)));
     }
     let unready = replicas.iter().filter(|replica| !replica.is_ready()).count();
     if unready > 0 {

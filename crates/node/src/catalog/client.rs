@@ -87,7 +87,8 @@ impl CatalogClient {
     pub async fn announce(&self, applicant: &Applicant) {
         let is_known = |catalog: Arc<Catalog>| {
             let entry = catalog.node_with_disk(applicant.disk);
-            entry.is_some_and(|e| (&e.addresses, &e.zone) == (&applicant.addresses, &applicant.zone))
+            entry
+                .is_some_and(|e| (&e.addresses, &e.zone) == (&applicant.addresses, &applicant.zone))
         };
         while !is_known(self.copy.get()) {
             if let Err(error) = self.change(Change::Join(applicant.clone())).await {

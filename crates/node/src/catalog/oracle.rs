@@ -128,7 +128,8 @@ impl Oracle {
         // A new leader's copy may lack the table for a moment yet.
         let definition = &catalog.tables.get(&table).ok_or(Rebuff::NotLeader(None))?.table;
 
-        let nodes: Vec<&NodeEntry> = catalog.nodes.values().map(|entry| &**entry).filter(|entry| !entry.draining).collect();
+        let nodes: Vec<&NodeEntry> =
+            catalog.nodes.values().map(|entry| &**entry).filter(|entry| !entry.draining).collect();
         let pings = nodes.iter().map(|entry| self.voter.peers.call(entry.member.node, &Ping));
         let (mut up, mut away) = (Vec::new(), Vec::new());
         for (&entry, answer) in nodes.iter().zip(join_all(pings).await) {
@@ -270,7 +271,8 @@ impl Reign {
             self.group.steer(self.term, Roster { epoch, voters, learners: Vec::new() });
         }
         let status = self.group.status().borrow().clone();
-        let has_left = |voter: &&_| !status.voters.contains(voter) && !status.learners.contains(voter);
+        let has_left =
+            |voter: &&_| !status.voters.contains(voter) && !status.learners.contains(voter);
         if let Some(&voter) = catalog.leaving_voters.iter().find(has_left) {
             self.serve(1, Some(Change::Repair(vec![Step::VoterLeft(voter)])), time).await?;
         }

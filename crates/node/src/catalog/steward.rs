@@ -89,7 +89,10 @@ impl Absences {
         let since = |node| (node, self.0.get(&node).copied().unwrap_or(now));
         self.0 = silent.into_iter().map(since).collect();
         let lost = self.0.iter().filter(|&(_, &since)| now - since > grace);
-        Health { down: self.0.keys().copied().collect(), lost: lost.map(|(&node, _)| node).collect() }
+        Health {
+            down: self.0.keys().copied().collect(),
+            lost: lost.map(|(&node, _)| node).collect(),
+        }
     }
 }
 
@@ -127,7 +130,11 @@ async fn build(leaders: &Leaders, partition: &Partition, new: MemberId) -> Resul
 
 /// The new replica recomputes its digest from its files. The others are busy standing in for the one
 /// that is missing, so they only say which digest they had at that position.
-async fn agrees_with_a_replica(leaders: &Leaders, partition: &Partition, new: NodeId) -> Result<bool> {
+async fn agrees_with_a_replica(
+    leaders: &Leaders,
+    partition: &Partition,
+    new: NodeId,
+) -> Result<bool> {
     let mark = leaders.ask(&Electorate::from(partition), &Mark(partition.id)).await;
     let (id, index) = (partition.id, mark.map_err(|unconfirmed| unconfirmed.error)?);
     let (audit, digest) = (AuditAt { partition: id, index }, DigestAt { partition: id, index });
@@ -138,7 +145,9 @@ async fn agrees_with_a_replica(leaders: &Leaders, partition: &Partition, new: No
     );
     let digests: Vec<u128> = digests.into_iter().flatten().flatten().collect();
     match audit? {
-        Ok(_) if digests.is_empty() => Err(ErrorKind::Unavailable.error("no replica to compare with")),
+        Ok(_) if digests.is_empty() => {
+            Err(ErrorKind::Unavailable.error("no replica to compare with"))
+        }
         Ok(audit) => Ok(digests.contains(&audit.digest)),
         Err(error) if error.kind == ErrorKind::Corrupt => Ok(false),
         Err(error) => Err(error),

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http_body_util::{BodyExt, Full};
-use serde::{Deserialize, Serialize};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
 use tower::ServiceExt;
 use trefoil_model::{Error, ErrorKind};
@@ -101,7 +101,11 @@ pub(crate) async fn send<C: Call>(channel: Channel, call: &C) -> Result<C::Reply
     decode::<C>(&send_encoded(channel, C::NAME, encode(call)).await?)
 }
 
-pub(super) async fn send_encoded(channel: Channel, name: &str, call: Bytes) -> Result<Bytes, NoReply> {
+pub(super) async fn send_encoded(
+    channel: Channel,
+    name: &str,
+    call: Bytes,
+) -> Result<Bytes, NoReply> {
     let request = Request::post(format!("/{name}"))
         .body(tonic::body::Body::new(Full::new(call)))
         .map_err(NoReply::unsent)?;

@@ -98,21 +98,37 @@ impl Peers {
     }
 
     /// Makes a call, once.
-    pub async fn call<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<C::Reply, NoReply> {
+    pub async fn call<C: Call>(
+        self: &Arc<Self>,
+        node: NodeId,
+        call: &C,
+    ) -> Result<C::Reply, NoReply> {
         let exchange = self.exchange(node, C::LANE, C::NAME, call::encode(call));
         let reply = tokio::time::timeout(C::TIMEOUT, exchange).await;
         let reply = reply.unwrap_or_else(|_| Err(NoReply::lost("no answer in time")));
-        let named = |failure: NoReply| NoReply { why: format!("node {node}: {}", failure.why), ..failure };
+        let named =
+            |failure: NoReply| NoReply { why: format!("node {node}: {}", failure.why), ..failure };
         call::decode::<C>(&reply.map_err(named)?)
     }
 
     /// Makes a call through a third node, for when only the link between the two is cut.
-    pub async fn call_via<C: Call>(self: &Arc<Self>, via: NodeId, to: NodeId, call: &C) -> Result<C::Reply, NoReply> {
+    pub async fn call_via<C: Call>(
+        self: &Arc<Self>,
+        via: NodeId,
+        to: NodeId,
+        call: &C,
+    ) -> Result<C::Reply, NoReply> {
         let relay = Relay { to, name: C::NAME.into(), call: call::encode(call) };
         call::decode::<C>(&self.call(via, &relay).await??)
     }
 
-    async fn exchange(self: &Arc<Self>, node: NodeId, lane: Lane, name: &str, call: Bytes) -> Result<Bytes, NoReply> {
+    async fn exchange(
+        self: &Arc<Self>,
+        node: NodeId,
+        lane: Lane,
+        name: &str,
+        call: Bytes,
+    ) -> Result<Bytes, NoReply> {
         if node == self.me.node {
             let handlers = self.own_handlers.get().ok_or(NoReply::unsent("still starting"))?;
             return handlers.answer(name, call).await.ok_or(NoReply::unsent("no such call"));

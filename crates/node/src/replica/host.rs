@@ -109,7 +109,11 @@ impl Host {
         self.wait_for_slot(partition, |_| true).await
     }
 
-    async fn wait_for_slot(&self, partition: PartitionId, is_ready: impl Fn(&Slot) -> bool) -> Result<Arc<Replica>> {
+    async fn wait_for_slot(
+        &self,
+        partition: PartitionId,
+        is_ready: impl Fn(&Slot) -> bool,
+    ) -> Result<Arc<Replica>> {
         let mut slots = self.slots.subscribe();
         let started = slots.wait_for(|slots| slots.get(&partition).is_some_and(&is_ready));
         match tokio::time::timeout(START_PATIENCE, started).await {
@@ -217,7 +221,11 @@ impl Host {
         self.slots.send_modify(|slots| _ = slots.insert(id, slot));
     }
 
-    async fn open(self: &Arc<Self>, posting: Posting, stop: &CancellationToken) -> Result<Arc<Replica>> {
+    async fn open(
+        self: &Arc<Self>,
+        posting: Posting,
+        stop: &CancellationToken,
+    ) -> Result<Arc<Replica>> {
         let Posting { partition, table, placement } = posting;
         let dir = self.workshop.disk.replicas().join(partition.id.to_string());
         let layout = table.layouts[placement.layout].clone();

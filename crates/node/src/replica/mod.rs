@@ -25,8 +25,8 @@ use tokio::sync::watch;
 use trefoil_catalog::Partition;
 use trefoil_log::Group;
 use trefoil_model::{
-    EncodedRows, Error, ErrorKind, Fence, LogIndex, LogPosition, MemberId, PartitionId, ReplicaReport, ReplicaState,
-    Result, Stamp, WriteId,
+    EncodedRows, Error, ErrorKind, Fence, LogIndex, LogPosition, MemberId, PartitionId,
+    ReplicaReport, ReplicaState, Result, Stamp, WriteId,
 };
 use trefoil_store::View;
 
@@ -132,8 +132,7 @@ impl Replica {
     }
 
     fn unavailable(&self, why: &str) -> Error {
-        ErrorKind::Unavailable
-            .error(format!("the replica of partition {} {why}", self.id))
+        ErrorKind::Unavailable.error(format!("the replica of partition {} {why}", self.id))
     }
 
     /// Takes the store out of service. The member keeps voting, since its log is unharmed.

@@ -45,7 +45,8 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
     });
     handlers.serve(host, |host, Steer { partition, roster }| async move {
         let group = &host.member_of(partition)?.group;
-        let members = |status: &trefoil_log::Status| (status.voters.clone(), status.learners.clone());
+        let members =
+            |status: &trefoil_log::Status| (status.voters.clone(), status.learners.clone());
         let mut status = group.status();
         let before = members(&status.borrow());
         group.steer(leading_term(group)?, roster);

@@ -338,7 +338,9 @@ impl Session {
     /// Shows one variable, or all.
     fn show(&self, name: Option<&str>) -> Result<Answer> {
         Ok(texts(match name {
-            Some(name) => self.variables.get(name).map(|(name, value)| vec![(name, vec![value])])?,
+            Some(name) => {
+                self.variables.get(name).map(|(name, value)| vec![(name, vec![value])])?
+            }
             None => {
                 let (names, values) = self.variables.all().unzip();
                 vec![("name", names), ("setting", values)]

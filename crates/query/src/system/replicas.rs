@@ -84,7 +84,8 @@ pub(super) async fn replicas(
         for partition in entry.partitions() {
             let incoming = partition.incoming.iter().map(|incoming| &incoming.placement);
             rows.extend(partition.replicas.iter().chain(incoming).map(|&placement| {
-                let (node, is_lost) = (placement.member.node, !catalog.is_current(placement.member));
+                let (node, is_lost) =
+                    (placement.member.node, !catalog.is_current(placement.member));
                 ReplicaRow {
                     table: entry.table.clone(),
                     partition: partition.clone(),
@@ -130,7 +131,10 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     columns.integer("series", |row| Some(stats(row)?.series));
     columns.text("digest", |row| Some(format!("{:032x}", stats(row)?.digest)));
     columns.text("detail", |row| match &row.report {
-        Some(ReplicaReport { state: ReplicaState::Failed(why) | ReplicaState::InDoubt(why), .. }) => Some(why.clone()),
+        Some(ReplicaReport {
+            state: ReplicaState::Failed(why) | ReplicaState::InDoubt(why),
+            ..
+        }) => Some(why.clone()),
         _ => row.unreachable.clone(),
     });
 }

@@ -141,7 +141,7 @@ impl Cluster for Node {
         for ((time, shard), rows) in rows.split(&table, |_| table.shards) {
             let catalog = self.catalog();
             if !catalog.tables[&id].windows.contains_key(&time) {
-                let up: Vec<_> = catalog.nodes.values().map(|node| node.member).collect();
+                let up: Vec<_> = catalog.nodes.values().map(|node| &**node).collect();
                 let placed = catalog.partitions_placed;
                 let shards = place(&up, &[], table.shards, table.layouts.len(), placed);
                 self.world.change(Change::OpenWindow { table: id, time, shards })?;
@@ -173,6 +173,14 @@ impl Cluster for Node {
 
     async fn checkpoint(&self) -> Result<()> {
         self.world.replicas.lock().values().try_for_each(|replica| replica.flush().map(drop))
+    }
+
+    async fn drain(&self, _: NodeId, _: bool) -> Result<()> {
+        Err(ErrorKind::Unsupported.error("these nodes keep their replicas"))
+    }
+
+    async fn recover(&self, _: &[NodeId]) -> Result<Vec<String>> {
+        Err(ErrorKind::Unsupported.error("these nodes have no logs"))
     }
 
     async fn verify(&self, _: &[Arc<Partition>]) -> Vec<ReplicaAudit> {
@@ -228,7 +236,8 @@ impl TestCluster {
         for id in (1..=4).map(NodeId) {
             let addresses = Addresses { peer: format!("node-{id}"), ..Addresses::default() };
             let disk = id.0.into();
-            let applicant = Applicant { node: Some(id), disk, addresses, expected_nodes: 4 };
+            let applicant =
+                Applicant { node: Some(id), disk, addresses, zone: None, expected_nodes: 4 };
             world.change(Change::Join(applicant)).unwrap();
             let spill_dir = dir.path().join(format!("spill-{id}"));
             let node = Arc::new(Node { id, world: world.clone(), dir: dir.clone() });

@@ -137,7 +137,9 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         }
         "checkpoint" => Command::Checkpoint,
         "drain" if lexer.keywords("node") => Command::Drain { node: node(lexer)?, draining: true },
-        "undrain" if lexer.keywords("node") => Command::Drain { node: node(lexer)?, draining: false },
+        "undrain" if lexer.keywords("node") => {
+            Command::Drain { node: node(lexer)?, draining: false }
+        }
         "recover" if lexer.keywords("without node") => Command::Recover { lost: lexer.list(node)? },
         _ => return allowance.parse(sql).map(Command::Query),
     };
