@@ -204,6 +204,9 @@ impl<'a> Nemesis<'a> {
                 for _ in 0..5 {
                     let one = [nodes[self.rng.random_range(0..nodes.len())]];
                     let cut = if heads { both_ways(&one, nodes) } else { links(nodes, &one) };
+                    // On loopback, hardly anything is ever on its way.
+                    self.cluster.network.set(&cut, Condition::Slow(Duration::from_millis(50)));
+                    self.wait(200..400).await;
                     self.cluster.network.set(&cut, Condition::Cut);
                     self.wait(100..1_500).await;
                     self.break_connections(&cut).await;

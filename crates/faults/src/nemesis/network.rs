@@ -92,13 +92,13 @@ impl Network {
         loop {
             // The news that the sender has gone is held back like anything else.
             let length = from.read(&mut buffer).await.unwrap_or(0);
+            let condition = links.borrow().get(&link).copied();
+            if let Some(Condition::Slow(delay)) = condition {
+                tokio::time::sleep(delay).await;
+            }
             let open = links.wait_for(|links| links.get(&link) != Some(&Condition::Cut));
-            let condition = open.await.ok()?.get(&link).copied();
-            match condition {
-                _ if length == 0 => return None,
-                Some(Condition::Broken) => return None,
-                Some(Condition::Slow(delay)) => tokio::time::sleep(delay).await,
-                _ => {}
+            if open.await.ok()?.get(&link) == Some(&Condition::Broken) || length == 0 {
+                return None;
             }
             to.write_all(&buffer[..length]).await.ok()?;
         }
