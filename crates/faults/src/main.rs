@@ -26,7 +26,7 @@ use crate::nemesis::{Cluster, Kind, Nemesis, Plan};
 use crate::workload::Workload;
 
 const DEFAULT_FAULTS: &str =
-    "kill,kill-two,kill-all,stop,pause,isolate,split,one-way,bridge,flap,outage,slow";
+    "kill,kill-two,kill-all,stop,pause,isolate,split,one-way,bridge,flap,black-hole,outage,slow";
 /// Set once this process has mounts of its own, which vanish with it.
 const OWN_MOUNTS: &str = "FAULTS_OWN_MOUNTS";
 
@@ -43,7 +43,7 @@ struct Options {
     all_faults: bool,
 
     /// How long to go on for
-    #[arg(long, default_value = "80s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     duration: Duration,
 
     /// Fixes the faults and the clients' choices

@@ -59,6 +59,8 @@ pub enum Kind {
     Bridge,
     /// Cut off one node after another, briefly, losing whatever was on its way
     Flap,
+    /// Let only small messages out of one node, as a wrong MTU does, and then kill -9 it
+    BlackHole,
     /// Cut every node from every other, for so long that they give up on requests
     Outage,
     /// Delay what one node is sent, so that its replicas lag
@@ -213,6 +215,15 @@ impl<'a> Nemesis<'a> {
                     self.cluster.network.heal();
                     self.wait(200..600).await;
                 }
+            }
+            Kind::BlackHole => {
+                // Its heartbeats keep it in the lead, while its entries reach nobody.
+                self.cluster.network.set(&links(hit, rest), Condition::Narrow);
+                self.wait(1_000..2_000).await;
+                self.cluster.end(hit, Signal::KILL).await?;
+                self.break_connections(&links(hit, rest)).await;
+                self.cluster.network.heal();
+                self.wait(2_000..3_000).await;
             }
             Kind::Outage => {
                 self.cluster.network.set(&links(nodes, nodes), Condition::Cut);

@@ -22,12 +22,16 @@ use tokio::sync::watch;
 
 pub const ADVERTISED: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
+const PACKET_BYTES: usize = 1400;
+
 /// From one node to another.
 pub type Link = (usize, usize);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Condition {
     Cut,
+    /// A connection is cut as soon as it carries more than fits in one packet.
+    Narrow,
     /// Each read from the sender waits this long.
     Slow(Duration),
     /// Connections that hold bytes back close instead of delivering them.
@@ -96,7 +100,11 @@ impl Network {
             if let Some(Condition::Slow(delay)) = condition {
                 tokio::time::sleep(delay).await;
             }
-            let open = links.wait_for(|links| links.get(&link) != Some(&Condition::Cut));
+            let open = links.wait_for(|links| match links.get(&link) {
+                Some(Condition::Cut) => false,
+                Some(Condition::Narrow) => length <= PACKET_BYTES,
+                _ => true,
+            });
             if open.await.ok()?.get(&link) == Some(&Condition::Broken) || length == 0 {
                 return None;
             }
