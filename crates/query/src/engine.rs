@@ -21,11 +21,11 @@ use crate::failure::{contain, from_datafusion};
 use crate::leaf::{Dispatcher, LeafService, Scanner};
 use crate::plan::logical::{Needs, Planner};
 use crate::plan::parameters;
-use crate::plan::statement::{self, Wanted};
+use crate::plan::statement;
 use crate::plan::states::{States, ZoneStates};
 use crate::stages::Stages;
 use crate::system::{Queries, System};
-use crate::{Cluster, Settings, Snapshot, explain};
+use crate::{Cluster, Settings, Snapshot};
 
 /// How long the `system` tables wait for a current catalog, before making do with this node's.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
@@ -45,7 +45,7 @@ pub struct EngineOptions {
 pub struct Engine {
     cluster: Arc<dyn Cluster>,
     states: Arc<States>,
-    system: System,
+    pub(crate) system: System,
     pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) stages: Stages,
     pub(crate) bulk: Arc<Bulk>,
@@ -110,7 +110,7 @@ impl Engine {
                 plan = planner.plan(query, &types).map_err(from_datafusion)?;
             }
             let plan = planner.analyze(plan).map_err(from_datafusion)?;
-            Ok(PreparedQuery { parameters, schema: schema_of(&plan, wanted) })
+            Ok(PreparedQuery { parameters, schema: wanted.schema(&plan) })
         })
         .await
     }
@@ -124,23 +124,15 @@ impl Engine {
     ) -> Result<Answer> {
         let (query, wanted) = statement::admit(statement)?;
         let states = self.states.in_zone(&settings.time_zone)?;
-        let running = self.system.queries.begin(statement.to_string());
-        let (plan, stamp) = contain(async {
+        let running = Arc::new(self.system.queries.begin(statement.to_string()));
+        let answer = contain(async {
             let types = parameters::types_of(&parameters);
             let (plan, snapshot) = self.plan(query, &types, &states, settings).await?;
-            let planner = Planner::new(&states, &self.system, snapshot.as_ref());
-            let plan = parameters::bind(plan, &parameters).and_then(|plan| planner.optimize(plan));
-            Ok((plan.map_err(from_datafusion)?, snapshot.map(|snapshot| snapshot.stamp)))
-        })
-        .await
-        .inspect_err(|error| running.finish(Some(error)))?;
-
-        let schema = schema_of(&plan, wanted);
-        let (engine, settings) = (self.clone(), settings.clone());
-        let execution = Execution { engine, states, settings, stamp, plan, wanted, running };
-        let attempt = contain(execution.attempt()).await;
-        let attempt = attempt.inspect_err(|error| execution.running.finish(Some(error)))?;
-        Ok(Answer { schema, batches: execution.answer(attempt) })
+            let plan = parameters::bind(plan, &parameters).map_err(from_datafusion)?;
+            let (engine, settings, running) = (self.clone(), settings.clone(), running.clone());
+            Execution { engine, states, settings, snapshot, wanted, running }.answer(plan).await
+        });
+        answer.await.inspect_err(|error| running.finish(Some(error)))
     }
 
     /// Plans a query, at a snapshot only if it needs one: `SELECT 1` works without a majority.
@@ -171,8 +163,4 @@ impl Engine {
         };
         Ok((plan.map_err(from_datafusion)?, snapshot))
     }
-}
-
-fn schema_of(plan: &LogicalPlan, wanted: Wanted) -> SchemaRef {
-    if wanted == Wanted::Rows { plan.schema().inner().clone() } else { explain::schema() }
 }

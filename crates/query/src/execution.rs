@@ -1,4 +1,4 @@
-//! One query, from its optimised plan to its last row.
+//! One query, from its logical plan to its last row.
 //!
 //! Leaves deal with most failures by themselves. Two are beyond them: a replica that is lost in the
 //! middle of a long reply, and a lost stage. Until the client has been sent a row, the whole query
@@ -8,40 +8,42 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::RecordBatch;
+use datafusion::common::ScalarValue;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use trefoil_model::{Error, ErrorKind, NodeId, Result, Stamp};
+use trefoil_model::{Error, ErrorKind, NodeId, Result};
 
 use crate::explain::{self, Analysis};
 use crate::failure::{contain, from_datafusion};
 use crate::leaf::Route;
+use crate::plan::logical::Planner;
 use crate::plan::size::{self, Size};
 use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
-use crate::plan::table;
+use crate::plan::{subqueries, table};
 use crate::system::Running;
-use crate::{Distribute, Engine, Settings, bulk};
+use crate::{Answer, Distribute, Engine, Settings, Snapshot, bulk};
 
 const MAX_ATTEMPTS: usize = 3;
 
 type Batches = BoxStream<'static, Result<RecordBatch>>;
 
+#[derive(Clone)]
 pub(crate) struct Execution {
     pub engine: Arc<Engine>,
     pub states: Arc<ZoneStates>,
     pub settings: Settings,
-    pub stamp: Option<Stamp>,
-    pub plan: LogicalPlan,
+    pub snapshot: Option<Snapshot>,
     pub wanted: Wanted,
-    pub running: Running,
+    pub running: Arc<Running>,
 }
 
 /// One routing of a query, and the physical plan for it.
-pub(crate) struct Attempt {
+struct Attempt {
     routes: Vec<Arc<Route>>,
     size: Size,
     /// The nodes that run its stages, if it has any.
@@ -51,9 +53,47 @@ pub(crate) struct Attempt {
 }
 
 impl Execution {
-    /// Routes the scans, and plans for the sizes that this reveals.
-    pub async fn attempt(&self) -> Result<Attempt> {
-        let scans = table::scans(&self.plan).map_err(from_datafusion)?;
+    /// The query's rows, or the lines of its `EXPLAIN`.
+    pub async fn answer(self, mut plan: LogicalPlan) -> Result<Answer> {
+        let mut earlier_routes = Vec::new();
+        while let Some(subquery) = subqueries::innermost(&plan).map_err(from_datafusion)? {
+            let mut cursor = self.clone().open((*subquery).clone()).await?;
+            let value = cursor.only_value().await?;
+            earlier_routes.append(&mut cursor.attempt.routes);
+            plan = subqueries::substitute(plan, &subquery, &value).map_err(from_datafusion)?;
+        }
+        let cursor = Cursor { earlier_routes, ..self.open(plan).await? };
+        let schema = cursor.execution.wanted.schema(&cursor.plan);
+        let next = |mut cursor: Cursor| async move {
+            let batch = contain(cursor.next()).await;
+            let running = &cursor.execution.running;
+            match &batch {
+                Ok(Some(batch)) => running.note_rows(batch.num_rows()),
+                end => running.finish(end.as_ref().err()),
+            }
+            Ok(batch?.map(|batch| (batch, cursor)))
+        };
+        Ok(Answer { schema, batches: stream::try_unfold(cursor, next).boxed() })
+    }
+
+    async fn open(self, plan: LogicalPlan) -> Result<Cursor> {
+        let plan = Planner::new(&self.states, &self.engine.system, self.snapshot.as_ref())
+            .optimize(plan)
+            .map_err(from_datafusion)?;
+        Ok(Cursor {
+            attempt: self.attempt(&plan).await?,
+            execution: self,
+            plan,
+            earlier_routes: Vec::new(),
+            attempts: 1,
+            batches: None,
+            sent: false,
+        })
+    }
+
+    /// Routes the scans of an optimised plan, and plans for the sizes that this reveals.
+    async fn attempt(&self, plan: &LogicalPlan) -> Result<Attempt> {
+        let scans = table::scans(plan).map_err(from_datafusion)?;
         let thorough = self.wanted != Wanted::Rows;
         let mut routes = Vec::new();
         for table::PlannedScan { table, filter, .. } in &scans {
@@ -67,9 +107,8 @@ impl Execution {
             ));
         }
         let routes = try_join_all(routes).await?;
-        self.running.note_plan(self.stamp, &routes);
-        let plan =
-            table::with_routes(self.plan.clone(), scans, &routes).map_err(from_datafusion)?;
+        self.running.note_plan(self.snapshot.as_ref().map(|snapshot| snapshot.stamp), &routes);
+        let plan = table::with_routes(plan.clone(), scans, &routes).map_err(from_datafusion)?;
 
         let mut size = size::of(&plan, self.settings.distribute);
         let workers = if size == Size::Staged { self.engine.stages.workers() } else { Vec::new() };
@@ -89,25 +128,13 @@ impl Execution {
         let plan = state.query_planner().create_physical_plan(&plan, state).await;
         Ok(Attempt { routes, size, workers, plan: plan.map_err(from_datafusion)?, task })
     }
-
-    /// The answer: the query's rows, or the lines of its `EXPLAIN`.
-    pub fn answer(self, attempt: Attempt) -> Batches {
-        let cursor = Cursor { execution: self, attempt, attempts: 1, batches: None, sent: false };
-        let next = |mut cursor: Cursor| async move {
-            let batch = contain(cursor.next()).await;
-            let running = &cursor.execution.running;
-            match &batch {
-                Ok(Some(batch)) => running.note_rows(batch.num_rows()),
-                end => running.finish(end.as_ref().err()),
-            }
-            Ok(batch?.map(|batch| (batch, cursor)))
-        };
-        stream::try_unfold(cursor, next).boxed()
-    }
 }
 
 struct Cursor {
     execution: Execution,
+    plan: LogicalPlan,
+    /// The scans of the subqueries that were run beforehand.
+    earlier_routes: Vec<Arc<Route>>,
     attempt: Attempt,
     attempts: usize,
     batches: Option<Batches>,
@@ -130,7 +157,23 @@ impl Cursor {
             }
         };
         self.sent = true;
-        explain::explain(&self.attempt.routes, &*self.attempt.plan, analysis).map(Some)
+        let routes = [&self.earlier_routes[..], &self.attempt.routes].concat();
+        explain::explain(&routes, &*self.attempt.plan, analysis).map(Some)
+    }
+
+    /// The value of a scalar subquery.
+    async fn only_value(&mut self) -> Result<ScalarValue> {
+        let value = match self.next_rows().await? {
+            None => ScalarValue::try_new_null(self.plan.schema().field(0).data_type()),
+            Some(batch) if batch.num_rows() == 1 && self.next_rows().await?.is_none() => {
+                ScalarValue::try_from_array(batch.column(0), 0)
+            }
+            Some(_) => {
+                let message = "a subquery that is used as a value returned more than one row";
+                return Err(ErrorKind::BadData.error(message));
+            }
+        };
+        value.map_err(from_datafusion)
     }
 
     async fn next_rows(&mut self) -> Result<Option<RecordBatch>> {
@@ -172,7 +215,7 @@ impl Cursor {
         if self.attempts == MAX_ATTEMPTS || *workers == self.execution.engine.stages.workers() {
             self.execution.settings.distribute = Distribute::Off;
         }
-        self.attempt = self.execution.attempt().await?;
+        self.attempt = self.execution.attempt(&self.plan).await?;
         Ok(())
     }
 }

@@ -45,21 +45,32 @@ pub(crate) fn explain(
         }
     };
     lines.push(format!("plan, {place} (lines marked | run on the replicas)"));
-    let mut margin = "";
-    for line in text.lines().filter(|line| !line.trim().is_empty()) {
-        // A leaf cannot know how far it is indented, so its fragment is aligned with it here.
-        if line.starts_with("  | ") {
-            lines.push(format!("  {margin}{line}"));
-        } else {
-            margin = &line[..line.len() - line.trim_start_matches([' ', '│']).len()];
-            lines.push(format!("  {line}"));
-        }
-    }
+    lines.extend(align_fragments(&text));
     if let Some(Analysis { rows, time }) = analysis {
         lines.push(format!("rows: {rows}"));
         lines.push(format!("time: {:.3} ms", time.as_secs_f64() * 1000.0));
     }
     RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))]).map_err(from_arrow)
+}
+
+/// A leaf cannot know how far it is indented, so its fragment is put under it here. In a stage,
+/// every task has the same fragment, and only the first shows it.
+fn align_fragments(plan: &str) -> Vec<String> {
+    let (mut lines, mut margin) = (Vec::new(), None);
+    for line in plan.lines().filter(|line| !line.trim().is_empty()) {
+        let text = line.trim_start_matches([' ', '│']);
+        if text.starts_with("| ") {
+            lines
+                .extend(margin.map(|margin| {
+                    format!("  {margin}  {}", text.trim_end_matches(", metrics=[]"))
+                }));
+        } else {
+            let shows_fragment = text.starts_with("LeafExec") || text.starts_with("t0: ");
+            margin = shows_fragment.then(|| &line[..line.len() - text.len()]);
+            lines.push(format!("  {line}"));
+        }
+    }
+    lines
 }
 
 fn describe_scan(route: &Route, analyzed: bool, lines: &mut Vec<String>) {

@@ -9,6 +9,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, Statistics, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::stream::RecordBatchReceiverStreamBuilder;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
@@ -64,6 +65,16 @@ impl LeafExec {
 
     pub(super) fn fragment(&self) -> &Arc<dyn ExecutionPlan> {
         &self.fragment
+    }
+
+    pub(super) fn has_partitions(&self) -> bool {
+        self.lanes.iter().any(|lane| !lane.is_empty())
+    }
+
+    /// Of all that a fragment can do, only `ROLLUP` and its kin need a row made of none.
+    fn needs_empty_input(&self) -> bool {
+        let aggregate = self.fragment.downcast_ref::<AggregateExec>();
+        aggregate.is_some_and(|aggregate| aggregate.group_expr().has_grouping_set())
     }
 
     pub(super) fn with_fragment(&self, fragment: Arc<dyn ExecutionPlan>) -> Self {
@@ -148,6 +159,7 @@ impl ExecutionPlan for LeafExec {
             dispatcher: self.dispatcher.clone(),
             scan: self.scan.clone(),
             fragment: fragment::encode(&self.fragment)?,
+            needs_empty_input: self.needs_empty_input(),
             schema: self.schema(),
             tally: if gateway.is_some() { Arc::default() } else { self.tally.clone() },
             output: stream.tx(),

@@ -33,6 +33,7 @@ pub(super) struct Fetch {
     pub dispatcher: Arc<Dispatcher>,
     pub scan: Arc<Scan>,
     pub fragment: Bytes,
+    pub needs_empty_input: bool,
     pub schema: SchemaRef,
     pub tally: Arc<Tally>,
     pub output: mpsc::Sender<datafusion::common::Result<RecordBatch>>,
@@ -95,6 +96,7 @@ impl Fetch {
         let read = Read {
             scan: self.scan.clone(),
             fragment: self.fragment.clone(),
+            needs_empty_input: self.needs_empty_input,
             partitions: targets.iter().map(|target| (target.partition, target.fence)).collect(),
         };
         let Dispatcher { cluster, scanner, .. } = &*self.dispatcher;

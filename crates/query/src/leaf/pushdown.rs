@@ -50,7 +50,8 @@ fn push(plan: &Plan) -> Result<Option<Plan>> {
     let [input] = plan.children()[..] else { return Ok(None) };
     let Some(leaf) = input.downcast_ref::<LeafExec>() else { return Ok(None) };
     let below = leaf.fragment().clone();
-    if height(&below) >= MAX_OPERATORS || !is_shallow(plan)? {
+    // With no replica to run it, an aggregate stays here, to say what no rows come to.
+    if !leaf.has_partitions() || height(&below) >= MAX_OPERATORS || !is_shallow(plan)? {
         return Ok(None);
     }
     if can_move(plan) {

@@ -45,6 +45,8 @@ pub(crate) struct Scan {
 pub(super) struct Read {
     pub scan: Arc<Scan>,
     pub fragment: Bytes,
+    /// Whether the fragment must run even if there is no block to read.
+    pub needs_empty_input: bool,
     pub partitions: Vec<(PartitionId, Fence)>,
 }
 
@@ -123,6 +125,10 @@ impl Scanner {
     async fn run(&self, read: Read, pieces: &mpsc::Sender<Piece>) -> Result<Summary, Failure> {
         let mut lags = Vec::new();
         let morsels = Arc::new(self.open(&read, &mut lags).await?);
+        if morsels.count == 0 && !read.needs_empty_input {
+            drop(morsels);
+            return Ok(Summary { blocks: 0, load: self.load(), lags });
+        }
         let lanes = (morsels.blocks / BLOCKS_PER_LANE) as usize;
         let is_large = lanes > 1;
         let lanes = lanes.min(morsels.count).clamp(1, self.states.threads);

@@ -11,12 +11,24 @@ use trefoil_model::{NodeId, PartitionId};
 use trefoil_router::{Candidate, Load};
 
 const LOAD_LIFE: Duration = Duration::from_millis(250);
-const TROUBLE_LIFE: Duration = Duration::from_secs(2);
+const FAILURE_LIFE: Duration = Duration::from_secs(2);
+const MAX_LAG_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 pub(super) enum Trouble {
     Lag(Duration),
     Failure,
+}
+
+impl Trouble {
+    /// A hiccup must not send queries to a worse layout for long, and finding out that a replica is
+    /// still seconds behind costs a query those seconds. So lag is remembered in proportion.
+    fn life(self) -> Duration {
+        match self {
+            Self::Lag(lag) => lag.saturating_mul(4).min(MAX_LAG_LIFE),
+            Self::Failure => FAILURE_LIFE,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -35,7 +47,7 @@ impl Weather {
         if new.peek().is_some() {
             let now = Instant::now();
             let mut troubles = self.troubles.lock();
-            troubles.retain(|_, (_, noted)| now - *noted < TROUBLE_LIFE);
+            troubles.retain(|_, (trouble, noted)| now - *noted < trouble.life());
             troubles.extend(new.map(|(partition, trouble)| ((node, partition), (trouble, now))));
         }
     }
@@ -49,7 +61,7 @@ impl Weather {
             candidate.load = load;
         }
         if let Some(&(trouble, noted)) = self.troubles.lock().get(&(node, partition))
-            && now - noted < TROUBLE_LIFE
+            && now - noted < trouble.life()
         {
             match trouble {
                 Trouble::Lag(lag) => candidate.lag = lag,

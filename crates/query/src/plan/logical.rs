@@ -11,6 +11,7 @@ use chrono::{DateTime, Utc};
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::alias::AliasGenerator;
 use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, DataFusionError, Result, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
@@ -51,11 +52,13 @@ pub(crate) struct Planner<'a> {
     snapshot: Option<&'a Snapshot>,
     aliases: Arc<AliasGenerator>,
     needs: Cell<Needs>,
+    one_pass: Cell<bool>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(states: &'a ZoneStates, system: &'a System, snapshot: Option<&'a Snapshot>) -> Self {
-        Self { states, system, snapshot, aliases: Arc::default(), needs: Cell::default() }
+        let (aliases, needs, one_pass) = Default::default();
+        Self { states, system, snapshot, aliases, needs, one_pass }
     }
 
     /// What the names that were met so far call for, even if planning then failed.
@@ -80,7 +83,9 @@ impl<'a> Planner<'a> {
     }
 
     pub fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        self.states.narrow.optimizer().optimize(self.analyze(plan)?, self, |_, _| {})
+        let plan = self.analyze(plan)?;
+        self.one_pass.set(is_one_select(&plan)?);
+        self.states.narrow.optimizer().optimize(plan, self, |_, _| {})
     }
 
     fn need(&self, needs: Needs) {
@@ -102,6 +107,21 @@ impl<'a> Planner<'a> {
         let simplifier = ExprSimplifier::new(context);
         simplifier.simplify(simplifier.coerce(argument, &DFSchema::empty())?)
     }
+}
+
+/// Whether a plan is a plain `SELECT` from one table. The optimiser repeats its rules until a pass
+/// changes nothing, but on such a plan the first does all that matters.
+fn is_one_select(plan: &LogicalPlan) -> Result<bool> {
+    use LogicalPlan::{Aggregate, Filter, Limit, Projection, Sort, TableScan};
+    let walk = plan.apply_with_subqueries(|node| {
+        Ok(match node {
+            Aggregate(_) | Filter(_) | Limit(_) | Projection(_) | Sort(_) | TableScan(_) => {
+                TreeNodeRecursion::Continue
+            }
+            _ => TreeNodeRecursion::Stop,
+        })
+    })?;
+    Ok(walk == TreeNodeRecursion::Continue)
 }
 
 fn undefined(kind: ErrorKind, what: &str, name: impl std::fmt::Display) -> DataFusionError {
@@ -215,7 +235,8 @@ impl OptimizerConfig for Planner<'_> {
     }
 
     fn options(&self) -> Arc<ConfigOptions> {
-        self.states.narrow.config_options().clone()
+        let states = self.states;
+        if self.one_pass.get() { &states.one_pass } else { states.narrow.config_options() }.clone()
     }
 
     fn function_registry(&self) -> Option<&dyn FunctionRegistry> {

@@ -1,7 +1,7 @@
 //! From a statement to a physical plan.
 //!
 //! 1. [`statement`] lets only read-only queries of bounded depth through.
-//! 2. [`logical`] resolves names, binds [`parameters`] and optimises, as of one snapshot.
+//! 2. [`logical`] resolves names, binds [`parameters`] and [`subqueries`], and optimises.
 //! 3. Each scan of a [`table`] turns its predicates into a [`filter`], and is routed.
 //! 4. The replicas' estimates give the plan's [`size`], which picks the [`states`] to plan it with.
 
@@ -14,5 +14,6 @@ pub(crate) mod parameters;
 pub(crate) mod size;
 pub(crate) mod statement;
 pub(crate) mod states;
+pub(crate) mod subqueries;
 pub(crate) mod table;
 mod tag_set;

@@ -6,10 +6,14 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
+use arrow::datatypes::SchemaRef;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
     Expr, ObjectName, Query, SetExpr, Statement, TableFactor, Visit, Visitor,
 };
 use trefoil_model::{Error, ErrorKind, Result};
+
+use crate::explain;
 
 /// The stack that a thread needs to plan and run the deepest query that is let through.
 pub const STACK_BYTES: usize = 16 << 20;
@@ -31,6 +35,13 @@ pub(crate) enum Wanted {
     Plan,
     /// `EXPLAIN ANALYZE`.
     Analysis,
+}
+
+impl Wanted {
+    /// The columns of the answer, for a query with this plan.
+    pub fn schema(self, plan: &LogicalPlan) -> SchemaRef {
+        if self == Self::Rows { plan.schema().inner().clone() } else { explain::schema() }
+    }
 }
 
 /// Checks a statement, and returns the query in it.

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
+use datafusion::common::config::ConfigOptions;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::planner::TypePlanner;
@@ -37,6 +38,8 @@ pub(crate) struct ZoneStates {
     pub wide: SessionState,
     /// Runs the plans of either.
     pub task: Arc<TaskContext>,
+    /// The options of `narrow`, but for a single pass of the optimiser.
+    pub one_pass: Arc<ConfigOptions>,
     pub type_planner: Option<Arc<dyn TypePlanner>>,
 }
 
@@ -63,7 +66,10 @@ impl States {
         let narrow = narrow.build();
         let wide = self.builder(zone, self.threads).build();
         let task = narrow.task_ctx();
-        let states = Arc::new(ZoneStates { zone: zone.into(), narrow, wide, task, type_planner });
+        let mut one_pass = narrow.config_options().clone();
+        Arc::make_mut(&mut one_pass).optimizer.max_passes = 1;
+        let states =
+            Arc::new(ZoneStates { zone: zone.into(), narrow, wide, task, one_pass, type_planner });
 
         let mut zones = self.zones.write();
         if zones.len() >= MAX_ZONES {

@@ -83,8 +83,10 @@ impl Queries {
 
 impl Running {
     pub fn note_plan(&self, snapshot: Option<Stamp>, routes: &[Arc<Route>]) {
-        let scans = routes.iter().map(|r| (r.entry.table.clone(), r.tally.clone())).collect();
-        self.update(|record| (record.snapshot, record.scans) = (snapshot, scans));
+        self.update(|record| {
+            record.snapshot = snapshot;
+            record.scans.extend(routes.iter().map(|r| (r.entry.table.clone(), r.tally.clone())));
+        });
     }
 
     pub fn note_rows(&self, rows: usize) {

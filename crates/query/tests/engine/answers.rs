@@ -14,6 +14,14 @@ use crate::cluster::{LAYOUTS, TestCluster, lines, on_layout};
 const QUERIES: &[&str] = &[
     "SELECT count(*), sum(value), min(time), max(site) FROM readings",
     "SELECT count(*), avg(value) FROM readings WHERE site = 'nowhere' AND site = 'elsewhere'",
+    "SELECT sensor, count(*) FROM readings WHERE site = 'nowhere' GROUP BY ROLLUP (sensor)",
+    "SELECT sensor, count(*) FROM readings WHERE site = 'nowhere' AND time < '2000-01-01'
+     GROUP BY ROLLUP (sensor)",
+    "SELECT (SELECT value FROM readings WHERE site = 'nowhere'), sum(value) / (SELECT count(*)
+     FROM readings WHERE value > (SELECT avg(value) FROM readings)) FROM readings",
+    "SELECT turbine, (SELECT max(value) FROM readings r WHERE r.turbine = t.turbine
+     AND value < (SELECT avg(value) FROM readings)) FROM (SELECT DISTINCT turbine FROM readings) t
+     GROUP BY turbine HAVING turbine < (SELECT 3) ORDER BY 1",
     "SELECT 1 FROM readings WHERE turbine = 3 AND sensor = 's1'",
     "SELECT * FROM readings WHERE value > 125 ORDER BY time, turbine, sensor",
     "SELECT date_bin('10 seconds', time) b, avg(value), count(value) FROM readings

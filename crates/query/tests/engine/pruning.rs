@@ -65,6 +65,16 @@ async fn predicates_become_filters_that_lose_no_row() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_scalar_subquery_prunes_as_a_literal_does() {
+    let cluster = TestCluster::with_readings(5).await;
+    let sql = "EXPLAIN SELECT * FROM readings WHERE time >= (SELECT max(time) FROM readings)";
+    let plan = cluster.rows(sql).await;
+    assert_eq!(said(&plan, "filter: "), ["none", "time >= '2030-01-01T00:09:59Z'"]);
+    let of_no_rows = "SELECT (SELECT turbine FROM readings WHERE site = 'nowhere')";
+    assert_eq!(cluster.rows(of_no_rows).await, ["null"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn parameters_prune_as_literals_do() {
     let cluster = TestCluster::with_readings(310).await;
     let sql = "EXPLAIN SELECT value FROM readings WHERE site = $1 AND time >= $2 LIMIT $3";

@@ -16,6 +16,7 @@ async fn each_mistake_has_its_kind_and_no_statement_reaches_a_file() {
         ("SELECT * FROM nothing", UndefinedTable),
         ("SELECT nothing FROM readings", UndefinedColumn),
         ("SELECT nothing(value) FROM readings", UndefinedFunction),
+        ("SELECT (SELECT turbine FROM readings)", BadData),
         ("SELECT 1 / 0", DivisionByZero),
         ("SELECT site::int FROM readings", InvalidText),
         ("SELECT * FROM readings WHERE time > 'soon'", InvalidText),
@@ -109,7 +110,7 @@ async fn the_cluster_describes_itself_even_without_a_majority() {
         ("SELECT state, count(*) FROM system.nodes GROUP BY 1 ORDER BY 1", &["down|1", "up|3"]),
         ("SELECT DISTINCT state FROM system.replicas WHERE node = 4", &["unreachable"]),
         ("SELECT table_name, shards, partitions FROM system.tables", &["readings|4|4"]),
-        (verdicts, &["not_compared|9", "ok|3"]),
+        (verdicts, &["not_compared|3", "ok|9"]),
     ] {
         assert_eq!(cluster.rows(sql).await, expected, "{sql}");
     }
