@@ -9,7 +9,7 @@ pub struct Options {
     pub block_rows: usize,
     /// A buffer of this size wants a flush. At twice this size it is full.
     pub buffer_bytes: usize,
-    /// The largest segment. A merge needs a little over twice this much memory while it runs.
+    /// The largest segment. A merge holds one in memory, and up to twice as much again to sort it.
     pub segment_bytes: usize,
 }
 

@@ -1,7 +1,7 @@
 //! That layouts are real: rows are stored in their order, and each suits its own queries.
 
 use rand::prelude::*;
-use trefoil_model::ColumnType::{Float64, Text, Timestamp};
+use trefoil_model::ColumnType::{Float64, Int32, Text, Timestamp};
 use trefoil_model::{Filter, TagSet, TimeRange};
 use trefoil_store::{Options, StoredRow, inspect};
 
@@ -42,6 +42,49 @@ fn a_copy_keeps_its_peers_order_until_merged_and_then_has_its_own() {
     assert_eq!(replica.stats().foreign_segments, replica.stats().segments);
     while replica.merge().unwrap() {}
     assert_stored_in(["c", "b", "time", "a"]);
+}
+
+/// A table of ten series, whose second layout is (tag, time).
+fn ten_series() -> Model {
+    Model::new(&table(&[("time", Timestamp), ("tag", Int32), ("value", Float64)], 2, &[]))
+}
+
+/// A row of each of the ten series in each of these seconds.
+fn readings(seconds: impl IntoIterator<Item = i64>, value: f64) -> Vec<Row> {
+    let row = |second: i64, tag: i64| {
+        vec![Cell::Integer(EPOCH + second * SECOND), Cell::Integer(tag), Cell::double(value)]
+    };
+    seconds.into_iter().flat_map(|second| (0..10).map(move |tag| row(second, tag))).collect()
+}
+
+#[test]
+fn replaced_rows_are_stored_beside_their_replacements() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), ten_series());
+    let replica = open(dir.path(), &model.table, 0, &Options::default()).unwrap();
+    model.write(1, &readings([0], 1.0));
+    model.write(1, &readings([0], 2.0));
+    model.catch_up(&replica);
+    replica.flush().unwrap();
+
+    let rows = inspect(dir.path(), usize::MAX).unwrap().remove(0).stored_rows;
+    assert!(rows.is_sorted_by_key(|row| row.cells[1].clone()), "{rows:?}");
+    assert_eq!(rows.iter().filter(|row| row.replaced_at == Some(model.stamp())).count(), 10);
+}
+
+#[test]
+fn corrections_do_not_drag_later_blocks_into_a_query_of_the_past() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), ten_series());
+    let options = Options { block_rows: 100, ..Options::default() };
+    let replica = open(dir.path(), &model.table, 1, &options).unwrap();
+    for round in 0..20 {
+        model.write(1, &readings(round * 100..(round + 1) * 100, 1.0));
+        model.write(1, &readings((round > 1).then_some(round), 2.0));
+        model.catch_up(&replica);
+        replica.flush().unwrap();
+    }
+    // The ten blocks of the first segment, and none of the 190 after it.
+    let time = TimeRange { first: EPOCH + 50 * SECOND, last: EPOCH + 60 * SECOND };
+    assert_eq!(replica.view().estimate(&Filter { time, ..Filter::default() }).blocks, 10);
 }
 
 /// Ten minutes of a small fleet, with gaps, clocks off the second, late batches and corrections.
@@ -110,9 +153,6 @@ fn each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout() {
             model.check(&replica.view(), model.stamp(), filter, &[0, 4, 6]);
             blocks[layout] = replica.view().estimate(filter).blocks;
         }
-        // Stragglers must not stretch every segment over all of time.
-        let instant = replica.view().estimate(&filters[0]);
-        assert!(instant.blocks * 2 < instant.total_blocks, "{instant:?}");
     }
     for (own, blocks) in blocks.iter().enumerate() {
         let mut others = (0..3).filter(|&other| other != own);
