@@ -4,7 +4,6 @@
 //! cargo run --release -p trefoil-store --example partition -- --help
 //! ```
 
-mod parquet;
 mod workload;
 
 use std::sync::Arc;
@@ -50,9 +49,6 @@ struct Arguments {
     /// Run each query this many times, and show the quickest
     #[arg(long, default_value_t = 5)]
     repeats: usize,
-    /// Measure the same rows, in the same order, as Parquet too
-    #[arg(long)]
-    parquet: bool,
 }
 
 fn main() -> Result<()> {
@@ -74,9 +70,6 @@ fn main() -> Result<()> {
         );
         for query in &workload.queries {
             measure(&replica.view(), query, arguments.repeats)?;
-        }
-        if arguments.parquet {
-            parquet::measure(&replica.view(), &workload, arguments.repeats)?;
         }
         resend(&replica, &workload)?;
         digests.push(replica.view().audit()?);
