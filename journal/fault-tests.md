@@ -25,3 +25,39 @@ answer says outright which writes it includes (`crates/faults/src/lanes.rs`):
 Nodes listen on 127.0.0.1 and advertise 127.0.0.2, where a proxy finds the caller through `/proc`.
 The server needed no change. The price is that a cut holds back bytes above TCP: the kernel still
 acknowledges them, so TCP's own timeouts and back-off are not tested. Only separate machines do that.
+
+## Can it fail?
+
+Bugs were planted in a scratch copy of the server at 1ad32df, one at a time. All runs are on three
+nodes, on a machine that was shared and overloaded. The same binary with no bug passed.
+
+| planted bug | run | result |
+| --- | --- | --- |
+| A partition's leader acknowledges once its own log is fsynced | default faults, seeds 1, 2, 3 | `LostWrite` in all three |
+| Queries skip the fence | default faults, seed 1 | `MissedWrite` before the first fault; also `TwoAnswers`, `NotACut`, `TooStale` |
+| A wiped node keeps its identity, and votes | `--faults wipe`, seed 1 | `MissedWrite`, `TwoAnswers`, `NotACut`, from the first wipe that was set as a trap |
+| A write of unknown outcome is reported as refused | default faults, seed 1 | `RefusedButVisible` |
+| The log does not recognise a retried write | default faults, seed 1 | **not caught** |
+
+Only the first row was run with today's default faults; the others were run before `black-hole`
+was added, and the fence and the wipe also before `flap` slowed its links.
+
+The first bug was the instructive one. With kills, pauses and clean cuts, one run caught it by a
+mere two writes, and the next run missed it. A leader checks that it has a majority just before it
+appends, so a clean cut has to fall into a very short gap. Slowing the link before the cut was my
+guess at a cure, and the run that missed it had that. What worked is `black-hole`: small messages
+pass and large ones do not, so the leader stays confirmed while its entries reach nobody, and is
+then killed. A plain wipe proved nothing either. It takes the trap: a third node that is behind, and
+the only other holder of the writes down.
+
+The last bug shows only if a first attempt lands after both its retry and a later correction. The
+checker knows that pattern (`CorrectionUndone`, in its unit tests), but no run has produced it.
+
+## What it found
+
+| server | run | finding |
+| --- | --- | --- |
+| 4e2f84c | `--faults roll-back` | Saved writes were lost for good, and digests differed. The node on its old disk and the one that was behind elected leaders. Nothing guarded against old disks yet. |
+| 4e2f84c | `--faults wipe` | No wrong answer, but the node never got its replicas or its vote back. Rebuilding did not exist yet. |
+| before 4e2f84c | `--faults fill-disk` | The node exited when its log could not be written. |
+| 4e2f84c | `bridge` | No violation, but when two of three nodes cannot reach each other, clients of the third stall for about 3 s. |

@@ -2,7 +2,7 @@
 //!
 //! `test` runs the Rust tests and then the tests in `tests/`, which drive real processes from
 //! Python. Whatever those need is installed under `target/`, and nothing anywhere else. It ends
-//! with a minute of `faults`, the fault test in `crates/faults`.
+//! with a short run of `faults`, the fault test in `crates/faults`.
 
 use std::env;
 use std::fs;

@@ -25,8 +25,8 @@ pub fn faults(history: &[Event]) -> impl Iterator<Item = &Fault> {
         .filter_map(|event| if let Event::Fault(fault) = event { Some(fault) } else { None })
 }
 
-/// For each fault, the longest gap that overlaps it, on the nodes that it spared if there are any.
-/// Then the longest of the whole run, on any node.
+/// For each fault, the longest gap that overlaps it, counted from its start, on the nodes that it
+/// spared if there are any. Then the longest of the whole run, on any node.
 pub fn measure(history: &[Event]) -> Vec<Stall> {
     let (mut last, mut gaps, mut nodes) = (HashMap::new(), Vec::new(), 0);
     for event in history {
@@ -42,19 +42,22 @@ pub fn measure(history: &[Event]) -> Vec<Stall> {
             gaps.push(Gap { role: call.role, node: call.node, from, to: call.end });
         }
     }
-    let stall = |during: String, counts: &dyn Fn(&Gap) -> bool| {
+    let stall = |during: String, since: Micros, counts: &dyn Fn(&Gap) -> bool| {
         let longest = |role| {
             let gaps = gaps.iter().filter(|gap| gap.role == role && counts(gap));
-            gaps.map(|gap| gap.to.saturating_sub(gap.from)).max().unwrap_or(0)
+            gaps.map(|gap| gap.to.saturating_sub(gap.from.max(since))).max().unwrap_or(0)
         };
         Stall { during, writes: longest(Role::Writer), reads: longest(Role::Watcher) }
     };
     let of_fault = |Fault { name, nodes: hit, start, end, .. }: &Fault| {
         let during = format!("{name} {hit:?} from {} to {}", seconds(*start), seconds(*end));
         let spared = |gap: &Gap| hit.len() == nodes || !hit.contains(&gap.node);
-        stall(during, &|gap| spared(gap) && gap.from < *end && gap.to > *start)
+        stall(during, *start, &|gap| spared(gap) && gap.from < *end && gap.to > *start)
     };
-    faults(history).map(of_fault).chain([stall("any node, whole run".into(), &|_| true)]).collect()
+    faults(history)
+        .map(of_fault)
+        .chain([stall("any node, whole run".into(), 0, &|_| true)])
+        .collect()
 }
 
 impl fmt::Display for Stall {
