@@ -17,7 +17,7 @@ mod wide;
 
 pub use digest::Digest;
 pub use moments::{Comoments, Divisor, Moments, Value};
-pub use order::{canonical, interpolate, rank, unrank};
+pub use order::{canonical, greatest_rank, interpolate, least_rank, rank, unrank};
 pub use sketch::Sketch;
 pub use sum::{Sum, quotient};
 pub use wide::Number;

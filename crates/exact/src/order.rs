@@ -1,5 +1,7 @@
 //! One order for doubles: minus infinity, the numbers, infinity, and then every NaN.
 
+use multiversion::multiversion;
+
 /// How many bit patterns are NaNs with the sign bit set.
 const NEGATIVE_NANS: i64 = (1 << 52) - 1;
 
@@ -22,6 +24,18 @@ pub fn rank(value: f64) -> i64 {
 #[inline]
 pub fn unrank(rank: i64) -> f64 {
     f64::from_bits(flip_negative(rank.wrapping_add(NEGATIVE_NANS)) as u64)
+}
+
+/// The least [`rank`] among the values, or `i64::MAX` if there are none.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub fn least_rank(values: &[f64]) -> i64 {
+    values.iter().fold(i64::MAX, |least, &value| least.min(rank(value)))
+}
+
+/// The greatest [`rank`] among the values, or `i64::MIN` if there are none.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub fn greatest_rank(values: &[f64]) -> i64 {
+    values.iter().fold(i64::MIN, |greatest, &value| greatest.max(rank(value)))
 }
 
 /// Converts between sign-and-magnitude order and two's complement order, in either direction.

@@ -12,13 +12,7 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 
 use super::fold::{Accumulators, Fold};
 use super::function::Definition;
-use super::keys::{Keys, with_keys};
-
-/// Whether something that compares so with the best so far takes its place.
-#[inline]
-fn wins<const GREATEST: bool>(ordering: Ordering) -> bool {
-    if GREATEST { ordering.is_gt() } else { ordering.is_lt() }
-}
+use super::keys::{Keys, wins, with_keys};
 
 /// `max(value)` or `min(value)`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -56,17 +50,8 @@ impl<K: Keys, const GREATEST: bool> Fold for Best<K, GREATEST> {
         }
     }
 
-    fn add_run(&self, best: &mut Self::State, column: &K::Column, mut run: Range<usize>) {
-        let start = best.take().or_else(|| run.next().map(|row| K::key(column, row)));
-        *best = start.map(|start| {
-            run.fold(start, |best, row| {
-                if wins::<GREATEST>(K::compare(column, row, &best)) {
-                    K::key(column, row)
-                } else {
-                    best
-                }
-            })
-        });
+    fn add_run(&self, best: &mut Self::State, column: &K::Column, run: Range<usize>) {
+        self.merge(best, &K::extreme::<GREATEST>(column, run));
     }
 
     fn merge(&self, best: &mut Self::State, other: &Self::State) {

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::fmt::Debug;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, new_null_array};
@@ -12,7 +13,7 @@ use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trefoil_exact::{rank, unrank};
+use trefoil_exact::{greatest_rank, least_rank, rank, unrank};
 
 /// Turns one type's values into keys and back. Equal keys are equal values, bit for bit.
 pub trait Keys: Debug + Send + Sync + 'static {
@@ -29,12 +30,33 @@ pub trait Keys: Debug + Send + Sync + 'static {
         Self::key(column, row).cmp(key)
     }
 
+    /// The greatest or the least key in a run of rows.
+    fn extreme<const GREATEST: bool>(
+        column: &Self::Column,
+        mut run: Range<usize>,
+    ) -> Option<Self::Key> {
+        let first = Self::key(column, run.next()?);
+        Some(run.fold(first, |best, row| {
+            if wins::<GREATEST>(Self::compare(column, row, &best)) {
+                Self::key(column, row)
+            } else {
+                best
+            }
+        }))
+    }
+
     fn values<'a>(&self, keys: impl Iterator<Item = Option<&'a Self::Key>>) -> Result<ArrayRef>;
 
     #[inline]
     fn heap_bytes(_key: &Self::Key) -> usize {
         0
     }
+}
+
+/// Whether something that compares so with the best so far takes its place.
+#[inline]
+pub fn wins<const GREATEST: bool>(ordering: Ordering) -> bool {
+    if GREATEST { ordering.is_gt() } else { ordering.is_lt() }
 }
 
 /// Evaluates `$body` with `$keys` bound to the quickest [`Keys`] for a type.
@@ -72,6 +94,12 @@ impl Keys for Floats {
     #[inline]
     fn key(column: &Self::Column, row: usize) -> i64 {
         rank(column[row])
+    }
+
+    fn extreme<const GREATEST: bool>(column: &Self::Column, run: Range<usize>) -> Option<i64> {
+        let values = &column[run];
+        (!values.is_empty())
+            .then(|| if GREATEST { greatest_rank(values) } else { least_rank(values) })
     }
 
     fn values<'a>(&self, keys: impl Iterator<Item = Option<&'a i64>>) -> Result<ArrayRef> {
