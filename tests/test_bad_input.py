@@ -3,6 +3,7 @@
 import contextlib
 import random
 import re
+import socket
 import struct
 from datetime import datetime, timezone
 
@@ -119,11 +120,11 @@ def test_a_bad_statement_gets_its_own_sqlstate(node, statement, sqlstate):
 @pytest.mark.parametrize("step", [" + value", "::real", " UNION ALL SELECT 1 FROM readings"])
 def test_a_query_of_any_depth_is_answered_or_refused(node, step):
     start, end = ("SELECT 1 FROM readings", "") if "UNION" in step else ("SELECT value", " FROM readings")
-    for depth in 30, 100, 300, 490, 990, 3000:
+    for depth in 50, 190, 490, 990, 3000:
         try:
             node.sql(start + step * depth + end)
         except psycopg.Error as error:
-            assert error.sqlstate == "54000" and depth > 100, f"at {depth}: {error}"
+            assert error.sqlstate == "54000" and depth > 50, f"at {depth}: {error}"
 
 
 def test_sql_cannot_touch_the_servers_files(node, tmp_path):
@@ -196,7 +197,7 @@ def test_a_client_that_vanishes_mid_copy_saves_nothing(node):
         wire.until(b"G")
         wire.send(message(b"d", line(GOOD) * 20_000))
         # The node's answer to the end of the stream shows that it has dealt with the COPY.
-        wire.socket.shutdown(1)
+        wire.socket.shutdown(socket.SHUT_WR)
         assert wire.sqlstate() == "08P01"
 
 

@@ -6,14 +6,13 @@ import random
 import struct
 import subprocess
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
 import pytest
-from psycopg.pq import TransactionStatus
+from psycopg.pq import DiagnosticField, TransactionStatus
 
 from harness import PATIENCE, flight, readings, wait_until
 from harness.wire import Wire, message, query
@@ -267,16 +266,16 @@ def test_discard_all_goes_back_to_the_connections_options(node):
 
 def is_running(node, sql):
     recent = node.sql("SELECT * FROM system.queries")
-    return any(row.state == "running" and sql in row.query for row in recent)
+    return any(row.state == "running" and sql in row.sql for row in recent)
 
 
 def test_a_cancel_request_stops_the_query(node, connection):
-    with ThreadPoolExecutor() as threads:
-        running = threads.submit(connection.execute, f"{ENDLESS} AS cancelled")
-        wait_until(lambda: is_running(node, "AS cancelled"), "the query runs")
-        connection.cancel_safe()
-        assert running.exception(PATIENCE).sqlstate == "57014"
+    connection.pgconn.send_query(f"{ENDLESS} AS cancelled".encode())
+    wait_until(lambda: is_running(node, "AS cancelled"), "the query runs")
+    connection.cancel_safe()
     wait_until(lambda: not is_running(node, "AS cancelled"), "the query has stopped")
+    [result] = iter(connection.pgconn.get_result, None)
+    assert result.error_field(DiagnosticField.SQLSTATE) == b"57014"
     assert connection.execute("SELECT 1").fetchone() == (1,)
 
 

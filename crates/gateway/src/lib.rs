@@ -1,6 +1,6 @@
 //! The client protocols: PostgreSQL, Flight SQL and HTTP.
 //!
-//! Each door only turns its protocol into calls on a [`Session`](trefoil_query::Session), so every
+//! Each door only turns its protocol into calls on a [`Session`], so every
 //! statement and every write follows the same rules whichever way it came in.
 
 mod flight;
@@ -13,11 +13,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::Engine;
 use trefoil_query::session::{BATCH_BYTES, Budget};
+use trefoil_query::{Engine, Session};
 
 /// The rows that all loads on a node may hold before they are saved.
 const LOAD_MEMORY: usize = 256 << 20;
+/// The long messages that all connections to a node may hold while they arrive.
+const MESSAGE_MEMORY: usize = 128 << 20;
+/// A message up to this long is not counted.
+const FREE_MESSAGE_BYTES: usize = 64 << 10;
 /// The longest message of either protocol: a whole batch, and room for what wraps it.
 const MAX_MESSAGE_BYTES: usize = BATCH_BYTES + (64 << 10);
 /// How long a client may be silent while the node holds part of a load or a message for it.
@@ -37,11 +41,26 @@ pub struct Listeners {
 
 /// Serves clients on the caller's runtime, until the future is dropped.
 pub async fn serve(engine: Arc<Engine>, listeners: Listeners) -> Result<()> {
-    let loads = Budget::new(LOAD_MEMORY);
+    let (loads, messages) = (Budget::new(LOAD_MEMORY), Budget::new(MESSAGE_MEMORY));
+    let shared = Shared { engine: engine.clone(), loads, messages };
     tokio::select! {
-        never = postgres::serve(engine.clone(), loads.clone(), asynchronous(listeners.postgres)?) => match never {},
-        ended = flight::serve(engine.clone(), loads, asynchronous(listeners.flight)?) => ended,
+        never = postgres::serve(shared.clone(), asynchronous(listeners.postgres)?) => match never {},
+        ended = flight::serve(shared, asynchronous(listeners.flight)?) => ended,
         ended = http::serve(engine, asynchronous(listeners.http)?) => ended,
+    }
+}
+
+/// What all the connections to a node share, whichever door they came through.
+#[derive(Clone)]
+struct Shared {
+    engine: Arc<Engine>,
+    loads: Budget,
+    messages: Budget,
+}
+
+impl Shared {
+    fn session(&self) -> Session {
+        Session::new(self.engine.clone(), self.loads.clone())
     }
 }
 

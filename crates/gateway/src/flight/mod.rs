@@ -3,6 +3,7 @@
 //! Each call is a connection of its own, with default settings.
 
 mod ipc;
+mod meter;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -24,31 +25,32 @@ use tonic::metadata::MetadataValue;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Code, Request, Response, Status};
+use tower::ServiceExt;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::session::{Budget, Outcome, Statement, literal};
-use trefoil_query::{Engine, Session};
+use trefoil_query::Session;
+use trefoil_query::session::{Outcome, Statement, literal};
 
-use crate::{MAX_MESSAGE_BYTES, message_too_large, supervise, unless_silent};
+use crate::{MAX_MESSAGE_BYTES, Shared, supervise, unless_silent};
 use ipc::{Decoded, Decoder};
 
-const MAX_CALLS_PER_CONNECTION: u32 = 1024;
-/// What a call, and a whole connection, may send before it is read.
-const CALL_WINDOW: u32 = 1 << 20;
-const CONNECTION_WINDOW: u32 = 32 << 20;
-const FRAME_BYTES: u32 = 256 << 10;
+const MAX_CALLS_PER_CONNECTION: u32 = 256;
+/// What a call may send before it is read.
+const CALL_WINDOW: u32 = 512 << 10;
+/// Calls that wait for memory must not use up the window of those that are about to free it.
+const CONNECTION_WINDOW: u32 = MAX_CALLS_PER_CONNECTION * CALL_WINDOW;
+const FRAME_BYTES: u32 = 128 << 10;
 /// How often a quiet connection is asked whether it is still there.
 const PING_INTERVAL: Duration = Duration::from_secs(5 * 60);
 /// How long the rest of a failed upload is listened to.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
 
-struct Door {
-    engine: Arc<Engine>,
-    loads: Budget,
-}
+struct Door(Shared);
 
-pub(crate) async fn serve(engine: Arc<Engine>, loads: Budget, listener: TcpListener) -> Result<()> {
-    let service = FlightServiceServer::new(Door { engine, loads })
-        .max_decoding_message_size(MAX_MESSAGE_BYTES);
+pub(crate) async fn serve(shared: Shared, listener: TcpListener) -> Result<()> {
+    let messages = shared.messages.clone();
+    let service = FlightServiceServer::new(Door(shared))
+        .max_decoding_message_size(MAX_MESSAGE_BYTES)
+        .map_request(move |request| meter::metered(request, messages.reservation()));
     Server::builder()
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
         .initial_stream_window_size(CALL_WINDOW)
@@ -65,7 +67,7 @@ impl Door {
         &self,
         work: impl AsyncFnOnce(&mut Session) -> Result<T>,
     ) -> Result<T, Status> {
-        let mut session = Session::new(self.engine.clone(), self.loads.clone());
+        let mut session = self.0.session();
         let outcome = supervise(work(&mut session), std::future::pending()).await;
         outcome.map_err(|error| status(&session.fail(error)))
     }
@@ -214,11 +216,12 @@ async fn update(session: &mut Session, statement: &Statement) -> Result<i64> {
     }
 }
 
+/// The error that ended an upload. Those of the [`meter`] come back to us by way of tonic.
 fn broken(status: Status) -> Error {
-    match status.code() {
-        Code::OutOfRange => message_too_large(),
-        _ => ErrorKind::Protocol.error(format!("the upload broke off: {}", status.message())),
-    }
+    let ours = std::error::Error::source(&status).and_then(|source| source.downcast_ref::<Error>());
+    let theirs =
+        || ErrorKind::Protocol.error(format!("the upload broke off: {}", status.message()));
+    ours.cloned().unwrap_or_else(theirs)
 }
 
 /// The SQLSTATE begins the message, since not every client shows metadata.
@@ -240,5 +243,6 @@ fn status(error: &Error) -> Status {
     let sqlstate = error.kind.sqlstate();
     let mut status = Status::new(code, format!("{sqlstate}: {error}. {}", error.advice()));
     status.metadata_mut().insert("sqlstate", MetadataValue::from_static(sqlstate));
+    status.set_source(Arc::new(error.clone()));
     status
 }

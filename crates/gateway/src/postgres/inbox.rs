@@ -10,11 +10,9 @@ use tokio::net::tcp::OwnedReadHalf;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::session::Reservation;
 
-use crate::{MAX_MESSAGE_BYTES, message_too_large, unless_silent};
+use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large, unless_silent};
 
 const MAX_STARTUP_BYTES: usize = 10_000;
-/// What a connection may hold without asking.
-const FREE_BYTES: usize = 64 << 10;
 const MIN_READ: usize = 8 << 10;
 const MAX_READ: usize = 1 << 20;
 /// The type of every message that a client may send after its greeting.
@@ -68,7 +66,7 @@ impl Inbox {
         let mut room = if length > MAX_MESSAGE_BYTES { Err(message_too_large()) } else { Ok(()) };
         while room.is_ok() && self.buffer.len() < end {
             unless_silent(self.read(end - self.buffer.len())).await??;
-            if self.buffer.len() > FREE_BYTES {
+            if self.buffer.len() > FREE_MESSAGE_BYTES {
                 room = self.memory.grow_to(self.buffer.len()).await;
             }
         }
@@ -78,7 +76,7 @@ impl Inbox {
             return Ok(Frame { tag, body: Err(error) });
         }
         let body = self.buffer.split_to(end).freeze().slice(5..);
-        if end > FREE_BYTES {
+        if end > FREE_MESSAGE_BYTES {
             self.let_go();
         }
         Ok(Frame { tag, body: Ok(body) })
@@ -86,7 +84,7 @@ impl Inbox {
 
     /// Resolves if the client hangs up. What it sends before that is kept for later.
     pub async fn hung_up(&mut self) -> Error {
-        while self.buffer.len() < FREE_BYTES {
+        while self.buffer.len() < FREE_MESSAGE_BYTES {
             if let Err(error) = self.read(MIN_READ).await {
                 return error;
             }
@@ -116,7 +114,7 @@ impl Inbox {
 
     async fn fill(&mut self, bytes: usize) -> Result<()> {
         while self.buffer.len() < bytes {
-            self.read(self.unwanted.min(FREE_BYTES)).await?;
+            self.read(self.unwanted.min(FREE_MESSAGE_BYTES)).await?;
         }
         Ok(())
     }

@@ -25,9 +25,8 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::Budget;
-use trefoil_query::{Engine, Session};
 
+use crate::Shared;
 use cancel::Registry;
 use connection::Connection;
 use inbox::Inbox;
@@ -38,20 +37,14 @@ const MAX_CONNECTIONS: usize = 5000;
 /// Further sockets, so that a full node can still say so, and take cancel requests.
 const MAX_GREETINGS: usize = 1000;
 const GREETING_TIME: Duration = Duration::from_secs(30);
-/// The long messages that all connections may hold at once.
-const MESSAGE_MEMORY: usize = 128 << 20;
 
-/// What the connections of one node share.
 struct Door {
-    engine: Arc<Engine>,
-    loads: Budget,
-    messages: Budget,
+    shared: Shared,
     registry: Registry,
 }
 
-pub(crate) async fn serve(engine: Arc<Engine>, loads: Budget, listener: TcpListener) -> Infallible {
-    let (messages, registry) = (Budget::new(MESSAGE_MEMORY), Registry::new(MAX_CONNECTIONS));
-    let door = Arc::new(Door { engine, loads, messages, registry });
+pub(crate) async fn serve(shared: Shared, listener: TcpListener) -> Infallible {
+    let door = Arc::new(Door { shared, registry: Registry::new(MAX_CONNECTIONS) });
     let mut sockets = JoinSet::new();
     loop {
         tokio::select! {
@@ -75,7 +68,7 @@ async fn attend(door: Arc<Door>, socket: TcpStream) {
         return;
     }
     let (reader, writer) = socket.into_split();
-    let mut inbox = Inbox::new(reader, door.messages.reservation());
+    let mut inbox = Inbox::new(reader, door.shared.messages.reservation());
     let mut outbox = Outbox::new(writer);
     if let Err(error) = converse(&door, &mut inbox, &mut outbox).await {
         tracing::debug!(%error, "a PostgreSQL connection ends");
@@ -94,7 +87,7 @@ async fn converse(door: &Door, inbox: &mut Inbox, outbox: &mut Outbox) -> Result
         }
         Greeting::Connect(settings) => {
             let registration = door.registry.register()?;
-            let mut session = Session::new(door.engine.clone(), door.loads.clone());
+            let mut session = door.shared.session();
             for (name, value) in settings {
                 session.configure(&name, &value).await?;
             }
