@@ -66,7 +66,7 @@ def test_one_bad_row_refuses_the_whole_statement(node, fault):
     bad, sqlstate, column = BAD_ROWS[fault]
     with node.connect() as connection:
         for cursor in psycopg.Cursor(connection), psycopg.ClientCursor(connection):
-            with refused(sqlstate, "" if sqlstate == "22P02" else f'row 2, column "{column}"'):
+            with refused(sqlstate, f'row 2, column "{column}"'):
                 cursor.execute(*readings.insert_statement([GOOD, bad]))
         with refused(sqlstate, f'line 2, column "{column}"'):
             copy_csv(connection, line(GOOD), line(bad), line(GOOD))

@@ -215,6 +215,12 @@ def test_psql_runs_several_statements_and_copies_csv(node, table):
     assert shown[-2:] == [f"{readings.START:%Y-%m-%d} 17:30:00+05:30|a,b|-1.5e-07", "Asia/Kolkata"]
 
 
+def test_a_copy_that_cannot_begin_fails_when_it_is_prepared(node):
+    with Wire(node) as wire:
+        wire.send(message(b"P", b"\0COPY nowhere FROM STDIN\0\0\0"), message(b"S"))
+        assert wire.tags() == b"EZ"
+
+
 def test_a_portal_gives_its_rows_a_few_at_a_time(node):
     execute = message(b"E", b"\0" + struct.pack("!I", 2))
     with Wire(node) as wire:

@@ -166,9 +166,6 @@ async fn ingest(
             _ => {}
         }
     }
-    // tonic ends the stream of a cancelled call just as it ends a complete one. The server drops a
-    // cancelled call when it next waits, so it must wait here, before anything is saved.
-    tokio::task::yield_now().await;
     match ingest {
         Some(ingest) => ingest.finish().await,
         None => Ok(0),

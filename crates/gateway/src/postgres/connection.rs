@@ -127,7 +127,9 @@ impl<'a> Connection<'a> {
                 }
                 let prepared = Prepared::new(&self.session, sql, &oids);
                 let prepared = supervise(prepared, self.session.time_out()).await?;
-                self.statements.insert(name, Arc::new(prepared), body.len())?;
+                let statement = prepared.statement.as_ref();
+                let bytes = statement.map_or(0, |it| it.footprint(sql.len())).max(body.len());
+                self.statements.insert(name, Arc::new(prepared), bytes)?;
                 self.outbox.send(ParseComplete::new());
             }
             Request::Bind(bind) => {

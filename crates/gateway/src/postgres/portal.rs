@@ -16,12 +16,15 @@ use super::request::{Bind, Formats};
 use super::results::{Cursor, check_width};
 use super::{parameter, types};
 
+#[derive(Default)]
 pub(super) struct Prepared {
     /// `None` if its text was empty.
     pub statement: Option<Statement>,
     pub signature: Signature,
     /// The parameters' types, as the client knows them.
     pub parameters: Vec<Type>,
+    /// The types that the client itself gave.
+    given: Vec<Option<Type>>,
 }
 
 impl Prepared {
@@ -33,13 +36,7 @@ impl Prepared {
                 ErrorKind::Syntax.error("a prepared statement cannot hold several statements")
             );
         }
-        let Some(statement) = statements.pop() else {
-            return Ok(Self {
-                statement: None,
-                signature: Signature::default(),
-                parameters: Vec::new(),
-            });
-        };
+        let Some(statement) = statements.pop() else { return Ok(Self::default()) };
 
         let given: Vec<_> =
             oids.iter().map(|&oid| Type::from_oid(oid).filter(|ty| *ty != Type::UNKNOWN)).collect();
@@ -51,7 +48,26 @@ impl Prepared {
             (_, inferred) => inferred.map_or(Type::TEXT, types::postgres),
         };
         let parameters = (0..given.len().max(signature.parameters.len())).map(parameter).collect();
-        Ok(Self { statement: Some(statement), signature, parameters })
+        Ok(Self { statement: Some(statement), signature, parameters, given })
+    }
+
+    fn decode(
+        &self,
+        at: usize,
+        bytes: Option<&[u8]>,
+        binary: bool,
+        zone: Tz,
+    ) -> Result<ScalarValue> {
+        let decoded = parameter::decode(&self.parameters[at], bytes, binary, zone);
+        let untyped = !binary && self.given.get(at).is_none_or(Option::is_none);
+        // Text that does not fit its column is left for the INSERT, which knows its row and column.
+        if decoded.is_err()
+            && untyped
+            && self.statement.as_ref().is_some_and(Statement::inserts_values)
+        {
+            return parameter::decode(&Type::TEXT, bytes, binary, zone);
+        }
+        decoded
     }
 }
 
@@ -81,20 +97,17 @@ impl Portal {
         if let Some(schema) = &prepared.signature.schema {
             bind.result_formats.check_count(schema.fields().len())?;
         }
-        let decode = |(at, (ty, bytes)): (usize, (&Type, &Option<&[u8]>))| {
-            parameter::decode(ty, *bytes, bind.parameter_formats.is_binary(at), zone)
-                .map_err(|error| error.context(format_args!("parameter ${}", at + 1)))
+        let decode = |at: usize| {
+            let value = prepared.decode(
+                at,
+                bind.parameters[at],
+                bind.parameter_formats.is_binary(at),
+                zone,
+            );
+            value.map_err(|error| error.context(format_args!("parameter ${}", at + 1)))
         };
         let bytes = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
-        let values = off_the_reactor(bytes, || {
-            prepared
-                .parameters
-                .iter()
-                .zip(&bind.parameters)
-                .enumerate()
-                .map(decode)
-                .collect::<Result<_>>()
-        })?;
+        let values = off_the_reactor(bytes, || (0..given).map(decode).collect::<Result<_>>())?;
         Ok(Self { prepared, formats: bind.result_formats, stage: Stage::Bound(values) })
     }
 }
@@ -104,13 +117,12 @@ pub(super) struct Named<T> {
     noun: &'static str,
     missing: ErrorKind,
     capacity: usize,
-    /// Each with the length of the message that made it.
+    /// Each with about the memory that it takes.
     entries: HashMap<String, (T, usize)>,
     bytes: usize,
 }
 
 impl<T> Named<T> {
-    /// The messages behind all the entries may be this long together.
     const MAX_BYTES: usize = 2 * crate::MAX_MESSAGE_BYTES;
 
     pub fn new(noun: &'static str, missing: ErrorKind, capacity: usize) -> Self {

@@ -158,6 +158,12 @@ impl Session {
             Command::InsertValues(target, values) => {
                 (insert::parameter_types(engine, settings, target, values, declared).await?, None)
             }
+            // Some drivers lose their place in the protocol if a COPY fails only when it is executed.
+            Command::CopyIn(target, _) => {
+                self.check_writable()?;
+                write::check_target(&engine.cluster().snapshot(None).await?, target)?;
+                (as_declared(), None)
+            }
             Command::Show(name) => (as_declared(), Some(self.show(name.as_deref())?.schema)),
             _ => (as_declared(), None),
         };

@@ -68,6 +68,21 @@ impl Statement {
         matches!(*self.0, Command::Query(_) | Command::CopyOut(..) | Command::Show(_))
     }
 
+    /// Whether it is `INSERT ... VALUES`, which reads a text parameter as its column's type.
+    pub fn inserts_values(&self) -> bool {
+        matches!(*self.0, Command::InsertValues(..))
+    }
+
+    /// About the memory that it takes, if its text had this many bytes.
+    pub fn footprint(&self, text_bytes: usize) -> usize {
+        match *self.0 {
+            Command::Query(_) | Command::InsertQuery(..) | Command::CopyOut(..) => {
+                text_bytes * query::TREE_BYTES_PER_BYTE
+            }
+            _ => text_bytes,
+        }
+    }
+
     /// Whether its only effect is on the connection's later statements.
     pub fn is_about_the_connection(&self) -> bool {
         use Command::*;

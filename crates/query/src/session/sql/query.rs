@@ -11,7 +11,8 @@ use trefoil_model::{Error, ErrorKind, Result};
 
 use super::lexer::{Lexer, Token};
 
-/// A syntax tree takes over a hundred times the memory of its text.
+/// About how much larger a syntax tree is than its text.
+pub(super) const TREE_BYTES_PER_BYTE: usize = 100;
 const MAX_QUERY_BYTES: usize = 1 << 20;
 const MAX_DEPTH: usize = 1000;
 const MAX_NESTING: usize = 100;

@@ -5,7 +5,7 @@ use trefoil_model::{Error, ErrorKind, Result};
 use super::binary::BinaryReader;
 use super::builder::RowsBuilder;
 use super::delimited::DelimitedReader;
-use super::{BATCH_BYTES, Load, Numbering, target_columns};
+use super::{BATCH_BYTES, Load, Numbering, copied_columns};
 use crate::session::off_the_reactor;
 use crate::session::sql::CopyFormat;
 
@@ -105,8 +105,7 @@ impl CopyIn {
         names: &[String],
         format: &CopyFormat,
     ) -> Result<Self> {
-        let width = if names.is_empty() { load.table.columns.len() } else { names.len() };
-        let columns = target_columns(&load.table, names, width)?;
+        let columns = copied_columns(&load.table, names)?;
         let builder = RowsBuilder::new(load.table.clone(), &columns, load.zone);
         let decoder = Decoder::new(format, builder)?;
         load.numbering = decoder.numbering;

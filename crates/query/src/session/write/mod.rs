@@ -29,6 +29,7 @@ pub use copy::CopyIn;
 pub use ingest::Ingest;
 pub use memory::{Budget, Reservation};
 
+use super::sql::Target;
 use crate::{Cluster, Snapshot};
 
 /// Input beyond this many bytes is saved in batches of this size.
@@ -201,6 +202,16 @@ pub(super) fn find_table(snapshot: &Snapshot, name: &str) -> Result<(TableId, Ar
         Some(entry) => Ok((entry.id, entry.table.clone())),
         None => Err(ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"))),
     }
+}
+
+/// Checks that whole rows can be copied to `target`.
+pub(super) fn check_target(snapshot: &Snapshot, target: &Target) -> Result<()> {
+    copied_columns(&find_table(snapshot, &target.table)?.1, &target.columns).map(drop)
+}
+
+/// The columns that a `COPY` fills: those that it names, or else all.
+fn copied_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
+    target_columns(table, names, if names.is_empty() { table.columns.len() } else { names.len() })
 }
 
 /// The table's columns that a statement's fields go to. Without `names` they are the first `width`.
