@@ -22,12 +22,16 @@ use tokio::sync::watch;
 
 pub const ADVERTISED: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
+const PACKET_BYTES: usize = 1400;
+
 /// From one node to another.
 pub type Link = (usize, usize);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Condition {
     Cut,
+    /// A connection is cut as soon as it carries more than fits in one packet.
+    Narrow,
     /// Each read from the sender waits this long.
     Slow(Duration),
     /// Connections that hold bytes back close instead of delivering them.
@@ -92,13 +96,17 @@ impl Network {
         loop {
             // The news that the sender has gone is held back like anything else.
             let length = from.read(&mut buffer).await.unwrap_or(0);
-            let open = links.wait_for(|links| links.get(&link) != Some(&Condition::Cut));
-            let condition = open.await.ok()?.get(&link).copied();
-            match condition {
-                _ if length == 0 => return None,
-                Some(Condition::Broken) => return None,
-                Some(Condition::Slow(delay)) => tokio::time::sleep(delay).await,
-                _ => {}
+            let condition = links.borrow().get(&link).copied();
+            if let Some(Condition::Slow(delay)) = condition {
+                tokio::time::sleep(delay).await;
+            }
+            let open = links.wait_for(|links| match links.get(&link) {
+                Some(Condition::Cut) => false,
+                Some(Condition::Narrow) => length <= PACKET_BYTES,
+                _ => true,
+            });
+            if open.await.ok()?.get(&link) == Some(&Condition::Broken) || length == 0 {
+                return None;
             }
             to.write_all(&buffer[..length]).await.ok()?;
         }
