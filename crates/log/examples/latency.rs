@@ -78,8 +78,13 @@ async fn main() {
     let (dir, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
     let founders = [1, 2, 3].map(|node| MemberId { node: NodeId(node), incarnation: 0 });
     let open = |me: &MemberId| {
-        Log::open(&dir.path().join(me.to_string()), *me, Options::default(), network.clone())
-            .unwrap()
+        Log::open(
+            &dir.path().join(me.to_string()),
+            *me,
+            Options { new_disk: true, ..Options::default() },
+            network.clone(),
+        )
+        .unwrap()
     };
     let logs = network.0.get_or_init(|| founders.iter().map(open).collect());
 

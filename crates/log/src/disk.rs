@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{LogPosition, PartitionId, Result};
 
 use crate::cache::weight;
+use crate::doubt::Reboots;
 use crate::membership::Membership;
 
 /// A term, and whom the member has voted for in it.
@@ -27,6 +28,10 @@ pub(crate) struct Record {
     pub membership: Membership,
     /// Entries up to `base` were skipped, and nobody has said yet how they left the membership.
     pub membership_in_doubt: bool,
+    /// It joined after the founding, and has yet to catch up from a leader.
+    pub is_newcomer: bool,
+    /// The node's count of reboots when the member was last shown to have forgotten nothing.
+    pub cleared: u64,
 }
 
 /// One group's share of a batch.
@@ -46,6 +51,16 @@ pub(crate) struct Update {
 pub(crate) struct Batch {
     pub updates: Vec<Update>,
     pub removals: Vec<PartitionId>,
+    pub reboots: Option<Reboots>,
+}
+
+impl Batch {
+    /// About how much of the disk it takes.
+    pub fn bytes(&self) -> u64 {
+        let bytes =
+            |it: &Update| size_of::<Update>() + it.entries.iter().map(weight).sum::<usize>();
+        self.updates.iter().map(bytes).sum::<usize>() as u64
+    }
 }
 
 /// Reads what batches have written. Any thread may, while another writes.

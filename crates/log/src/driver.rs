@@ -11,16 +11,20 @@ use raft::eraftpb::Entry;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::{oneshot, watch};
-use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, MemberId, PartitionId, Result, Term};
+use trefoil_model::{
+    Error, ErrorKind, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term,
+};
 
 use crate::cache::{Cache, weight};
 use crate::disk::{Batch, Disk};
+use crate::doubt::Reboots;
+use crate::health::Health;
 use crate::lead::Request;
 use crate::member::{APPEND_BYTES, Context, Member};
 use crate::membership::raft_id;
 use crate::packet::{Outbox, Packet};
 use crate::storage::Storage;
-use crate::{Failure, GroupSpec, Options, Status};
+use crate::{Failure, GroupSpec, Options, Roster, Status};
 
 pub(crate) enum Input {
     Tick,
@@ -28,7 +32,15 @@ pub(crate) enum Input {
     Start(GroupSpec, oneshot::Sender<Result<Running>>),
     Remove(PartitionId, oneshot::Sender<Result<()>>),
     Request(PartitionId, Term, Request),
-    AddVoter(PartitionId, Term, MemberId),
+    Steer(PartitionId, Term, Roster),
+    Prefer(PartitionId, Option<NodeId>),
+    Rest(PartitionId, bool),
+    Wake(PartitionId),
+    ForceAlone(PartitionId, u64, oneshot::Sender<Result<()>>),
+    BoundDoubt(PartitionId),
+    Abdicate(oneshot::Sender<()>),
+    /// Whether the disk is full.
+    Full(bool),
     Release(PartitionId, LogIndex),
     Restore(PartitionId, LogPosition, oneshot::Sender<Result<()>>),
     /// The batch that was last given out is durable.
@@ -80,11 +92,19 @@ pub(crate) struct Driver {
     stopped: BTreeMap<PartitionId, Error>,
     /// In the order asked, so the first are those of the batch being written.
     removals: VecDeque<(PartitionId, oneshot::Sender<Result<()>>)>,
+    /// Who waits for the next batch to be saved, and who for the one being written.
+    awaiting_next: Vec<oneshot::Sender<Result<()>>>,
+    awaiting_current: Vec<oneshot::Sender<Result<()>>>,
+    awaiting_abdication: Vec<oneshot::Sender<()>>,
+    /// The groups that tick.
+    awake: BTreeSet<PartitionId>,
     touched: BTreeSet<PartitionId>,
     /// The groups with changes for the next batch, and the bytes offered to them since the last.
     unsaved: BTreeSet<PartitionId>,
     unsaved_bytes: usize,
-    is_writing: bool,
+    unsaved_reboots: Option<Reboots>,
+    /// Why the disk can no longer be trusted.
+    failure: Option<Error>,
     reads: Vec<Read>,
     /// The last index and the bytes of each saved run of entries that is cached, oldest first.
     cached: VecDeque<(PartitionId, u64, usize)>,
@@ -96,18 +116,23 @@ fn removed() -> Error {
 }
 
 impl Driver {
-    pub fn new(me: MemberId, options: Options, seed: u64) -> Self {
+    pub fn new(me: MemberId, options: Options, reboots: Reboots, seed: u64) -> Self {
         let (rng, outbox) = (SmallRng::seed_from_u64(seed), Outbox::default());
         Self {
-            context: Context { me, options, rng, outbox },
+            context: Context { me, options, rng, outbox, reboots, health: Health::default() },
             members: BTreeMap::new(),
             loading: BTreeMap::new(),
             stopped: BTreeMap::new(),
             removals: VecDeque::new(),
+            awaiting_next: Vec::new(),
+            awaiting_current: Vec::new(),
+            awaiting_abdication: Vec::new(),
+            awake: BTreeSet::new(),
             touched: BTreeSet::new(),
             unsaved: BTreeSet::new(),
             unsaved_bytes: 0,
-            is_writing: false,
+            unsaved_reboots: None,
+            failure: None,
             reads: Vec::new(),
             cached: VecDeque::new(),
             cached_bytes: 0,
@@ -117,33 +142,55 @@ impl Driver {
     pub fn handle(&mut self, input: Input) {
         match input {
             Input::Tick => {
-                self.members.values_mut().for_each(|member| member.tick(&mut self.context));
-                self.touched = self.members.keys().copied().collect();
+                self.context.health.tick();
+                for group in std::mem::take(&mut self.awake) {
+                    self.with(group, Member::tick);
+                }
             }
             Input::Packet(packet) => self.receive(packet),
             Input::Start(spec, reply) => self.start(spec, reply),
             Input::Loaded(spec, storage) => self.loaded(&spec, storage),
             Input::Remove(group, reply) => self.remove(group, reply),
             Input::Request(group, term, request) => self.request(group, term, request),
-            Input::AddVoter(group, term, voter) => {
-                self.with(group, |member| member.add_voter(term, voter));
+            Input::Steer(group, term, roster) => self.with(group, |it, _| it.steer(term, roster)),
+            Input::Prefer(group, leader) => self.with(group, |it, _| it.prefer(leader)),
+            Input::Rest(group, is_resting) => self.with(group, |it, _| it.rest(is_resting)),
+            Input::Wake(group) => self.with(group, Member::rouse),
+            Input::ForceAlone(group, epoch, reply) => match self.force_alone(group, epoch) {
+                Ok(()) => self.awaiting_next.push(reply),
+                Err(error) => _ = reply.send(Err(error)),
+            },
+            Input::BoundDoubt(last) => self.bound_doubt(last),
+            Input::Abdicate(reply) => {
+                self.context.health.is_abdicating = true;
+                self.touched.extend(&self.awake);
+                self.awaiting_abdication.push(reply);
             }
-            Input::Release(group, index) => self.with(group, |member| member.release(index)),
+            Input::Full(is_full) => {
+                tracing::warn!(
+                    "the log's disk {}",
+                    if is_full { "is full" } else { "has room again" }
+                );
+                self.context.health.full = is_full.then_some(0);
+            }
+            Input::Release(group, index) => {
+                self.with(group, |it, context| it.release(index, context))
+            }
             Input::Restore(group, position, reply) => {
                 let _ = reply.send(self.restore(group, position));
             }
             Input::Saved(batch) => self.saved(batch),
             Input::Fetched(group, Ok(entries)) => {
-                self.with(group, |member| member.fetched(entries))
+                self.with(group, |member, _| member.fetched(entries))
             }
             Input::Fetched(group, Err(error)) => self.stop_group(group, error),
         }
     }
 
     /// Acts on a group's member, if it runs.
-    fn with(&mut self, group: PartitionId, act: impl FnOnce(&mut Member)) {
+    fn with(&mut self, group: PartitionId, act: impl FnOnce(&mut Member, &mut Context)) {
         if let Some(member) = self.members.get_mut(&group) {
-            act(member);
+            act(member, &mut self.context);
             self.touched.insert(group);
         }
     }
@@ -179,7 +226,7 @@ impl Driver {
         }
         self.touched.insert(group);
         match self.members.get_mut(&group) {
-            Some(member) => member.request(term, request),
+            Some(member) => member.request(term, request, &mut self.context),
             None => request.refuse(Failure::NotLeader),
         }
     }
@@ -202,6 +249,7 @@ impl Driver {
     fn loaded(&mut self, spec: &GroupSpec, storage: Result<Box<Storage>>) {
         let Some(reply) = self.loading.remove(&spec.id).flatten() else { return };
         let started = storage.and_then(|storage| Member::start(spec, *storage, &mut self.context));
+        let started = started.inspect_err(|error| self.distrust_disk(spec.id, error));
         let _ = reply.send(started.and_then(|member| {
             self.members.insert(spec.id, member);
             self.finish_group(spec.id)?;
@@ -223,6 +271,33 @@ impl Driver {
         self.finish_group(group)
     }
 
+    fn force_alone(&mut self, group: PartitionId, epoch: u64) -> Result<()> {
+        let member = self.members.get_mut(&group).ok_or_else(removed)?;
+        tracing::warn!(%group, "forced to carry on alone");
+        member.force_alone(epoch, &self.context)?;
+        self.finish_group(group)
+    }
+
+    /// A later call may name groups that are younger than the reboot too, so the lowest bound holds.
+    fn bound_doubt(&mut self, last: PartitionId) {
+        let reboots = &mut self.context.reboots;
+        if reboots.bound.is_none_or(|bound| last < bound) {
+            reboots.bound = Some(last);
+            self.unsaved_reboots = Some(*reboots);
+            for (group, member) in self.members.range_mut(last..) {
+                member.reconsider(&self.context);
+                self.touched.insert(*group);
+            }
+        }
+    }
+
+    /// All groups share the disk, so what one of them finds out about it ends them all.
+    fn distrust_disk(&mut self, group: PartitionId, why: &Error) {
+        if matches!(why.kind, ErrorKind::Corrupt | ErrorKind::StaleDisk) {
+            self.failure.get_or_insert_with(|| why.clone().context(group.describe()));
+        }
+    }
+
     fn remove(&mut self, group: PartitionId, reply: oneshot::Sender<Result<()>>) {
         if let Some(member) = self.members.remove(&group) {
             member.stop(removed());
@@ -238,14 +313,16 @@ impl Driver {
         if let Some(member) = self.members.remove(&group) {
             tracing::error!(%group, "a group has stopped: {why}");
             member.stop(why.clone());
+            self.distrust_disk(group, &why);
             self.stopped.insert(group, why);
         }
     }
 
     fn saved(&mut self, batch: Batch) {
-        self.is_writing = false;
+        self.context.health.writing = None;
+        self.awaiting_current.drain(..).for_each(|reply| _ = reply.send(Ok(())));
         for update in batch.updates {
-            self.with(update.group, |member| member.saved(&update));
+            self.with(update.group, |member, _| member.saved(&update));
             if let Some(last) = update.entries.last() {
                 let bytes = update.entries.iter().map(weight).sum();
                 self.cached.push_back((update.group, last.index, bytes));
@@ -269,20 +346,33 @@ impl Driver {
         if member.has_update() {
             self.unsaved.insert(group);
         }
+        if member.is_asleep() {
+            self.awake.remove(&group);
+        } else {
+            self.awake.insert(group);
+        }
         self.reads.extend(member.take_fetch().map(|(from, to)| Read::Fetch { group, from, to }));
         outcome.inspect_err(|error| self.stop_group(group, error.clone()))
     }
 
-    pub fn finish_round(&mut self) -> Output {
+    /// After an error the driver must be stopped.
+    pub fn finish_round(&mut self) -> Result<Output> {
         for group in std::mem::take(&mut self.touched) {
             // A group that fails says so in its status, and the others carry on.
             let _ = self.finish_group(group);
         }
-        Output {
-            packets: self.context.outbox.take_packets(self.context.me),
-            batch: if self.is_writing { None } else { self.take_batch() },
-            reads: std::mem::take(&mut self.reads),
+        if let Some(failure) = self.failure.take() {
+            return Err(failure);
         }
+        let has_heir = |group| self.members.get(group).is_some_and(Member::has_heir);
+        if !self.awaiting_abdication.is_empty() && !self.awake.iter().any(has_heir) {
+            self.awaiting_abdication.drain(..).for_each(|reply| _ = reply.send(()));
+        }
+        Ok(Output {
+            packets: self.context.outbox.take_packets(self.context.me),
+            batch: if self.context.health.writing.is_some() { None } else { self.take_batch() },
+            reads: std::mem::take(&mut self.reads),
+        })
     }
 
     fn take_batch(&mut self) -> Option<Batch> {
@@ -292,8 +382,13 @@ impl Driver {
             .collect();
         let removals: Vec<_> = self.removals.iter().map(|(group, _)| *group).collect();
         self.unsaved_bytes = 0;
-        self.is_writing = !updates.is_empty() || !removals.is_empty();
-        self.is_writing.then_some(Batch { updates, removals })
+        let reboots = self.unsaved_reboots.take();
+        if updates.is_empty() && removals.is_empty() && reboots.is_none() {
+            return None;
+        }
+        self.context.health.writing = Some(0);
+        self.awaiting_current = std::mem::take(&mut self.awaiting_next);
+        Some(Batch { updates, removals, reboots })
     }
 
     /// Stops every group, and answers everyone who waits.

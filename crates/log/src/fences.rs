@@ -36,6 +36,10 @@ impl Fences {
         self.ask = true;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// Has the question put again, in case it or its answers were lost.
     pub fn repeat(&mut self) {
         self.ask |= !self.waiting.is_empty();

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use tokio::sync::{oneshot, watch};
-use trefoil_model::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term};
+use trefoil_model::{
+    ErrorKind, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term,
+};
 
 use crate::budget::{Budget, Permit, Reply};
 use crate::cache::Cache;
@@ -141,6 +143,9 @@ impl Group {
         if let Some(why) = &self.status.borrow().stopped {
             return Err(why.clone());
         }
+        if let Some(damage) = entries.as_ref().err().filter(|it| it.kind == ErrorKind::Corrupt) {
+            self.inbox.fail(damage.clone());
+        }
         let entry = |entry: raft::eraftpb::Entry| Entry {
             position: LogPosition { index: LogIndex(entry.index), term: Term(entry.term) },
             data: entry.data,
@@ -157,35 +162,43 @@ impl Group {
     /// Says that the state machine has durably installed a checkpoint. Once this resolves, the log
     /// carries on after `position`, or else the status asks for a later checkpoint.
     pub async fn restore(&self, position: LogPosition) -> Result<()> {
-        let (reply, outcome) = oneshot::channel();
-        self.send(Input::Restore(self.id, position, reply), None);
-        outcome.await.map_err(|_| self.status.borrow().stopped.clone().unwrap_or_else(closed))?
+        self.ask(|reply| Input::Restore(self.id, position, reply)).await
     }
 
     /// Has the leader in `term` move the group towards `roster`, one safe change at a time. Does
     /// nothing elsewhere, and is forgotten when the term ends, so repeat it until the status shows
     /// the result. A member may delete its log once it is neither a voter nor a learner there.
     pub fn steer(&self, term: Term, roster: Roster) {
-        for voter in roster.voters {
-            self.hint(Input::AddVoter(self.id, term, voter));
-        }
+        self.hint(Input::Steer(self.id, term, roster));
     }
 
     /// Changes the preferred leader.
-    pub fn prefer(&self, _leader: Option<NodeId>) {}
+    pub fn prefer(&self, leader: Option<NodeId>) {
+        self.send(Input::Prefer(self.id, leader), None);
+    }
 
     /// Says whether the group expects no more entries, and the state machine has applied them all.
     /// A resting group stops ticking and sending whenever it is idle and its members are level.
-    pub fn rest(&self, _is_resting: bool) {}
+    pub fn rest(&self, is_resting: bool) {
+        self.send(Input::Rest(self.id, is_resting), None);
+    }
 
     /// Has a sleeping group check on its leader, and elect another if that one is gone.
-    pub fn wake(&self) {}
+    pub fn wake(&self) {
+        self.hint(Input::Wake(self.id));
+    }
 
     /// Makes this member the only voter, durably, with its whole log and a term far above the old.
     /// Whatever only other members held is lost, so this is for an operator who knows that a
     /// majority is gone for good, and for the survivor with the most advanced [`Status::last`].
-    pub async fn force_alone(&self, _epoch: u64) -> Result<()> {
-        Err(closed())
+    pub async fn force_alone(&self, epoch: u64) -> Result<()> {
+        self.ask(|reply| Input::ForceAlone(self.id, epoch, reply)).await
+    }
+
+    async fn ask(&self, input: impl FnOnce(oneshot::Sender<Result<()>>) -> Input) -> Result<()> {
+        let (reply, outcome) = oneshot::channel();
+        self.send(input(reply), None);
+        outcome.await.map_err(|_| self.status.borrow().stopped.clone().unwrap_or_else(closed))?
     }
 
     /// Sends what will be said again, and so can be dropped when the inbox is full.

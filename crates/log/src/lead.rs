@@ -1,24 +1,22 @@
-//! One term as leader: the callers who wait on it, and what it knows of its followers.
+//! One term as leader: the callers who wait on it, the roster it steers to, and whom it yields to.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
-use raft::eraftpb::{Entry, Message, MessageType};
-use raft::{ProgressState, Raft, StateRole};
+use raft::eraftpb::Entry;
+use raft::{Raft, StateRole};
 use trefoil_model::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Term};
 
 use crate::budget::Reply;
-use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::fences::Fences;
-use crate::gate::is_acknowledgement;
-use crate::handover::Handover;
-use crate::membership::raft_id;
+use crate::followers::{Floor, Followers, matched};
+use crate::handover::{Handover, Urge};
+use crate::health::Condition;
+use crate::membership::{member_id, raft_id};
 use crate::packet::{Note, Outbox};
+use crate::steering::{Presence, Step};
 use crate::storage::Storage;
-use crate::{Failure, Options};
-
-/// What a slow network still carries between two heartbeats.
-const BYTES_PER_HEARTBEAT: usize = 4 << 20;
+use crate::{Failure, Options, Roster};
 
 /// What only a leader can do.
 pub(crate) enum Request {
@@ -41,35 +39,36 @@ struct Proposal {
     reply: Reply<LogIndex>,
 }
 
-/// Times, in the leader's ticks.
-#[derive(Default)]
-struct Follower {
-    heard: usize,
-    /// Until when the last probe may still be on its way.
-    probing_until: usize,
-}
-
 pub(crate) struct Lead {
     group: PartitionId,
     term: u64,
-    preferred: Option<NodeId>,
-    ticks: usize,
+    pub preferred: Option<NodeId>,
+    /// This member's own.
+    pub condition: Condition,
     proposals: VecDeque<Proposal>,
     uncommitted_bytes: usize,
     uncommitted_limit: usize,
     pub fences: Fences,
+    pub followers: Followers,
     handover: Handover,
-    /// Proposals that wait for the outcome of a handover, and the fences that came after them.
+    /// Proposals that wait for a handover or a change of voters, and the fences that came after them.
     held: Vec<Request>,
-    /// Members that it has been asked to make voters.
-    newcomers: BTreeSet<MemberId>,
-    /// Those that have been heard from.
-    followers: BTreeMap<u64, Follower>,
+    roster: Option<Roster>,
+    /// The last entry that changes the voters. No proposal follows it until it is in effect, so that
+    /// whoever holds a proposal knows which voters committed it, and can say so in a survey.
+    voters_change_at: u64,
     /// The commit index that the followers have been told.
     announced: u64,
-    /// The commit index of half an election timeout to a whole one ago, and the next such mark.
-    marks: [u64; 2],
     has_news: bool,
+}
+
+fn voters(raft: &Raft<Storage>) -> impl Iterator<Item = u64> + Clone {
+    raft.store().record().membership.voters.iter().copied().map(raft_id)
+}
+
+fn peers(raft: &Raft<Storage>) -> impl Iterator<Item = u64> {
+    let members = raft.store().record().membership.members();
+    members.copied().map(raft_id).filter(|peer| *peer != raft.id)
 }
 
 impl Lead {
@@ -83,17 +82,17 @@ impl Lead {
             group,
             term: raft.term,
             preferred,
-            ticks: 0,
+            condition: Condition::default(),
             proposals: VecDeque::new(),
             uncommitted_bytes: 0,
             uncommitted_limit: options.uncommitted_bytes,
             fences: Fences::default(),
+            followers: Followers::new(raft),
             handover: Handover::default(),
             held: Vec::new(),
-            newcomers: BTreeSet::new(),
-            followers: BTreeMap::new(),
+            roster: None,
+            voters_change_at: 0,
             announced: raft.raft_log.committed,
-            marks: [raft.raft_log.last_index(); 2],
             has_news: false,
         }
     }
@@ -108,10 +107,20 @@ impl Lead {
         self.is_current(raft) && raft.commit_to_current_term()
     }
 
+    fn holds_proposals(&self, raft: &Raft<Storage>) -> bool {
+        self.handover.holds_proposals() || raft.raft_log.applied < self.voters_change_at
+    }
+
+    fn has_room(&self, raft: &Raft<Storage>) -> bool {
+        let with_room = voters(raft).filter(|voter| !self.followers.condition(*voter).is_full);
+        !self.condition.is_full && with_room.count() > voters(raft).count() / 2
+    }
+
     pub fn request(&mut self, raft: &mut Raft<Storage>, request: Request) {
         match request {
-            Request::Propose(..) if self.handover.holds_proposals() => self.held.push(request),
-            Request::Fence(_) if !self.held.is_empty() => self.held.push(request),
+            _ if !self.held.is_empty() => self.held.push(request),
+            Request::Propose(..) if self.holds_proposals(raft) => self.held.push(request),
+            Request::Propose(..) if !self.has_room(raft) => request.refuse(Failure::DiskFull),
             Request::Propose(..) if self.uncommitted_bytes >= self.uncommitted_limit => {
                 request.refuse(Failure::Overloaded);
             }
@@ -134,117 +143,100 @@ impl Lead {
         raft.raft_log.last_index()
     }
 
-    pub fn add_voter(&mut self, member: MemberId) {
-        self.newcomers.insert(member);
+    /// The floor for a member in doubt, once an entry has committed that was appended after it asked.
+    pub fn vouch(
+        &mut self,
+        raft: &mut Raft<Storage>,
+        peer: u64,
+        nonce: u64,
+    ) -> Option<LogPosition> {
+        if let Some(floor) = self.followers.floor(peer).filter(|floor| floor.nonce == nonce) {
+            let position = LogPosition { index: LogIndex(floor.index), term: Term(self.term) };
+            return (floor.index <= raft.raft_log.committed).then_some(position);
+        }
+        if self.is_established(raft)
+            && !self.holds_proposals(raft)
+            && raft.prs().get(peer).is_some()
+        {
+            let index = self.append(raft, Entry::default());
+            self.followers.doubt(raft, peer, Floor { nonce, index });
+        }
+        None
     }
 
-    /// Takes one newcomer one step further, once the last change has taken effect.
-    fn admit_newcomers(&mut self, raft: &mut Raft<Storage>) {
-        if raft.has_pending_conf() || self.handover.holds_proposals() {
-            return;
+    pub fn steer(&mut self, roster: Roster) {
+        if self.roster.as_ref().is_none_or(|known| known.epoch <= roster.epoch) {
+            self.roster = Some(roster);
         }
-        let (membership, index) =
-            (&raft.store().record().membership, raft.raft_log.last_index() + 1);
-        self.newcomers.retain(|member| !membership.voters.contains(member));
-        let step = |member: &MemberId| {
-            membership.towards_voter(*member, self.keeps_up(raft, raft_id(*member)), index)
-        };
-        if let Some(next) = self.newcomers.iter().find_map(step) {
+    }
+
+    /// The next step towards the roster, once the last has taken effect.
+    pub fn next_step(&self, raft: &Raft<Storage>) -> Option<Step> {
+        let roster = self.roster.as_ref()?;
+        let presence = |member: MemberId| self.followers.presence(raft, raft_id(member));
+        let step =
+            roster.next_step(&raft.store().record().membership, member_id(raft.id), presence);
+        step.filter(|_| self.is_established(raft) && !raft.has_pending_conf())
+    }
+
+    fn change_membership(&mut self, raft: &mut Raft<Storage>) {
+        if let Some(step) = self.next_step(raft).filter(|step| *step != Step::HandOver)
+            && let Some(roster) = self.roster.as_ref().filter(|_| !self.handover.holds_proposals())
+        {
+            let index = raft.raft_log.last_index() + 1;
+            let next = roster.take(step, &raft.store().record().membership, index);
+            tracing::info!(group = %self.group, ?step, "changing the membership");
+            self.followers.prune(raft);
             raft.pending_conf_index = self.append(raft, next.to_entry());
-        }
-    }
-
-    /// Notes a message of this term from a follower, and says whether raft-rs should see it.
-    pub fn hear(&mut self, raft: &mut Raft<Storage>, message: &Message) -> bool {
-        if is_acknowledgement(message) && message.index >= raft.store().base() {
-            // A follower acknowledges all that it knows to be committed, without comparing. It may
-            // know that from a checkpoint, and this leader be deposed without either knowing.
-            let log = &raft.raft_log;
-            if message.index > log.last_index() || !log.match_term(message.index, message.log_term)
-            {
-                return false;
+            if step.changes_voters() {
+                self.voters_change_at = index;
             }
         }
-        let Some(progress) = raft.mut_prs().get_mut(message.from) else { return false };
-        let follower = self.followers.entry(message.from).or_default();
-        follower.heard = self.ticks;
-        progress.recent_active = true;
-        // raft-rs repeats a probe, with its entries, on every answer to a heartbeat.
-        let would_repeat = message.msg_type == MessageType::MsgHeartbeatResponse
-            && progress.state == ProgressState::Probe;
-        !(would_repeat && self.ticks < follower.probing_until)
     }
 
-    /// Notes, and completes, a message that is about to leave.
-    pub fn say(&mut self, raft: &mut Raft<Storage>, message: &mut Message) {
-        let everyone = self.everyone_has(raft);
-        let Some(progress) = raft.mut_prs().get_mut(message.to) else { return };
-        match message.msg_type {
-            MessageType::MsgHeartbeat => message.index = everyone,
-            MessageType::MsgAppend if progress.state == ProgressState::Probe => {
-                let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
-                if let Some(follower) = self.followers.get_mut(&message.to) {
-                    follower.probing_until =
-                        self.ticks + bytes / BYTES_PER_HEARTBEAT * HEARTBEAT_TICKS;
-                }
-            }
-            // A snapshot holds no data, so rather than follow its fate, send one with every
-            // heartbeat until the follower acknowledges something.
-            MessageType::MsgSnapshot if progress.state == ProgressState::Snapshot => {
-                progress.snapshot_failure();
-                progress.become_probe();
-                progress.pause();
-            }
-            _ => {}
+    /// The voter to hand the lead to, if any, and how soon.
+    pub fn heir(&self, raft: &Raft<Storage>) -> Option<(u64, Urge)> {
+        let is_preferred = |voter: &u64| Some(member_id(*voter).node) == self.preferred;
+        let is_wanted = |voter| self.roster.as_ref().is_none_or(|it| it.voters.contains(&voter));
+        let is_fit = |voter: &u64| {
+            *voter != raft.id
+                && self.followers.presence(raft, *voter) == Presence::CaughtUp
+                && self.followers.condition(*voter).suits_a_leader()
+        };
+        let mut fit = voters(raft).filter(is_fit);
+        if !self.condition.suits_a_leader() {
+            let rank = |it: &u64| (matched(raft, *it), is_wanted(member_id(*it)), is_preferred(it));
+            Some((fit.max_by_key(rank)?, Urge::Now))
+        } else if self.next_step(raft) == Some(Step::HandOver) {
+            let rank = |voter: &u64| (is_preferred(voter), matched(raft, *voter));
+            Some((fit.filter(|voter| is_wanted(member_id(*voter))).max_by_key(rank)?, Urge::Now))
+        } else {
+            let heir = fit.find(|voter| is_preferred(voter) && is_wanted(member_id(*voter)));
+            Some((heir.filter(|_| !is_preferred(&raft.id))?, Urge::OnceSteady))
         }
     }
 
-    fn answers(&self, peer: u64) -> bool {
-        self.followers
-            .get(&peer)
-            .is_some_and(|follower| self.ticks - follower.heard <= ELECTION_TICKS)
-    }
-
-    fn keeps_up(&self, raft: &Raft<Storage>, peer: u64) -> bool {
-        self.answers(peer) && raft.prs().get(peer).is_some_and(|peer| peer.matched >= self.marks[0])
-    }
-
-    pub fn everyone_has(&self, raft: &Raft<Storage>) -> u64 {
-        raft.prs().iter().map(|(_, progress)| progress.matched).min().unwrap_or(0)
-    }
-
-    pub fn everyone_answering_has(&self, raft: &Raft<Storage>) -> Option<u64> {
-        let answering = raft.prs().iter().filter(|(peer, _)| self.answers(**peer));
-        answering.map(|(_, progress)| progress.matched).min()
-    }
-
-    /// The preferred leader, if that is another voter.
-    fn heir(&self, raft: &Raft<Storage>) -> Option<u64> {
-        let voters = raft.store().record().membership.voters.iter();
-        let heir = voters.filter(|voter| Some(voter.node) == self.preferred).max()?;
-        Some(raft_id(*heir)).filter(|heir| *heir != raft.id)
-    }
-
-    pub fn tick(&mut self, raft: &mut Raft<Storage>) {
-        self.ticks += 1;
-        if self.ticks.is_multiple_of(ELECTION_TICKS / 2) {
-            self.marks = [self.marks[1], raft.raft_log.committed];
-        }
+    pub fn tick(&mut self, raft: &Raft<Storage>) {
+        self.followers.tick(raft);
         self.fences.repeat();
-        self.handover.tick(self.heir(raft).is_some_and(|heir| self.keeps_up(raft, heir)));
-        if !self.handover.holds_proposals() {
-            std::mem::take(&mut self.held)
-                .into_iter()
-                .for_each(|request| self.request(raft, request));
-        }
+        self.handover.tick(self.heir(raft).map(|(_, urge)| urge));
+    }
+
+    /// Whether nobody waits for anything: no caller, no roster, and no follower that answers.
+    pub fn is_idle(&self, raft: &Raft<Storage>) -> bool {
+        let followers = &self.followers;
+        raft.raft_log.applied == raft.raft_log.last_index()
+            && self.fences.is_empty()
+            && self.held.is_empty()
+            && !self.handover.holds_proposals()
+            && self.next_step(raft).is_none()
+            && peers(raft).all(|peer| followers.is_level(raft, peer) || !followers.answers(peer))
     }
 
     /// Has the next round send each follower what it lacks, as far as its window allows.
     pub fn replicate(&mut self, raft: &mut Raft<Storage>) {
-        let (me, last) = (raft.id, raft.raft_log.last_index());
-        let peers: Vec<u64> =
-            raft.prs().iter().map(|(peer, _)| *peer).filter(|peer| *peer != me).collect();
-        for peer in peers {
+        let last = raft.raft_log.last_index();
+        for peer in Vec::from_iter(peers(raft)) {
             let next = |raft: &Raft<Storage>| raft.prs().get(peer).map_or(0, |peer| peer.next_idx);
             let mut tried = 0;
             while (tried + 1..=last).contains(&next(raft)) {
@@ -257,33 +249,34 @@ impl Lead {
 
     /// Ends a round: sends what its requests call for, and answers those that are settled.
     pub fn finish_round(&mut self, raft: &mut Raft<Storage>, outbox: &mut Outbox) {
-        self.admit_newcomers(raft);
+        if !self.holds_proposals(raft) {
+            std::mem::take(&mut self.held).into_iter().for_each(|it| self.request(raft, it));
+        }
+        self.change_membership(raft);
         if self.has_news {
             self.replicate(raft);
         }
         self.resolve_proposals(raft);
 
         let (me, term, committed) = (raft.id, self.term, raft.raft_log.committed);
-        let voters = raft.store().record().membership.voters.iter().copied().map(raft_id);
         if let Some(round) = self.fences.next_round() {
-            for voter in voters.clone().filter(|voter| *voter != me) {
+            for voter in voters(raft).filter(|voter| *voter != me) {
                 outbox.note(self.group, voter, Note::Confirm { term, round });
             }
         }
-        self.fences.resolve(me, voters);
+        self.fences.resolve(me, voters(raft));
 
         // Queries wait for followers to apply, so this goes by the control lane, and needs no answer.
         if committed > self.announced && raft.commit_to_current_term() {
             self.announced = committed;
             let position = LogPosition { index: LogIndex(committed), term: Term(term) };
-            for (peer, _) in raft.prs().iter().filter(|(peer, _)| **peer != me) {
-                outbox.note(self.group, *peer, Note::Committed(position));
-            }
+            peers(raft).for_each(|peer| outbox.note(self.group, peer, Note::Committed(position)));
         }
 
-        if let Some(heir) = self.heir(raft)
+        if self.handover.holds_proposals()
             && committed == raft.raft_log.last_index()
-            && raft.prs().get(heir).is_some_and(|heir| heir.matched == committed)
+            && let Some((heir, _)) = self.heir(raft)
+            && matched(raft, heir) == committed
             && self.handover.offer()
         {
             raft.send_timeout_now(heir);
@@ -307,28 +300,5 @@ impl Lead {
         self.proposals.into_iter().for_each(|proposal| proposal.reply.send(Err(Failure::Unknown)));
         self.held.into_iter().for_each(|request| request.refuse(Failure::NotLeader));
         self.fences.abandon();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::member::new_raft;
-    use crate::membership::{Membership, member_id};
-
-    #[test]
-    fn an_acknowledgement_of_another_leaders_entry_does_not_count() {
-        let mut storage = Storage::default();
-        storage.amend().membership = Membership::founded_by(&[1, 2, 3].map(member_id));
-        let mut raft = new_raft(1, storage).unwrap();
-        raft.become_candidate();
-        raft.become_leader();
-        let mut lead = Lead::new(PartitionId(1), &raft, None, &Options::default());
-
-        for (index, log_term, counts) in [(1, 1, true), (1, 2, false), (2, 0, false)] {
-            let msg_type = MessageType::MsgAppendResponse;
-            let message = Message { msg_type, from: 2, index, log_term, ..Message::default() };
-            assert_eq!(lead.hear(&mut raft, &message), counts);
-        }
     }
 }

@@ -19,29 +19,36 @@
 //!
 //! | module | decides |
 //! | --- | --- |
-//! | `member` | what one group does with each input |
+//! | `member` | what one group does with each input, and when it sleeps |
 //! | `gate` | which messages must wait for the disk |
 //! | `election` | when to stand |
-//! | `lead`, `fences`, `handover` | what a leader owes its callers, and when it gives way |
-//! | `membership` | who votes |
+//! | `lead`, `fences`, `followers`, `handover` | what a leader owes and knows, and when it gives way |
+//! | `membership`, `steering` | who votes, and the next step towards who should |
+//! | `mark`, `doubt` | whether a disk has gone back in time, and what to do if nobody can tell |
+//! | `health`, `reserve` | what goes on when a disk is full or hangs |
 //! | `truncation` | which entries to drop |
 //! | `storage`, `cache`, `disk`, `wal` | where the entries are |
 
 mod budget;
 mod cache;
 mod disk;
+mod doubt;
 mod driver;
 mod election;
 mod fences;
+mod followers;
 mod gate;
 mod group;
 mod handover;
+mod health;
 mod lead;
 mod log;
+mod mark;
 mod member;
 mod membership;
 mod options;
 mod packet;
+mod reserve;
 #[cfg(test)]
 mod simulation;
 mod status;

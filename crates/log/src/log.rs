@@ -30,7 +30,8 @@ pub struct Log {
 }
 
 impl Log {
-    /// Opens or creates the write-ahead log in `dir`. No group runs until it is started.
+    /// Opens or creates the write-ahead log in `dir`. No group runs until it is started. Fails with
+    /// `StaleDisk` or `Corrupt` if the log is known to have lost writes.
     pub fn open(
         dir: &Path,
         me: MemberId,
@@ -38,7 +39,7 @@ impl Log {
         transport: Arc<dyn Transport>,
     ) -> Result<Self> {
         // raft-engine asserts on some kinds of damage.
-        let wal = Arc::new(without_panic(|| Wal::open(dir, &options))?);
+        let wal = Arc::new(without_panic(|| Wal::open(dir, me, &options))?);
         Ok(Self {
             proposals: Budget::new(options.backlog_bytes),
             requests: Budget::new(CONTROL_BYTES),
@@ -84,16 +85,21 @@ impl Log {
 
     /// Says that groups with ids above `last` were created after this log was opened, so that its
     /// disk cannot have forgotten anything of them.
-    pub fn bound_doubt(&self, _last: PartitionId) {}
+    pub fn bound_doubt(&self, last: PartitionId) {
+        self.threads.inbox.send(Input::BoundDoubt(last), None);
+    }
 
     /// Hands every lead to another voter, leaving no proposal in doubt, and takes none from now on.
     /// Resolves once no lead is left that a peer could take. Sleeping groups are left asleep.
     pub fn abdicate(&self) -> BoxFuture<'static, ()> {
-        async {}.boxed()
+        let (reply, done) = oneshot::channel();
+        self.threads.inbox.send(Input::Abdicate(reply), None);
+        done.map(drop).boxed()
     }
 
-    /// Resolves if the log fails, as when a write or an fsync does. All its groups have then
-    /// stopped, and the node should exit. It never resolves for a log that is simply dropped.
+    /// Resolves if the log fails: when a write or an fsync does, or with `StaleDisk` or `Corrupt` when
+    /// it turns out to have lost entries. All its groups have then stopped. It never resolves for a
+    /// log that is simply dropped.
     pub fn failed(&self) -> BoxFuture<'static, Error> {
         let mut failure = self.threads.failure.clone();
         async move {

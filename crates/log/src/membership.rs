@@ -4,8 +4,8 @@
 //! one member. It takes effect once it is committed. Since an entry is complete in itself, a member
 //! that skipped part of the log for a checkpoint needs only the latest, which it asks of its leader.
 
-use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType};
+use raft::{INVALID_ID, Raft, StateRole};
 use serde::{Deserialize, Serialize};
 use trefoil_model::{MemberId, NodeId};
 
@@ -24,29 +24,19 @@ pub(crate) fn member_id(raft_id: u64) -> MemberId {
 pub(crate) struct Membership {
     /// The index of the entry that made it so: 0 for the founders.
     pub since: u64,
+    /// Of the roster that it was a step towards.
+    pub epoch: u64,
     pub voters: Vec<MemberId>,
     pub learners: Vec<MemberId>,
 }
 
 impl Membership {
     pub fn founded_by(founders: &[MemberId]) -> Self {
-        Self { since: 0, voters: founders.to_vec(), learners: Vec::new() }
+        Self { voters: founders.to_vec(), ..Self::default() }
     }
 
-    /// The next step, at `index`, towards `member` being a voter, if one can be taken now.
-    pub fn towards_voter(&self, member: MemberId, caught_up: bool, index: u64) -> Option<Self> {
-        let mut next = Self { since: index, ..self.clone() };
-        if self.voters.contains(&member) {
-            return None;
-        } else if !self.learners.contains(&member) {
-            next.learners.push(member);
-        } else if caught_up {
-            next.learners.retain(|learner| *learner != member);
-            next.voters.push(member);
-        } else {
-            return None;
-        }
-        Some(next)
+    pub fn members(&self) -> impl Iterator<Item = &MemberId> {
+        self.voters.iter().chain(&self.learners)
     }
 
     /// The entry that announces this membership. Its data is empty, as the state machine expects.
@@ -68,15 +58,27 @@ impl Membership {
 
     /// Puts this membership into effect, unless a later one is already.
     pub fn adopt(self, raft: &mut Raft<Storage>) -> raft::Result<()> {
-        let old = &raft.store().record().membership;
-        if self.since <= old.since {
+        if self.since <= raft.store().record().membership.since {
             return Ok(());
         }
+        self.impose(raft)
+    }
+
+    /// raft-rs takes one member at a time, and must never be left without a voter.
+    pub fn impose(self, raft: &mut Raft<Storage>) -> raft::Result<()> {
+        let old = &raft.store().record().membership;
         let voters = self.voters.iter().filter(|member| !old.voters.contains(member));
         let learners = self.learners.iter().filter(|member| !old.learners.contains(member));
+        let removed = old.members().filter(|member| !self.members().any(|it| it == *member));
         let steps: Vec<_> = (voters.map(|member| (ConfChangeType::AddNode, *member)))
             .chain(learners.map(|member| (ConfChangeType::AddLearnerNode, *member)))
+            .chain(removed.map(|member| (ConfChangeType::RemoveNode, *member)))
             .collect();
+        // A leader may inherit the entry that demotes it, and a candidate's votes were cast by others.
+        let is_demoted = !self.voters.contains(&member_id(raft.id));
+        if raft.state != StateRole::Follower && (is_demoted || raft.state != StateRole::Leader) {
+            raft.become_follower(raft.term, INVALID_ID);
+        }
         for (change_type, member) in steps {
             let node_id = raft_id(member);
             let step = ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() };
@@ -85,23 +87,5 @@ impl Membership {
         }
         raft.mut_store().amend().membership = self;
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_newcomer_learns_first_and_votes_only_once_it_has_caught_up() {
-        let [founder, newcomer] = [1, 2].map(|n| MemberId { node: NodeId(n), incarnation: 7 });
-        let learning = Membership::founded_by(&[founder]).towards_voter(newcomer, true, 5).unwrap();
-        assert_eq!((&learning.voters, &learning.learners), (&vec![founder], &vec![newcomer]));
-        assert_eq!(learning.towards_voter(newcomer, false, 6), None);
-
-        let voting = learning.towards_voter(newcomer, true, 6).unwrap();
-        assert_eq!((&voting.voters, &voting.learners), (&vec![founder, newcomer], &vec![]));
-        assert_eq!(voting.towards_voter(newcomer, true, 7), None);
-        assert_eq!(Membership::from_entry(&voting.to_entry()), Some(voting));
     }
 }

@@ -27,10 +27,8 @@ pub struct Options {
     /// Bytes of recent entries, of all groups, that stay in memory once they are on disk.
     pub cache_bytes: usize,
     /// The size at which old files of the write-ahead log are deleted, after moving what is still
-    /// needed out of them.
+    /// needed out of them. A sixteenth as much is set aside for when the disk is full.
     pub wal_bytes: usize,
-    /// Bytes of the disk that are set aside, so that elections go on when it is otherwise full.
-    pub reserve_bytes: u64,
     /// A file off the data disk that does not outlive a reboot, which shows at a restart whether the
     /// disk has gone back in time. Without one, every start is taken for a reboot.
     pub mark: Option<PathBuf>,
@@ -48,7 +46,6 @@ impl Default for Options {
             backlog_bytes: 256 * MIB,
             cache_bytes: 64 * MIB,
             wal_bytes: 512 * MIB,
-            reserve_bytes: 32 << 20,
             mark: None,
             new_disk: false,
         }

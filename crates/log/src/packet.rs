@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{LogPosition, MemberId, PartitionId};
 
 use crate::Lane;
+use crate::doubt::Report;
 use crate::membership::{Membership, member_id, raft_id};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const RAFT: u8 = 0;
 const NOTE: u8 = 1;
 /// More than a frame needs besides the data of its entries, but for a rare membership.
@@ -30,7 +31,7 @@ pub(crate) enum Message {
     Note(Note),
 }
 
-/// The messages that are ours rather than Raft's. None depends on the sender's disk.
+/// The messages that are ours rather than Raft's. None waits at the gate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Note {
     /// A leader with fences waiting asks whether the receiver has seen a term after `term`.
@@ -45,6 +46,18 @@ pub(crate) enum Note {
     AskMembership(LogPosition),
     /// The membership once all entries up to `as_of` have taken effect.
     Membership { as_of: u64, membership: Membership },
+    /// The sender is in doubt, and asks its leader to vouch for it under this nonce.
+    Doubting(u64),
+    /// This entry was appended after it asked, and has committed.
+    Vouch { nonce: u64, floor: LogPosition },
+    /// The sender is in doubt, and asks the receiver to move to `term` at least, and to report.
+    Survey { nonce: u64, term: u64 },
+    /// What the sender's disk holds.
+    Report { nonce: u64, report: Report },
+    /// The leader's log ends here, all committed, and it has stopped ticking.
+    Sleep(LogPosition),
+    /// The sender needs a leader.
+    Wake,
 }
 
 impl Message {

@@ -1,7 +1,16 @@
 //! Moves a group towards a roster, one safe change at a time.
+//!
+//! Every member comes and goes as a learner. On the way in, that lets it catch up before anything
+//! depends on it. On the way out, the entry that drops it shows that a majority knows it no longer
+//! votes: had it deleted its log any sooner, they might wait for its vote for ever.
+//!
+//! A voter that is gone is demoted before its successor is promoted, since four voters of which one
+//! is dead can lose nobody. One that answers is demoted last.
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::MemberId;
+
+use crate::membership::Membership;
 
 /// Who should be in a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,4 +21,139 @@ pub struct Roster {
     pub voters: Vec<MemberId>,
     /// Who should only receive the log.
     pub learners: Vec<MemberId>,
+}
+
+/// What a leader knows of a member, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Presence {
+    Silent,
+    /// It cannot be counted on, but it is too early to give up on it.
+    Unsure,
+    Answering,
+    CaughtUp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    Add(MemberId),
+    Promote(MemberId),
+    Demote(MemberId),
+    Drop(MemberId),
+    HandOver,
+}
+
+impl Step {
+    pub fn changes_voters(self) -> bool {
+        matches!(self, Self::Promote(_) | Self::Demote(_))
+    }
+}
+
+impl Roster {
+    pub(crate) fn members(&self) -> impl Iterator<Item = &MemberId> {
+        self.voters.iter().chain(&self.learners)
+    }
+
+    /// The next step for the leader `me`, if one is needed and can be taken now.
+    pub(crate) fn next_step(
+        &self,
+        now: &Membership,
+        me: MemberId,
+        presence: impl Fn(MemberId) -> Presence,
+    ) -> Option<Step> {
+        if self.epoch < now.epoch || self.voters.is_empty() {
+            return None;
+        }
+        let unwanted = || now.voters.iter().copied().filter(|voter| !self.voters.contains(voter));
+        let may_shrink = now.voters.len() > self.voters.len().min(2);
+        let gone = unwanted().filter(|voter| may_shrink && presence(*voter) == Presence::Silent);
+        let strays = now.learners.iter().filter(|it| !self.members().any(|wanted| wanted == *it));
+        let absent = self.members().filter(|wanted| !now.members().any(|it| it == *wanted));
+        let ready = (now.learners.iter().copied())
+            .filter(|it| self.voters.contains(it) && presence(*it) == Presence::CaughtUp);
+        let all_vote = self.voters.iter().all(|wanted| now.voters.contains(wanted));
+        let abdication = (all_vote && !self.voters.contains(&me)).then_some(Step::HandOver);
+        let relieved = unwanted().filter(|_| all_vote);
+
+        let keeps_a_majority = |step: &Step| {
+            let voters = self.take(*step, now, 0).voters;
+            let answering = voters.iter().filter(|voter| presence(**voter) >= Presence::Answering);
+            answering.count() > voters.len() / 2
+        };
+        (gone.map(Step::Demote))
+            .chain(strays.copied().map(Step::Drop))
+            .chain(absent.copied().map(Step::Add))
+            .chain(ready.map(Step::Promote))
+            .chain(abdication)
+            .chain(relieved.map(Step::Demote))
+            .find(keeps_a_majority)
+    }
+
+    /// The membership after `step`, as the entry at `index`.
+    pub(crate) fn take(&self, step: Step, now: &Membership, index: u64) -> Membership {
+        let mut next = Membership { since: index, epoch: self.epoch, ..now.clone() };
+        if let Step::Promote(member) | Step::Demote(member) | Step::Drop(member) = step {
+            next.voters.retain(|voter| *voter != member);
+            next.learners.retain(|learner| *learner != member);
+        }
+        match step {
+            Step::Add(member) | Step::Demote(member) => next.learners.push(member),
+            Step::Promote(member) => next.voters.push(member),
+            Step::Drop(_) | Step::HandOver => {}
+        }
+        next
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::membership::{member_id, raft_id};
+
+    /// All the steps that member 1 takes as leader. Each digit is a member.
+    fn steps(voters: &str, wanted: &str, silent: &str, lagging: &str, epoch: u64) -> String {
+        let members = |digits: &str| -> Vec<_> {
+            digits.bytes().map(|digit| member_id(u64::from(digit - b'0'))).collect()
+        };
+        let presence = |member| match member {
+            _ if members(silent).contains(&member) => Presence::Silent,
+            _ if members(lagging).contains(&member) => Presence::Answering,
+            _ => Presence::CaughtUp,
+        };
+        let roster = Roster { epoch, voters: members(wanted), learners: Vec::new() };
+        let mut now = Membership { epoch: 5, ..Membership::founded_by(&members(voters)) };
+        let mut story = Vec::new();
+        while let Some(step) = roster.next_step(&now, member_id(1), presence) {
+            let (verb, member) = match step {
+                Step::Add(member) => ("add", member),
+                Step::Promote(member) => ("promote", member),
+                Step::Demote(member) => ("demote", member),
+                Step::Drop(member) => ("drop", member),
+                Step::HandOver => return story.join(", ") + ", hand over",
+            };
+            story.push(format!("{verb} {}", raft_id(member)));
+            now = roster.take(step, &now, 0);
+        }
+        story.join(", ")
+    }
+
+    #[test]
+    fn a_group_moves_in_the_order_that_risks_least() {
+        let cases = [
+            ("123", "123", "3", "", ""),
+            ("1", "123", "", "", "add 2, add 3, promote 2, promote 3"),
+            ("123", "124", "", "", "add 4, promote 4, demote 3, drop 3"),
+            ("123", "124", "3", "", "demote 3, drop 3, add 4, promote 4"),
+            ("123", "124", "", "4", "add 4"),
+            ("123", "124", "4", "", "add 4"),
+            ("123", "234", "", "", "add 4, promote 4, hand over"),
+            ("123", "12", "2", "", ""),
+            ("123", "1", "3", "", "demote 3, drop 3, demote 2, drop 2"),
+            ("123", "145", "3", "45", "demote 3, drop 3, add 4, add 5"),
+            ("123", "", "", "", ""),
+        ];
+        for (voters, wanted, silent, lagging, expected) in cases {
+            assert_eq!(steps(voters, wanted, silent, lagging, 5), expected, "{voters} to {wanted}");
+            assert_eq!(steps(voters, wanted, silent, lagging, 4), "", "an old roster");
+        }
+    }
 }

@@ -45,9 +45,12 @@ pub(crate) struct Storage {
 impl Storage {
     /// Reads all that the disk holds of a group, which also checks it.
     pub fn load(disk: &dyn Disk, spec: &GroupSpec) -> Result<Self> {
-        let founded =
-            || Record { membership: Membership::founded_by(&spec.founders), ..Record::default() };
-        let record = disk.record(spec.id)?.unwrap_or_else(founded);
+        let founders = if spec.newcomer { &[][..] } else { &spec.founders };
+        let record = disk.record(spec.id)?.unwrap_or_else(|| Record {
+            membership: Membership::founded_by(founders),
+            is_newcomer: spec.newcomer,
+            ..Record::default()
+        });
         let indexes = record.base.index.0 + 1..=record.last;
         let mut storage = Self { record, ..Self::default() };
         for index in indexes {
@@ -106,6 +109,10 @@ impl Storage {
         self.amended = false;
         let reset = std::mem::take(&mut self.was_reset);
         Update { group, reset, entries, record: self.record.clone() }
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = &Membership> {
+        self.changes.iter()
     }
 
     /// The next change of membership, if it is at or before `index`.

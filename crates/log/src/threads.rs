@@ -26,6 +26,8 @@ const INPUTS_PER_ROUND: usize = 512;
 const QUEUED_PACKETS: usize = 1024;
 /// raft-engine moves a busy group's entries after nine purges in which they were not released.
 const TICKS_PER_PURGE: u32 = 100;
+/// How often the writer looks for room on the disk, when it has nothing to write or no room for it.
+const TICKS_PER_LOOK: u32 = 5;
 
 enum Event {
     /// With the room that it takes in the inbox.
@@ -42,6 +44,11 @@ impl Inbox {
     /// Says whether the driver was still there.
     pub fn send(&self, input: Input, permit: Option<Permit>) -> bool {
         self.0.send(Event::Input(input, permit)).is_ok()
+    }
+
+    /// Has the driver stop every group, for good.
+    pub fn fail(&self, why: Error) {
+        let _ = self.0.send(Event::Failed(why));
     }
 }
 
@@ -80,11 +87,7 @@ impl Threads {
         let (batches, queue) = mpsc::channel();
         let disk = wal.clone();
         threads.assist("log-writer", move |inbox| {
-            for batch in queue {
-                disk.write(&batch)?;
-                inbox.send(Input::Saved(batch), None);
-            }
-            Ok(())
+            write(&disk, &queue, inbox, tick * TICKS_PER_LOOK)
         })?;
 
         let (reads, queue) = mpsc::channel::<Read>();
@@ -112,9 +115,10 @@ impl Threads {
             Ok(())
         })?;
 
+        let reboots = wal.reboots()?;
         let outlets = Outlets { transport, batches, reads, bulk, _purger };
         threads.assist("log-driver", move |_| {
-            let mut driver = Driver::new(me, options, rand::random());
+            let mut driver = Driver::new(me, options, reboots, rand::random());
             let failure = without_panic(|| drive(&mut driver, &events, &outlets, tick)).err();
             drop(events);
             if let Some(error) = &failure {
@@ -135,7 +139,7 @@ impl Threads {
         let inbox = self.inbox.clone();
         self.handles.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
             if let Err(error) = without_panic(|| work(&inbox)) {
-                let _ = inbox.0.send(Event::Failed(error));
+                inbox.fail(error);
             }
         })?);
         Ok(())
@@ -158,6 +162,29 @@ pub(crate) fn without_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given");
         Err(ErrorKind::Internal.error(format!("the log panicked: {text}")))
     })
+}
+
+/// A batch that does not fit even in the reserve waits for room, and the disk then seems to hang.
+fn write(wal: &Wal, queue: &Receiver<Batch>, inbox: &Inbox, patience: Duration) -> Result<()> {
+    let (mut reserve, mut was_full, mut waiting) = (wal.reserve.lock(), false, None::<Batch>);
+    loop {
+        let fits = reserve.make_room(waiting.as_ref().map_or(0, Batch::bytes))?;
+        if std::mem::replace(&mut was_full, reserve.is_full()) != was_full {
+            inbox.send(Input::Full(was_full), None);
+        }
+        if let Some(batch) = waiting.take_if(|_| fits) {
+            match wal.write(&batch) {
+                Ok(()) => _ = inbox.send(Input::Saved(batch), None),
+                Err(error) if error.kind == ErrorKind::DiskFull => waiting = Some(batch),
+                Err(error) => return Err(error),
+            }
+        }
+        match queue.recv_timeout(patience) {
+            Ok(batch) => waiting = Some(batch),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+    }
 }
 
 fn drive(
@@ -184,7 +211,7 @@ fn drive(
         }
 
         // A thread that is gone has put its failure in the inbox.
-        let output = driver.finish_round();
+        let output = driver.finish_round()?;
         output.batch.into_iter().for_each(|batch| drop(outlets.batches.send(batch)));
         output.reads.into_iter().for_each(|read| drop(outlets.reads.send(read)));
         for packet in output.packets {

@@ -4,25 +4,29 @@
 //! can tear only the last record, which nobody has been told of, and recovery drops that.
 //!
 //! But raft-engine takes any damage in its last file for such a tear, and drops everything after it.
-//! To tell the two apart, batches are numbered, and after each fsync the number goes to a small
-//! file of its own, the *mark*. A log that ends before its mark has lost acknowledged writes, and is
-//! refused. The mark is not synced, so two things stay undetected: damage to the last seconds of
-//! writes together with a loss of power, and a whole directory put back from an old copy.
+//! To tell the two apart, batches are numbered, and a log that ends before a [mark](crate::mark) is
+//! refused. If a loss of power takes the marks along, the groups are in doubt as after any reboot.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
-use trefoil_model::{Error, ErrorKind, PartitionId, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result};
 
 use crate::Options;
 use crate::disk::{Batch, Disk, Record};
+use crate::doubt::Reboots;
+use crate::mark::Mark;
+use crate::reserve::Reserve;
 
 const RECORD: &[u8] = b"record";
 const SEQUENCE: &[u8] = b"sequence";
+const REBOOTS: &[u8] = b"reboots";
 /// raft-engine files every key under a group.
 const NO_GROUP: u64 = u64::MAX;
 const FILES: u64 = 16;
@@ -41,7 +45,9 @@ impl MessageExt for Entries {
 
 pub(crate) struct Wal {
     engine: Engine,
-    mark: File,
+    me: MemberId,
+    marks: Vec<File>,
+    pub reserve: Mutex<Reserve>,
     /// The number of the last batch. Only one thread writes.
     sequence: AtomicU64,
 }
@@ -57,24 +63,32 @@ fn failure(error: raft_engine::Error) -> Error {
     .context("the write-ahead log")
 }
 
-/// The number and its complement, so that a torn or empty mark reads as none.
-fn encode_mark(sequence: u64) -> [u8; 16] {
-    (u128::from(!sequence) << 64 | u128::from(sequence)).to_le_bytes()
+fn get<T: DeserializeOwned>(engine: &Engine, group: u64, key: &[u8]) -> Result<Option<T>> {
+    let unreadable =
+        |error| ErrorKind::Corrupt.error(format!("a record of the log is unreadable: {error}"));
+    engine.get(group, key).map(|bytes| postcard::from_bytes(&bytes).map_err(unreadable)).transpose()
 }
 
-fn decode_mark(bytes: &[u8]) -> Option<u64> {
-    let sequence = u64::from_le_bytes(*bytes.first_chunk()?);
-    (bytes == encode_mark(sequence)).then_some(sequence)
+fn put(out: &mut LogBatch, group: u64, key: &[u8], value: &impl Serialize) -> Result<()> {
+    let bytes = postcard::to_stdvec(value).expect("numbers serialise");
+    out.put(group, key.to_vec(), bytes).map_err(failure)
+}
+
+fn open_mark(path: &Path) -> Result<File> {
+    path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
+    Ok(File::options().create(true).write(true).truncate(false).open(path)?)
 }
 
 impl Wal {
-    pub fn open(dir: &Path, options: &Options) -> Result<Self> {
+    pub fn open(dir: &Path, me: MemberId, options: &Options) -> Result<Self> {
         let not_text =
             || ErrorKind::InvalidParameter.error(format!("{} is not valid UTF-8", dir.display()));
         std::fs::create_dir_all(dir)?;
         // raft-engine syncs the directory, but not its name.
         File::open(dir.join(".."))?.sync_all()?;
         let file_bytes = (options.wal_bytes as u64 / FILES).max(4096);
+        let mut reserve = Reserve::open(dir, file_bytes)?;
+        reserve.make_room(0)?;
         let engine = Engine::open(Config {
             dir: dir.to_str().ok_or_else(not_text)?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
@@ -87,24 +101,34 @@ impl Wal {
         })
         .map_err(failure)?;
 
-        let path = dir.join("mark");
-        let mark = File::options().create(true).write(true).truncate(false).open(&path)?;
-        let marked = decode_mark(&std::fs::read(&path)?).unwrap_or(0);
-        let sequence =
-            engine.get(NO_GROUP, SEQUENCE).and_then(|bytes| decode_mark(&bytes)).unwrap_or(0);
+        let sequence = get(&engine, NO_GROUP, SEQUENCE)?.unwrap_or(0);
+        let found = options.mark.as_deref().and_then(Mark::read);
+        let is_current =
+            Mark { member: me, batch: sequence }.is_current(found, options.new_disk)?;
+        let beside = dir.join("mark");
+        let marked = Mark::read(&beside).map_or(0, |mark| mark.batch);
         if sequence < marked {
             return Err(ErrorKind::Corrupt.error(format!(
                 "the write-ahead log in {} ends at batch {sequence}, but batch {marked} had been saved",
                 dir.display()
             )));
         }
-        let wal = Self { engine, mark, sequence: sequence.into() };
-        // A process that was killed may have left its last batch readable, but not yet durable.
-        wal.write(&Batch::default())?;
+        let marks = options.mark.iter().chain([&beside]).map(|path| open_mark(path));
+        let (marks, reserve) = (marks.collect::<Result<_>>()?, reserve.into());
+        let wal = Self { engine, me, marks, reserve, sequence: sequence.into() };
+        // The doubt is on disk before the mark says that there is no new one. And a process that was
+        // killed may have left its last batch readable, but not yet durable.
+        let reboots = (!is_current).then_some(wal.reboots()?.one_more());
+        wal.write(&Batch { reboots, ..Batch::default() })?;
         Ok(wal)
     }
 
-    /// Returns once the batch is durable. After an error, nothing more may be written.
+    pub fn reboots(&self) -> Result<Reboots> {
+        Ok(get(&self.engine, NO_GROUP, REBOOTS)?.unwrap_or_default())
+    }
+
+    /// Returns once the batch is durable. After an error nothing more may be written, unless it is
+    /// a full disk: raft-engine takes such a write back before any fsync.
     pub fn write(&self, batch: &Batch) -> Result<()> {
         let mut out = LogBatch::default();
         for update in &batch.updates {
@@ -119,29 +143,31 @@ impl Wal {
                 out.add_command(group, Command::Compact { index });
             }
             out.add_entries::<Entries>(group, &update.entries).map_err(failure)?;
-            let record = postcard::to_stdvec(&update.record).expect("numbers serialise");
-            out.put(group, RECORD.to_vec(), record).map_err(failure)?;
+            put(&mut out, group, RECORD, &update.record)?;
         }
         batch.removals.iter().for_each(|group| out.add_command(group.0, Command::Clean));
 
-        let mark = encode_mark(self.sequence.fetch_add(1, Ordering::Relaxed) + 1);
-        out.put(NO_GROUP, SEQUENCE.to_vec(), mark.to_vec()).map_err(failure)?;
+        batch.reboots.iter().try_for_each(|reboots| put(&mut out, NO_GROUP, REBOOTS, reboots))?;
+
+        let mark = Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1 };
+        put(&mut out, NO_GROUP, SEQUENCE, &mark.batch)?;
         self.engine.write(&mut out, true).map_err(failure)?;
-        Ok(self.mark.write_all_at(&mark, 0)?)
+        self.sequence.store(mark.batch, Ordering::Relaxed);
+        self.marks.iter().try_for_each(|file| mark.write(file))
     }
 
     /// Deletes old files if there are too many, after moving what is still needed out of them.
     pub fn purge(&self) -> Result<()> {
-        self.engine.purge_expired_files().map(drop).map_err(failure)
+        match self.engine.purge_expired_files().map_err(failure) {
+            Err(error) if error.kind != ErrorKind::DiskFull => Err(error),
+            _ => Ok(()),
+        }
     }
 }
 
 impl Disk for Wal {
     fn record(&self, group: PartitionId) -> Result<Option<Record>> {
-        let unreadable =
-            |error| ErrorKind::Corrupt.error(format!("the log's record is unreadable: {error}"));
-        let bytes = self.engine.get(group.0, RECORD);
-        bytes.map(|bytes| postcard::from_bytes(&bytes).map_err(unreadable)).transpose()
+        get(&self.engine, group.0, RECORD)
     }
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
@@ -159,6 +185,7 @@ mod tests {
 
     use super::*;
     use crate::disk::Update;
+    use crate::membership::member_id;
 
     type Model = BTreeMap<PartitionId, (Record, Vec<Entry>)>;
 
@@ -209,7 +236,7 @@ mod tests {
             let (dir, mut model) = (tempfile::tempdir().unwrap(), Model::new());
             let rng = &mut SmallRng::seed_from_u64(seed);
             for life in 0..10 {
-                let wal = Wal::open(dir.path(), &options).unwrap();
+                let wal = Wal::open(dir.path(), member_id(1), &options).unwrap();
                 assert_holds(&wal, &model);
                 for round in 0..15 {
                     std::thread::scope(|scope| {

@@ -76,6 +76,7 @@ impl Disk for MemoryDisk {
 pub struct Replica {
     pub flushed: LogPosition,
     pub applied: LogPosition,
+    pub is_newcomer: bool,
     pub is_copying: bool,
     pub starting: Option<oneshot::Receiver<Result<Running>>>,
     running: Option<Running>,
@@ -104,7 +105,17 @@ impl Node {
     pub fn new(node: usize) -> Self {
         let groups = [THREE, FIVE, GROWING].into_iter().filter(|group| *group != THREE || node < 3);
         Self {
-            replicas: groups.map(|group| (group, Replica::default())).collect(),
+            replicas: groups
+                .map(|group| {
+                    (
+                        group,
+                        Replica {
+                            is_newcomer: group == GROWING && node != 2,
+                            ..Replica::default()
+                        },
+                    )
+                })
+                .collect(),
             ..Self::default()
         }
     }
@@ -118,7 +129,7 @@ impl Node {
         GroupSpec {
             id,
             founders: founders.map(member).collect(),
-            newcomer: false,
+            newcomer: self.replicas[&id].is_newcomer,
             preferred_leader: preferred.map(|node| member(node).node),
             applied: self.replicas[&id].flushed,
         }
@@ -136,6 +147,7 @@ impl Node {
             *replica = Replica {
                 flushed: replica.flushed,
                 applied: replica.flushed,
+                is_newcomer: replica.is_newcomer,
                 ..Replica::default()
             };
         }

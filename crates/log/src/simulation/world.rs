@@ -1,6 +1,6 @@
 //! The clock, the network, the clients and the faults: one queue of events, in order of time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,11 +14,11 @@ use super::checker::{Before, Checker, ProposalId, violation};
 use super::node::{NODES, Node, member};
 use super::weather::{Sabotage, Weather};
 use super::{FIVE, GROWING, SECOND, THREE, ms};
-use crate::Failure;
 use crate::budget::{Budget, Reply};
 use crate::driver::{Driver, Input, Read};
 use crate::lead::Request;
 use crate::packet::{Message, Note, Packet};
+use crate::{Failure, Roster};
 
 enum Event {
     Client,
@@ -229,8 +229,12 @@ impl World {
     }
 
     fn boot(&mut self, me: usize) {
-        self.nodes[me].driver =
-            Some(Driver::new(member(me), self.weather.options.clone(), self.rng.random()));
+        self.nodes[me].driver = Some(Driver::new(
+            member(me),
+            self.weather.options.clone(),
+            Default::default(),
+            self.rng.random(),
+        ));
         for group in Vec::from_iter(self.nodes[me].replicas.keys().copied()) {
             let (reply, started) = oneshot::channel();
             self.nodes[me].replicas.get_mut(&group).unwrap().starting = Some(started);
@@ -240,7 +244,7 @@ impl World {
     }
 
     fn round(&mut self, me: usize) -> Result<()> {
-        let output = self.nodes[me].driver.as_mut().expect("it is alive").finish_round();
+        let output = self.nodes[me].driver.as_mut().expect("it is alive").finish_round()?;
         output.packets.iter().try_for_each(|packet| self.nodes[me].disk.backs(packet))?;
         let has_spoken = !output.packets.is_empty();
         output.packets.into_iter().for_each(|packet| self.send(me, packet));
@@ -333,9 +337,10 @@ impl World {
             let newcomer = member(self.rng.random_range(0..NODES));
             // Once the storm is over, all must end up voting, so all are asked for.
             let everyone = if self.weather.fault_gap.is_none() { 0..NODES } else { 0..0 };
-            for newcomer in everyone.map(member).chain([newcomer]) {
-                self.input(node, Input::AddVoter(group, status.term, newcomer));
-            }
+            let known = status.voters.iter().chain(&status.learners).copied();
+            let voters = BTreeSet::from_iter(known.chain(everyone.map(member)).chain([newcomer]));
+            let roster = Roster { epoch: 0, voters: Vec::from_iter(voters), learners: Vec::new() };
+            self.input(node, Input::Steer(group, status.term, roster));
         }
         for _ in 0..self.rng.random_range(1..=2) {
             let permit = Budget::new(1).take(0).unwrap();

@@ -1,6 +1,6 @@
 //! A few nodes in one process, and ways to wait on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -34,6 +34,7 @@ impl Transport for Network {
 pub struct Cluster {
     pub logs: BTreeMap<u32, Arc<Log>>,
     founders: u32,
+    joined: BTreeSet<MemberId>,
     options: Options,
     network: Arc<Network>,
     dir: TempDir,
@@ -42,15 +43,34 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(founders: u32, options: Options) -> Self {
         let dir = TempDir::new().unwrap();
-        Self { logs: BTreeMap::new(), founders, options, network: Arc::default(), dir }
+        Self {
+            logs: BTreeMap::new(),
+            founders,
+            joined: BTreeSet::new(),
+            options,
+            network: Arc::default(),
+            dir,
+        }
     }
 
     pub fn dir(&self, node: u32) -> PathBuf {
         self.dir.path().join(node.to_string())
     }
 
+    fn mark(&self, node: u32) -> PathBuf {
+        self.dir.path().join(format!("mark-{node}"))
+    }
+
+    /// Stops a node, and loses what it kept off its disk.
+    pub fn power_off(&mut self, node: u32) {
+        self.stop(node);
+        std::fs::write(self.mark(node), []).unwrap();
+    }
+
     pub fn open(&mut self, me: MemberId) -> Result<()> {
-        let log = Log::open(&self.dir(me.node.0), me, self.options.clone(), self.network.clone())?;
+        let (mark, new_disk) = (Some(self.mark(me.node.0)), self.joined.insert(me));
+        let options = Options { mark, new_disk, ..self.options.clone() };
+        let log = Log::open(&self.dir(me.node.0), me, options, self.network.clone())?;
         let log = self.logs.entry(me.node.0).or_insert(Arc::new(log));
         self.network.0.write().insert(me.node, Arc::downgrade(log));
         Ok(())
@@ -72,7 +92,10 @@ impl Cluster {
         if !self.logs.contains_key(&node) {
             self.open(member(node)).unwrap();
         }
-        self.logs[&node].start(self.spec(applied)).await.unwrap()
+        self.logs[&node]
+            .start(GroupSpec { newcomer: node > self.founders, ..self.spec(applied) })
+            .await
+            .unwrap()
     }
 
     pub async fn start(&mut self, node: u32) -> Group {

@@ -112,11 +112,12 @@ async fn a_follower_that_lost_its_log_stops_and_says_why() {
     cluster.stop(2);
     write(&groups[0], term, 5, 10).await;
     let _second = cluster.start(2).await;
-    cluster.stop(3);
+    cluster.power_off(3);
     fs::remove_dir_all(cluster.dir(3)).unwrap();
 
     let status = until(&cluster.start(3).await, |status| status.stopped.is_some()).await;
-    assert_eq!(status.stopped.unwrap().kind, ErrorKind::Corrupt);
+    assert_eq!(status.stopped.unwrap().kind, ErrorKind::StaleDisk);
+    assert_eq!(soon(cluster.logs[&3].failed()).await.kind, ErrorKind::StaleDisk);
     write(&groups[0], term, 1, 10).await;
 }
 
@@ -129,7 +130,7 @@ async fn a_torn_last_write_is_dropped_and_the_rest_kept() {
     let (before, marked) = (fs::read(&file).unwrap().len(), fs::read(&mark).unwrap());
     let group = cluster.start(1).await;
     write(&group, until(&group, |status| status.leading).await.term, 1, 100_000).await;
-    cluster.stop(1);
+    cluster.power_off(1);
 
     // As if the power had failed during that write, with only its ends on the disk.
     let mut bytes = fs::read(&file).unwrap();
@@ -148,7 +149,7 @@ async fn damage_anywhere_in_acknowledged_writes_is_an_error() {
     for _ in 0..3 {
         write(&group, term, 1, 100).await;
     }
-    cluster.stop(1);
+    cluster.power_off(1);
     let (file, mark) = (last_file(&cluster.dir(1)), cluster.dir(1).join("mark"));
     let (good, marked) = (fs::read(&file).unwrap(), fs::read(&mark).unwrap());
     for at in (good.len() / 3..good.len()).step_by(13) {
@@ -161,7 +162,7 @@ async fn damage_anywhere_in_acknowledged_writes_is_an_error() {
             Err(error) => Err(error),
         };
         assert_eq!(outcome.map_err(|error| error.kind), Err(ErrorKind::Corrupt), "byte {at}");
-        cluster.stop(1);
+        cluster.power_off(1);
     }
 }
 

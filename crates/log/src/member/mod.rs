@@ -7,23 +7,33 @@
 //! Checkpoints travel outside the log. A leader that lacks the entries a follower needs only says
 //! where its log begins, and the follower asks its state machine to get that far by other means.
 
+mod clearing;
+mod hearing;
+mod sleep;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raft::eraftpb::{self, MessageType};
 use raft::{Config, INVALID_ID, Raft, StateRole};
+use rand::Rng;
 use rand::rngs::SmallRng;
 use tokio::sync::watch;
 use trefoil_model::{
     Error, ErrorKind, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term,
 };
 
+use self::sleep::Sleep;
 use crate::cache::Cache;
 use crate::disk::{Ballot, Update};
+use crate::doubt::{Doubt, Reboots, reaches};
 use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS, NEVER, Patience};
+use crate::followers::everyone_has;
 use crate::gate::{Gate, Saved, is_acknowledgement};
+use crate::health::{Condition, Health};
 use crate::lead::{Lead, Request};
 use crate::membership::{member_id, raft_id};
-use crate::packet::{Message, Note, Outbox};
+use crate::packet::{Note, Outbox};
 use crate::storage::Storage;
 use crate::truncation::{self, Marks};
 use crate::{Failure, GroupSpec, Options, Status, trace};
@@ -39,16 +49,27 @@ pub(crate) struct Context {
     pub options: Options,
     pub rng: SmallRng,
     pub outbox: Outbox,
+    pub reboots: Reboots,
+    pub health: Health,
 }
 
 pub(crate) struct Member {
     group: PartitionId,
+    founders: Vec<MemberId>,
     preferred: Option<NodeId>,
     raft: Raft<Storage>,
     patience: Patience,
+    /// It stands as soon as it may, without waiting for a leader.
+    is_eager: bool,
     lead: Option<Lead>,
+    doubt: Option<Doubt>,
+    /// Peers in doubt that get a report once all is on disk, each with its nonce.
+    surveyors: BTreeMap<u64, u64>,
+    sleep: Sleep,
     gate: Gate,
     saved_ballot: Ballot,
+    /// Whether a restart would find it a newcomer.
+    saved_as_newcomer: bool,
     is_fetching: bool,
     /// The state machine holds the entries up to here durably.
     released: u64,
@@ -84,13 +105,21 @@ fn internal(error: raft::Error) -> Error {
 
 impl Member {
     pub fn start(spec: &GroupSpec, storage: Storage, context: &mut Context) -> Result<Self> {
+        let record = storage.record();
+        let is_in_doubt = record.is_newcomer || context.reboots.doubts(spec.id, record.cleared);
         let mut member = Self {
             group: spec.id,
+            founders: spec.founders.clone(),
             preferred: spec.preferred_leader,
-            saved_ballot: storage.record().ballot,
+            saved_ballot: record.ballot,
+            saved_as_newcomer: record.is_newcomer,
             raft: new_raft(raft_id(context.me), storage)?,
             patience: Patience::draw(&mut context.rng),
+            is_eager: false,
             lead: None,
+            doubt: is_in_doubt.then(|| Doubt::new(context.rng.random())),
+            surveyors: BTreeMap::new(),
+            sleep: Sleep::default(),
             gate: Gate::default(),
             is_fetching: false,
             released: 0,
@@ -104,7 +133,9 @@ impl Member {
 
         let voters = &member.raft.store().record().membership.voters;
         let preferred = voters.iter().find(|voter| Some(voter.node) == member.preferred);
-        if *voters == [context.me] || preferred == Some(&context.me) {
+        if is_in_doubt {
+            member.survey(true, context);
+        } else if member.is_first_in_line(context) {
             member.stand(context);
         } else if let Some(preferred) = preferred.filter(|_| member.raft.term == 0) {
             context.outbox.note(spec.id, raft_id(*preferred), Note::Started);
@@ -124,17 +155,49 @@ impl Member {
         Ballot { term: self.raft.term, vote: self.raft.vote }
     }
 
-    fn may_stand(&self) -> bool {
+    fn position(&self, index: u64) -> LogPosition {
+        LogPosition {
+            index: LogIndex(index),
+            term: Term(self.raft.raft_log.term(index).unwrap_or(0)),
+        }
+    }
+
+    fn is_saved(&self) -> bool {
         let log = &self.raft.raft_log;
+        self.ballot() == self.saved_ballot && log.persisted == log.last_index()
+    }
+
+    /// The catalog's entries are few and small, and without them nobody could read or drop a table.
+    fn minds_room(&self) -> bool {
+        self.group != PartitionId::CATALOG
+    }
+
+    fn condition(&self, context: &Context) -> Condition {
+        Condition {
+            is_in_doubt: self.doubt.is_some() || self.saved_as_newcomer,
+            is_full: context.health.full.is_some() && self.minds_room(),
+            declines: !context.health.may_lead(),
+        }
+    }
+
+    fn is_first_in_line(&self, context: &Context) -> bool {
+        self.preferred == Some(context.me.node)
+            || self.raft.store().record().membership.voters == [context.me]
+    }
+
+    fn may_stand(&self, context: &Context) -> bool {
+        let store = self.raft.store();
         self.raft.promotable()
-            && !log.store.record().membership_in_doubt
-            && self.released >= log.store.base()
-            && self.ballot() == self.saved_ballot
-            && log.persisted == log.last_index()
+            && self.doubt.is_none()
+            && !store.record().membership_in_doubt
+            && self.released >= store.base()
+            && self.is_saved()
+            && context.health.may_lead()
     }
 
     fn stand(&mut self, context: &mut Context) {
-        if self.may_stand() {
+        if self.may_stand(context) {
+            self.is_eager = false;
             self.patience = Patience::draw(&mut context.rng);
             self.raft.election_elapsed = 0;
             self.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
@@ -154,37 +217,74 @@ impl Member {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        if self.doze(context) {
+            return;
+        }
         self.raft.tick();
-        if self.patience.has_run_out(self.raft.state, self.raft.election_elapsed) {
+        if self.doubt.as_mut().is_some_and(Doubt::tick) {
+            self.survey(true, context);
+        }
+        let waited = self.raft.election_elapsed;
+        if self.patience.has_run_out(self.raft.state, waited) {
+            if !self.may_stand(context) && waited.is_multiple_of(2 * ELECTION_TICKS) {
+                // The others may be asleep, and no request for their votes will wake them.
+                self.call_out(context);
+            }
             self.stand(context);
         }
+        if let Some((lead, raft)) = self.lead_in(self.raft.term) {
+            lead.tick(raft);
+        }
+        self.truncate(context);
+    }
+
+    fn truncate(&mut self, context: &Context) {
         let released = self.released.min(self.raft.raft_log.applied);
         let mut marks = Marks { released, everyone: self.everyone_has, everyone_answering: None };
         if let Some((lead, raft)) = self.lead_in(self.raft.term) {
-            lead.tick(raft);
-            marks.everyone = lead.everyone_has(raft);
-            marks.everyone_answering = lead.everyone_answering_has(raft);
+            marks.everyone = everyone_has(raft);
+            marks.everyone_answering = lead.followers.everyone_answering_has(raft);
         }
         if let Some(index) = truncation::cut(self.raft.store(), marks, &context.options) {
             self.raft.mut_store().truncate_through(index);
         }
     }
 
-    pub fn request(&mut self, term: Term, request: Request) {
+    pub fn request(&mut self, term: Term, request: Request, context: &mut Context) {
+        self.rouse(context);
+        let condition = self.condition(context);
         match self.lead_in(term.0) {
-            Some((lead, raft)) if lead.is_established(raft) => lead.request(raft, request),
+            Some((lead, raft)) if lead.is_established(raft) => {
+                lead.condition = condition;
+                lead.request(raft, request);
+            }
             _ => request.refuse(Failure::NotLeader),
         }
     }
 
-    pub fn add_voter(&mut self, term: Term, member: MemberId) {
-        if let Some((lead, _)) = self.lead_in(term.0) {
-            lead.add_voter(member);
+    pub fn prefer(&mut self, leader: Option<NodeId>) {
+        self.preferred = leader;
+        if let Some(lead) = &mut self.lead {
+            lead.preferred = leader;
         }
     }
 
-    pub fn release(&mut self, index: LogIndex) {
+    /// Whether it leads, and has a peer to hand the lead to.
+    pub fn has_heir(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.heir(&self.raft).is_some())
+    }
+
+    pub fn release(&mut self, index: LogIndex, context: &Context) {
         self.released = self.released.max(index.0);
+        if self.is_asleep() {
+            self.truncate(context);
+        }
+    }
+
+    fn announce(&mut self, committed: LogPosition) {
+        if reaches(committed, self.announced) {
+            self.announced = committed;
+        }
     }
 
     /// Lines the log up with a state machine that durably holds everything up to `position`.
@@ -213,96 +313,10 @@ impl Member {
             let mut storage = std::mem::take(self.raft.mut_store());
             storage.reset(position, ballot);
             self.raft = new_raft(self.raft.id, storage)?;
+            self.wake();
         }
         self.released = index;
         self.leaders_base = None;
-        Ok(())
-    }
-
-    pub fn receive(&mut self, from: u64, message: Message, context: &mut Context) -> Result<()> {
-        match message {
-            Message::Raft(message) => self.receive_raft(*message, context),
-            Message::Note(note) => self.receive_note(from, note, context),
-        }
-    }
-
-    fn receive_raft(&mut self, mut message: eraftpb::Message, context: &mut Context) -> Result<()> {
-        use MessageType::{MsgAppend, MsgHeartbeat, MsgSnapshot, MsgTimeoutNow};
-        let is_current = message.term >= self.raft.term;
-        let record = self.raft.store().record();
-        if record.membership_in_doubt {
-            let question = Note::AskMembership(record.base);
-            match message.msg_type {
-                MsgHeartbeat => context.outbox.note(self.group, message.from, question),
-                // It cannot stand, so it must not get ahead of those who can.
-                MsgAppend | MsgSnapshot => return Ok(()),
-                _ => {}
-            }
-        }
-        match message.msg_type {
-            MsgHeartbeat if is_current && message.commit > self.raft.raft_log.last_index() => {
-                return Err(ErrorKind::Corrupt.error(format!(
-                    "this member acknowledged entry {} but its log ends at {}: its disk has lost writes",
-                    message.commit,
-                    self.raft.raft_log.last_index()
-                )));
-            }
-            MsgHeartbeat if is_current => self.everyone_has = message.index,
-            MsgTimeoutNow if !self.may_stand() => return Ok(()),
-            MsgSnapshot => {
-                // As an empty append, it is acknowledged if this log reaches that far after all.
-                let base = message.take_snapshot().take_metadata();
-                let log = &self.raft.raft_log;
-                let reaches = base.index < log.committed || log.match_term(base.index, base.term);
-                if reaches {
-                    (message.msg_type, message.commit) = (MsgAppend, base.index);
-                    (message.index, message.log_term) = (base.index, base.term);
-                } else {
-                    self.leaders_base = self.leaders_base.max(is_current.then_some(base.index));
-                    return Ok(());
-                }
-            }
-            _ => {}
-        }
-        if self.lead_in(message.term).is_none_or(|(lead, raft)| lead.hear(raft, &message)) {
-            self.step(message);
-        }
-        Ok(())
-    }
-
-    fn receive_note(&mut self, from: u64, note: Note, context: &mut Context) -> Result<()> {
-        let record = self.raft.store().record();
-        match note {
-            Note::Confirm { term, round } if self.raft.term <= term => {
-                context.outbox.note(self.group, from, Note::Confirmed { term, round });
-            }
-            Note::Confirmed { term, round } => {
-                if let Some((lead, _)) = self.lead_in(term) {
-                    lead.fences.answer(from, round);
-                }
-            }
-            Note::Committed(position) if position.index > self.announced.index => {
-                self.announced = position
-            }
-            Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
-            Note::Started => self.raft.ping(),
-            Note::AskMembership(skipped_to) if self.raft.state == StateRole::Leader => {
-                // A new leader may not know yet that this much is committed, and may be unable to
-                // commit anything without the member that asks.
-                self.raft.raft_log.maybe_commit(skipped_to.index.0, skipped_to.term.0);
-                self.apply()?;
-                let log = &self.raft.raft_log;
-                let (as_of, membership) = (log.applied, log.store.record().membership.clone());
-                context.outbox.note(self.group, from, Note::Membership { as_of, membership });
-            }
-            Note::Membership { as_of, membership }
-                if record.membership_in_doubt && as_of >= record.base.index.0 =>
-            {
-                membership.adopt(&mut self.raft).map_err(internal)?;
-                self.raft.mut_store().amend().membership_in_doubt = false;
-            }
-            _ => {}
-        }
         Ok(())
     }
 
@@ -330,6 +344,7 @@ impl Member {
             self.raft.election_elapsed = 0;
         }
         self.saved_ballot = update.record.ballot;
+        self.saved_as_newcomer = update.record.is_newcomer;
         if let Some(last) = update.entries.last() {
             self.raft.on_persist_entries(last.index, last.term);
         }
@@ -374,17 +389,24 @@ impl Member {
 
     pub fn finish_round(&mut self, context: &mut Context) -> Result<()> {
         self.apply()?;
+        self.settle(context);
+        self.is_eager &= !self.has_leader();
+        if self.is_eager {
+            self.stand(context);
+        }
+        let condition = self.condition(context);
         let ended = self.lead.take_if(|lead| !lead.is_current(&self.raft));
         if self.raft.state == StateRole::Leader && self.lead.is_none() {
             tracing::debug!(group = %self.group, term = self.raft.term, "elected");
             self.lead = Some(Lead::new(self.group, &self.raft, self.preferred, &context.options));
         }
         // Before anyone is answered, so that the status already agrees with the answer.
-        self.publish();
+        self.publish(context);
         if let Some(lead) = ended {
             lead.end(&self.raft);
         }
         if let Some(lead) = &mut self.lead {
+            lead.condition = condition;
             lead.finish_round(&mut self.raft, &mut context.outbox);
         }
 
@@ -395,8 +417,10 @@ impl Member {
         for mut message in
             self.gate.pass(std::mem::take(&mut self.raft.msgs), self.raft.term, saved)
         {
-            if let Some(lead) = &mut self.lead {
-                lead.say(&mut self.raft, &mut message);
+            if message.msg_type == MessageType::MsgHeartbeatResponse {
+                message.index = condition.encode();
+            } else if let Some(lead) = &mut self.lead {
+                lead.followers.say(&mut self.raft, &mut message);
             } else if is_acknowledgement(&message) {
                 message.log_term = self.raft.raft_log.term(message.index).unwrap_or(0);
             }
@@ -405,13 +429,16 @@ impl Member {
         Ok(())
     }
 
-    fn publish(&self) {
+    fn publish(&self, context: &Context) {
         let (raft, log) = (&self.raft, &self.raft.raft_log);
         let (base, membership) = (log.store.base(), &log.store.record().membership);
         let own_gap = (self.released < base).then_some(base);
         let leaders_gap = self.leaders_base.filter(|base| *base > log.committed);
         log.store.cache.set_readable(base, log.applied);
+        let is_newcomer = log.store.record().is_newcomer;
+        let doubt = self.doubt.as_ref().map(|doubt| doubt.describe(context.me, is_newcomer));
         self.status.send_if_modified(|status| {
+            (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());
             let members_changed =
                 status.voters != membership.voters || status.learners != membership.learners;
             if members_changed {
@@ -421,6 +448,7 @@ impl Member {
             let leader = (raft.leader_id != INVALID_ID).then(|| member_id(raft.leader_id).node);
             let leading = self.lead.as_ref().is_some_and(|lead| lead.is_established(raft));
             members_changed
+                | set(&mut status.doubt, doubt)
                 | set(&mut status.term, Term(raft.term))
                 | set(&mut status.leader, leader)
                 | set(&mut status.leading, leading)
@@ -443,6 +471,6 @@ impl Member {
 }
 
 /// Says whether that was a change.
-fn set<T: PartialEq + Copy>(field: &mut T, value: T) -> bool {
-    std::mem::replace(field, value) != value
+fn set<T: PartialEq>(field: &mut T, value: T) -> bool {
+    std::mem::replace(field, value) != *field
 }

@@ -1,0 +1,220 @@
+//! How a member that may have forgotten something earns its vote back.
+//!
+//! After a reboot, a disk that went back in time looks just like an honest one. The member may have
+//! acknowledged entries that it no longer holds, and cast votes that it does not remember, some of
+//! them still on their way. A newcomer that bears the name of a removed member is in the same place.
+//! So it starts out *silent*: it takes no entries, and answers no heartbeat, fence or vote. It looks
+//! for a *floor*, a place in the log that covers all it can have promised, in two ways at once.
+//!
+//! **A leader vouches.** The member answers heartbeats with a number drawn for this start. The
+//! leader appends an empty entry, and names it as the floor once it has committed. Since the member
+//! was silent, a majority holds that entry without it, and all before it. A campaign that the member
+//! voted in began before that entry existed, so this majority will never support it.
+//!
+//! **A survey**, when there is no leader. Voters report their term and their log, and so many must
+//! answer that every majority has an honest member among them. A campaign needs pre-votes from a
+//! majority that has reached the term before, so the member cannot have voted more than one term
+//! above the highest reported. It moves the voters to the term after that, which ends every campaign
+//! and every lead that it may have supported, and asks again. The most advanced log is the floor.
+//!
+//! With a floor the member takes entries again, and helps to elect only candidates whose log reaches
+//! the floor, as it would have if it remembered. Once its own log does, the doubt is over.
+//!
+//! Not caught: two old disks in one group during a survey, and a disk that goes back to a time when
+//! its member was the only voter, which then has nobody to ask.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{LogPosition, MemberId, PartitionId};
+
+use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
+use crate::membership::Membership;
+
+/// After this long, a survey is probably waiting for a node that is down, and asks less often.
+const EAGER_TICKS: usize = 10 * ELECTION_TICKS;
+
+/// Which groups a node doubts. It is saved with the log, so a restart settles no open doubt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reboots {
+    /// How many starts could not show that the disk was current.
+    pub count: u64,
+    /// Groups above this were created after the last of them.
+    pub bound: Option<PartitionId>,
+}
+
+impl Reboots {
+    pub fn one_more(self) -> Self {
+        Self { count: self.count + 1, bound: None }
+    }
+
+    /// Whether a group is in doubt, given the count at which it was last cleared.
+    pub fn doubts(&self, group: PartitionId, cleared: u64) -> bool {
+        cleared < self.count && self.bound.is_none_or(|bound| group <= bound)
+    }
+}
+
+/// Whether a log that ends at `last` is at least as advanced as one that ends at `floor`.
+pub(crate) fn reaches(last: LogPosition, floor: LogPosition) -> bool {
+    (last.term, last.index) >= (floor.term, floor.index)
+}
+
+/// What a member's disk holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub term: u64,
+    pub last: LogPosition,
+    pub membership: Membership,
+    /// The changes that are in its log and not in effect, unless it has skipped part of the log.
+    pub changes: Option<Vec<Membership>>,
+}
+
+/// How many of so many voters must report. With an even number that is one more than its own
+/// majorities call for, since a leader may still count by the membership before.
+fn enough(voters: usize) -> usize {
+    voters.min(voters / 2 + 2)
+}
+
+/// What a survey needs next.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Finding {
+    /// Reports from these, or from some of them.
+    Missing(BTreeSet<MemberId>),
+    /// This member to move to a term, and the others after it.
+    Term(u64),
+    Floor(LogPosition),
+}
+
+pub(crate) struct Doubt {
+    /// Tells the answers to this start from those to an earlier one.
+    pub nonce: u64,
+    pub floor: Option<LogPosition>,
+    /// The term that the survey moves the voters to, or 0 while it only asks.
+    pub term: u64,
+    reports: BTreeMap<MemberId, Report>,
+    ticks: usize,
+}
+
+impl Doubt {
+    pub fn new(nonce: u64) -> Self {
+        Self { nonce, floor: None, term: 0, reports: BTreeMap::new(), ticks: 0 }
+    }
+
+    /// Says whether it is time to ask again.
+    pub fn tick(&mut self) -> bool {
+        self.ticks += 1;
+        let gap = if self.ticks < EAGER_TICKS { HEARTBEAT_TICKS } else { ELECTION_TICKS };
+        self.ticks.is_multiple_of(gap)
+    }
+
+    pub fn note(&mut self, from: MemberId, report: Report) {
+        if self.reports.get(&from).is_none_or(|earlier| earlier.term <= report.term) {
+            self.reports.insert(from, report);
+        }
+    }
+
+    /// Judges the reports so far, which must include this member's own.
+    pub fn finding(&self) -> Finding {
+        // This member may have forgotten changes of membership too, so the reports say who votes.
+        let memberships = self.reports.values().map(|report| &report.membership);
+        let current = memberships.max_by_key(|membership| membership.since).expect("its own");
+        let rank =
+            |report: &&Report| (report.last.term, report.last.index, report.changes.is_some());
+        let foremost = self.reports.values().max_by_key(rank).expect("its own");
+        let changes = foremost.changes.iter().flatten().filter(|next| next.since > current.since);
+
+        let report = |voter: &MemberId| self.reports.get(voter).filter(|it| it.term >= self.term);
+        let mut missing = BTreeSet::new();
+        for Membership { voters, .. } in changes.chain([current]) {
+            if voters.iter().filter_map(report).count() < enough(voters.len()) {
+                missing.extend(voters.iter().filter(|voter| report(voter).is_none()));
+            }
+        }
+        if foremost.changes.is_none() {
+            // Someone else holds what it skipped.
+            missing.extend(current.voters.iter().chain(&current.learners));
+        }
+        match current.voters.iter().filter_map(report).max_by_key(rank) {
+            Some(foremost) if missing.is_empty() && self.term > 0 => Finding::Floor(foremost.last),
+            Some(_) if missing.is_empty() => {
+                Finding::Term(self.reports.values().fold(0, |term, it| it.term.max(term)) + 2)
+            }
+            _ => Finding::Missing(missing),
+        }
+    }
+
+    /// What it waits for, for an operator.
+    pub fn describe(&self, me: MemberId, is_newcomer: bool) -> String {
+        const WHY: &str = "its disk may be an old copy";
+        if let Some(floor) = self.floor {
+            return format!("catching up to entry {} before it counts as current", floor.index);
+        } else if is_newcomer {
+            return "new to the group, and waiting to hear from its leader".into();
+        }
+        let Finding::Missing(missing) = self.finding() else { return WHY.into() };
+        let others = missing.iter().filter(|member| **member != me);
+        let nodes: Vec<_> = others.map(|member| format!("node {}", member.node)).collect();
+        format!("{WHY}: waiting for a leader, or to hear from {}", nodes.join(" and "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::{LogIndex, Term};
+
+    use super::*;
+    use crate::membership::member_id;
+
+    fn voters(since: u64, ids: &[u64]) -> Membership {
+        let voters = ids.iter().copied().map(member_id).collect();
+        Membership { since, voters, ..Membership::default() }
+    }
+
+    fn report(term: u64, index: u64, membership: &Membership) -> Report {
+        let last = LogPosition { index: LogIndex(index), term: Term(1) };
+        Report { term, last, membership: membership.clone(), changes: Some(Vec::new()) }
+    }
+
+    fn missing(ids: &[u64]) -> Finding {
+        Finding::Missing(ids.iter().copied().map(member_id).collect())
+    }
+
+    #[test]
+    fn every_majority_holds_two_of_those_who_must_report() {
+        assert_eq!([1, 2, 3, 4, 5, 6].map(enough), [1, 2, 3, 4, 4, 5]);
+    }
+
+    #[test]
+    fn only_logs_that_were_reported_beyond_every_forgotten_vote_make_the_floor() {
+        let (mut doubt, five) = (Doubt::new(0), voters(0, &[1, 2, 3, 4, 5]));
+        (1..=3).for_each(|id| doubt.note(member_id(id), report(id, 5, &five)));
+        assert_eq!(doubt.finding(), missing(&[4, 5]));
+        doubt.note(member_id(4), report(7, 5, &five));
+        assert_eq!(doubt.finding(), Finding::Term(9));
+
+        doubt.term = 9;
+        (1..=3).for_each(|id| doubt.note(member_id(id), report(9, 5, &five)));
+        assert_eq!(doubt.finding(), missing(&[4, 5]));
+        doubt.note(member_id(4), report(9, 6, &five));
+        doubt.note(member_id(4), report(7, 5, &five));
+        assert_eq!(doubt.finding(), Finding::Floor(report(9, 6, &five).last));
+    }
+
+    #[test]
+    fn a_forgotten_change_of_membership_widens_the_survey() {
+        let (old, new) = (voters(0, &[1, 2]), voters(4, &[1, 2, 3]));
+        let skipped = Report { changes: None, ..report(1, 9, &old) };
+        let cases = [
+            (report(1, 3, &old), Finding::Term(3)),
+            (report(1, 4, &new), missing(&[3])),
+            (Report { changes: Some(vec![new.clone()]), ..report(1, 4, &old) }, missing(&[3])),
+            (skipped, missing(&[1, 2])),
+        ];
+        for (second, expected) in cases {
+            let mut doubt = Doubt::new(0);
+            doubt.note(member_id(1), report(1, 3, &old));
+            doubt.note(member_id(2), second);
+            assert_eq!(doubt.finding(), expected);
+        }
+    }
+}

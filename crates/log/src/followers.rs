@@ -1,0 +1,208 @@
+//! What a leader knows of its followers, beyond how far their logs match.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{Progress, ProgressState, Raft};
+
+use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
+use crate::gate::is_acknowledgement;
+use crate::health::Condition;
+use crate::steering::Presence;
+use crate::storage::Storage;
+
+/// What a slow network still carries between two heartbeats.
+const BYTES_PER_HEARTBEAT: usize = 4 << 20;
+
+/// The entry that a leader appended in order to vouch for a member in doubt.
+#[derive(Clone, Copy)]
+pub(crate) struct Floor {
+    pub nonce: u64,
+    pub index: u64,
+}
+
+/// Times are in the leader's ticks.
+#[derive(Default)]
+struct Follower {
+    heard: Option<usize>,
+    /// Until when the last probe may still be on its way.
+    probing_until: usize,
+    condition: Condition,
+    floor: Option<Floor>,
+}
+
+pub(crate) struct Followers {
+    known: BTreeMap<u64, Follower>,
+    ticks: usize,
+    listening_since: usize,
+    /// The commit index of half an election timeout to a whole one ago, and the next such mark.
+    marks: [u64; 2],
+}
+
+/// raft-rs never takes back what a follower has acknowledged, but this one may have lost it.
+fn start_over(progress: &mut Progress, last: u64) {
+    progress.matched = 0;
+    progress.become_probe();
+    progress.next_idx = last;
+}
+
+impl Followers {
+    pub fn new(raft: &Raft<Storage>) -> Self {
+        let marks = [raft.raft_log.last_index(); 2];
+        Self { known: BTreeMap::new(), ticks: 0, listening_since: 0, marks }
+    }
+
+    pub fn tick(&mut self, raft: &Raft<Storage>) {
+        self.ticks += 1;
+        if self.ticks.is_multiple_of(ELECTION_TICKS / 2) {
+            self.marks = [self.marks[1], raft.raft_log.committed];
+        }
+    }
+
+    /// Forgets those that have left, whose names may come back.
+    pub fn prune(&mut self, raft: &Raft<Storage>) {
+        self.known.retain(|peer, _| raft.prs().get(*peer).is_some());
+    }
+
+    /// What was heard before a sleep says nothing of now.
+    pub fn wake(&mut self) {
+        self.listening_since = self.ticks;
+        self.known.values_mut().for_each(|follower| follower.heard = None);
+    }
+
+    /// Notes a message of this term from a follower, and says whether raft-rs should see it.
+    pub fn hear(&mut self, raft: &mut Raft<Storage>, message: &Message) -> bool {
+        let last = raft.raft_log.last_index();
+        if is_acknowledgement(message) && message.index >= raft.store().base() {
+            // A follower acknowledges all that it knows to be committed, without comparing. It may
+            // know that from a checkpoint, and this leader be deposed without either knowing.
+            if message.index > last || !raft.raft_log.match_term(message.index, message.log_term) {
+                return false;
+            }
+        }
+        let Some(progress) = raft.mut_prs().get_mut(message.from) else { return false };
+        let follower = self.known.entry(message.from).or_default();
+        follower.heard = Some(self.ticks);
+        progress.recent_active = true;
+        match message.msg_type {
+            MessageType::MsgHeartbeatResponse => {
+                follower.condition = Condition::decode(message.index);
+                // raft-rs repeats a probe, with its entries, on every answer to a heartbeat.
+                progress.state != ProgressState::Probe || self.ticks >= follower.probing_until
+            }
+            // An acknowledgement from before it forgot has arrived late.
+            MessageType::MsgAppendResponse
+                if message.reject
+                    && message.index <= progress.matched
+                    && follower.floor.is_some_and(|floor| progress.matched < floor.index) =>
+            {
+                start_over(progress, last);
+                false
+            }
+            _ => true,
+        }
+    }
+
+    /// Notes, and completes, a message that is about to leave.
+    pub fn say(&mut self, raft: &mut Raft<Storage>, message: &mut Message) {
+        let everyone = everyone_has(raft);
+        let Some(progress) = raft.mut_prs().get_mut(message.to) else { return };
+        match message.msg_type {
+            MessageType::MsgHeartbeat => message.index = everyone,
+            MessageType::MsgAppend if progress.state == ProgressState::Probe => {
+                let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
+                if let Some(follower) = self.known.get_mut(&message.to) {
+                    follower.probing_until =
+                        self.ticks + bytes / BYTES_PER_HEARTBEAT * HEARTBEAT_TICKS;
+                }
+            }
+            // A snapshot holds no data, so rather than follow its fate, send one with every
+            // heartbeat until the follower acknowledges something.
+            MessageType::MsgSnapshot if progress.state == ProgressState::Snapshot => {
+                progress.snapshot_failure();
+                progress.become_probe();
+                progress.pause();
+            }
+            _ => {}
+        }
+    }
+
+    pub fn floor(&self, peer: u64) -> Option<Floor> {
+        self.known.get(&peer)?.floor
+    }
+
+    /// Forgets all that `peer` has said before its doubt.
+    pub fn doubt(&mut self, raft: &mut Raft<Storage>, peer: u64, floor: Floor) {
+        let condition = Condition { is_in_doubt: true, ..Condition::default() };
+        self.known.insert(peer, Follower { condition, floor: Some(floor), ..Follower::default() });
+        if let Some(progress) = raft.mut_prs().get_mut(peer) {
+            start_over(progress, floor.index);
+        }
+    }
+
+    pub fn answers(&self, peer: u64) -> bool {
+        let heard = self.known.get(&peer).and_then(|follower| follower.heard);
+        heard.is_some_and(|heard| self.ticks - heard <= ELECTION_TICKS)
+    }
+
+    pub fn condition(&self, peer: u64) -> Condition {
+        self.known.get(&peer).map(|follower| follower.condition).unwrap_or_default()
+    }
+
+    pub fn presence(&self, raft: &Raft<Storage>, peer: u64) -> Presence {
+        let (answers, matched) = (self.answers(peer), matched(raft, peer));
+        let floor = self.floor(peer).map_or(0, |floor| floor.index);
+        if peer == raft.id {
+            Presence::CaughtUp
+        } else if !answers && self.ticks - self.listening_since > ELECTION_TICKS {
+            Presence::Silent
+        } else if !answers || self.condition(peer).is_in_doubt || matched < floor {
+            Presence::Unsure
+        } else if matched < self.marks[0] {
+            Presence::Answering
+        } else {
+            Presence::CaughtUp
+        }
+    }
+
+    /// Whether `peer` needs nothing more of this leader.
+    pub fn is_level(&self, raft: &Raft<Storage>, peer: u64) -> bool {
+        matched(raft, peer) == raft.raft_log.last_index() && !self.condition(peer).is_in_doubt
+    }
+
+    pub fn everyone_answering_has(&self, raft: &Raft<Storage>) -> Option<u64> {
+        let answering = raft.prs().iter().filter(|(peer, _)| self.answers(**peer));
+        answering.map(|(_, progress)| progress.matched).min()
+    }
+}
+
+pub(crate) fn matched(raft: &Raft<Storage>, peer: u64) -> u64 {
+    raft.prs().get(peer).map_or(0, |progress| progress.matched)
+}
+
+pub(crate) fn everyone_has(raft: &Raft<Storage>) -> u64 {
+    raft.prs().iter().map(|(_, progress)| progress.matched).min().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::member::new_raft;
+    use crate::membership::{Membership, member_id};
+
+    #[test]
+    fn an_acknowledgement_of_another_leaders_entry_does_not_count() {
+        let mut storage = Storage::default();
+        storage.amend().membership = Membership::founded_by(&[1, 2, 3].map(member_id));
+        let mut raft = new_raft(1, storage).unwrap();
+        raft.become_candidate();
+        raft.become_leader();
+        let mut followers = Followers::new(&raft);
+
+        for (index, log_term, counts) in [(1, 1, true), (1, 2, false), (2, 0, false)] {
+            let msg_type = MessageType::MsgAppendResponse;
+            let message = Message { msg_type, from: 2, index, log_term, ..Message::default() };
+            assert_eq!(followers.hear(&mut raft, &message), counts);
+        }
+    }
+}

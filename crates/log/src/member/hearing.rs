@@ -1,0 +1,133 @@
+//! What a member does with each message from a peer.
+
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+use trefoil_model::{ErrorKind, Result};
+
+use super::{Context, Member, internal};
+use crate::packet::{Message, Note};
+
+impl Member {
+    pub fn receive(&mut self, from: u64, message: Message, context: &mut Context) -> Result<()> {
+        if self.is_disturbed_by(from, &message) {
+            self.wake();
+        }
+        match message {
+            Message::Raft(message) => self.receive_raft(*message, context),
+            Message::Note(note) => self.receive_note(from, note, context),
+        }
+    }
+
+    fn receive_raft(&mut self, mut message: eraftpb::Message, context: &mut Context) -> Result<()> {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgRequestPreVote, MsgSnapshot, MsgTimeoutNow};
+        let is_current = message.term >= self.raft.term;
+        let (record, last) = (self.raft.store().record(), self.raft.raft_log.last_index());
+        // A leader names no commit beyond what it was told that this member has. But a newcomer may
+        // hear what was meant for the removed member of the same name.
+        if message.msg_type == MsgHeartbeat
+            && is_current
+            && message.commit > last
+            && !record.is_newcomer
+        {
+            return Err(ErrorKind::StaleDisk.error(format!(
+                "the disk has lost writes: entry {} was acknowledged, but the log ends at {last}",
+                message.commit
+            )));
+        }
+        if !self.screen(&mut message, context) {
+            return Ok(());
+        }
+        if record.membership_in_doubt {
+            let question = Note::AskMembership(record.base);
+            match message.msg_type {
+                MsgHeartbeat => context.outbox.note(self.group, message.from, question),
+                // It cannot stand, so it must not get ahead of those who can.
+                MsgAppend | MsgSnapshot => return Ok(()),
+                _ => {}
+            }
+        }
+        match message.msg_type {
+            MsgAppend
+                if !context.health.takes_entries()
+                    && self.minds_room()
+                    && message.entries.iter().any(|entry| !entry.data.is_empty()) =>
+            {
+                return Ok(());
+            }
+            // So a campaign is never more than one term ahead of a majority. Surveys rely on that.
+            MsgRequestPreVote if !self.has_leader() => self.raise_term(message.term - 1),
+            MsgHeartbeat if is_current => self.everyone_has = message.index,
+            MsgTimeoutNow => {
+                // It may have been told only now that it is a voter.
+                self.apply()?;
+                if !self.may_stand(context) {
+                    return Ok(());
+                }
+            }
+            MsgSnapshot => {
+                // As an empty append, it is acknowledged if this log reaches that far after all.
+                let base = message.take_snapshot().take_metadata();
+                let log = &self.raft.raft_log;
+                let reaches = base.index < log.committed || log.match_term(base.index, base.term);
+                if reaches {
+                    (message.msg_type, message.commit) = (MsgAppend, base.index);
+                    (message.index, message.log_term) = (base.index, base.term);
+                } else {
+                    self.leaders_base = self.leaders_base.max(is_current.then_some(base.index));
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        if self.lead_in(message.term).is_none_or(|(lead, raft)| lead.followers.hear(raft, &message))
+        {
+            self.step(message);
+        }
+        Ok(())
+    }
+
+    fn receive_note(&mut self, from: u64, note: Note, context: &mut Context) -> Result<()> {
+        let record = self.raft.store().record();
+        match note {
+            Note::Confirm { term, round } if self.raft.term <= term && !self.is_silent() => {
+                context.outbox.note(self.group, from, Note::Confirmed { term, round });
+            }
+            Note::Confirmed { term, round } => {
+                if let Some((lead, _)) = self.lead_in(term) {
+                    lead.fences.answer(from, round);
+                }
+            }
+            Note::Committed(position) => self.announce(position),
+            Note::Doubting(nonce) => {
+                if let Some((lead, raft)) = self.lead_in(self.raft.term)
+                    && let Some(floor) = lead.vouch(raft, from, nonce)
+                {
+                    context.outbox.note(self.group, from, Note::Vouch { nonce, floor });
+                }
+            }
+            Note::Vouch { nonce, floor } => self.vouched(nonce, floor),
+            Note::Survey { nonce, term } => self.surveyed(from, nonce, term),
+            Note::Report { nonce, report } => self.reported(from, nonce, report),
+            Note::Sleep(last) => self.told_to_sleep(last),
+            Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
+            Note::Started => self.raft.ping(),
+            Note::AskMembership(skipped_to) if self.raft.state == StateRole::Leader => {
+                // A new leader may not know yet that this much is committed, and may be unable to
+                // commit anything without the member that asks.
+                self.raft.raft_log.maybe_commit(skipped_to.index.0, skipped_to.term.0);
+                self.apply()?;
+                let log = &self.raft.raft_log;
+                let (as_of, membership) = (log.applied, log.store.record().membership.clone());
+                context.outbox.note(self.group, from, Note::Membership { as_of, membership });
+            }
+            Note::Membership { as_of, membership }
+                if record.membership_in_doubt && as_of >= record.base.index.0 =>
+            {
+                membership.adopt(&mut self.raft).map_err(internal)?;
+                self.raft.mut_store().amend().membership_in_doubt = false;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Room on the disk that is kept for when it is full.
+//!
+//! The log counts the disk as full well before a write would fail, and then takes no more entries.
+//! Votes, commit indexes and truncation must go on, though, and others may use up what is left. So a
+//! ballast file holds some room, and gives up only as much at a time as the next batch needs.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use fs2::FileExt;
+use trefoil_model::Result;
+
+/// What a write may take besides its bytes: whole blocks, a new file, the file system's own records.
+const SLACK: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Plan {
+    ballast: u64,
+    is_full: bool,
+}
+
+impl Plan {
+    /// What to do before writing `bytes`. The disk is full unless as much again as the reserve would
+    /// be left, and stays so until there is half as much more.
+    fn next(self, reserve: u64, free: u64, bytes: u64) -> Self {
+        let left = (free + self.ballast).saturating_sub(bytes + SLACK);
+        let is_full = left / 2 < reserve + if self.is_full { reserve / 4 } else { 0 };
+        Self { ballast: if is_full { self.ballast.min(left) } else { reserve }, is_full }
+    }
+}
+
+pub(crate) struct Reserve {
+    path: PathBuf,
+    file: File,
+    size: u64,
+    plan: Plan,
+}
+
+impl Reserve {
+    pub fn open(dir: &Path, size: u64) -> Result<Self> {
+        let path = dir.join("ballast");
+        let file = File::options().create(true).write(true).truncate(false).open(&path)?;
+        let plan = Plan { ballast: file.metadata()?.len(), is_full: false };
+        Ok(Self { path, file, size, plan })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.plan.is_full
+    }
+
+    /// Looks at the disk, and says whether a write of `bytes` fits now.
+    pub fn make_room(&mut self, bytes: u64) -> Result<bool> {
+        let (free, held) = (fs2::available_space(&self.path)?, self.plan.ballast);
+        self.plan = self.plan.next(self.size, free, bytes);
+        if self.plan.ballast < held {
+            self.file.set_len(self.plan.ballast)?;
+        } else if self.plan.ballast > held && self.file.allocate(self.plan.ballast).is_err() {
+            // Another writer was quicker, or the file system cannot set room aside.
+            self.plan.ballast = held;
+        }
+        Ok(free + held >= bytes + SLACK)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ballast_is_spent_a_write_at_a_time_and_comes_back_with_room_to_spare() {
+        let story = [
+            ("plenty", 1000, 1, 32, false),
+            ("nearly full", 30, 1, 32, true),
+            ("someone took the rest", 0, 1, 30, true),
+            ("and what was given up", 0, 0, 29, true),
+            ("a little room", 40, 0, 29, true),
+            ("enough", 60, 0, 32, false),
+            ("a write that is larger than all", 60, 100, 0, true),
+        ];
+        let mut plan = Plan::default();
+        for (case, free, bytes, ballast, is_full) in story {
+            plan = plan.next(32 << 20, free << 20, bytes << 20);
+            assert_eq!(plan, Plan { ballast: ballast << 20, is_full }, "{case}");
+        }
+    }
+}
