@@ -15,6 +15,6 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { block_rows: 4096, buffer_bytes: 24 << 20, segment_bytes: 80 << 20 }
+        Self { block_rows: 4096, buffer_bytes: 16 << 20, segment_bytes: 80 << 20 }
     }
 }

@@ -38,7 +38,8 @@ pub(crate) struct Workshop {
 
 impl Workshop {
     pub fn new(peers: Arc<Peers>, disk: Arc<Disk>, threads: &Threads, cores: usize) -> Self {
-        let slots = (cores / 3).clamp(1, 4);
+        // Each job holds a segment's rows in memory: up to some 200 MB.
+        let slots = (cores / 4).clamp(1, 4);
         Self {
             peers,
             disk,
