@@ -21,7 +21,7 @@ use super::wire;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The wait for the other replicas, once every partition has one that could serve.
 const GRACE: Duration = Duration::from_millis(30);
-/// How long estimates are used: complete ones, and those that are likely to change soon.
+/// How long estimates are used: those of all a partition's replicas, and those of some.
 const LONG_LIFE: Duration = Duration::from_secs(10);
 const SHORT_LIFE: Duration = Duration::from_secs(1);
 const MAX_REMEMBERED: usize = 1 << 16;
@@ -45,13 +45,8 @@ impl Remembered {
     /// Remembers `fresh`, after filling its gaps from older estimates: a replica that was late to
     /// answer once should not lose its queries to one that reads twenty times as much.
     fn learn(&self, partition: &Partition, shape: &Arc<Shape>, fresh: &mut ByNode, now: Instant) {
-        let is_empty = fresh.values().all(|estimate| estimate.total_blocks == 0);
-        // A value that the partition lacks costs nothing in any layout, unlike the next value.
-        if fresh.is_empty() || !is_empty && fresh.values().all(|e| e.matching_rows == 0) {
-            return;
-        }
-        let is_settled = !is_empty && fresh.len() == partition.replicas.len();
-        let expires = now + if is_settled { LONG_LIFE } else { SHORT_LIFE };
+        let is_complete = fresh.len() == partition.replicas.len();
+        let expires = now + if is_complete { LONG_LIFE } else { SHORT_LIFE };
 
         let mut remembered = self.0.lock();
         if remembered.len() >= MAX_REMEMBERED {
@@ -59,8 +54,8 @@ impl Remembered {
         }
         let key = (partition.id, shape.clone());
         for (&node, &old) in remembered.get(&key).iter().flat_map(|(old, _)| old) {
-            // An old figure for less data would look better than it is.
-            if old.total_blocks > 0 {
+            // An old figure for no rows would look better than it is.
+            if old.matching_rows > 0 {
                 fresh.entry(node).or_insert(old);
             }
         }
@@ -81,8 +76,13 @@ impl Dispatcher {
             return self.ask(&partitions.iter().collect::<Vec<_>>(), filter, PATIENCE).await;
         }
         let (shape, now) = (Arc::new(Shape::of(filter, stamp)), Instant::now());
-        let recalled: Vec<_> =
+        let mut recalled: Vec<_> =
             partitions.iter().map(|p| self.remembered.recall(p.id, &shape, now)).collect();
+        // A partition that lacked the last value cost nothing in any layout, which says nothing of
+        // the next value. The router has it follow the others, so one of those must have had rows.
+        if recalled.iter().flatten().flat_map(ByNode::values).all(|e| e.matching_rows == 0) {
+            recalled.fill(None);
+        }
         let unknown = partitions.iter().zip(&recalled).filter(|(_, known)| known.is_none());
         let unknown: Vec<_> = unknown.map(|(partition, _)| partition).collect();
 

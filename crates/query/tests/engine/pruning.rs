@@ -112,3 +112,22 @@ async fn each_kind_of_query_goes_to_the_layout_that_reads_least() {
     let unknown = cluster.try_rows("SELECT * FROM readings", &on_layout("by_moon")).await;
     assert_eq!(unknown.unwrap_err().kind, ErrorKind::UndefinedObject);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn estimates_for_a_value_that_is_absent_do_not_mislead_the_next_query() {
+    let cluster = TestCluster::with_readings(60).await;
+    for (column, values, best) in [
+        ("sensor", &["'none'", "'s1'", "'none'", "'s2'"][..], "by_sensor"),
+        ("turbine", &["0", "5", "10", "15", "20"], "by_region"),
+    ] {
+        for value in values {
+            cluster
+                .rows(&format!("SELECT sum(value) FROM readings WHERE {column} = {value}"))
+                .await;
+        }
+        let used = format!(
+            "SELECT DISTINCT layouts FROM system.queries WHERE blocks > 0 AND sql LIKE '%{column} =%'"
+        );
+        assert_eq!(cluster.rows(&used).await, [best]);
+    }
+}
