@@ -47,31 +47,33 @@ def main(port):
     def ingest(data):
         flight.ingest(SimpleNamespace(flight_port=port + 2), "measured", data.to_reader(65536))
 
-    def insert(values):
-        connection.execute(b"INSERT INTO measured VALUES " + values[1:], prepare=False)
+    def insert(source, values):
+        connection.execute(b"INSERT INTO measured " + source % values[1:], prepare=False)
 
     def cpu_seconds():
         return connection.execute("SELECT sum(cpu_seconds) FROM system.nodes").fetchone()[0]
 
     plain = flight.arrow(rows).combine_chunks()
     coded = [c.dictionary_encode() if c.type == pa.string() else c for c in plain.columns]
-    for name, write, *arguments in [
-        ("COPY binary", copy, "binary", binary(rows)),
-        ("COPY csv", copy, "csv", lines(rows, "{},{},{},{},{},{},{}\n")),
-        ("COPY csv, quoted", copy, "csv", lines(rows, '{},"{}","{}","{}","{}","{}",{}\n')),
-        ("COPY text", copy, "text", lines(rows, "{}\t{}\t{}\t{}\t{}\t{}\t{}\n")),
-        ("INSERT", insert, lines(rows, ",('{}','{}','{}','{}','{}','{}',{})")),
-        ("Flight, strings", ingest, plain),
-        ("Flight, dictionaries", ingest, pa.table(coded, plain.column_names)),
+    literals, few = ",('{}','{}','{}','{}','{}','{}',{})", rows[-10_000:]
+    for name, sent, write, *arguments in [
+        ("COPY binary", rows, copy, "binary", binary(rows)),
+        ("COPY csv", rows, copy, "csv", lines(rows, "{},{},{},{},{},{},{}\n")),
+        ("COPY csv, quoted", rows, copy, "csv", lines(rows, '{},"{}","{}","{}","{}","{}",{}\n')),
+        ("COPY text", rows, copy, "text", lines(rows, "{}\t{}\t{}\t{}\t{}\t{}\t{}\n")),
+        ("INSERT", few, insert, b"VALUES %s", lines(few, literals)),
+        ("INSERT, planned", few, insert, b"SELECT * FROM (VALUES %s)", lines(few, literals)),
+        ("Flight, strings", rows, ingest, plain),
+        ("Flight, dictionaries", rows, ingest, pa.table(coded, plain.column_names)),
     ]:
         before = cpu_seconds()
         for _ in range(REPEATS):
             try:
                 write(*arguments)
             except Exception as error:
-                assert f"{len(rows)}, column" in str(error), error
-        rate = REPEATS * len(rows) / (cpu_seconds() - before)
-        print(f"{name:22}{rate / 1e6:5.1f}M rows per CPU-second")
+                assert "older than" in str(error), error
+        rate = REPEATS * len(sent) / (cpu_seconds() - before)
+        print(f"{name:22}{rate / 1e6:6.2f}M rows per CPU-second")
 
 
 if __name__ == "__main__":

@@ -158,7 +158,7 @@ def test_an_oversized_flight_message_is_refused(node):
     data = flight.arrow([GOOD._replace(site="x" * 65 * MIB)])
     for compression in None, "zstd":
         options = pa.ipc.IpcWriteOptions(compression=compression)
-        client, writer, _ = flight.begin_upload(node, "readings", data.schema, write_options=options)
+        client, writer = flight.begin_upload(node, "readings", data.schema, write_options=options)
         with client, pytest.raises(pa.ArrowException, match="54000"), writer:
             writer.write_table(data)
 
@@ -208,12 +208,13 @@ def test_a_copy_that_the_client_gives_up_saves_nothing(node):
 
 
 def test_an_ingest_that_is_cancelled_saves_nothing(node):
-    data = flight.arrow([GOOD])
-    for _ in range(10):
-        client, writer, results = flight.begin_upload(node, "readings", data.schema, timeout=0.2)
-        with client, pytest.raises(pa.ArrowException), writer:
-            writer.write_table(data)
-            results.read()
+    # Whole ingests of what is already there let the node deal with each step of the other.
+    resend = lambda: flight.ingest(node, "readings", flight.arrow(SAVED))
+    for _ in range(5):
+        with flight.unfinished_upload(node, "readings", flight.arrow([GOOD])) as cancel:
+            resend()
+            cancel()
+            resend()
 
 
 def test_ingest_never_creates_or_replaces_a_table(node):

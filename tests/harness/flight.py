@@ -1,5 +1,9 @@
 """Flight SQL, through the ADBC driver and as a bare upload."""
 
+import contextlib
+import socket
+import struct
+
 import adbc_driver_flightsql.dbapi
 import pyarrow as pa
 import pyarrow.flight
@@ -23,14 +27,47 @@ def ingest(node, table, data, mode="append"):
 
 
 def begin_upload(node, table, schema, **options):
-    """A bulk ingest that stays open: its client, its writer and the reader of its result."""
-
-    def field(number, value):
-        assert len(value) < 128
-        return bytes([number << 3 | 2, len(value)]) + value
-
-    kind = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementIngest"
-    command = field(1, kind) + field(2, field(2, table.encode()))
+    """A bulk ingest that stays open: its client and its writer."""
     client = pa.flight.connect(f"grpc://127.0.0.1:{node.flight_port}")
-    descriptor = pa.flight.FlightDescriptor.for_command(command)
-    return client, *client.do_put(descriptor, schema, pa.flight.FlightCallOptions(**options))
+    descriptor = pa.flight.FlightDescriptor.for_command(_command(table))
+    return client, client.do_put(descriptor, schema, pa.flight.FlightCallOptions(**options))[0]
+
+
+@contextlib.contextmanager
+def unfinished_upload(node, table, data):
+    """Sends a small table, and yields a function that cancels the call but keeps its connection.
+
+    No client offers that at a moment of our choosing, so this speaks HTTP/2 itself.
+    """
+
+    def frame(kind, flags, stream, body=b""):
+        return len(body).to_bytes(3, "big") + struct.pack("!BBI", kind, flags, stream) + body
+
+    def flight_data(serialized, descriptor=b""):
+        message = pa.ipc.read_message(serialized)
+        body = descriptor + _field(2, bytes(message.metadata)) + _field(1000, bytes(message.body))
+        return frame(0, 0, 1, struct.pack("!BI", 0, len(body)) + body)
+
+    headers = {
+        b":method": b"POST",
+        b":scheme": b"http",
+        b":path": b"/arrow.flight.protocol.FlightService/DoPut",
+        b"content-type": b"application/grpc",
+    }
+    block = b"".join(b"\0%c%s%c%s" % (len(k), k, len(v), v) for k, v in headers.items())
+    with socket.create_connection(("127.0.0.1", node.flight_port)) as peer:
+        peer.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0) + frame(1, 4, 1, block))
+        peer.sendall(flight_data(data.schema.serialize(), _field(1, _field(2, _command(table)))))
+        peer.sendall(b"".join(flight_data(batch.serialize()) for batch in data.to_batches()))
+        yield lambda: peer.sendall(frame(3, 0, 1, struct.pack("!I", 8)))
+
+
+def _command(table):
+    kind = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementIngest"
+    return _field(1, kind) + _field(2, _field(2, table.encode()))
+
+
+def _field(number, value):
+    """A protobuf field of bytes."""
+    varint = lambda n: bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
+    return varint(number << 3 | 2) + varint(len(value)) + value
