@@ -61,3 +61,14 @@ checker knows that pattern (`CorrectionUndone`, in its unit tests), but no run h
 | 4e2f84c | `--faults wipe` | No wrong answer, but the node never got its replicas or its vote back. Rebuilding did not exist yet. |
 | before 4e2f84c | `--faults fill-disk` | The node exited when its log could not be written. |
 | 4e2f84c | `bridge` | No violation, but when two of three nodes cannot reach each other, clients of the third stall for about 3 s. |
+| 4b8986d | `--faults corrupt-segment --seed 22` | The damaged segment was never served, and never repaired. Queries that had no other replica to ask failed with `XX001`, which the test does not allow. |
+| 4b8986d | `--faults corrupt-log --seed 24` | The node noticed its truncated log, and exited instead of rejoining. |
+
+With kills, pauses and network faults it has found no violation by the server: at 4e2f84c in three
+runs of a minute, at 4b8986d on three and five nodes, and at 1ad32df in twelve minutes on three nodes
+(seed 12, with `skew-clock` and `reboot` too; 36,740 saved writes). Twelve minutes on six nodes (seed
+11; 59,576 saved writes) failed with one `NodeDied`, and nothing else: a paused node got SIGHUP. The
+run was in the background, and another command of mine ended in that second. That is the likely
+cause, but I did not prove it. In those two long runs, losing one node stalled the others for a
+median of 1.2 s. Three of 74 stalls were over 2 s, the worst 4.7 s, at a load average of about 100
+on 32 cores.
