@@ -166,9 +166,12 @@ impl Fetch {
             target.replicas.remove(0);
             if target.replicas.is_empty() {
                 let partition = target.partition;
-                return Err(
-                    error.context(format!("no replica of partition {partition} is left to ask"))
-                );
+                // Whatever is wrong with a replica, the client's remedy is to wait for another.
+                let overloaded = error.kind == ErrorKind::Overloaded;
+                let kind = if overloaded { error.kind } else { ErrorKind::Unavailable };
+                let message =
+                    format!("no replica of partition {partition} is left to ask: {error}");
+                return Err(kind.error(message));
             }
         }
         Ok(targets)

@@ -38,7 +38,9 @@ async fn one_sound_replica_of_each_partition_is_enough() {
     assert_eq!(cluster.rows(TOTALS).await, expected);
 
     cluster.world.afflict(rotten, |_, _| true);
-    assert_eq!(cluster.error(TOTALS).await.kind, ErrorKind::Corrupt);
+    let error = cluster.error(TOTALS).await;
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    assert!(error.message.ends_with("a bad checksum"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
