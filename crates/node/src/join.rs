@@ -4,7 +4,7 @@
 //! first seed may found a cluster, and only once every other seed has said that it has none: if the
 //! founder later loses its disk, it finds the old cluster instead of starting a rival.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,7 @@ use crate::net::lane::{self, ClusterId, Greeting};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
-/// Says what it is waiting for about every five seconds.
-const ROUNDS_BETWEEN_COMPLAINTS: u64 = 50;
+const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
 
 /// Who a node is. It never changes while the node keeps its disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -86,7 +85,8 @@ pub(crate) async fn find_cluster(
 ) -> Result<(Identity, Catalog)> {
     let seeds: Vec<&String> =
         seeds.iter().filter(|&seed| *seed != applicant.addresses.peer).collect();
-    for round in 1.. {
+    let mut quiet_since = Instant::now();
+    loop {
         let answers = join_all(seeds.iter().map(|seed| which_cluster(seed))).await;
         if may_found && answers.iter().all(|answer| matches!(answer, Ok(None))) {
             tracing::info!("founding a new cluster");
@@ -109,7 +109,8 @@ pub(crate) async fn find_cluster(
                 joined_or_turned_down => return joined_or_turned_down,
             }
         }
-        if round % ROUNDS_BETWEEN_COMPLAINTS == 0 {
+        if quiet_since.elapsed() > COMPLAIN_EVERY {
+            quiet_since = Instant::now();
             let obstacles = obstacles.join("; ");
             tracing::warn!(
                 "waiting for a cluster with a majority to admit this node ({obstacles})"
@@ -117,7 +118,6 @@ pub(crate) async fn find_cluster(
         }
         tokio::time::sleep(ASK_EVERY).await;
     }
-    unreachable!("the rounds never run out")
 }
 
 async fn which_cluster(seed: &str) -> std::io::Result<Option<ClusterId>> {

@@ -13,6 +13,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The flags of the commands that report on a cluster.
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct Options {
     /// Any node of the cluster
     #[arg(long, env = "TREFOIL_URL", default_value = "postgres://trefoil@127.0.0.1:5432/trefoil")]
