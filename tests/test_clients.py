@@ -200,6 +200,12 @@ def test_insert_evaluates_expressions_at_one_now(node, connection, table):
     assert [(row.turbine, row.value) for row in read] == [("T", n / 2) for n in range(599, -1, -1)]
 
 
+def test_insert_select_may_repeat_a_constant(node, table):
+    series = "SELECT now(), 'a', 'a', 'a', 'a', value, value FROM generate_series(1, 2)"
+    node.sql(f"INSERT INTO {table} {series}")
+    assert [row[1:] for row in readings.read(node, table)] == [(*"aaaa1", 1), (*"aaaa2", 2)]
+
+
 def test_columns_may_come_in_any_order_and_the_last_of_a_key_wins(node, connection, table):
     key = "sensor, turbine, model, site, region, time"
     first, second = (f"'x', 't', 'm', 's', 'r', '{readings.at(n)}'" for n in (0, 1))
