@@ -246,3 +246,21 @@ fn too_few_values_give_nothing_and_an_infinity_gives_nan() {
     assert_eq!(moments.mean(), Some(f64::INFINITY));
     assert!(moments.deviation(Divisor::Population).unwrap().is_nan());
 }
+
+/// Random values never come near the bounds of a block, since their remainders mostly cancel.
+#[test]
+fn a_full_block_whose_parts_all_push_one_way_loses_no_bit() {
+    for (large, cut, small) in
+        (0..5).flat_map(|l| (34..46).flat_map(move |c| (24..40).map(move |s| (l, c, s))))
+    {
+        // Just under a power of two, and just short of half-way between two points of a grid.
+        let large = 2f64.powi(large) - 2f64.powi(-cut) - 2f64.powi(-48);
+        let mut values = vec![large; 1024];
+        values[0] = 1.0;
+        values[1] = (1.0 + f64::EPSILON) * 2f64.powi(-small);
+        values[2] = large - 2f64.powi(1 - cut);
+        let mut sum = sum_of(&values);
+        values.iter().for_each(|value| sum.add(-value));
+        assert_eq!(sum.value(), 0.0, "{large} with 2^-{small}");
+    }
+}
