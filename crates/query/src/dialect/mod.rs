@@ -9,6 +9,7 @@
 mod aggregate;
 mod rewrite;
 mod scalar;
+mod series;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +28,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     // These say where a row is stored.
     scalars.retain(|function| !["file_row_index", "input_file_name"].contains(&function.name()));
     scalars.extend(scalar::all());
+    series::accept_any_time(builder.table_functions().get_or_insert_default());
 
     builder.analyzer().get_or_insert_default().rules.push(Arc::new(rewrite::OneAnswer));
     rewrite::guard(&mut builder.optimizer().get_or_insert_default().rules);

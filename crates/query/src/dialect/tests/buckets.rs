@@ -96,8 +96,7 @@ async fn epoch_buckets_by_integers_have_the_bits_of_the_formula() {
 async fn gaps_are_filled_by_a_series_and_a_window() {
     let rows = table(&[(5, "a", Some(1.0)), (6, "a", Some(2.0)), (190, "a", Some(7.0))]);
     let sql = "SELECT a, last_value(a) IGNORE NULLS OVER (ORDER BY minute)
-        FROM generate_series(timestamptz '2027-01-04T00:00:00Z', timestamptz '2027-01-04T00:03:00Z',
-                             interval '1 minute') AS g(minute)
+        FROM generate_series(to_timestamp(1799020800), '2027-01-04T00:03:00Z', '1 minute') AS g(minute)
         LEFT JOIN (SELECT date_bin('1 minute', time) AS b, avg(v) AS a FROM t GROUP BY 1) ON b = minute
         ORDER BY minute";
     assert_eq!(answer(&rows, sql).await, "1.5 1.5, null 1.5, null 1.5, 7.0 7.0");

@@ -1,0 +1,43 @@
+//! Lets `generate_series` and `range` take the times that queries have, for filling gaps.
+//!
+//! DataFusion's accept only nanoseconds, and only a step that is already an interval.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use datafusion::catalog::{TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr, lit};
+
+pub fn accept_any_time(functions: &mut HashMap<String, Arc<TableFunction>>) {
+    for name in ["generate_series", "range"] {
+        if let Some(function) = functions.get_mut(name) {
+            let series = Series(Arc::clone(function));
+            *function = Arc::new(TableFunction::new(name.into(), Arc::new(series)));
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Series(Arc<TableFunction>);
+
+impl TableFunctionImpl for Series {
+    fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
+        let mut exprs = args.exprs().to_vec();
+        let zone = exprs.iter().find_map(|expr| match expr.as_literal()?.data_type() {
+            DataType::Timestamp(_, zone) => Some(zone),
+            _ => None,
+        });
+        if let Some(zone) = zone {
+            let time = DataType::Timestamp(TimeUnit::Nanosecond, zone);
+            let types = [time.clone(), time, DataType::Interval(IntervalUnit::MonthDayNano)];
+            for (expr, data_type) in exprs.iter_mut().zip(&types) {
+                if let Expr::Literal(value, _) = expr {
+                    *expr = lit(value.cast_to(data_type)?);
+                }
+            }
+        }
+        self.0.create_table_provider_with_args(TableFunctionArgs::new(&exprs, args.session()))
+    }
+}
