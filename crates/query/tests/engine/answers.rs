@@ -158,3 +158,18 @@ async fn a_query_short_of_memory_spills_or_fails_alone() {
     assert_eq!(cluster.error(joined).await.kind, ErrorKind::OutOfMemory);
     assert_eq!(cluster.rows("SELECT max(v) FROM generate_series(1, 9) s (v)").await, ["9"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_series_that_ends_now_fills_the_gaps_in_a_panel() {
+    let cluster = TestCluster::with_readings(200).await;
+    let sql = "SELECT last_value(second) IGNORE NULLS OVER (ORDER BY minute)
+               FROM generate_series(date_trunc('minute', now()) - interval '3 minutes', now(),
+                                    interval '1 minute') AS minutes(minute)
+               LEFT JOIN (SELECT date_bin('1 minute', time) AS bucket,
+                                 min(extract(epoch from time))::bigint % 3600 AS second
+                          FROM readings WHERE extract(minute from time) <> 8 GROUP BY 1) AS firsts
+               ON bucket = minute ORDER BY minute";
+    for settings in [Settings::default(), staged()] {
+        assert_eq!(cluster.try_rows(sql, &settings).await.unwrap(), ["420", "420", "540", "540"]);
+    }
+}
