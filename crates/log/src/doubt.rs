@@ -18,7 +18,8 @@
 //! and every lead that it may have supported, and asks again. The most advanced log is the floor.
 //!
 //! With a floor the member takes entries again, and helps to elect only candidates whose log reaches
-//! the floor, as it would have if it remembered. Once its own log does, the doubt is over.
+//! the floor, as it would have if it remembered. Once its own log does, the doubt is over. If no
+//! leader comes of that, the disk that held the floor may have lost it since, and it surveys again.
 //!
 //! Not caught: two old disks in one group during a survey, and a disk that goes back to a time when
 //! its member was the only voter, which then has nobody to ask.
@@ -31,8 +32,8 @@ use trefoil_model::{LogPosition, MemberId, PartitionId};
 use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::membership::Membership;
 
-/// After this long, a survey is probably waiting for a node that is down, and asks less often.
-const EAGER_TICKS: usize = 10 * ELECTION_TICKS;
+/// After this long without a leader, a survey asks less often, or one that has ended starts again.
+const PATIENCE_TICKS: usize = 10 * ELECTION_TICKS;
 
 /// Which groups a node doubts. It is saved with the log, so a restart settles no open doubt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,22 +90,42 @@ pub(crate) struct Doubt {
     /// Tells the answers to this start from those to an earlier one.
     pub nonce: u64,
     pub floor: Option<LogPosition>,
+    pub is_surveying: bool,
     /// The term that the survey moves the voters to, or 0 while it only asks.
     pub term: u64,
+    /// Those who have called on this member, and so may know of voters that it has forgotten.
+    pub callers: BTreeSet<MemberId>,
     reports: BTreeMap<MemberId, Report>,
     ticks: usize,
 }
 
 impl Doubt {
     pub fn new(nonce: u64) -> Self {
-        Self { nonce, floor: None, term: 0, reports: BTreeMap::new(), ticks: 0 }
+        Self {
+            nonce,
+            floor: None,
+            is_surveying: true,
+            term: 0,
+            callers: BTreeSet::new(),
+            reports: BTreeMap::new(),
+            ticks: 0,
+        }
     }
 
     /// Says whether it is time to ask again.
-    pub fn tick(&mut self) -> bool {
+    pub fn tick(&mut self, has_leader: bool) -> bool {
         self.ticks += 1;
-        let gap = if self.ticks < EAGER_TICKS { HEARTBEAT_TICKS } else { ELECTION_TICKS };
+        if self.floor.is_some() && has_leader {
+            (self.is_surveying, self.ticks) = (false, 0);
+        } else if !self.is_surveying && self.ticks >= PATIENCE_TICKS {
+            (self.is_surveying, self.term, self.reports) = (true, 0, BTreeMap::new());
+        }
+        let gap = if self.ticks < PATIENCE_TICKS { HEARTBEAT_TICKS } else { ELECTION_TICKS };
         self.ticks.is_multiple_of(gap)
+    }
+
+    pub fn set_floor(&mut self, floor: LogPosition) {
+        (self.floor, self.is_surveying, self.ticks) = (Some(floor), false, 0);
     }
 
     pub fn note(&mut self, from: MemberId, report: Report) {
@@ -117,11 +138,12 @@ impl Doubt {
     pub fn finding(&self) -> Finding {
         // This member may have forgotten changes of membership too, so the reports say who votes.
         let memberships = self.reports.values().map(|report| &report.membership);
-        let current = memberships.max_by_key(|membership| membership.since).expect("its own");
+        let current = memberships.max_by_key(|membership| membership.order()).expect("its own");
         let rank =
             |report: &&Report| (report.last.term, report.last.index, report.changes.is_some());
         let foremost = self.reports.values().max_by_key(rank).expect("its own");
-        let changes = foremost.changes.iter().flatten().filter(|next| next.since > current.since);
+        let changes =
+            foremost.changes.iter().flatten().filter(|next| next.order() > current.order());
 
         let report = |voter: &MemberId| self.reports.get(voter).filter(|it| it.term >= self.term);
         let mut missing = BTreeSet::new();

@@ -2,7 +2,7 @@
 //!
 //! A change is a log entry that holds the whole new membership, and differs from the one before by
 //! one member. It takes effect once it is committed. Since an entry is complete in itself, a member
-//! that skipped part of the log for a checkpoint needs only the latest, which it asks of its leader.
+//! that skipped part of the log for a checkpoint needs only the latest, which it asks of a peer.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType};
 use raft::{INVALID_ID, Raft, StateRole};
@@ -24,6 +24,8 @@ pub(crate) fn member_id(raft_id: u64) -> MemberId {
 pub(crate) struct Membership {
     /// The index of the entry that made it so: 0 for the founders.
     pub since: u64,
+    /// The term in which an operator last forced the group down to one voter, if ever.
+    pub forced_in: u64,
     /// Of the roster that it was a step towards.
     pub epoch: u64,
     pub voters: Vec<MemberId>,
@@ -33,6 +35,11 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn founded_by(founders: &[MemberId]) -> Self {
         Self { voters: founders.to_vec(), ..Self::default() }
+    }
+
+    /// Later memberships are greater. Forcing may lose entries, whose indexes are then used again.
+    pub fn order(&self) -> (u64, u64) {
+        (self.forced_in, self.since)
     }
 
     pub fn members(&self) -> impl Iterator<Item = &MemberId> {
@@ -58,15 +65,11 @@ impl Membership {
 
     /// Puts this membership into effect, unless a later one is already.
     pub fn adopt(self, raft: &mut Raft<Storage>) -> raft::Result<()> {
-        if self.since <= raft.store().record().membership.since {
+        let old = &raft.store().record().membership;
+        if self.order() <= old.order() {
             return Ok(());
         }
-        self.impose(raft)
-    }
-
-    /// raft-rs takes one member at a time, and must never be left without a voter.
-    pub fn impose(self, raft: &mut Raft<Storage>) -> raft::Result<()> {
-        let old = &raft.store().record().membership;
+        // raft-rs takes one member at a time, and must never be left without a voter.
         let voters = self.voters.iter().filter(|member| !old.voters.contains(member));
         let learners = self.learners.iter().filter(|member| !old.learners.contains(member));
         let removed = old.members().filter(|member| !self.members().any(|it| it == *member));

@@ -69,6 +69,15 @@ impl Message {
         }
     }
 
+    /// Whether the sender repeats it unasked, for as long as it leads or lacks a leader.
+    pub fn is_a_call(&self) -> bool {
+        use MessageType::{MsgHeartbeat, MsgRequestPreVote};
+        match self {
+            Self::Raft(message) => matches!(message.msg_type, MsgHeartbeat | MsgRequestPreVote),
+            Self::Note(note) => matches!(note, Note::Survey { .. } | Note::Wake),
+        }
+    }
+
     /// The bytes of the entries that it carries.
     pub fn payload(&self) -> usize {
         match self {

@@ -48,7 +48,7 @@ impl Member {
         if let Some(doubt) =
             self.doubt.as_mut().filter(|it| it.nonce == nonce && it.floor.is_none())
         {
-            doubt.floor = Some(floor);
+            doubt.set_floor(floor);
             self.raise_term(floor.term.0);
             self.announce(floor);
         }
@@ -88,12 +88,13 @@ impl Member {
 
     /// Takes this member's survey as far as the reports allow, and `asks` for those it lacks.
     pub(super) fn survey(&mut self, mut asks: bool, context: &mut Context) {
-        while self.is_silent() && !self.is_newcomer() {
+        while self.doubt.as_ref().is_some_and(|doubt| doubt.is_surveying) && !self.is_newcomer() {
             let report = self.report();
-            let doubt = self.doubt.as_mut().expect("it is silent");
+            let doubt = self.doubt.as_mut().expect("it is surveying");
             doubt.note(context.me, report);
             match doubt.finding() {
-                Finding::Missing(missing) => {
+                Finding::Missing(mut missing) => {
+                    missing.extend(&doubt.callers);
                     let note = Note::Survey { nonce: doubt.nonce, term: doubt.term };
                     let me = context.me;
                     for peer in missing.into_iter().filter(|peer| asks && *peer != me) {
@@ -106,7 +107,7 @@ impl Member {
                     self.raise_term(term);
                 }
                 Finding::Floor(floor) => {
-                    doubt.floor = Some(floor);
+                    doubt.set_floor(floor);
                     self.is_eager = self.is_first_in_line(context);
                 }
             }
@@ -154,10 +155,10 @@ impl Member {
             return Err(ErrorKind::Unavailable.error(message));
         }
         self.raft.become_follower(self.raft.term + FORCED_TERMS, INVALID_ID);
-        let since = self.raft.raft_log.last_index() + 1;
-        let alone = Membership { since, epoch, ..Membership::founded_by(&[context.me]) };
+        let (since, forced_in) = (self.raft.raft_log.last_index() + 1, self.raft.term);
+        let alone = Membership { since, forced_in, epoch, ..Membership::founded_by(&[context.me]) };
         assert!(self.raft.append_entry(&mut [alone.to_entry()]), "raft-rs is given no limit");
-        alone.impose(&mut self.raft).map_err(internal)?;
+        alone.adopt(&mut self.raft).map_err(internal)?;
         self.raft.mut_store().amend().membership_in_doubt = false;
         self.clear(context);
         (self.leaders_base, self.is_eager) = (None, true);

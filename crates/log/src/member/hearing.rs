@@ -5,6 +5,7 @@ use raft::eraftpb::{self, MessageType};
 use trefoil_model::{ErrorKind, Result};
 
 use super::{Context, Member, internal};
+use crate::membership::member_id;
 use crate::packet::{Message, Note};
 
 impl Member {
@@ -12,9 +13,23 @@ impl Member {
         if self.is_disturbed_by(from, &message) {
             self.wake();
         }
+        if message.is_a_call() {
+            self.called_by(from, context);
+        }
         match message {
             Message::Raft(message) => self.receive_raft(*message, context),
             Message::Note(note) => self.receive_note(from, note, context),
+        }
+    }
+
+    /// A member whose idea of the membership is old learns who else there is from their calls.
+    fn called_by(&mut self, from: u64, context: &mut Context) {
+        let record = self.raft.store().record();
+        if record.membership_in_doubt {
+            context.outbox.note(self.group, from, Note::AskMembership(record.base));
+        }
+        if let Some(doubt) = &mut self.doubt {
+            doubt.callers.insert(member_id(from));
         }
     }
 
@@ -37,16 +52,9 @@ impl Member {
         if !self.screen(&mut message, context) {
             return Ok(());
         }
-        if record.membership_in_doubt {
-            let question = Note::AskMembership(record.base);
-            match message.msg_type {
-                MsgHeartbeat => context.outbox.note(self.group, message.from, question),
-                // It cannot stand, so it must not get ahead of those who can.
-                MsgAppend | MsgSnapshot => return Ok(()),
-                _ => {}
-            }
-        }
         match message.msg_type {
+            // It cannot stand, so it must not get ahead of those who can.
+            MsgAppend | MsgSnapshot if record.membership_in_doubt => return Ok(()),
             MsgAppend
                 if !context.health.takes_entries()
                     && self.minds_room()
@@ -111,7 +119,9 @@ impl Member {
             Note::Sleep(last) => self.told_to_sleep(last),
             Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
             Note::Started => self.raft.ping(),
-            Note::AskMembership(skipped_to) if self.raft.state == StateRole::Leader => {
+            Note::AskMembership(skipped_to)
+                if !record.membership_in_doubt && !record.is_newcomer =>
+            {
                 // A new leader may not know yet that this much is committed, and may be unable to
                 // commit anything without the member that asks.
                 self.raft.raft_log.maybe_commit(skipped_to.index.0, skipped_to.term.0);

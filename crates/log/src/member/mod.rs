@@ -221,7 +221,8 @@ impl Member {
             return;
         }
         self.raft.tick();
-        if self.doubt.as_mut().is_some_and(Doubt::tick) {
+        let has_leader = self.has_leader();
+        if self.doubt.as_mut().is_some_and(|doubt| doubt.tick(has_leader)) {
             self.survey(true, context);
         }
         let waited = self.raft.election_elapsed;

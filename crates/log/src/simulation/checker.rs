@@ -27,6 +27,11 @@ pub struct Tally {
     pub terms: u64,
     pub crashes: u64,
     pub checkpoints: u64,
+    pub old_disks: u64,
+    pub wipes: u64,
+    pub removals: u64,
+    pub forced: u64,
+    pub naps: u64,
     /// A checksum of every packet, in order.
     pub packets: u32,
 }
@@ -41,6 +46,11 @@ impl Tally {
             terms: self.terms + other.terms,
             crashes: self.crashes + other.crashes,
             checkpoints: self.checkpoints + other.checkpoints,
+            old_disks: self.old_disks + other.old_disks,
+            wipes: self.wipes + other.wipes,
+            removals: self.removals + other.removals,
+            forced: self.forced + other.forced,
+            naps: self.naps + other.naps,
             packets: self.packets ^ other.packets,
         }
     }
@@ -51,6 +61,10 @@ impl Tally {
         [acknowledged, refused, unknown, fences, terms, crashes, checkpoints]
             .iter()
             .all(|count| *count > 1000)
+    }
+
+    pub fn covers_upheavals(&self) -> bool {
+        [self.old_disks, self.wipes, self.removals, self.forced, self.naps].iter().all(|n| *n > 100)
     }
 }
 

@@ -6,12 +6,17 @@
 //! processes pause, and nodes lose power with whatever they had not synced. Then the faults end, and
 //! every member must catch up. The `checker` sees only what callers see.
 //!
-//! Not simulated: the threads, raft-engine, removing a group, and disks that lose what they synced.
+//! A second kind of storm adds `upheaval`s: reboots, old and lost disks, moves and sleep.
+//!
+//! Not simulated: the threads, raft-engine, and the files behind the marks and the reserve.
 //!
 //! `TREFOIL_SEEDS=17..18 cargo test -p trefoil-log promises` replays seed 17.
 
 mod checker;
+mod client;
 mod node;
+mod stories;
+mod upheaval;
 mod weather;
 mod world;
 
@@ -28,6 +33,7 @@ use crate::threads::without_panic;
 const THREE: PartitionId = PartitionId(1);
 const FIVE: PartitionId = PartitionId(2);
 const GROWING: PartitionId = PartitionId(3);
+const GROUPS: [PartitionId; 3] = [THREE, FIVE, GROWING];
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -36,8 +42,12 @@ fn ms(count: u64) -> Duration {
 }
 
 fn storm(seed: u64, sabotage: Option<Sabotage>) -> Result<Tally> {
+    endure(seed, Weather { sabotage, ..Weather::stormy(seed) })
+}
+
+fn endure(seed: u64, weather: Weather) -> Result<Tally> {
     without_panic(|| {
-        let mut world = World::new(seed, Weather { sabotage, ..Weather::stormy(seed) });
+        let mut world = World::new(seed, weather);
         world.run_for(15 * SECOND)?;
         world.calm_down()?;
         world.checker.finish()
@@ -55,25 +65,50 @@ fn on_all_cores<T: Send>(seeds: Range<u64>, run: impl Fn(u64) -> T + Sync) -> Ve
     })
 }
 
-#[test]
-fn the_promises_hold_in_every_storm() {
+/// Returns what happened in all, unless the seeds were chosen by hand.
+fn endure_all(weather: fn(u64) -> Weather) -> Option<Tally> {
     let chosen = std::env::var("TREFOIL_SEEDS").ok().map(|range| {
         let (from, to) = range.split_once("..").expect("a range, such as 17..18");
         from.parse().unwrap()..to.parse().unwrap()
     });
-    let outcomes = on_all_cores(chosen.clone().unwrap_or(0..2000), |seed| storm(seed, None));
+    let outcomes =
+        on_all_cores(chosen.clone().unwrap_or(0..2000), |seed| endure(seed, weather(seed)));
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     failures.iter().take(10).for_each(|failure| println!("{failure}"));
     assert_eq!(failures.len(), 0, "seeds that failed");
 
     let total = outcomes.into_iter().flatten().fold(Tally::default(), Tally::plus);
     println!("{total:?}");
-    assert!(chosen.is_some() || total.covers_everything(), "the storms were too mild");
+    chosen.is_none().then_some(total)
+}
+
+#[test]
+fn the_promises_hold_in_every_storm() {
+    let total = endure_all(Weather::stormy);
+    assert!(total.is_none_or(|total| total.covers_everything()), "the storms were too mild");
+}
+
+#[test]
+fn the_promises_hold_through_every_upheaval() {
+    let covers = |total: Tally| total.covers_everything() && total.covers_upheavals();
+    assert!(endure_all(Weather::upheavals).is_none_or(covers), "the storms were too mild");
+}
+
+#[test]
+fn the_checker_catches_an_old_disk_that_votes() {
+    let caught = |seed| {
+        let weather =
+            Weather { sabotage: Some(Sabotage::TrustAnyDisk), ..Weather::upheavals(seed) };
+        endure(seed, weather).is_err_and(|error| error.message.contains("two different entries"))
+    };
+    assert!((0..1000).any(caught));
 }
 
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(storm(1, None).unwrap(), storm(1, None).unwrap());
+    let upheaval = || endure(1, Weather::upheavals(1)).unwrap();
+    assert_eq!(upheaval(), upheaval());
     assert_ne!(storm(1, None).unwrap().packets, storm(2, None).unwrap().packets);
 }
 

@@ -8,12 +8,17 @@ use raft::eraftpb::MessageType::{
     MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVoteResponse,
 };
 use tokio::sync::oneshot;
-use trefoil_model::{LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term};
+use trefoil_model::{
+    ErrorKind, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term,
+};
 
 use super::checker::{Checker, violation};
 use super::{FIVE, GROWING, THREE};
 use crate::disk::{Batch, Disk, Record};
+use crate::doubt::Reboots;
 use crate::driver::{Driver, Running};
+use crate::mark::Mark;
+use crate::membership::Membership;
 use crate::packet::{Message, Packet};
 use crate::{GroupSpec, Status};
 
@@ -23,19 +28,48 @@ pub fn member(node: usize) -> MemberId {
     MemberId { node: NodeId(node as u32 + 1), incarnation: 3 }
 }
 
+pub fn founders(group: PartitionId) -> Vec<MemberId> {
+    let nodes = match group {
+        THREE => 0..3,
+        FIVE => 0..NODES,
+        _ => 2..3,
+    };
+    nodes.map(member).collect()
+}
+
+pub fn node_of(member: MemberId) -> usize {
+    member.node.0 as usize - 1
+}
+
 #[derive(Clone, Default)]
-pub struct MemoryDisk(BTreeMap<PartitionId, (Record, BTreeMap<u64, Entry>)>);
+pub struct MemoryDisk {
+    groups: BTreeMap<PartitionId, (Record, BTreeMap<u64, Entry>)>,
+    reboots: Reboots,
+    batches: u64,
+}
 
 impl MemoryDisk {
+    pub fn group(&self, group: PartitionId) -> Option<&Record> {
+        self.groups.get(&group).map(|(record, _)| record)
+    }
+
+    pub fn changes(&self, group: PartitionId) -> impl Iterator<Item = Membership> {
+        let entries = self.groups.get(&group).into_iter().flat_map(|(_, log)| log.values());
+        entries.filter_map(Membership::from_entry)
+    }
+
     pub fn write(&mut self, batch: &Batch) {
+        self.batches += 1;
+        self.reboots = batch.reboots.unwrap_or(self.reboots);
         for update in &batch.updates {
-            let (record, entries) = self.0.entry(update.group).or_default();
+            let (record, entries) = self.groups.entry(update.group).or_default();
             let kept = update.record.base.index.0 + 1
                 ..update.entries.first().map_or(u64::MAX, |first| first.index);
             entries.retain(|index, _| !update.reset && kept.contains(index));
             entries.extend(update.entries.iter().map(|entry| (entry.index, entry.clone())));
             *record = update.record.clone();
         }
+        self.groups.retain(|group, _| !batch.removals.contains(group));
     }
 
     /// Checks that a packet speaks of no term or vote that a crash could take back. Clients would
@@ -43,7 +77,7 @@ impl MemoryDisk {
     pub fn backs(&self, packet: &Packet) -> Result<()> {
         for (group, message) in &packet.messages {
             let Message::Raft(message) = message else { continue };
-            let saved = self.0.get(group).map(|(record, _)| record.ballot).unwrap_or_default();
+            let saved = self.groups.get(group).map(|(record, _)| record.ballot).unwrap_or_default();
             let is_saved = match message.msg_type {
                 MsgRequestPreVote | MsgRequestPreVoteResponse => true,
                 MsgRequestVoteResponse if !message.reject && saved.term == message.term => {
@@ -63,11 +97,11 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn record(&self, group: PartitionId) -> Result<Option<Record>> {
-        Ok(self.0.get(&group).map(|(record, _)| record.clone()))
+        Ok(self.groups.get(&group).map(|(record, _)| record.clone()))
     }
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
-        Ok(self.0.get(&group).and_then(|(_, entries)| entries.get(&index).cloned()))
+        Ok(self.groups.get(&group).and_then(|(_, entries)| entries.get(&index).cloned()))
     }
 }
 
@@ -83,13 +117,17 @@ pub struct Replica {
 }
 
 impl Replica {
+    pub fn newcomer() -> Self {
+        Self { is_newcomer: true, ..Self::default() }
+    }
+
     pub fn status(&self) -> Option<Status> {
         self.running.as_ref().map(|running| running.status.borrow().clone())
     }
 }
 
-#[derive(Default)]
 pub struct Node {
+    pub me: MemberId,
     pub driver: Option<Driver>,
     /// Counts crashes, so that what one life scheduled does not reach the next.
     pub life: u64,
@@ -98,37 +136,97 @@ pub struct Node {
     /// What a disk that only pretends to sync really holds.
     pub truly_synced: Option<MemoryDisk>,
     pub writing: Option<Batch>,
+    /// Its writes never end.
+    pub is_hung: bool,
+    pub mark: Option<Mark>,
+    is_new: bool,
+    /// An earlier state of the disk, and of the state machines on it.
+    backup: (MemoryDisk, BTreeMap<PartitionId, LogPosition>),
     pub replicas: BTreeMap<PartitionId, Replica>,
 }
 
 impl Node {
     pub fn new(node: usize) -> Self {
+        let mut new = Self::empty(member(node));
         let groups = [THREE, FIVE, GROWING].into_iter().filter(|group| *group != THREE || node < 3);
+        let replica =
+            |group| Replica { is_newcomer: group == GROWING && node != 2, ..Replica::default() };
+        new.replicas.extend(groups.map(|group| (group, replica(group))));
+        new
+    }
+
+    fn empty(me: MemberId) -> Self {
         Self {
-            replicas: groups
-                .map(|group| {
-                    (
-                        group,
-                        Replica {
-                            is_newcomer: group == GROWING && node != 2,
-                            ..Replica::default()
-                        },
-                    )
-                })
-                .collect(),
-            ..Self::default()
+            me,
+            driver: None,
+            life: 0,
+            paused_until: Duration::ZERO,
+            disk: MemoryDisk::default(),
+            truly_synced: None,
+            writing: None,
+            is_hung: false,
+            mark: None,
+            is_new: true,
+            backup: Default::default(),
+            replicas: BTreeMap::new(),
         }
     }
 
+    pub fn start_afresh(&mut self) {
+        let me = MemberId { incarnation: self.me.incarnation + 1, ..self.me };
+        *self = Self { life: self.life, ..Self::empty(me) };
+    }
+
+    pub fn back_up(&mut self) {
+        let flushed = self.replicas.iter().map(|(group, replica)| (*group, replica.flushed));
+        self.backup = (self.disk.clone(), flushed.collect());
+    }
+
+    /// Such a member has nobody to ask, which the log documents as a case that it cannot catch.
+    pub fn was_alone_in_backup(&self) -> bool {
+        self.replicas.iter().any(|(&group, replica)| match self.backup.0.group(group) {
+            Some(record) => record.membership.voters == [self.me],
+            None => !replica.is_newcomer && founders(group) == [self.me],
+        })
+    }
+
+    pub fn go_back(&mut self) {
+        self.disk = self.backup.0.clone();
+        for (group, replica) in &mut self.replicas {
+            replica.flushed = self.backup.1.get(group).copied().unwrap_or_default();
+            replica.applied = replica.flushed;
+        }
+    }
+
+    fn end(&self) -> Mark {
+        Mark { member: self.me, batch: self.disk.batches }
+    }
+
+    pub fn sync(&mut self, batch: &Batch) {
+        self.disk.write(batch);
+        self.mark = Some(self.end());
+    }
+
+    /// Does what opening the write-ahead log does, and finishes any removal that was cut short.
+    pub fn open(&mut self, trusts_any_disk: bool) -> Result<Reboots> {
+        let is_new = std::mem::take(&mut self.is_new);
+        let is_current = trusts_any_disk || self.end().is_current(self.mark, is_new)?;
+        let reboots = (!is_current).then_some(self.disk.reboots.one_more());
+        let mut removals = Vec::from_iter(self.disk.groups.keys().copied());
+        removals.retain(|group| !self.replicas.contains_key(group));
+        self.sync(&Batch { updates: Vec::new(), removals, reboots });
+        Ok(self.disk.reboots)
+    }
+
     pub fn spec(&self, id: PartitionId) -> GroupSpec {
-        let (founders, preferred) = match id {
-            THREE => (0..3, Some(0)),
-            FIVE => (0..NODES, Some(4)),
-            _ => (2..3, None),
+        let preferred = match id {
+            THREE => Some(0),
+            FIVE => Some(4),
+            _ => None,
         };
         GroupSpec {
             id,
-            founders: founders.map(member).collect(),
+            founders: founders(id),
             newcomer: self.replicas[&id].is_newcomer,
             preferred_leader: preferred.map(|node| member(node).node),
             applied: self.replicas[&id].flushed,
@@ -158,11 +256,16 @@ impl Node {
         for (&group, replica) in &mut self.replicas {
             if let Some(started) = replica.starting.as_mut().and_then(|reply| reply.try_recv().ok())
             {
-                let running = started?;
+                replica.starting = None;
+                let running = match started {
+                    // It is still being removed.
+                    Err(error) if error.kind == ErrorKind::Unavailable => continue,
+                    started => started?,
+                };
                 if running.status.borrow().committed < replica.applied.index {
                     return violation(format!("group {group} starts behind its state machine"));
                 }
-                (replica.starting, replica.running) = (None, Some(running));
+                replica.running = Some(running);
             }
             let Some(running) = &replica.running else { continue };
             let status = running.status.borrow();
@@ -171,6 +274,11 @@ impl Node {
             }
             if status.leading {
                 checker.leads(group, status.term, me)?;
+            }
+            // A removal was cut short after the state machine had gone, and the group came back.
+            let has_gap = replica.applied.index.0 + 1 < status.first_index.0;
+            if has_gap && replica.applied.index.0 == 0 && status.needs_checkpoint.is_some() {
+                continue;
             }
             while !replica.is_copying && replica.applied.index < status.committed {
                 let next = replica.applied.index.0 + 1;

@@ -15,6 +15,7 @@ pub enum Sabotage {
     AcknowledgeBeforeFsync,
     FenceWithoutMajority,
     CallUnknownRefused,
+    TrustAnyDisk,
 }
 
 /// Every duration is the longest of a uniform draw.
@@ -34,6 +35,9 @@ pub struct Weather {
     pub outage: Duration,
     /// The chance that a node loses power just after it has sent packets with a write under way.
     pub untimely_crash: f64,
+    /// Whether someone steers the groups, and how often they are disturbed if so.
+    pub has_steward: bool,
+    pub upheaval_gap: Option<Duration>,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -51,6 +55,8 @@ impl Weather {
             fault_gap: None,
             outage: Duration::ZERO,
             untimely_crash: 0.0,
+            has_steward: false,
+            upheaval_gap: None,
             sabotage: None,
         }
     }
@@ -78,7 +84,21 @@ impl Weather {
             fault_gap: Some(ms(any(rng, [400, 1200, 3000]))),
             outage: ms(any(rng, [100, 1500, 4000])),
             untimely_crash: any(rng, [0.0, 0.002, 0.02]),
+            has_steward: false,
+            upheaval_gap: None,
             sabotage: None,
+        }
+    }
+
+    /// A storm with upheavals. Its other faults are rarer, or little would get far enough to matter.
+    pub fn upheavals(seed: u64) -> Self {
+        let storm = Self::stormy(seed);
+        let upheaval_gap = Some(ms([300, 800, 2000][seed as usize % 3]));
+        Self {
+            has_steward: true,
+            upheaval_gap,
+            fault_gap: storm.fault_gap.map(|gap| 3 * gap),
+            ..storm
         }
     }
 }

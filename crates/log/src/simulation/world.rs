@@ -1,35 +1,38 @@
-//! The clock, the network, the clients and the faults: one queue of events, in order of time.
+//! The clock, the network and the faults: one queue of events, in order of time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
-use tokio::sync::oneshot::{self, error::TryRecvError};
-use trefoil_model::{Fence, LogIndex, LogPosition, PartitionId, Result, Term};
+use tokio::sync::oneshot;
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result};
 
-use super::checker::{Before, Checker, ProposalId, violation};
-use super::node::{NODES, Node, member};
+use super::checker::{Checker, ProposalId, violation};
+use super::client::Call;
+use super::node::{NODES, Node, node_of};
+use super::upheaval::Steward;
 use super::weather::{Sabotage, Weather};
-use super::{FIVE, GROWING, SECOND, THREE, ms};
-use crate::budget::{Budget, Reply};
+use super::{GROUPS, SECOND, THREE, ms};
+use crate::Status;
 use crate::driver::{Driver, Input, Read};
-use crate::lead::Request;
 use crate::packet::{Message, Note, Packet};
-use crate::{Failure, Roster};
 
 enum Event {
     Client,
     Fault,
+    Upheaval,
+    Steward,
     Arrive(usize, Bytes),
     /// For a node, if it is still in that life.
     Local(usize, u64, Local),
 }
 
-enum Local {
+pub enum Local {
     Boot,
+    Restart,
     Tick,
     Round,
     Synced,
@@ -39,24 +42,19 @@ enum Local {
     Restore(PartitionId),
 }
 
-/// A request that has not been answered.
-enum Call {
-    Propose(PartitionId, Term, ProposalId, oneshot::Receiver<Result<LogIndex, Failure>>),
-    Fence(PartitionId, Before, oneshot::Receiver<Result<Fence, Failure>>),
-}
-
 pub struct World {
     pub now: Duration,
     pub weather: Weather,
     pub checker: Checker,
-    rng: SmallRng,
+    pub steward: Option<Steward>,
+    pub rng: SmallRng,
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
-    nodes: Vec<Node>,
+    pub nodes: Vec<Node>,
     /// Until when packets from one node to another are lost.
     cut_until: [[Duration; NODES]; NODES],
-    calls: Vec<Call>,
-    next_proposal: ProposalId,
+    pub calls: Vec<Call>,
+    pub next_proposal: ProposalId,
 }
 
 impl World {
@@ -65,6 +63,7 @@ impl World {
             now: Duration::ZERO,
             weather,
             checker: Checker::default(),
+            steward: None,
             rng: SmallRng::seed_from_u64(seed),
             events: BTreeMap::new(),
             scheduled: 0,
@@ -76,10 +75,15 @@ impl World {
         (0..NODES).for_each(|node| world.within(ms(20), node, Local::Boot));
         world.after(Duration::ZERO, Event::Client);
         world.after(Duration::ZERO, Event::Fault);
+        if world.weather.has_steward {
+            world.steward = Some(Steward::new(&world.nodes));
+            world.after(Duration::ZERO, Event::Steward);
+            world.after(SECOND, Event::Upheaval);
+        }
         world
     }
 
-    fn up_to(&mut self, longest: Duration) -> Duration {
+    pub fn up_to(&mut self, longest: Duration) -> Duration {
         longest.mul_f64(self.rng.random())
     }
 
@@ -88,9 +92,28 @@ impl World {
         self.events.insert((self.now + delay, self.scheduled), event);
     }
 
-    fn within(&mut self, longest: Duration, node: usize, local: Local) {
+    pub fn within(&mut self, longest: Duration, node: usize, local: Local) {
         let delay = self.up_to(longest);
         self.after(delay, Event::Local(node, self.nodes[node].life, local));
+    }
+
+    pub fn status(&self, node: usize, group: PartitionId) -> Option<Status> {
+        self.nodes[node].replicas.get(&group)?.status()
+    }
+
+    pub fn is_running(&self, node: usize) -> bool {
+        self.nodes[node].driver.is_some() && self.nodes[node].paused_until <= self.now
+    }
+
+    pub fn statuses(&self) -> String {
+        let line = |node: &Node, group| {
+            let status = node.replicas.get(&group)?.status();
+            Some(format!("\n{group} on {}: {status:?}", node.me))
+        };
+        GROUPS
+            .iter()
+            .flat_map(|group| self.nodes.iter().filter_map(|node| line(node, *group)))
+            .collect()
     }
 
     /// A node that claims to lead `group`.
@@ -125,10 +148,10 @@ impl World {
             sabotage: self.weather.sabotage,
             ..Weather::fair()
         };
+        self.steward.iter_mut().for_each(|steward| steward.quiet.clear());
         let asked = self.next_proposal;
         self.run_for(outage)?;
-        let targets =
-            [THREE, FIVE, GROWING].map(|group| (group, self.checker.last_committed(group).index));
+        let targets = GROUPS.map(|group| (group, self.checker.last_committed(group).index));
         let has_recovered = |world: &Self| {
             let is_old = |call: &Call| match call {
                 Call::Propose(_, _, id, _) => *id < asked,
@@ -136,8 +159,12 @@ impl World {
             };
             let has_moved_on = |node: &Node, (group, target): &(PartitionId, LogIndex)| {
                 node.replicas.get(group).is_none_or(|replica| {
-                    let voters = || replica.status().map(|status| status.voters.len());
-                    replica.applied.index > *target && (*group == THREE || voters() == Some(NODES))
+                    let is_complete = |status: Status| match &world.steward {
+                        _ if status.doubt.is_some() => false,
+                        Some(steward) => steward.is_content_with(*group, node.me, &status),
+                        None => *group == THREE || status.voters.len() == NODES,
+                    };
+                    replica.applied.index > *target && replica.status().is_some_and(is_complete)
                 })
             };
             !world.calls.iter().any(is_old)
@@ -146,19 +173,32 @@ impl World {
                     .iter()
                     .all(|node| targets.iter().all(|target| has_moved_on(node, target)))
         };
-        if self.run_until(10 * SECOND, has_recovered)? {
+        // A lost disk may take an operator, and then a group has to grow again.
+        let limit = if self.steward.is_some() { 25 * SECOND } else { 10 * SECOND };
+        if self.run_until(limit, has_recovered)? {
             return Ok(());
         }
-        let statuses = self.nodes.iter().flat_map(|node| &node.replicas);
-        let statuses: String =
-            statuses.map(|(group, replica)| format!("\n{group}: {:?}", replica.status())).collect();
-        violation(format!("no recovery after the faults ended:{statuses}"))
+        violation(format!("no recovery after the faults ended:{}", self.statuses()))
     }
 
     fn happen(&mut self, event: Event) -> Result<()> {
         match event {
-            Event::Client => self.client(),
+            Event::Client => {
+                let gap = self.up_to(self.weather.request_gap);
+                self.after(gap, Event::Client);
+                self.client();
+            }
             Event::Fault => self.fault(),
+            Event::Upheaval => {
+                if let Some(gap) = self.weather.upheaval_gap.map(|gap| self.up_to(gap)) {
+                    self.after(gap, Event::Upheaval);
+                    self.upheaval();
+                }
+            }
+            Event::Steward => {
+                self.after(ms(100), Event::Steward);
+                self.tend_groups();
+            }
             Event::Arrive(node, _) | Event::Local(node, ..)
                 if self.now < self.nodes[node].paused_until =>
             {
@@ -171,7 +211,16 @@ impl World {
                 );
             }
             Event::Local(node, life, local) if life == self.nodes[node].life => {
-                return self.local(node, local);
+                return match self.local(node, local) {
+                    Err(error)
+                        if error.kind == ErrorKind::StaleDisk
+                            && self.steward.as_ref().is_some_and(|it| it.suspects(node)) =>
+                    {
+                        self.wipe(node, ms(100));
+                        Ok(())
+                    }
+                    outcome => outcome,
+                };
             }
             Event::Local(..) => {}
         }
@@ -179,7 +228,7 @@ impl World {
     }
 
     /// The round ends a little later, so that it may take in several inputs.
-    fn input(&mut self, node: usize, input: Input) {
+    pub fn input(&mut self, node: usize, input: Input) {
         if let Some(driver) = &mut self.nodes[node].driver {
             driver.handle(input);
             self.within(self.weather.latency / 4, node, Local::Round);
@@ -189,7 +238,8 @@ impl World {
     fn local(&mut self, me: usize, local: Local) -> Result<()> {
         let node = &mut self.nodes[me];
         match local {
-            Local::Boot => self.boot(me),
+            Local::Boot => return self.boot(me),
+            Local::Restart => self.crash(me, ms(100)),
             Local::Tick => {
                 let next = Event::Local(me, node.life, Local::Tick);
                 self.after(self.weather.options.tick(), next);
@@ -197,6 +247,7 @@ impl World {
                 self.tend_state_machines(me);
             }
             Local::Round => return self.round(me),
+            Local::Synced if node.is_hung => {}
             Local::Synced => {
                 let batch = node.writing.take().expect("one write at a time");
                 if self.weather.sabotage == Some(Sabotage::AcknowledgeBeforeFsync)
@@ -204,7 +255,7 @@ impl World {
                 {
                     node.truly_synced = Some(node.disk.clone());
                 }
-                node.disk.write(&batch);
+                node.sync(&batch);
                 self.input(me, Input::Saved(batch));
             }
             Local::Read(read) => {
@@ -228,19 +279,25 @@ impl World {
         Ok(())
     }
 
-    fn boot(&mut self, me: usize) {
-        self.nodes[me].driver = Some(Driver::new(
-            member(me),
-            self.weather.options.clone(),
-            Default::default(),
-            self.rng.random(),
-        ));
-        for group in Vec::from_iter(self.nodes[me].replicas.keys().copied()) {
+    fn boot(&mut self, me: usize) -> Result<()> {
+        use Sabotage::{AcknowledgeBeforeFsync, TrustAnyDisk};
+        let trusts = matches!(self.weather.sabotage, Some(AcknowledgeBeforeFsync | TrustAnyDisk));
+        let (node, options) = (&mut self.nodes[me], self.weather.options.clone());
+        let reboots = node.open(trusts)?;
+        node.driver = Some(Driver::new(node.me, options, reboots, self.rng.random()));
+        GROUPS.into_iter().for_each(|group| self.start(me, group));
+        self.within(self.weather.options.tick(), me, Local::Tick);
+        Ok(())
+    }
+
+    /// Starts a node's member of a group, if it should have one and has none.
+    pub fn start(&mut self, me: usize, group: PartitionId) {
+        let replica = self.nodes[me].replicas.get_mut(&group);
+        if let Some(replica) = replica.filter(|it| it.starting.is_none() && it.status().is_none()) {
             let (reply, started) = oneshot::channel();
-            self.nodes[me].replicas.get_mut(&group).unwrap().starting = Some(started);
+            replica.starting = Some(started);
             self.input(me, Input::Start(self.nodes[me].spec(group), reply));
         }
-        self.within(self.weather.options.tick(), me, Local::Tick);
     }
 
     fn round(&mut self, me: usize) -> Result<()> {
@@ -277,7 +334,7 @@ impl World {
                 }
             }
         }
-        let (to, bytes) = (packet.to.node.0 as usize - 1, packet.encode());
+        let (to, bytes) = (node_of(packet.to), packet.encode());
         let mut checksum = crc32fast::Hasher::new_with_initial(self.checker.tally.packets);
         checksum.update(&bytes[..bytes.len() - 4]);
         self.checker.tally.packets = checksum.finalize();
@@ -317,77 +374,6 @@ impl World {
         }
     }
 
-    /// Calls on a member that claims to lead, or at times on one that does not.
-    fn client(&mut self) {
-        let gap = self.up_to(self.weather.request_gap);
-        self.after(gap, Event::Client);
-        let anyone = self.rng.random_bool(0.1);
-        let awake = self.nodes.iter().enumerate().filter(|(_, node)| node.paused_until <= self.now);
-        let members = awake.flat_map(|(me, node)| {
-            node.replicas
-                .iter()
-                .filter_map(move |(group, replica)| Some((me, *group, replica.status()?)))
-        });
-        let Some((node, group, status)) =
-            members.filter(|(.., status)| anyone || status.leading).choose(&mut self.rng)
-        else {
-            return;
-        };
-        if group == GROWING && self.rng.random_bool(0.2) {
-            let newcomer = member(self.rng.random_range(0..NODES));
-            // Once the storm is over, all must end up voting, so all are asked for.
-            let everyone = if self.weather.fault_gap.is_none() { 0..NODES } else { 0..0 };
-            let known = status.voters.iter().chain(&status.learners).copied();
-            let voters = BTreeSet::from_iter(known.chain(everyone.map(member)).chain([newcomer]));
-            let roster = Roster { epoch: 0, voters: Vec::from_iter(voters), learners: Vec::new() };
-            self.input(node, Input::Steer(group, status.term, roster));
-        }
-        for _ in 0..self.rng.random_range(1..=2) {
-            let permit = Budget::new(1).take(0).unwrap();
-            let request = if self.rng.random() {
-                let (id, (reply, outcome)) = (self.next_proposal, Reply::new(permit));
-                self.next_proposal += 1;
-                self.calls.push(Call::Propose(group, status.term, id, outcome));
-                Request::Propose(id.to_le_bytes().to_vec().into(), reply)
-            } else {
-                let (reply, outcome) = Reply::new(permit);
-                let before = Before {
-                    committed: self.checker.last_committed(group),
-                    next_proposal: self.next_proposal,
-                };
-                self.calls.push(Call::Fence(group, before, outcome));
-                Request::Fence(reply)
-            };
-            self.input(node, Input::Request(group, status.term, request));
-        }
-    }
-
-    fn collect_answers(&mut self) -> Result<()> {
-        let is_careless = self.weather.sabotage == Some(Sabotage::CallUnknownRefused);
-        let checker = &mut self.checker;
-        for mut call in std::mem::take(&mut self.calls) {
-            match &mut call {
-                Call::Propose(group, term, id, outcome) => match outcome.try_recv() {
-                    Err(TryRecvError::Empty) => self.calls.push(call),
-                    Ok(Ok(index)) => {
-                        checker.tally.acknowledged += 1;
-                        checker.committed(*group, LogPosition { index, term: *term }, Some(*id))?;
-                    }
-                    Ok(Err(Failure::Unknown)) | Err(_) if !is_careless => {
-                        checker.tally.unknown += 1
-                    }
-                    _ => checker.refused(*id),
-                },
-                Call::Fence(group, before, outcome) => match outcome.try_recv() {
-                    Err(TryRecvError::Empty) => self.calls.push(call),
-                    Ok(Ok(fence)) => checker.fenced(*group, *before, fence),
-                    _ => {}
-                },
-            }
-        }
-        Ok(())
-    }
-
     pub fn crash(&mut self, node: usize, outage: Duration) {
         self.checker.tally.crashes += 1;
         self.nodes[node].lose_power(self.rng.random());
@@ -403,7 +389,7 @@ impl World {
         let (gap, outage) = (self.up_to(gap), self.up_to(self.weather.outage));
         self.after(gap, Event::Fault);
         // Leaders are where the harm is.
-        let group = [THREE, FIVE, GROWING][self.rng.random_range(0..3)];
+        let group = GROUPS[self.rng.random_range(0..3)];
         let leader = self.leader(group).filter(|_| self.rng.random());
         let victim = leader.unwrap_or(self.rng.random_range(0..NODES));
         match self.rng.random_range(0..10) {
