@@ -5,6 +5,7 @@
 //! that could hold one. A suspect that is found bit for bit is dropped; one that is found with
 //! other values leaves a mark on the old row.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -84,27 +85,16 @@ impl Applier {
         }
 
         let suspects = self.suspects(&rows, version.dictionary.len());
-        if !suspects.is_empty() {
-            let kept = Lookup::new(version, &rows, &suspects, write.stamp).run(&mut change)?;
-            let all = std::mem::replace(&mut rows, RowSet::new(&version.table));
-            rows.extend(&all, kept.iter().copied());
-        }
-
-        let mut add = |rows: RowSet| {
+        let dropped = match suspects.is_empty() {
+            true => Vec::new(),
+            false => Lookup::new(version, &rows, &suspects, write.stamp).run(&mut change)?,
+        };
+        for rows in into_blocks(rows, &dropped, block_rows) {
             let chunk =
                 Chunk::new(rows, write.stamp, &version.dictionary, version.table.tags.len());
             change.added.0 += chunk.rows.len() as u64;
             change.added.1 += chunk.digest;
             change.chunks.push(chunk);
-        };
-        if (1..=block_rows).contains(&rows.len()) {
-            add(rows);
-        } else {
-            for start in (0..rows.len()).step_by(block_rows) {
-                let mut part = rows.emptied();
-                part.extend(&rows, start..rows.len().min(start + block_rows));
-                add(part);
-            }
         }
         self.join_small(version, &mut change, block_rows)?;
         Ok(change)
@@ -164,6 +154,30 @@ impl Change {
     }
 }
 
+/// Cuts `rows` into blocks, leaving out those at the ascending positions `dropped`.
+fn into_blocks(rows: RowSet, dropped: &[usize], block_rows: usize) -> Vec<RowSet> {
+    if dropped.is_empty() && (1..=block_rows).contains(&rows.len()) {
+        return vec![rows];
+    }
+    let kept = rows.len() - dropped.len();
+    let empty = |start: usize| {
+        let mut block = rows.emptied();
+        block.reserve(block_rows.min(kept - start));
+        block
+    };
+    let mut blocks: Vec<RowSet> = (0..kept).step_by(block_rows).map(empty).collect();
+    let (mut row, mut placed) = (0, 0);
+    for end in dropped.iter().copied().chain([rows.len()]) {
+        while row < end {
+            let count = (end - row).min(block_rows - placed % block_rows);
+            blocks[placed / block_rows].extend_by_range(&rows, row..row + count);
+            (row, placed) = (row + count, placed + count);
+        }
+        row += 1;
+    }
+    blocks
+}
+
 /// The search for the stored rows that have the keys of a write's suspects.
 struct Lookup<'a> {
     version: &'a Version,
@@ -186,14 +200,15 @@ impl<'a> Lookup<'a> {
         Self { version, rows, stamp, winners, keys, repeated: vec![false; rows.len()] }
     }
 
-    /// Notes the replaced rows in `change`, and returns the rows of the write that are to be kept.
+    /// Notes the replaced rows in `change`, and returns the rows of the write that are to be dropped.
     fn run(mut self, change: &mut Change) -> Result<Vec<usize>> {
         let (version, mut found) = (self.version, self.rows.emptied());
 
-        let anywhere = self.sieve(TimeRange::default());
+        let mut sieve = self.sieve(TimeRange::default());
         for (at, chunk) in version.buffer.iter().enumerate() {
-            if !self.keys_in(chunk.data.time).is_empty() {
-                chunk.read(&anywhere, &mut found);
+            if let keys @ [(first, _), ..] = self.keys_in(chunk.data.time) {
+                sieve.time = TimeRange { first: *first, last: keys[keys.len() - 1].0 };
+                chunk.read(&sieve, &mut found);
                 let marks = self.compare(&mut found, change);
                 change.chunk_marks.extend((!marks.is_empty()).then_some((at, marks)));
             }
@@ -219,11 +234,26 @@ impl<'a> Lookup<'a> {
         }
 
         // Of rows with one key, all but the first are suspects, so the last is among the winners.
-        let wins = |row: usize| {
-            let winner = self.winners.get(&(self.rows.times[row], self.rows.series[row]));
-            winner.is_none_or(|&winner| winner == row)
+        let rows = self.rows;
+        let loses = |row: usize| {
+            let winner = self.winners.get(&(rows.times[row], rows.series[row]));
+            winner.is_some_and(|&winner| winner != row)
         };
-        Ok((0..self.rows.len()).filter(|&row| !self.repeated[row] && wins(row)).collect())
+        let at_risk = self.at_suspect_times(&rows.times).into_iter().flatten();
+        Ok(at_risk.filter(|&row| self.repeated[row] || loses(row)).collect())
+    }
+
+    /// Where `times` are those of some suspect. Rows come in runs of one time, and most runs have
+    /// no suspect, so this is far cheaper than looking up each row's key.
+    fn at_suspect_times(&self, times: &[i64]) -> Vec<Range<usize>> {
+        let (mut ranges, mut start) = (Vec::new(), 0);
+        for run in times.chunk_by(|a, b| a == b) {
+            if self.keys.binary_search_by_key(&run[0], |&(time, _)| time).is_ok() {
+                ranges.push(start..start + run.len());
+            }
+            start += run.len();
+        }
+        ranges
     }
 
     fn keys_in(&self, time: TimeRange) -> &[(i64, u32)] {
@@ -245,7 +275,7 @@ impl<'a> Lookup<'a> {
     /// Holds stored rows against the write, clears them, and returns marks for those it replaces.
     fn compare(&mut self, found: &mut RowSet, change: &mut Change) -> Vec<Mark> {
         let mut replaced = Vec::new();
-        for old in 0..found.len() {
+        for old in self.at_suspect_times(&found.times).into_iter().flatten() {
             match self.winners.get(&(found.times[old], found.series[old])) {
                 Some(&new) if self.rows.same_values(new, found, old) => self.repeated[new] = true,
                 Some(_) => replaced.push(old),

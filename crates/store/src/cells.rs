@@ -1,5 +1,6 @@
 //! One value column in memory, in one form for every type.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -93,6 +94,14 @@ impl Cells {
         if other.has_nulls() {
             let nulls = (start..).zip(rows).filter(|&(_, row)| other.is_null(row));
             nulls.for_each(|(at, _)| self.set_null(at));
+        }
+    }
+
+    /// The same for consecutive rows, which can be copied whole if they are plain numbers.
+    pub fn extend_by_range(&mut self, other: &Self, rows: Range<usize>) {
+        match self.ty == ColumnType::Text || other.has_nulls() {
+            true => self.extend(other, rows),
+            false => self.bits.extend_from_slice(&other.bits[rows]),
         }
     }
 

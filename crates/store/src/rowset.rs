@@ -1,5 +1,7 @@
 //! Rows in memory, as every part of the store passes them around.
 
+use std::ops::Range;
+
 use trefoil_exact::Digest;
 use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
 
@@ -121,9 +123,18 @@ impl RowSet {
         }
     }
 
+    /// The same for consecutive rows, which can be copied whole.
+    pub fn extend_by_range(&mut self, other: &Self, rows: Range<usize>) {
+        self.series.extend_from_slice(&other.series[rows.clone()]);
+        self.times.extend_from_slice(&other.times[rows.clone()]);
+        for cells in &mut self.values {
+            cells.extend_by_range(&other.values[cells.value], rows.clone());
+        }
+    }
+
     /// Appends all of `other`, lives included.
     pub fn append(&mut self, other: &Self) {
-        self.extend(other, 0..other.len());
+        self.extend_by_range(other, 0..other.len());
         let shift = self.lives.len() as u32;
         self.lives.extend(&other.lives);
         self.life.extend(other.life.iter().map(|life| life + shift));

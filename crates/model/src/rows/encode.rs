@@ -1,8 +1,8 @@
 //! Rows as they travel to a leader and lie in its log.
 //!
 //! The gateway encodes them once and each replica decodes them once; in between they are opaque.
-//! Times and codes are stored as differences, which are nearly all 0 or 1: a byte each, and long
-//! runs for LZ4. Values are an Arrow IPC stream. A hash covers the whole way, network included.
+//! Before LZ4 they are the times, each tag's dictionary and codes, and the values. Times and codes
+//! are [`steps`], and values are an Arrow IPC stream. A hash covers the whole way, network included.
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::ipc::reader::StreamReader;
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Rows, Tag, TagColumn, arrow_failure};
+use super::{Rows, TagColumn, arrow_failure, steps};
 use crate::{Error, ErrorKind, Result};
 
 /// Compressed, checksummed [`Rows`].
@@ -21,26 +21,19 @@ pub struct EncodedRows {
     bytes: Bytes,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Columns {
-    time_steps: Vec<i64>,
-    tags: Vec<(Vec<Tag>, Vec<i32>)>,
-    values: Bytes,
-}
-
 impl Rows {
     /// Encodes the rows for the log.
     pub fn encode(&self) -> Result<EncodedRows> {
-        let tag = |tag: &TagColumn| {
-            let steps = steps(&tag.codes, |code, before| code.wrapping_sub(before) as i32);
-            (tag.dictionary.clone(), steps)
-        };
-        let columns = Columns {
-            time_steps: steps(&self.times, i64::wrapping_sub),
-            tags: self.tags.iter().map(tag).collect(),
-            values: encode_values(&self.values).map_err(arrow_failure)?.into(),
-        };
-        let plain = postcard::to_stdvec(&columns).expect("columns always serialise");
+        let values = encode_values(&self.values).map_err(arrow_failure)?;
+        // Two bytes a step, which few columns pass, so that this seldom has to grow.
+        let mut plain = Vec::with_capacity(2 * self.len() * (1 + self.tags.len()) + values.len());
+        steps::put(&mut plain, &self.times);
+        put(&mut plain, &self.tags.len());
+        for tag in &self.tags {
+            put(&mut plain, &tag.dictionary);
+            steps::put(&mut plain, &tag.codes);
+        }
+        put(&mut plain, &Bytes::from(values));
         let bytes = Bytes::from(lz4_flex::compress_prepend_size(&plain));
         Ok(EncodedRows { hash: xxh3_64(&bytes), bytes })
     }
@@ -61,16 +54,7 @@ impl EncodedRows {
     pub fn decode(&self) -> Result<Rows> {
         self.check()?;
         let plain = lz4_flex::decompress_size_prepended(&self.bytes).map_err(damaged)?;
-        let columns: Columns = postcard::from_bytes(&plain).map_err(damaged)?;
-        let tag = |(dictionary, steps): (Vec<Tag>, Vec<i32>)| TagColumn {
-            dictionary,
-            codes: walk(steps, u32::wrapping_add_signed),
-        };
-        Ok(Rows {
-            times: walk(columns.time_steps, i64::wrapping_add),
-            tags: columns.tags.into_iter().map(tag).collect(),
-            values: decode_values(&columns.values).map_err(damaged)?,
-        })
+        take_rows(&mut &plain[..]).ok_or_else(|| damaged("they do not decode"))
     }
 }
 
@@ -78,20 +62,21 @@ fn damaged(why: impl std::fmt::Display) -> Error {
     ErrorKind::Corrupt.error(format!("the rows of a write are damaged: {why}"))
 }
 
-/// Each item's difference from the one before it.
-fn steps<T: Copy + Default, S>(items: &[T], minus: impl Fn(T, T) -> S) -> Vec<S> {
-    let mut before = T::default();
-    items.iter().map(|&item| minus(item, std::mem::replace(&mut before, item))).collect()
+fn put(out: &mut Vec<u8>, part: &impl Serialize) {
+    postcard::to_io(part, out).expect("plain data serialises");
 }
 
-/// The inverse of [`steps`].
-fn walk<T: Copy + Default, S>(steps: Vec<S>, plus: impl Fn(T, S) -> T) -> Vec<T> {
-    let mut at = T::default();
-    let advance = |step| {
-        at = plus(at, step);
-        at
-    };
-    steps.into_iter().map(advance).collect()
+fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+    let (part, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(part)
+}
+
+fn take_rows(bytes: &mut &[u8]) -> Option<Rows> {
+    let (times, tags) = (steps::take(bytes)?, take::<usize>(bytes)?);
+    let tag = |_| Some(TagColumn { dictionary: take(bytes)?, codes: steps::take(bytes)? });
+    let tags = (0..tags).map(tag).collect::<Option<_>>()?;
+    Some(Rows { times, tags, values: decode_values(take(bytes)?).ok()? })
 }
 
 fn encode_values(values: &[ArrayRef]) -> arrow::error::Result<Vec<u8>> {
@@ -99,7 +84,9 @@ fn encode_values(values: &[ArrayRef]) -> arrow::error::Result<Vec<u8>> {
         return Ok(Vec::new());
     }
     let batch = RecordBatch::try_from_iter(values.iter().map(|array| ("", array.clone())))?;
-    let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
+    // Else the stream's last few bytes would double its buffer.
+    let room = Vec::with_capacity(batch.get_array_memory_size() + batch.num_rows() + 1024);
+    let mut writer = StreamWriter::try_new(room, &batch.schema())?;
     writer.write(&batch)?;
     writer.into_inner()
 }

@@ -8,14 +8,18 @@ use foldhash::HashMap;
 use super::{Rows, Tag, TagColumn, arrow_failure};
 use crate::{ErrorKind, Result, Table};
 
+const KEYS_AT_ONCE: usize = 4096;
+
 impl Rows {
     /// Takes the rows of batches that have the table's columns, in its order and of its Arrow
     /// types. A text tag may also be `Utf8`, `LargeUtf8` or a dictionary of any of the three.
     ///
     /// Fails on a null key, naming its row (from 1) and column.
     pub fn from_batches(table: &Table, batches: &[RecordBatch]) -> Result<Self> {
-        let mut times = Vec::with_capacity(batches.iter().map(RecordBatch::num_rows).sum());
+        let rows = batches.iter().map(RecordBatch::num_rows).sum();
+        let mut times = Vec::with_capacity(rows);
         let mut tags: Vec<TagCoder> = table.tags.iter().map(|_| TagCoder::default()).collect();
+        tags.iter_mut().for_each(|coder| coder.column.codes.reserve_exact(rows));
         for batch in batches {
             check(table, batch, times.len())?;
             let time = batch.column(table.time).as_primitive::<TimestampMicrosecondType>();
@@ -98,11 +102,15 @@ impl TagCoder {
         let texts = dictionary.map_or(array, |dictionary| dictionary.values());
         let texts = cast(texts, &DataType::Utf8View).map_err(arrow_failure)?;
         let texts = texts.as_string_view();
-        if let Some(dictionary) = dictionary {
+        if dictionary.is_some() {
             let mut codes = vec![None; texts.len()];
-            for key in dictionary.normalized_keys() {
-                let code = *codes[key].get_or_insert_with(|| self.text(texts.value(key)));
-                self.column.codes.push(code);
+            // Keys are widened to be read, so only a few at a time.
+            for start in (0..array.len()).step_by(KEYS_AT_ONCE) {
+                let some = array.slice(start, KEYS_AT_ONCE.min(array.len() - start));
+                for key in some.as_any_dictionary().normalized_keys() {
+                    let code = *codes[key].get_or_insert_with(|| self.text(texts.value(key)));
+                    self.column.codes.push(code);
+                }
             }
         } else {
             // Rows come in runs of one tag, and equal views are equal strings.

@@ -6,6 +6,7 @@
 mod encode;
 mod import;
 mod split;
+mod steps;
 
 use std::sync::Arc;
 

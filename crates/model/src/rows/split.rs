@@ -1,6 +1,7 @@
 //! Splitting a statement's rows by partition. Rows keep their order, so the last of a key still wins.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray, UInt32Array};
 use arrow::compute::take;
@@ -32,7 +33,7 @@ impl Rows {
             })
             .collect();
 
-        let mut partitions: BTreeMap<(i64, u32), Vec<u32>> = BTreeMap::new();
+        let mut partitions: BTreeMap<(i64, u32), Vec<Range<u32>>> = BTreeMap::new();
         let mut start = 0;
         while start < self.len() {
             let window = table.window_of(self.times[start]);
@@ -43,7 +44,7 @@ impl Rows {
             let end = start + (start..self.len()).take_while(goes_with_start).count();
             let key = shard_by.iter().map(|tag| &tag.dictionary[tag.codes[start] as usize]);
             let shard = Table::shard_of(key, shards_of(window.first));
-            partitions.entry((window.first, shard)).or_default().extend(start as u32..end as u32);
+            partitions.entry((window.first, shard)).or_default().push(start as u32..end as u32);
             start = end;
         }
 
@@ -53,7 +54,8 @@ impl Rows {
         partitions.into_iter().map(|(partition, rows)| (partition, self.take(rows))).collect()
     }
 
-    fn take(&self, rows: Vec<u32>) -> Self {
+    fn take(&self, ranges: Vec<Range<u32>>) -> Self {
+        let rows: Vec<u32> = ranges.into_iter().flatten().collect();
         let times = rows.iter().map(|&row| self.times[row as usize]).collect();
         let tags = self.tags.iter().map(|tag| tag.take(&rows)).collect();
         let rows = UInt32Array::from(rows);

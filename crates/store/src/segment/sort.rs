@@ -13,7 +13,7 @@ use crate::rowset::RowSet;
 use crate::series::Ranking;
 
 /// Consecutive rows of the input, of one time and life, with consecutive ranks in one page.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Run {
     pub time: i64,
     pub rank: u32,
@@ -71,12 +71,35 @@ impl Ranks {
     }
 
     /// The same rows that the ranks were made for, in order.
-    pub fn sort(
+    pub fn sort(&self, rows: &RowSet, members: &[Range<usize>]) -> Vec<Run> {
+        // There can be a run for each row, so they are counted first and dealt into one exact list.
+        let mut places = vec![0; self.groups.last().map_or(0, |&last| last as usize + 1)];
+        self.for_each_run(rows, members, |group, _| places[group] += 1);
+        let mut count = 0;
+        for place in &mut places {
+            (*place, count) = (count, count + *place);
+        }
+
+        let mut runs = vec![Run::default(); count];
+        self.for_each_run(rows, members, |group, run| {
+            runs[places[group]] = run;
+            places[group] += 1;
+        });
+        let mut start = 0;
+        for end in places {
+            runs[start..end].sort_by_key(|run| i128::from(run.time) << 32 | i128::from(run.rank));
+            start = end;
+        }
+        runs
+    }
+
+    /// Gives `visit` each run, in the order of the input, after its group.
+    fn for_each_run(
         &self,
         rows: &RowSet,
         members: &[Range<usize>],
-    ) -> impl Iterator<Item = Run> + use<> {
-        let mut groups = vec![Vec::new(); self.groups.last().map_or(0, |&last| last as usize + 1)];
+        mut visit: impl FnMut(usize, Run),
+    ) {
         for range in members {
             let (series, times) = (&rows.series[..range.end], &rows.times[..range.end]);
             let mut row = range.start;
@@ -90,13 +113,9 @@ impl Ranks {
                 };
                 let len = 1 + (row + 1..range.end).zip(rank + 1..).take_while(continues).count();
                 let run = Run { time, rank, row: row as u32, len: len as u32, life };
-                groups[self.groups[rank as usize] as usize].push(run);
+                visit(self.groups[rank as usize] as usize, run);
                 row += len;
             }
         }
-        groups.into_iter().flat_map(|mut runs: Vec<Run>| {
-            runs.sort_by_key(|run| i128::from(run.time) << 32 | i128::from(run.rank));
-            runs
-        })
     }
 }

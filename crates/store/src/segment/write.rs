@@ -49,7 +49,7 @@ impl Draft<'_> {
             self.rows.values.iter().map(|cells| self.frames(cells, &ranks)).collect();
         let (stamps, stamp_of_life) = self.stamps();
         let mut index = self.summary(&ranks, &stamps);
-        let mut runs = ranks.sort(self.rows, &self.members).peekable();
+        let mut runs = ranks.sort(self.rows, &self.members).into_iter().peekable();
 
         let file = directory.claim(Kind::Segment);
         let mut out = Output::create(&file.path)?;

@@ -20,7 +20,7 @@ use hashbrown::HashTable;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
-use trefoil_model::{ColumnType, Result, Rows, Table, Tag};
+use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};
 
 use crate::directory::{corrupt, seal, unseal};
 pub use ranking::Ranking;
@@ -28,6 +28,8 @@ pub use selection::{SelectedRanks, Selection};
 
 /// Neither a code nor a series: not in the dictionary yet.
 const UNKNOWN: u32 = u32::MAX;
+/// The rows whose codes are laid side by side at a time, to be looked up.
+const TILE: usize = 1024;
 
 /// The series of one replica, shared between its writer and its readers.
 pub struct Dictionary {
@@ -119,30 +121,35 @@ impl Dictionary {
 
     /// The series of each row, adding those that are new.
     pub fn intern(&self, rows: &Rows) -> Vec<u32> {
-        let series = self.read();
-        let width = series.tags.len();
-        // One to spare, so that each tag has a place to start from even without rows.
-        let mut keys = vec![0; (rows.len() + 1) * width];
-        for (at, (tag, column)) in series.tags.iter().zip(&rows.tags).enumerate() {
-            let codes: Vec<u32> = column.dictionary.iter().map(|value| tag.code(value)).collect();
-            for (key, &sent) in keys[at..].iter_mut().step_by(width).zip(&column.codes) {
-                *key = codes[sent as usize];
-            }
-        }
-
-        // A source tends to send its series in one order, which is the order they were numbered in.
-        let mut guess = 0;
-        let find = |row: usize| {
-            let key = &keys[row * width..][..width];
-            let id = if series.has_key(guess, key) { guess } else { series.find(key) };
-            guess = id.wrapping_add(1);
-            id
+        let own_codes = |(tag, column): (&TagValues, &TagColumn)| -> Vec<u32> {
+            column.dictionary.iter().map(|value| tag.code(value)).collect()
         };
-        let mut ids: Vec<u32> = (0..rows.len()).map(find).collect();
-        drop(series);
+        let codes: Vec<_> = self.read().tags.iter().zip(&rows.tags).map(own_codes).collect();
+        let width = codes.len();
+        let (mut ids, mut keys) = (Vec::with_capacity(rows.len()), vec![0; TILE * width]);
+        let mut guess = 0;
+        for start in (0..rows.len()).step_by(TILE) {
+            for (at, (codes, column)) in codes.iter().zip(&rows.tags).enumerate() {
+                for (key, &sent) in keys[at..].iter_mut().step_by(width).zip(&column.codes[start..])
+                {
+                    *key = codes[sent as usize];
+                }
+            }
 
-        if ids.contains(&UNKNOWN) {
-            self.series.write().intern_unknown(rows, &mut keys, &mut ids);
+            // A source tends to send its series in one order, which is the order they were
+            // numbered in.
+            let series = self.read();
+            ids.extend((0..TILE.min(rows.len() - start)).map(|row| {
+                let key = &keys[row * width..][..width];
+                let id = if series.has_key(guess, key) { guess } else { series.find(key) };
+                guess = id.wrapping_add(1);
+                id
+            }));
+            drop(series);
+
+            if ids[start..].contains(&UNKNOWN) {
+                self.series.write().intern_unknown(rows, start, &mut keys, &mut ids[start..]);
+            }
         }
         ids
     }
@@ -200,13 +207,14 @@ impl Series {
         found.copied().unwrap_or(UNKNOWN)
     }
 
-    fn intern_unknown(&mut self, rows: &Rows, keys: &mut [u32], ids: &mut [u32]) {
+    /// `keys` and `ids` are those of the rows from `start` on.
+    fn intern_unknown(&mut self, rows: &Rows, start: usize, keys: &mut [u32], ids: &mut [u32]) {
         let width = self.tags.len();
         for (row, id) in ids.iter_mut().enumerate().filter(|(_, id)| **id == UNKNOWN) {
             let key = &mut keys[row * width..][..width];
             for ((code, tag), column) in key.iter_mut().zip(&mut self.tags).zip(&rows.tags) {
                 if *code == UNKNOWN {
-                    *code = tag.intern(&column.dictionary[column.codes[row] as usize]);
+                    *code = tag.intern(&column.dictionary[column.codes[start + row] as usize]);
                 }
             }
             *id = match self.find(key) {
