@@ -1,8 +1,11 @@
 //! The rows that are in no segment yet, as they arrived.
 
+use std::sync::OnceLock;
+
 use trefoil_exact::Digest;
 use trefoil_model::{Result, Stamp, TimeRange};
 
+use crate::bitset::Stretches;
 use crate::marks::{Marked, series_of};
 use crate::rowset::{Life, RowSet, range_of};
 use crate::scan::Sieve;
@@ -17,6 +20,9 @@ pub struct Chunk {
     /// The code of each tag that is the same in every row. A write tends to come from one source,
     /// so this spares most scans most chunks.
     shared_codes: Vec<Option<u32>>,
+    /// The rows' series, for the scans that want only some. A source tends to send its series in
+    /// the order in which they were numbered, so there are far fewer stretches than rows.
+    series: OnceLock<Stretches>,
 }
 
 impl Chunk {
@@ -30,7 +36,8 @@ impl Chunk {
             rows.series.iter().all(|&id| series.code(id, tag) == code).then_some(code)
         };
         let shared_codes = (0..tags).map(shared).collect();
-        Self { time: range_of(rows.times.iter().copied()), digest, shared_codes, rows }
+        let time = range_of(rows.times.iter().copied());
+        Self { time, digest, shared_codes, series: OnceLock::new(), rows }
     }
 
     /// Whether any row might pass.
@@ -54,6 +61,7 @@ impl Marked<Chunk> {
             time: range_of([own.time.first, own.time.last, next.time.first, next.time.last]),
             digest: own.digest + next.digest,
             shared_codes: codes.map(|(&own, &next)| own.filter(|_| own == next)).collect(),
+            series: OnceLock::new(),
         })
     }
 
@@ -68,7 +76,9 @@ impl Marked<Chunk> {
     pub fn read(&self, sieve: &Sieve, out: &mut RowSet) {
         let rows = &self.data.rows;
         let mut passing: Vec<usize> = match &sieve.series {
-            Some(selection) => selection.positions_in(&rows.series),
+            Some(selection) => {
+                selection.positions_in(self.data.series.get_or_init(|| Stretches::of(&rows.series)))
+            }
             None => (0..rows.len()).collect(),
         };
         if sieve.time.intersect(self.data.time) != self.data.time {

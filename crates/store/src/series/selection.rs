@@ -5,7 +5,7 @@ use std::sync::Arc;
 use trefoil_model::{ColumnRole, Filter, TagSet};
 
 use super::{Dictionary, Ranking, TagValues};
-use crate::bitset::{BitSet, IndexedBitSet};
+use crate::bitset::{BitSet, IndexedBitSet, Stretches};
 
 /// Some series, but in general not all.
 pub struct Selection {
@@ -55,18 +55,8 @@ impl Selection {
     }
 
     /// Where in `series` the members are.
-    pub fn positions_in(&self, series: &[u32]) -> Vec<usize> {
-        let mut positions = Vec::new();
-        for (start, series) in (0..).step_by(64).zip(series.chunks(64)) {
-            // A word at a time, so that there is no branch on each series.
-            let mut found =
-                series.iter().rfold(0u64, |found, &id| found * 2 + u64::from(self.contains(id)));
-            while found != 0 {
-                positions.push(start + found.trailing_zeros() as usize);
-                found &= found - 1;
-            }
-        }
-        positions
+    pub fn positions_in(&self, series: &Stretches) -> Vec<usize> {
+        self.members.positions_in(series)
     }
 
     /// Whether a member might have these codes, of which only some are given.
