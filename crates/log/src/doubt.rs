@@ -27,7 +27,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{LogPosition, MemberId, PartitionId};
+use trefoil_model::{LogIndex, LogPosition, MemberId, PartitionId, Term};
 
 use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::membership::Membership;
@@ -65,6 +65,7 @@ pub(crate) fn reaches(last: LogPosition, floor: LogPosition) -> bool {
 pub(crate) struct Report {
     pub term: u64,
     pub last: LogPosition,
+    pub committed: LogPosition,
     pub membership: Membership,
     /// The changes that are in its log and not in effect, unless it has skipped part of the log.
     pub changes: Option<Vec<Membership>>,
@@ -84,6 +85,9 @@ pub(crate) enum Finding {
     /// This member to move to a term, and the others after it.
     Term(u64),
     Floor(LogPosition),
+    /// A floor that has committed, but that only a former voter still holds. Nobody who may lead has
+    /// it, so it must come by checkpoint.
+    Stranded(LogPosition),
 }
 
 pub(crate) struct Doubt {
@@ -156,8 +160,17 @@ impl Doubt {
             // Someone else holds what it skipped.
             missing.extend(current.voters.iter().chain(&current.learners));
         }
+        let changed = LogPosition { index: LogIndex(current.since), term: Term(current.term) };
+        let committed = (self.reports.values().map(|report| report.committed))
+            .fold(changed, |latest, next| if reaches(next, latest) { next } else { latest });
         match current.voters.iter().filter_map(report).max_by_key(rank) {
-            Some(foremost) if missing.is_empty() && self.term > 0 => Finding::Floor(foremost.last),
+            Some(foremost) if missing.is_empty() && self.term > 0 => {
+                if reaches(foremost.last, committed) {
+                    Finding::Floor(foremost.last)
+                } else {
+                    Finding::Stranded(committed)
+                }
+            }
             Some(_) if missing.is_empty() => {
                 Finding::Term(self.reports.values().fold(0, |term, it| it.term.max(term)) + 2)
             }
@@ -182,8 +195,6 @@ impl Doubt {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_model::{LogIndex, Term};
-
     use super::*;
     use crate::membership::member_id;
 
@@ -194,7 +205,13 @@ mod tests {
 
     fn report(term: u64, index: u64, membership: &Membership) -> Report {
         let last = LogPosition { index: LogIndex(index), term: Term(1) };
-        Report { term, last, membership: membership.clone(), changes: Some(Vec::new()) }
+        Report {
+            term,
+            last,
+            committed: LogPosition::default(),
+            membership: membership.clone(),
+            changes: Some(Vec::new()),
+        }
     }
 
     fn missing(ids: &[u64]) -> Finding {
@@ -220,6 +237,16 @@ mod tests {
         doubt.note(member_id(4), report(9, 6, &five));
         doubt.note(member_id(4), report(7, 5, &five));
         assert_eq!(doubt.finding(), Finding::Floor(report(9, 6, &five).last));
+    }
+
+    #[test]
+    fn what_only_a_former_voter_holds_is_not_given_up() {
+        let (old, new) = (voters(0, &[1, 2, 3]), Membership { term: 1, ..voters(13, &[1, 2]) });
+        let mut doubt = Doubt { term: 5, ..Doubt::new(0) };
+        doubt.note(member_id(1), report(5, 0, &old));
+        doubt.note(member_id(2), report(5, 12, &old));
+        doubt.note(member_id(3), report(3, 20, &new));
+        assert_eq!(doubt.finding(), Finding::Stranded(report(3, 13, &new).last));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use crate::fences::Fences;
 use crate::followers::{Floor, Followers, matched};
 use crate::handover::{Handover, Urge};
 use crate::health::Condition;
-use crate::membership::{member_id, raft_id};
+use crate::membership::{Membership, member_id, raft_id};
 use crate::packet::{Note, Outbox};
 use crate::steering::{Presence, Step};
 use crate::storage::Storage;
@@ -184,7 +184,8 @@ impl Lead {
             && let Some(roster) = self.roster.as_ref().filter(|_| !self.handover.holds_proposals())
         {
             let index = raft.raft_log.last_index() + 1;
-            let next = roster.take(step, &raft.store().record().membership, index);
+            let next = roster.take(step, &raft.store().record().membership);
+            let next = Membership { since: index, term: self.term, ..next };
             tracing::info!(group = %self.group, ?step, "changing the membership");
             self.followers.prune(raft);
             raft.pending_conf_index = self.append(raft, next.to_entry());

@@ -24,8 +24,8 @@ pub(crate) fn member_id(raft_id: u64) -> MemberId {
 pub(crate) struct Membership {
     /// The index of the entry that made it so: 0 for the founders.
     pub since: u64,
-    /// The term in which an operator last forced the group down to one voter, if ever.
-    pub forced_in: u64,
+    /// The term of that entry.
+    pub term: u64,
     /// Of the roster that it was a step towards.
     pub epoch: u64,
     pub voters: Vec<MemberId>,
@@ -39,7 +39,7 @@ impl Membership {
 
     /// Later memberships are greater. Forcing may lose entries, whose indexes are then used again.
     pub fn order(&self) -> (u64, u64) {
-        (self.forced_in, self.since)
+        (self.term, self.since)
     }
 
     pub fn members(&self) -> impl Iterator<Item = &MemberId> {

@@ -75,7 +75,7 @@ impl Roster {
         let relieved = unwanted().filter(|_| all_vote);
 
         let keeps_a_majority = |step: &Step| {
-            let voters = self.take(*step, now, 0).voters;
+            let voters = self.take(*step, now).voters;
             let answering = voters.iter().filter(|voter| presence(**voter) >= Presence::Answering);
             answering.count() > voters.len() / 2
         };
@@ -88,9 +88,9 @@ impl Roster {
             .find(keeps_a_majority)
     }
 
-    /// The membership after `step`, as the entry at `index`.
-    pub(crate) fn take(&self, step: Step, now: &Membership, index: u64) -> Membership {
-        let mut next = Membership { since: index, epoch: self.epoch, ..now.clone() };
+    /// The membership after `step`.
+    pub(crate) fn take(&self, step: Step, now: &Membership) -> Membership {
+        let mut next = Membership { epoch: self.epoch, ..now.clone() };
         if let Step::Promote(member) | Step::Demote(member) | Step::Drop(member) = step {
             next.voters.retain(|voter| *voter != member);
             next.learners.retain(|learner| *learner != member);
@@ -131,7 +131,7 @@ mod tests {
                 Step::HandOver => return story.join(", ") + ", hand over",
             };
             story.push(format!("{verb} {}", raft_id(member)));
-            now = roster.take(step, &now, 0);
+            now = roster.take(step, &now);
         }
         story.join(", ")
     }

@@ -59,6 +59,7 @@ impl Member {
         Report {
             term: self.raft.term,
             last: self.position(self.raft.raft_log.persisted),
+            committed: self.position(self.raft.raft_log.applied),
             membership: record.membership.clone(),
             changes: (!record.membership_in_doubt).then(|| store.changes().cloned().collect()),
         }
@@ -110,6 +111,10 @@ impl Member {
                     doubt.set_floor(floor);
                     self.is_eager = self.is_first_in_line(context);
                 }
+                Finding::Stranded(floor) => {
+                    doubt.set_floor(floor);
+                    self.leaders_base = Some(floor.index.0);
+                }
             }
         }
     }
@@ -155,8 +160,8 @@ impl Member {
             return Err(ErrorKind::Unavailable.error(message));
         }
         self.raft.become_follower(self.raft.term + FORCED_TERMS, INVALID_ID);
-        let (since, forced_in) = (self.raft.raft_log.last_index() + 1, self.raft.term);
-        let alone = Membership { since, forced_in, epoch, ..Membership::founded_by(&[context.me]) };
+        let (since, term) = (self.raft.raft_log.last_index() + 1, self.raft.term);
+        let alone = Membership { since, term, epoch, ..Membership::founded_by(&[context.me]) };
         assert!(self.raft.append_entry(&mut [alone.to_entry()]), "raft-rs is given no limit");
         alone.adopt(&mut self.raft).map_err(internal)?;
         self.raft.mut_store().amend().membership_in_doubt = false;

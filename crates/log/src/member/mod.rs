@@ -77,7 +77,7 @@ pub(crate) struct Member {
     everyone_has: u64,
     /// The latest entry that is said to be committed. It may not have arrived yet.
     announced: LogPosition,
-    /// Where the leader's log begins, if that is beyond this one.
+    /// Where the leader's log begins, if that is beyond this one, or a floor that no leader will send.
     leaders_base: Option<u64>,
     status: watch::Sender<Status>,
 }

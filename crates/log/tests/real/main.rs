@@ -1,5 +1,6 @@
 //! The log on its real threads and raft-engine, with nodes joined by calls instead of sockets.
 
 mod cluster;
+mod disks;
 mod recovery;
 mod replication;

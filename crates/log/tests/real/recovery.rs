@@ -14,14 +14,14 @@ fn short_tail() -> Options {
     Options { tail_entries: 4, ..Options::default() }
 }
 
-async fn alone(options: Options) -> (Cluster, Group, Term) {
+pub async fn alone(options: Options) -> (Cluster, Group, Term) {
     let mut cluster = Cluster::new(1, options);
     let group = cluster.start(1).await;
     let term = until(&group, |status| status.leading).await.term;
     (cluster, group, term)
 }
 
-fn last_file(dir: &Path) -> PathBuf {
+pub fn last_file(dir: &Path) -> PathBuf {
     let files = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
     files.filter(|path| path.extension().is_some_and(|ending| ending == "raftlog")).max().unwrap()
 }

@@ -1,0 +1,142 @@
+//! Disks that go back in time, rot or fill up.
+
+use std::fs;
+use std::path::Path;
+
+use futures::future::select_all;
+use trefoil_log::{Failure, Group, GroupSpec, Options, Roster};
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId};
+
+use crate::cluster::{Cluster, GROUP, member, poll, read, soon, until, write};
+use crate::recovery::{alone, last_file};
+
+/// Replaces `to` with a copy of `from`.
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).and_then(|()| fs::remove_dir_all(to)).unwrap();
+    fs::create_dir(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+fn doubt(group: &Group) -> Option<String> {
+    group.status().borrow().doubt.clone()
+}
+
+#[tokio::test]
+async fn the_mark_gives_away_an_old_a_cut_and_an_empty_log() {
+    let (mut cluster, group, term) = alone(Options::default()).await;
+    write(&group, term, 1, 100).await;
+    cluster.stop(1);
+    let (dir, old) = (cluster.dir(1), cluster.dir(100));
+    copy(&dir, &old);
+    let group = cluster.start(1).await;
+    write(&group, until(&group, |status| status.leading).await.term, 1, 100).await;
+    cluster.stop(1);
+
+    let bytes = fs::read(last_file(&dir)).unwrap();
+    fs::write(last_file(&dir), &bytes[..bytes.len() - 1]).unwrap();
+    assert_eq!(cluster.open(member(1)).unwrap_err().kind, ErrorKind::StaleDisk);
+    copy(&old, &dir);
+    assert_eq!(cluster.open(member(1)).unwrap_err().kind, ErrorKind::StaleDisk);
+    fs::remove_dir_all(&dir).unwrap();
+    assert_eq!(cluster.open(member(1)).unwrap_err().kind, ErrorKind::StaleDisk);
+}
+
+#[tokio::test]
+async fn an_old_disk_without_its_mark_waits_for_the_other_holder_of_a_saved_entry() {
+    let (mut cluster, ..) = Cluster::of_three(Options::default()).await;
+    (1..=3).for_each(|node| cluster.stop(node));
+    copy(&cluster.dir(1), &cluster.dir(100));
+    let (_, leader) = (cluster.start(2).await, cluster.start(1).await);
+    let saved = write(&leader, until(&leader, |status| status.leading).await.term, 3, 10).await;
+    cluster.stop(2);
+    cluster.power_off(1);
+    copy(&cluster.dir(100), &cluster.dir(1));
+
+    let (old, _) = (cluster.start(1).await, cluster.start(3).await);
+    until(&old, |status| status.doubt.as_ref().is_some_and(|why| why.ends_with("from node 2")))
+        .await;
+    cluster.stop(1);
+    let old = cluster.start(1).await;
+    assert!(doubt(&old).is_some(), "a restart settles no doubt that was open");
+
+    cluster.start(2).await;
+    until(&old, |status| status.doubt.is_none()).await;
+    assert_eq!(read(&old, 1, saved.index).await, [0, 1, 2]);
+}
+
+#[tokio::test]
+async fn groups_that_are_younger_than_the_reboot_are_not_doubted() {
+    let mut cluster = Cluster::new(3, Options::default());
+    cluster.open(member(1)).unwrap();
+    cluster.power_off(1);
+    let start = async |cluster: &Cluster, id| {
+        let spec = GroupSpec { id: PartitionId(id), ..cluster.spec(LogPosition::default()) };
+        cluster.logs[&1].start(spec).await.unwrap()
+    };
+    let (old, young) = (cluster.start(1).await, start(&cluster, GROUP.0 + 1).await);
+    assert!(doubt(&young).is_some());
+    cluster.logs[&1].bound_doubt(GROUP);
+    until(&young, |status| status.doubt.is_none()).await;
+    assert!(doubt(&old).is_some());
+
+    // A removal is saved no sooner than the bound.
+    cluster.logs[&1].remove(PartitionId(0)).await.unwrap();
+    cluster.stop(1);
+    assert!(doubt(&cluster.start(1).await).is_some());
+    assert_eq!(doubt(&start(&cluster, GROUP.0 + 2).await), None);
+}
+
+#[tokio::test]
+async fn a_survivor_that_is_forced_keeps_its_log_and_takes_the_others_back() {
+    let (mut cluster, groups, term) = Cluster::of_three(Options::default()).await;
+    let last = write(&groups[0], term, 3, 10).await;
+    (1..=3).for_each(|node| cluster.power_off(node));
+    let survivors = [cluster.start(1).await, cluster.start(2).await];
+    let ends = survivors.iter().map(|group| (group.status().borrow().last.index, group));
+    let (_, foremost) = ends.max_by_key(|(index, _)| *index).unwrap();
+    soon(foremost.force_alone(1)).await.unwrap();
+    let term = until(foremost, |status| status.leading && status.voters.len() == 1).await.term;
+
+    let roster = Roster { epoch: 1, voters: [1, 2].map(member).into(), learners: Vec::new() };
+    poll(|| {
+        foremost.steer(term, roster.clone());
+        survivors.iter().all(|group| group.status().borrow().voters.len() == 2)
+    })
+    .await;
+    for group in &survivors {
+        assert_eq!((read(group, 1, last.index).await, doubt(group)), (vec![0, 1, 2], None));
+    }
+}
+
+#[tokio::test]
+async fn an_entry_that_rots_while_the_log_is_open_fails_the_log() {
+    let (cluster, group, term) = alone(Options { cache_bytes: 0, ..Options::default() }).await;
+    let rotten = write(&group, term, 1, 10_000).await;
+    write(&group, term, 1, 10).await;
+    let file = fs::File::options().write(true).open(last_file(&cluster.dir(1))).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[0xff], 5000).unwrap();
+    assert_eq!(group.read(rotten.index, 1).unwrap_err().kind, ErrorKind::Corrupt);
+    assert_eq!(soon(cluster.logs[&1].failed()).await.kind, ErrorKind::Corrupt);
+}
+
+#[tokio::test]
+async fn a_full_disk_refuses_proposals_but_still_elects_and_fences() {
+    // No disk has room for the reserve of so large a log.
+    let (_cluster, group, term) = alone(Options { wal_bytes: 1 << 60, ..Options::default() }).await;
+    assert_eq!(soon(group.propose(term, vec![1].into())).await, Err(Failure::DiskFull));
+    assert_eq!(soon(group.fence(term)).await.unwrap().index, LogIndex(1));
+}
+
+#[tokio::test]
+async fn a_node_hands_over_before_it_stops_and_the_rest_can_sleep_without_it() {
+    let (mut cluster, [leader, others @ ..], term) = Cluster::of_three(Options::default()).await;
+    write(&leader, term, 1, 10).await;
+    soon(cluster.logs[&1].abdicate()).await;
+    assert!(!leader.status().borrow().leading);
+    cluster.stop(1);
+    select_all(others.iter().map(|group| Box::pin(until(group, |status| status.leading)))).await;
+    others.iter().for_each(|group| group.rest(true));
+    poll(|| others.iter().all(|group| group.status().borrow().asleep)).await;
+}
