@@ -95,6 +95,8 @@ pub enum ErrorKind {
     Protocol,
     /// Stored bytes fail their checksum or their digest.
     Corrupt,
+    /// A replica passes its own checks, but holds other rows than its peers do.
+    Mismatch,
     /// A node's disk has gone back in time, or the cluster has written it off.
     StaleDisk,
     /// The operating system failed a read or a write.
@@ -147,7 +149,7 @@ impl ErrorKind {
             Self::SnapshotTooOld => "72000",
             Self::Cancelled => "57014",
             Self::Protocol => "08P01",
-            Self::Corrupt | Self::StaleDisk => "XX001",
+            Self::Corrupt | Self::Mismatch | Self::StaleDisk => "XX001",
             Self::Io => "58030",
             Self::Internal => "XX000",
         }

@@ -13,7 +13,9 @@ mod table;
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange};
 pub use id::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, WriteId};
-pub use report::{Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats};
+pub use report::{
+    Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
+};
 pub use rows::{EncodedRows, Rows, Tag, TagColumn};
 pub use stamp::Stamp;
 pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableDefinition};

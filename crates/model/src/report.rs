@@ -1,5 +1,7 @@
 //! What a replica says about itself: to the router, to the `system` tables and to `verify`.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{LogIndex, NodeId, PartitionId, Result};
@@ -36,6 +38,8 @@ pub struct ReplicaStats {
     pub segments: u64,
     /// Segments that are still in another replica's order.
     pub foreign_segments: u64,
+    /// Their bytes on disk.
+    pub foreign_bytes: u64,
     /// The digest of the live rows, as kept while entries applied.
     pub digest: u128,
 }
@@ -51,6 +55,8 @@ pub enum ReplicaState {
     CatchingUp,
     /// Behind what is left of the log, and copying a peer's checkpoint.
     Copying,
+    /// Found damaged, for the reason given, and out of service until a peer's checkpoint replaces it.
+    Repairing(String),
     /// Restarted on a disk that may be old, and waiting for its peers to show that it is not.
     InDoubt(String),
     /// Out of service, for the reason given.
@@ -65,6 +71,7 @@ impl ReplicaState {
             Self::Sorting => "sorting",
             Self::CatchingUp => "catching_up",
             Self::Copying => "copying",
+            Self::Repairing(_) => "repairing",
             Self::InDoubt(_) => "in_doubt",
             Self::Failed(_) => "failed",
         }
@@ -86,6 +93,30 @@ pub struct ReplicaReport {
     pub committed: LogIndex,
     /// Its data.
     pub stats: ReplicaStats,
+    /// How far it has got, if it is being made from a peer's files.
+    pub progress: Option<TaskProgress>,
+}
+
+/// The two stages of making a replica from a peer's files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Task {
+    /// Fetching them as they are, from this node.
+    Copying(NodeId),
+    /// Rewriting them in its own order.
+    Sorting,
+}
+
+/// How far a replica has got with a [`Task`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskProgress {
+    /// What it is doing.
+    pub task: Task,
+    /// The bytes that are done.
+    pub done_bytes: u64,
+    /// All the bytes.
+    pub total_bytes: u64,
+    /// How long the rest will take at the pace so far, once there is one.
+    pub time_left: Option<Duration>,
 }
 
 /// A replica's content, recomputed from its stored rows. Equal on all replicas at one log position.

@@ -31,6 +31,11 @@ pub struct Config {
     /// How long another node may be away before its replicas are rebuilt; five minutes by default.
     /// The setting of whichever node leads the catalog counts.
     pub grace: Option<Duration>,
+    /// The bytes of checkpoints that it sends in a second, and as many that it receives; 128 MiB by
+    /// default.
+    pub copy_rate: Option<u64>,
+    /// How often it sets out to check all its replicas; every hour by default.
+    pub scrub_interval: Option<Duration>,
     /// A directory off the data disk that does not outlive a reboot, for the mark by which a node
     /// knows that its disk is as it left it. `/dev/shm` by default, where there is one.
     pub mark_dir: Option<PathBuf>,

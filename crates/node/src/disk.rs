@@ -7,10 +7,10 @@
 //! catalog       its latest copy of the catalog, to find its peers and replicas after a restart
 //! voter         on a voter of the catalog: its state machine, as of a position in its log
 //! log/          the write-ahead log of all its Raft groups
-//! replicas/N/   its replica of partition N
+//! replicas/N/   its replica of partition N, and any checkpoint that is on its way in
 //! retired       present from when the disk is found old or damaged until the node has a new name
 //! former-*/     what the disk held before that, until all of it has been rebuilt
-//! scratch/      checkpoints on their way in, and queries' spills; emptied at each start
+//! scratch/      queries' spills; emptied at each start
 //! ```
 
 use std::fs::{self, File};

@@ -50,12 +50,15 @@ use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
 pub use crate::renew::trust_disk;
 use crate::replica::host::{Host, Workshop};
+use crate::replica::scrub::keep_scrubbing;
 use crate::threads::Threads;
 use crate::vital::Vitals;
 use crate::write::Writer;
 
 const DEFAULT_QUERY_MEMORY_BYTES: usize = 1 << 30;
 const DEFAULT_GRACE: Duration = Duration::from_secs(300);
+const DEFAULT_COPY_RATE: u64 = 128 << 20;
+const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A running node. It has nothing to save when it stops: its process just ends.
@@ -144,7 +147,8 @@ async fn assemble(
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
     let catalog = CatalogClient::start(copy.clone(), leaders.clone(), &mut handlers, vitals);
-    let workshop = Workshop::new(peers.clone(), disk.clone(), threads, cores);
+    let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
+    let workshop = Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
     report::serve(voter.clone(), host.clone(), &mut handlers);
@@ -155,6 +159,8 @@ async fn assemble(
     let steward =
         Steward { voter: voter.clone(), catalog: catalog.clone(), leaders: leaders.clone(), grace };
     vitals.spawn("the steward", steward.run());
+    let scrub_interval = config.scrub_interval.unwrap_or(DEFAULT_SCRUB_INTERVAL);
+    vitals.spawn("the scrub", keep_scrubbing(host.clone(), leaders.clone(), scrub_interval));
     vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     vitals.spawn("the disk", renew::watch_for_successor(copy.clone(), me));

@@ -1,7 +1,8 @@
 //! `verify`: every replica of a partition recomputes its content at one log position.
 //!
 //! The leader appends a mark. Each replica keeps the view that it had when it applied the mark, and
-//! audits that view while later writes go on.
+//! audits that view while later writes go on. Damage that it finds, or that was found and repaired
+//! since the last `verify`, is its result.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,10 +10,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Partition;
-use trefoil_model::{Audit, LogIndex, PartitionId, ReplicaAudit, Result};
+use trefoil_model::{Audit, LogIndex, NodeId, PartitionId, ReplicaAudit, Result};
 
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Electorate, Leaders};
+use crate::net::peers::Peers;
+use crate::replica::damage::Outvote;
 use crate::replica::host::Host;
 use crate::replica::lead::Mark;
 
@@ -49,8 +52,12 @@ pub(crate) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         Ok(host.replica(partition).await?.marked_view(index, PATIENCE).await?.digest())
     });
     handlers.serve(host, |host, AuditAt { partition, index }| async move {
-        let view = host.replica(partition).await?.marked_view(index, PATIENCE).await?;
-        host.workshop.audits.run(move || view.audit()).await
+        let replica = host.replica(partition).await?;
+        let outcome = match replica.marked_view(index, PATIENCE).await {
+            Ok(view) => host.workshop.audits.run(move || view.audit()).await,
+            Err(error) => Err(error),
+        };
+        replica.confess().await.map_or(outcome, Err)
     });
 }
 
@@ -67,5 +74,51 @@ pub(crate) async fn verify(leaders: Arc<Leaders>, partition: Arc<Partition>) -> 
         };
         ReplicaAudit { partition: partition.id, node, index: mark.as_ref().ok().copied(), outcome }
     };
-    join_all(partition.nodes().map(audit)).await
+    let audits = join_all(partition.nodes().map(audit)).await;
+    let content = |audit: &ReplicaAudit| Some((audit.node, *audit.outcome.as_ref().ok()?));
+    if let (Ok(index), Some(all)) = (mark, audits.iter().map(content).collect::<Option<Vec<_>>>()) {
+        outvote(&leaders.peers, partition.id, index, &all, true).await;
+    }
+    audits
+}
+
+/// Has any replica repaired whose content at `index` differs from that of a majority.
+pub(crate) async fn outvote<T: PartialEq>(
+    peers: &Arc<Peers>,
+    partition: PartitionId,
+    index: LogIndex,
+    contents: &[(NodeId, T)],
+    is_reported: bool,
+) {
+    for node in outvoted(contents) {
+        let why = format!("at entry {index} it differed from the other replicas, which agreed");
+        let _ = peers.call(node, &Outvote { partition, why, is_reported }).await;
+    }
+}
+
+fn outvoted<T: PartialEq>(contents: &[(NodeId, T)]) -> Vec<NodeId> {
+    let is_held_by_most = |content: &T| {
+        contents.iter().filter(|(_, other)| other == content).count() > contents.len() / 2
+    };
+    let (most, rest): (Vec<_>, Vec<_>) = contents.iter().partition(|(_, one)| is_held_by_most(one));
+    if most.is_empty() { Vec::new() } else { rest.iter().map(|(node, _)| *node).collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_can_outvote_a_replica() {
+        for (digests, expected) in [
+            (&[7, 7, 7][..], None),
+            (&[7, 8, 7], Some(NodeId(2))),
+            (&[7, 8, 9], None),
+            (&[7, 8], None),
+            (&[7], None),
+        ] {
+            let contents: Vec<_> = (1..).map(NodeId).zip(digests).collect();
+            assert_eq!(outvoted(&contents), Vec::from_iter(expected), "{digests:?}");
+        }
+    }
 }

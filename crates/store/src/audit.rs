@@ -5,11 +5,14 @@ use std::sync::Arc;
 use trefoil_exact::Digest;
 use trefoil_model::{Audit, ErrorKind, Result, Stamp};
 
+use crate::View;
 use crate::directory::{MANIFEST, corrupt};
 use crate::manifest::Manifest;
+use crate::marks::Marked;
 use crate::rowset::{Life, RowSet};
+use crate::segment::Segment;
 use crate::series::Dictionary;
-use crate::version::Version;
+use crate::version::{SeriesFile, Version};
 
 /// Checks the manifest beside the version's files. It may be newer than the version, so only its
 /// checksum can be judged.
@@ -24,17 +27,9 @@ pub fn audit(version: &Version) -> Result<Audit> {
     let mut rows = RowSet::new(&version.table);
 
     if let Some(series) = &version.series_file {
-        let (stored, _) = Dictionary::load(Arc::clone(&version.table), &series.file.path)?;
-        if stored.len() != series.series {
-            return Err(corrupt(&series.file.path, "is not the file that was written"));
-        }
+        let stored = stored_dictionary(version, series)?;
         for segment in version.segments.iter() {
-            segment.data.check_index()?;
-            segment.read_all(Life::NEVER, &mut rows)?;
-            if tally.add(&rows, &stored) != segment.data.index.digest {
-                return Err(corrupt(&segment.data.file.path, "does not match its digest"));
-            }
-            rows.clear();
+            tally.add_segment(segment, &stored, &mut rows)?;
         }
     }
     for chunk in &version.buffer {
@@ -53,6 +48,46 @@ pub fn audit(version: &Version) -> Result<Audit> {
     Ok(Audit { rows: tally.rows, digest: tally.live.0, history: tally.history.0 })
 }
 
+fn stored_dictionary(version: &Version, series: &SeriesFile) -> Result<Dictionary> {
+    let (stored, _) = Dictionary::load(Arc::clone(&version.table), &series.file.path)?;
+    if stored.len() != series.series {
+        return Err(corrupt(&series.file.path, "is not the file that was written"));
+    }
+    Ok(stored)
+}
+
+/// A pass over a replica's files, one at a time. Unlike an audit it pins nothing between steps, so
+/// it may be as slow as its caller likes. Files that are written after it began are left out.
+#[derive(Default)]
+pub struct Scrub {
+    /// The numbers of the segments to go, once the first step has listed them.
+    left: Option<Vec<u64>>,
+}
+
+impl Scrub {
+    /// Checks the next file of the replica as it now is, and says whether there are more.
+    pub fn step(&mut self, View(version): &View) -> Result<bool> {
+        self.check_next(version).inspect_err(|error| version.alarm.note(error))?;
+        Ok(self.left.as_ref().is_some_and(|left| !left.is_empty()))
+    }
+
+    fn check_next(&mut self, version: &Version) -> Result<()> {
+        let number = |segment: &Marked<Segment>| segment.data.file.number;
+        let Some(left) = &mut self.left else {
+            self.left = Some(version.segments.iter().map(number).collect());
+            check_manifest(version)?;
+            let mut series = version.series_file.iter();
+            return series.try_for_each(|series| stored_dictionary(version, series).map(drop));
+        };
+        // If it has gone, the merge that took it has checked it.
+        let next = left.pop();
+        let Some(segment) = version.segments.iter().find(|one| Some(number(one)) == next) else {
+            return Ok(());
+        };
+        Tally::default().add_segment(segment, &version.dictionary, &mut RowSet::new(&version.table))
+    }
+}
+
 #[derive(Default)]
 struct Tally {
     horizon: Stamp,
@@ -62,6 +97,22 @@ struct Tally {
 }
 
 impl Tally {
+    /// Counts a segment in, by way of the empty `rows`, and checks it against its own digest.
+    fn add_segment(
+        &mut self,
+        segment: &Marked<Segment>,
+        dictionary: &Dictionary,
+        rows: &mut RowSet,
+    ) -> Result<()> {
+        segment.data.check_index()?;
+        segment.read_all(Life::NEVER, rows)?;
+        if self.add(rows, dictionary) != segment.data.index.digest {
+            return Err(corrupt(&segment.data.file.path, "does not match its digest"));
+        }
+        rows.clear();
+        Ok(())
+    }
+
     /// Counts `rows` in, and returns the digest of them all, replaced or not.
     fn add(&mut self, rows: &RowSet, dictionary: &Dictionary) -> Digest {
         let mut by_life = vec![(0, Digest::default()); rows.lives.len()];

@@ -4,13 +4,18 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use trefoil_model::{LogPosition, Result, Table};
 
 use crate::audit::audit;
 use crate::directory::{Directory, Kind, MANIFEST, StoredFile, failed, seal, unreadable};
 use crate::manifest::Manifest;
+use crate::segment::check_bytes;
 use crate::version::Version;
 use crate::writers::Writers;
+
+/// The name of the file that a copy begins with.
+pub const MANIFEST_NAME: &str = MANIFEST;
 
 /// The files of a replica at one log position. They stay on disk, unchanged, until it is dropped.
 pub struct Checkpoint {
@@ -42,6 +47,27 @@ impl Checkpoint {
         let manifest = (MANIFEST.to_owned(), self.manifest.path.clone());
         self.version.files().map(named).chain([manifest]).collect()
     }
+}
+
+/// Given a checkpoint's manifest in `staging`, names the files that have yet to be copied there.
+///
+/// A segment that an earlier attempt left is kept if the manifest's checksums vouch for every byte
+/// of it, whichever checkpoint it came with. Everything else is removed.
+pub fn still_to_copy(staging: &Path) -> Result<Vec<String>> {
+    let (mut kept, mut missing) = (HashSet::from_iter([MANIFEST.to_owned()]), Vec::new());
+    for (name, index) in Manifest::read(&staging.join(MANIFEST))?.files() {
+        match index.map(|index| check_bytes(&staging.join(&name), index)) {
+            Some(Ok(())) => _ = kept.insert(name),
+            _ => missing.push(name),
+        }
+    }
+    for entry in fs::read_dir(staging).map_err(failed(staging))? {
+        let entry = entry.map_err(failed(staging))?;
+        if !kept.contains(&*entry.file_name().to_string_lossy()) {
+            fs::remove_file(entry.path()).map_err(failed(&entry.path()))?;
+        }
+    }
+    Ok(missing)
 }
 
 /// Links the files in `staging` into `directory` under new numbers, durably, and checks every row

@@ -19,6 +19,8 @@ use crate::wire::{Cursor, put_compressed};
 pub const MAGIC: [u8; 8] = *b"trefoil\x01";
 pub const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.next";
+/// What reading a bad sector gives.
+const EIO: i32 = 5;
 
 /// The kinds of numbered file.
 #[derive(Clone, Copy)]
@@ -84,9 +86,13 @@ pub struct Directory {
 impl Directory {
     /// Opens or creates the directory, and lists its numbered files.
     pub fn open(path: &Path) -> Result<(Self, Vec<(u64, PathBuf)>)> {
-        fs::create_dir_all(path).map_err(failed(path))?;
+        let entries = match fs::create_dir_all(path) {
+            // It is made again before anything is written.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => None,
+            made => Some(made.and_then(|()| fs::read_dir(path)).map_err(failed(path))?),
+        };
         let mut files = Vec::new();
-        for entry in fs::read_dir(path).map_err(failed(path))? {
+        for entry in entries.into_iter().flatten() {
             let entry = entry.map_err(failed(path))?;
             if let Some(number) = entry.file_name().to_str().and_then(Kind::number_in) {
                 files.push((number, entry.path()));
@@ -121,7 +127,9 @@ impl Directory {
     pub fn write(&self, path: &Path, bytes: &[u8]) -> Result<()> {
         let mut file = File::create(path).map_err(failed(path))?;
         file.write_all(bytes).map_err(failed(path))?;
-        self.sync(&file, path)
+        // Some file systems find out only now that they are full. Nothing relies on the file yet,
+        // and the next attempt writes all of it again.
+        file.sync_all().map_err(self.full_or_poisoned(path))
     }
 
     /// Replaces the manifest, atomically and durably. `new_files` says whether it names any file
@@ -134,14 +142,22 @@ impl Directory {
         if new_files {
             self.sync(&directory, &self.path)?;
         }
-        fs::rename(&next, &manifest).map_err(|error| self.poisoned(&manifest, &error))?;
+        fs::rename(&next, &manifest).map_err(self.full_or_poisoned(&manifest))?;
         self.sync(&directory, &self.path)
     }
 
-    /// Makes the directory's own name durable.
-    pub fn sync_parent(&self) -> Result<()> {
+    /// Makes the directory, if it is not there, and makes its name durable.
+    pub fn establish(&self) -> Result<()> {
+        fs::create_dir_all(&self.path).map_err(failed(&self.path))?;
         let parent = self.path.join("..");
         self.sync(&File::open(&parent).map_err(failed(&parent))?, &parent)
+    }
+
+    fn full_or_poisoned(&self, path: &Path) -> impl Fn(io::Error) -> Error {
+        move |error| match error.kind() {
+            io::ErrorKind::StorageFull => failed(path)(error),
+            _ => self.poisoned(path, &error),
+        }
     }
 
     fn poisoned(&self, path: &Path, error: &io::Error) -> Error {
@@ -160,6 +176,7 @@ pub fn unreadable(path: &Path) -> impl Fn(io::Error) -> Error + '_ {
     move |error| match error.kind() {
         io::ErrorKind::NotFound => corrupt(path, "is missing"),
         io::ErrorKind::UnexpectedEof => corrupt(path, "is cut short"),
+        _ if error.raw_os_error() == Some(EIO) => corrupt(path, "cannot be read from the disk"),
         _ => failed(path)(error),
     }
 }

@@ -16,6 +16,7 @@
 //! The store owns no threads and reads no clock. Its node applies entries from one task, runs
 //! [`Replica::flush`] and [`Replica::merge`] on background threads, and scans from any number more.
 
+mod alarm;
 mod apply;
 mod audit;
 mod bitset;
@@ -39,7 +40,8 @@ mod wire;
 mod writers;
 
 pub use apply::Write;
-pub use checkpoint::Checkpoint;
+pub use audit::Scrub;
+pub use checkpoint::{Checkpoint, MANIFEST_NAME, still_to_copy};
 pub use inspect::{BlockDescription, SegmentDescription, StoredRow, inspect};
 pub use options::Options;
 pub use replica::Replica;

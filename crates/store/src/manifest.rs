@@ -64,6 +64,13 @@ impl Manifest {
         Ok(Self { table: Arc::clone(table), ..manifest })
     }
 
+    /// The name of each file that it lists, and for a segment where its index is.
+    pub fn files(&self) -> impl Iterator<Item = (String, Option<Extent>)> {
+        let series = self.series_file.map(|number| (Kind::Series.name(number), None));
+        let segment = |entry: &Entry| (Kind::Segment.name(entry.number), Some(entry.index));
+        series.into_iter().chain(self.segments.iter().map(segment))
+    }
+
     /// Opens the files, which `find` supplies by kind and number.
     pub fn load(&self, find: impl Fn(Kind, u64) -> Result<StoredFile>) -> Result<Version> {
         let mut version = Version::empty(Arc::clone(&self.table));

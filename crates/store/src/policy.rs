@@ -5,6 +5,7 @@
 //! time from the rest (late batches, corrections, a wrong clock) go into *stray* segments, which
 //! merge only with one another. And only neighbours in time are merged.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use trefoil_model::{Table, TimeRange};
@@ -22,6 +23,8 @@ const TINY_SHARE: u64 = 256;
 /// A segment is rewritten when one in so many of its rows is marked, or is of no use to anyone.
 const MARKED_SHARE: u64 = 32;
 const EXPIRED_SHARE: u64 = 8;
+/// Re-sorting a copy can take hours, so it gives way to merging once that is this far behind.
+const BACKLOG_BEFORE_SORTING: u64 = 16;
 
 /// The time that one slice covers. Slices form a grid that all replicas share and no segment
 /// crosses.
@@ -83,6 +86,8 @@ pub struct Candidate {
     pub rows: u64,
     /// Whether it is in another layout's order.
     pub foreign: bool,
+    /// How many queries have wanted it.
+    pub demand: u64,
     /// The marks that a rewrite would take in.
     pub marks: u64,
     /// The replaced rows that a rewrite would drop.
@@ -94,41 +99,69 @@ pub struct Candidate {
 /// Every choice leaves fewer segments, or fewer that are foreign, marked or expired, so merging
 /// comes to an end.
 pub fn next_merge(segments: &[Candidate], max_bytes: u64) -> Option<Vec<usize>> {
-    let newest = |wanted: fn(&Candidate) -> bool| {
-        let positions = (0..segments.len()).filter(|&at| wanted(&segments[at]));
-        positions.max_by_key(|&at| segments[at].time).map(|at| vec![at])
+    let those = |wanted: fn(&Candidate) -> bool| {
+        (0..segments.len()).filter(move |&at| wanted(&segments[at]))
     };
-    newest(|segment| segment.foreign).or_else(|| neighbours(segments, max_bytes)).or_else(|| {
-        newest(|segment| {
+    let urgency = |&at: &usize| (segments[at].demand, segments[at].time);
+    if let Some(foreign) = those(|segment| segment.foreign).max_by_key(urgency)
+        && backlog(segments, max_bytes) < BACKLOG_BEFORE_SORTING
+    {
+        return Some(vec![foreign]);
+    }
+    neighbours(segments, max_bytes).or_else(|| {
+        let worn = those(|segment| {
             segment.marks * MARKED_SHARE > segment.rows
                 || segment.expired_rows * EXPIRED_SHARE > segment.rows
-        })
+        });
+        worn.max_by_key(|&at| segments[at].time).map(|at| vec![at])
     })
+}
+
+/// How many fewer segments there would be after one round of the merges that are due.
+pub fn backlog(segments: &[Candidate], max_bytes: u64) -> u64 {
+    let mut backlog = 0;
+    for alike in families(segments) {
+        let mut start = 0;
+        while start < alike.len() {
+            let count = runs(segments, &alike[start..], max_bytes).last().map_or(1, |run| run.0);
+            backlog += count as u64 - 1;
+            start += count;
+        }
+    }
+    backlog
 }
 
 /// The longest run of neighbours that is worth merging, and the smallest of those.
 fn neighbours(segments: &[Candidate], max_bytes: u64) -> Option<Vec<usize>> {
+    let families = families(segments);
+    let rests = families.iter().flat_map(|alike| (0..alike.len()).map(|start| &alike[start..]));
+    let all = rests.flat_map(|rest| {
+        runs(segments, rest, max_bytes).map(move |(count, bytes)| (&rest[..count], bytes))
+    });
+    all.min_by_key(|&(run, bytes)| (Reverse(run.len()), bytes)).map(|(run, _)| run.to_vec())
+}
+
+/// The positions of segments that may merge with one another, in order of time.
+fn families(segments: &[Candidate]) -> Vec<Vec<usize>> {
     let kind = |at: usize| (segments[at].slice, segments[at].stray);
     let mut order: Vec<usize> = (0..segments.len()).collect();
     order.sort_by_key(|&at| (kind(at), segments[at].time));
+    order.chunk_by(|&a, &b| kind(a) == kind(b)).map(<[usize]>::to_vec).collect()
+}
 
-    let mut best: Option<(&[usize], u64)> = None;
-    for alike in order.chunk_by(|&a, &b| kind(a) == kind(b)) {
-        for rest in (0..alike.len()).map(|start| &alike[start..]) {
-            let (mut total, mut largest) = (0, 0);
-            for (count, &at) in (1..=MAX_INPUTS).zip(rest) {
-                let bytes = segments[at].bytes.max(max_bytes / TINY_SHARE).max(1);
-                (total, largest) = (total + bytes, largest.max(bytes));
-                let better = |(run, bytes): (&[usize], u64)| (count, bytes) > (run.len(), total);
-                if total > max_bytes {
-                    break;
-                } else if total * GROWTH.1 >= largest * GROWTH.0 && best.is_none_or(better) {
-                    best = Some((&rest[..count], total));
-                }
-            }
-        }
-    }
-    best.map(|(run, _)| run.to_vec())
+/// The length and bytes of each run from the start of `rest` that is worth merging, shortest first.
+fn runs(
+    segments: &[Candidate],
+    rest: &[usize],
+    max_bytes: u64,
+) -> impl Iterator<Item = (usize, u64)> {
+    let sums = (1..=MAX_INPUTS).zip(rest).scan((0, 0), move |(total, largest), (count, &at)| {
+        let bytes = segments[at].bytes.max(max_bytes / TINY_SHARE).max(1);
+        (*total, *largest) = (*total + bytes, bytes.max(*largest));
+        (*total <= max_bytes).then_some((count, *total, *largest))
+    });
+    let worthwhile = sums.filter(|(_, total, largest)| total * GROWTH.1 >= largest * GROWTH.0);
+    worthwhile.map(|(count, total, _)| (count, total))
 }
 
 #[cfg(test)]
@@ -166,10 +199,32 @@ mod tests {
     }
 
     #[test]
-    fn the_newest_foreign_segment_goes_first() {
+    fn the_most_wanted_foreign_segment_goes_first_and_otherwise_the_newest() {
         let mut segments = in_a_row(&[100; 4]);
         (segments[0].foreign, segments[2].foreign) = (true, true);
         assert_eq!(next_merge(&segments, 2560), Some(vec![2]));
+        (segments[0].demand, segments[1].demand) = (1, 9);
+        assert_eq!(next_merge(&segments, 2560), Some(vec![0]));
+    }
+
+    #[test]
+    fn sorting_gives_way_to_a_backlog_of_merges() {
+        let mut segments = in_a_row(&[100; 20]);
+        segments[0].foreign = true;
+        assert_eq!(next_merge(&segments, 2560), Some(Vec::from_iter(0..20)));
+    }
+
+    #[test]
+    fn only_what_merging_would_remove_is_a_backlog() {
+        for (sizes, expected) in [
+            (&[100, 100][..], 0),
+            (&[2000; 50], 0),
+            (&[100, 2500, 100, 2500, 100], 0),
+            (&[100, 100, 100, 2500, 100, 100, 100], 4),
+            (&[500; 50], 40),
+        ] {
+            assert_eq!(backlog(&in_a_row(sizes), 2560), expected, "{sizes:?}");
+        }
     }
 
     #[test]

@@ -7,13 +7,13 @@
 //! Locks are taken in the order in which the fields are declared.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
-use trefoil_model::{Layout, LogPosition, ReplicaStats, Result, Stamp, Table};
+use trefoil_model::{Error, Layout, LogPosition, ReplicaStats, Result, Stamp, Table};
 
 use crate::apply::Applier;
 use crate::checkpoint::{self, Checkpoint};
@@ -40,6 +40,7 @@ pub struct Replica {
     applier: Mutex<Applier>,
     current: RwLock<Arc<Version>>,
     wants_merge: AtomicBool,
+    merge_backlog: AtomicU64,
 }
 
 /// What the disk holds besides the current version's files.
@@ -47,6 +48,8 @@ struct Saved {
     has_manifest: bool,
     /// As of the last flush.
     writers: Writers,
+    /// The files of a replica that could not be opened. They stay until a checkpoint is installed.
+    wreckage: Vec<PathBuf>,
 }
 
 impl Replica {
@@ -78,19 +81,71 @@ impl Replica {
             fs::remove_file(orphan).map_err(failed(orphan))?;
         }
 
+        let saved = Saved { has_manifest, writers, wreckage: Vec::new() };
+        Ok(Self::new(directory, layout, options, version, saved))
+    }
+
+    /// Stands in for a replica that cannot be opened, and touches none of its files. It is empty,
+    /// and good for nothing until a checkpoint has been [installed](Self::install).
+    pub fn wrecked(
+        dir: &Path,
+        table: Arc<Table>,
+        layout: Layout,
+        options: Options,
+    ) -> Result<Self> {
+        let (directory, files) = Directory::open(dir)?;
+        let wreckage = files.into_iter().map(|(_, path)| path).collect();
+        let saved = Saved { has_manifest: true, writers: Writers::default(), wreckage };
+        Ok(Self::new(directory, layout, options, Version::empty(table), saved))
+    }
+
+    fn new(
+        directory: Directory,
+        layout: Layout,
+        options: Options,
+        version: Version,
+        saved: Saved,
+    ) -> Self {
         let replica = Self {
             directory,
             layout,
             options,
             merging: Mutex::default(),
             flushing: Mutex::default(),
-            applier: Mutex::new(Applier::new(&version, writers.clone())),
-            saved: Mutex::new(Saved { has_manifest, writers }),
+            applier: Mutex::new(Applier::new(&version, saved.writers.clone())),
+            saved: Mutex::new(saved),
             current: RwLock::new(Arc::new(version)),
             wants_merge: AtomicBool::default(),
+            merge_backlog: AtomicU64::default(),
         };
         replica.reconsider_merging();
-        Ok(replica)
+        replica
+    }
+
+    /// Has `listener` told of the first damage that any view comes across. Installing a checkpoint
+    /// forgets it.
+    pub fn on_damage(&self, listener: impl FnOnce(Error) + Send + 'static) {
+        self.version().alarm.set(Some(Box::new(listener)));
+    }
+
+    /// Whether a failed fsync has put an end to all writing, until the replica is opened again.
+    pub fn is_poisoned(&self) -> bool {
+        self.directory.check_healthy().is_err()
+    }
+
+    /// The directory that it is in.
+    pub fn dir(&self) -> &Path {
+        &self.directory.path
+    }
+
+    /// Fails with `Corrupt` if the manifest has been lost or damaged, alone or with its directory.
+    pub fn check_manifest(&self) -> Result<()> {
+        let saved = self.saved.lock();
+        if saved.has_manifest {
+            Manifest::read(&self.dir().join(MANIFEST)).map(drop)
+        } else {
+            Ok(())
+        }
     }
 
     /// Applies the next entry of the log: a write, or one that only moves the position.
@@ -132,6 +187,7 @@ impl Replica {
     pub fn stats(&self) -> ReplicaStats {
         let version = self.version();
         let segments = || version.segments.iter().map(|segment| &*segment.data);
+        let foreign = || segments().filter(|segment| self.is_foreign(segment));
         let series_bytes = version.series_file.as_ref().map_or(0, |series| series.bytes);
         ReplicaStats {
             applied: version.applied.position.index,
@@ -141,7 +197,8 @@ impl Replica {
             bytes: segments().map(|segment| segment.index_extent.end()).sum::<u64>() + series_bytes,
             series: version.dictionary.len() as u64,
             segments: segments().count() as u64,
-            foreign_segments: segments().filter(|segment| self.is_foreign(segment)).count() as u64,
+            foreign_segments: foreign().count() as u64,
+            foreign_bytes: foreign().map(|segment| segment.index_extent.end()).sum(),
             digest: version.applied.digest.0,
         }
     }
@@ -206,6 +263,11 @@ impl Replica {
         self.wants_merge.load(Ordering::Relaxed)
     }
 
+    /// How many fewer segments there would be if merging were not behind. Cheap.
+    pub fn merge_backlog(&self) -> u64 {
+        self.merge_backlog.load(Ordering::Relaxed)
+    }
+
     /// Does one bounded piece of merging or re-sorting, and says whether there was any to do.
     /// Applying, flushing and scanning go on meanwhile.
     pub fn merge(&self) -> Result<bool> {
@@ -213,7 +275,8 @@ impl Replica {
         let _merging = self.merging.lock();
         // The buffer is not needed, and should not outlive its flush.
         let before = Version { buffer: Vec::new(), ..Version::clone(&self.version()) };
-        let Some(chosen) = self.next_merge(&before) else { return Ok(false) };
+        let chosen = policy::next_merge(&self.candidates(&before), self.max_bytes());
+        let Some(chosen) = chosen else { return Ok(false) };
         let inputs: Vec<&Marked<Segment>> = chosen.iter().map(|&at| &before.segments[at]).collect();
         let outputs = self.rewriter(&before, before.flushed.stamp).merge(&inputs)?;
 
@@ -239,21 +302,27 @@ impl Replica {
 
     /// Replaces the whole replica, atomically and durably, by a peer's checkpoint whose files have
     /// been copied into `staging`, a directory on the same file system. The files are checked first.
-    /// They keep the peer's order until merged. Earlier views stay readable.
+    /// They keep the peer's order until merged. Earlier views stay readable. Nothing of the
+    /// replica is read, so it may be damaged in any way, and none of it is removed before the end.
     ///
     /// The caller removes `staging` afterwards, whatever the outcome.
     pub fn install(&self, staging: &Path) -> Result<LogPosition> {
         self.directory.check_healthy()?;
+        self.directory.establish()?;
         self.ensure_manifest(&mut self.saved.lock())?;
         let (new, writers) = checkpoint::adopt(&self.directory, staging, &self.version().table)?;
 
         let (_merging, _flushing) = (self.merging.lock(), self.flushing.lock());
+        let old_alarm = Arc::clone(&self.version().alarm);
         self.commit(Some(writers.clone()), |version, applier| {
             version.clone_from(&new);
             if let Some(applier) = applier {
                 *applier = Applier::new(&new, writers.clone());
             }
         })?;
+        old_alarm.set(None);
+        // What cannot be removed now is an orphan for the next open.
+        self.saved.lock().wreckage.drain(..).for_each(|file| _ = fs::remove_file(file));
         Ok(new.applied.position)
     }
 
@@ -277,7 +346,7 @@ impl Replica {
 
     fn save(&self, saved: &mut Saved, manifest: &Manifest, new_files: bool) -> Result<()> {
         if !saved.has_manifest {
-            self.directory.sync_parent()?;
+            self.directory.establish()?;
         }
         self.directory.replace_manifest(&seal(manifest), new_files)?;
         saved.has_manifest = true;
@@ -326,10 +395,17 @@ impl Replica {
 
     /// The answer depends only on what is flushed, so it changes only at a commit.
     fn reconsider_merging(&self) {
-        self.wants_merge.store(self.next_merge(&self.version()).is_some(), Ordering::Relaxed);
+        let (candidates, max_bytes) = (self.candidates(&self.version()), self.max_bytes());
+        let is_due = policy::next_merge(&candidates, max_bytes).is_some();
+        self.wants_merge.store(is_due, Ordering::Relaxed);
+        self.merge_backlog.store(policy::backlog(&candidates, max_bytes), Ordering::Relaxed);
     }
 
-    fn next_merge(&self, version: &Version) -> Option<Vec<usize>> {
+    fn max_bytes(&self) -> u64 {
+        self.options.segment_bytes as u64
+    }
+
+    fn candidates(&self, version: &Version) -> Vec<Candidate> {
         let (stamp, slice) = (version.flushed.stamp, policy::slice_micros(&version.table));
         let candidate = |segment: &Marked<Segment>| {
             let index = &segment.data.index;
@@ -341,11 +417,11 @@ impl Replica {
                 bytes: index.row_bytes,
                 rows: index.rows,
                 foreign: self.is_foreign(&segment.data),
+                demand: segment.data.demand.load(Ordering::Relaxed),
                 marks: segment.marks.as_of(stamp).count() as u64,
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },
             }
         };
-        let candidates: Vec<Candidate> = version.segments.iter().map(candidate).collect();
-        policy::next_merge(&candidates, self.options.segment_bytes as u64)
+        version.segments.iter().map(candidate).collect()
     }
 }

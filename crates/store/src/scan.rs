@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray};
 use arrow::datatypes::SchemaRef;
@@ -184,15 +185,18 @@ impl View {
     /// Recomputes the content from the files, bypassing every cache, and from the buffer. Fails
     /// with `Corrupt` if a checksum is wrong or the result is not the digest that was kept.
     pub fn audit(&self) -> Result<Audit> {
-        check_manifest(&self.0)?;
-        audit(&self.0)
+        let outcome = check_manifest(&self.0).and_then(|()| audit(&self.0));
+        outcome.inspect_err(|error| self.0.alarm.note(error))
     }
 
     fn pieces<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = Piece> + 'a {
         let mut pruner = sieve.pruner(&self.0);
         let segments = self.0.segments.iter().enumerate().filter_map(move |(at, segment)| {
             let blocks = pruner.blocks_of(&segment.data);
-            (!blocks.is_empty()).then_some(Piece::Segment(at, blocks))
+            (!blocks.is_empty()).then(|| {
+                segment.data.demand.fetch_add(1, Ordering::Relaxed);
+                Piece::Segment(at, blocks)
+            })
         });
         let chunks =
             self.0.buffer.iter().enumerate().filter(|(_, chunk)| chunk.data.may_match(sieve));
@@ -293,7 +297,8 @@ impl Iterator for Morsel {
 
     fn next(&mut self) -> Option<Self::Item> {
         let batch = self.next_batch();
-        if batch.is_err() {
+        if let Err(error) = &batch {
+            self.scan.version.alarm.note(error);
             self.pieces.clear();
             self.reading = None;
         }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
 use trefoil_model::{LogPosition, Stamp, Table};
 
+use crate::alarm::Alarm;
 use crate::buffer::Chunk;
 use crate::directory::StoredFile;
 use crate::marks::{Mark, Marked};
@@ -53,6 +54,7 @@ pub struct Version {
     pub applied: Progress,
     /// What the files cover: every row of `segments`, and the marks up to its stamp.
     pub flushed: Progress,
+    pub alarm: Arc<Alarm>,
 }
 
 impl Version {
@@ -66,6 +68,7 @@ impl Version {
             buffer_bytes: 0,
             applied: Progress::default(),
             flushed: Progress::default(),
+            alarm: Arc::default(),
         }
     }
 

@@ -71,6 +71,16 @@ pub struct Settings {
     #[arg(long, env = "TREFOIL_GRACE", value_name = "TIME")]
     pub grace: Option<Span>,
 
+    /// Bytes of replicas that a node sends each second, and receives, for rebuilds and repairs.
+    /// Less than 16KiB counts as that [default: 128MiB]
+    #[arg(long, env = "TREFOIL_COPY_RATE", value_name = "SIZE")]
+    pub copy_rate: Option<Size>,
+
+    /// How often a node sets out to check all its files, and its digests against its peers'
+    /// [default: 1h]
+    #[arg(long, env = "TREFOIL_SCRUB_INTERVAL", value_name = "TIME")]
+    pub scrub_interval: Option<Span>,
+
     /// A folder that a reboot empties, for the mark by which a node knows that its disk is as it
     /// left it. It must not be on the data disk [default: /dev/shm]
     #[arg(long, env = "TREFOIL_MARK_DIR", value_name = "DIR")]
@@ -129,6 +139,8 @@ impl Settings {
             log_tail: self.log_tail.or(fallback.log_tail),
             zone: self.zone.or(fallback.zone),
             grace: self.grace.or(fallback.grace),
+            copy_rate: self.copy_rate.or(fallback.copy_rate),
+            scrub_interval: self.scrub_interval.or(fallback.scrub_interval),
             mark_dir: self.mark_dir.or(fallback.mark_dir),
             pid_file: self.pid_file.or(fallback.pid_file),
             log_file: self.log_file.or(fallback.log_file),
@@ -180,6 +192,8 @@ impl Settings {
             log_tail_bytes: self.log_tail.map(|size| size.0),
             zone: self.zone.clone(),
             grace: self.grace.map(|span| span.0),
+            copy_rate: self.copy_rate.map(|size| size.0),
+            scrub_interval: self.scrub_interval.map(|span| span.0),
             mark_dir: self.mark_dir.clone(),
         })
     }

@@ -43,6 +43,10 @@ struct Replica {
     bytes: Option<u64>,
     segments: Option<u64>,
     detail: Option<String>,
+    task: Option<String>,
+    task_bytes: Option<u64>,
+    task_bytes_done: Option<u64>,
+    task_seconds_left: Option<f64>,
 }
 
 pub async fn run(options: Options) -> Result<()> {
@@ -90,6 +94,14 @@ impl Node {
 impl Replica {
     fn is_ready(&self) -> bool {
         self.state == "ready"
+    }
+
+    /// Such as `sorting: 3 MB of 12 MB, 9 s left`.
+    fn progress(&self) -> Option<String> {
+        let (done, total) = (bytes(self.task_bytes_done?), bytes(self.task_bytes?));
+        let left = self.task_seconds_left.and_then(|left| Duration::try_from_secs_f64(left).ok());
+        let left = left.map(|left| format!(", {} left", display::duration(left)));
+        Some(format!("{}: {done} of {total}{}", self.task.as_ref()?, left.unwrap_or_default()))
     }
 
     /// Whether its node is there to vote and to store entries.
@@ -180,14 +192,18 @@ fn layout_listing(replicas: &[Replica]) -> Columns {
 }
 
 fn unready_listing(replicas: &[Replica]) -> Columns {
-    let mut listing = Columns::new(["table", "partition", "node", "layout", "state", "detail"]);
-    for replica in replicas.iter().filter(|replica| !replica.is_ready()).take(MAX_LISTED) {
+    let heading = ["table", "partition", "node", "layout", "state", "progress", "detail"];
+    let mut listing = Columns::new(heading);
+    let mut unready: Vec<_> = replicas.iter().filter(|replica| !replica.is_ready()).collect();
+    unready.sort_by_key(|replica| replica.task.is_none());
+    for replica in unready.into_iter().take(MAX_LISTED) {
         listing.row([
             replica.table_name.clone(),
             replica.partition.to_string(),
             replica.node.to_string(),
             replica.layout.clone(),
             replica.state.clone(),
+            replica.progress().unwrap_or_default(),
             replica.detail.clone().unwrap_or_default(),
         ]);
     }

@@ -40,11 +40,37 @@ pub struct Options {
     /// How long a node may be away before its replicas are rebuilt elsewhere [default: 5m]
     #[arg(long, value_name = "TIME")]
     grace: Option<Span>,
+
+    /// Bytes of replicas that each node sends, and receives, in a second [default: 128MiB]
+    #[arg(long, value_name = "SIZE")]
+    copy_rate: Option<Size>,
+
+    /// How often each node sets out to check all its files [default: 1h]
+    #[arg(long, value_name = "TIME")]
+    scrub_interval: Option<Span>,
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let Options { nodes, dir, base_port, threads, query_memory, log_tail, grace } = options;
-    let shared = Settings { threads, query_memory, log_tail, grace, ..Settings::default() };
+    let Options {
+        nodes,
+        dir,
+        base_port,
+        threads,
+        query_memory,
+        log_tail,
+        grace,
+        copy_rate,
+        scrub_interval,
+    } = options;
+    let shared = Settings {
+        threads,
+        query_memory,
+        log_tail,
+        grace,
+        copy_rate,
+        scrub_interval,
+        ..Settings::default()
+    };
     let mut stop = StopRequests::listen()?;
     let mut cluster =
         LocalCluster::start(Plan { dir: dir.clone(), nodes, base_port, shared }).await?;

@@ -185,7 +185,10 @@ impl Voter {
             if let Ok(state) = self.peers.call(voter.node, &CopyState).await
                 && state.applied.index >= at_least.max(self.state.borrow().applied.index)
             {
-                self.save(state.clone()).await?;
+                match self.save(state.clone()).await {
+                    Err(error) if error.kind == ErrorKind::DiskFull => break,
+                    outcome => outcome?,
+                }
                 self.copy.accept(Update::Whole(state.catalog.clone()));
                 let position = state.applied;
                 self.state.send_replace(state);

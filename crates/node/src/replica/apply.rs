@@ -8,6 +8,7 @@ use trefoil_model::{ErrorKind, LogIndex, Result};
 use trefoil_store::Write;
 
 use super::host::Workshop;
+use super::retry::Backoff;
 use super::{Command, Replica};
 use crate::net::leaders::why_stopped;
 use crate::threads::blocking;
@@ -22,19 +23,35 @@ impl Replica {
     pub(super) async fn keep_applying(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
         let mut status = self.group.status();
         let mut flushes = self.flushes.subscribe();
+        let mut backoff = Backoff::default();
         loop {
             let now = status.borrow_and_update().clone();
             flushes.mark_unchanged();
-            if let Some(at_least) = now.needs_checkpoint {
-                self.copy_checkpoint(at_least, workshop).await?;
-            } else if self.store.applied().index >= now.committed {
-                status.changed().await.map_err(|_| why_stopped(&self.group))?;
-            } else if self.store.is_full() {
-                let _ = flushes.changed().await;
-            } else {
+            let applied = self.store.applied().index;
+            let outcome = if self.is_condemned() {
+                self.save_finding().await;
+                self.copy_checkpoint(
+                    now.committed.max(now.needs_checkpoint.unwrap_or_default()),
+                    workshop,
+                )
+                .await
+            } else if applied.0 + 1 < now.first_index.0 {
+                // The log lets go only of what the store has held.
+                let dir = self.store.dir().display();
+                Err(ErrorKind::Corrupt.error(format!("{dir} has lost the entries after {applied}")))
+            } else if let Some(at_least) = now.needs_checkpoint {
+                self.copy_checkpoint(at_least, workshop).await
+            } else if applied < now.committed && !self.store.is_full() {
                 let replica = self.clone();
-                blocking(move || replica.apply_some()).await?;
-            }
+                blocking(move || replica.apply_some()).await
+            } else {
+                tokio::select! {
+                    changed = status.changed() => changed.map_err(|_| why_stopped(&self.group)),
+                    _ = flushes.changed() => Ok(()),
+                    () = self.condemned.notified() => Ok(()),
+                }
+            };
+            self.cope(outcome, &mut backoff).await?;
         }
     }
 

@@ -6,14 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Catalog, Partition, Placement};
 use trefoil_log::{GroupSpec, Log};
-use trefoil_model::{ErrorKind, PartitionId, ReplicaReport, ReplicaState, Result, Table};
+use trefoil_model::{
+    ErrorKind, NodeId, PartitionId, ReplicaReport, ReplicaState, Result, Table, Task,
+};
 
+use super::damage::{self, Finding};
 use super::lead::{self, Inbox};
-use super::{Progress, Replica, roster, transfer, upkeep};
+use super::pace::{Meter, Throttle};
+use super::{Progress, Replica, lend, roster, strain, upkeep};
 use crate::catalog::client::CatalogClient;
 use crate::disk::{Disk, remove_dir_if_present};
 use crate::net::call::Handlers;
@@ -23,6 +28,7 @@ use crate::threads::{Pool, Threads, blocking};
 use crate::vital::Vitals;
 
 const STARTING_AT_ONCE: usize = 16;
+const COPIES_AT_ONCE: usize = 4;
 /// How long a request waits for a replica that this node has yet to hear of, or to open.
 const START_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -33,11 +39,23 @@ pub(crate) struct Workshop {
     pub(super) flushes: Pool,
     pub(super) merges: Pool,
     pub(super) copies: Semaphore,
+    /// The peer that each of those is from.
+    pub(super) sources: Mutex<Vec<NodeId>>,
+    pub(super) sending: Throttle,
+    pub(super) receiving: Throttle,
+    /// Checking copies, which must not wait for a long `verify`.
+    pub(super) installs: Pool,
     pub audits: Pool,
 }
 
 impl Workshop {
-    pub fn new(peers: Arc<Peers>, disk: Arc<Disk>, threads: &Threads, cores: usize) -> Self {
+    pub fn new(
+        peers: Arc<Peers>,
+        disk: Arc<Disk>,
+        threads: &Threads,
+        cores: usize,
+        copy_rate: u64,
+    ) -> Self {
         // Each job holds a segment's rows in memory: up to some 200 MB.
         let slots = (cores / 4).clamp(1, 4);
         Self {
@@ -46,7 +64,11 @@ impl Workshop {
             // Writes wait for flushes, so these keep the normal priority.
             flushes: Pool::new(&threads.control, slots),
             merges: Pool::new(&threads.background, slots),
-            copies: Semaphore::new(2),
+            copies: Semaphore::new(COPIES_AT_ONCE),
+            sources: Mutex::default(),
+            sending: Throttle::new(copy_rate),
+            receiving: Throttle::new(copy_rate),
+            installs: Pool::new(&threads.background, slots.min(2)),
             audits: Pool::new(&threads.background, slots),
         }
     }
@@ -100,7 +122,9 @@ impl Host {
         lead::serve(&host, handlers);
         roster::serve(&host, handlers);
         upkeep::serve(&host, handlers);
-        transfer::serve(&host, handlers);
+        lend::serve(&host, handlers);
+        damage::serve(&host, handlers);
+        strain::serve(&host, handlers);
         vitals.spawn("hosting replicas", host.clone().keep_hosting());
         host
     }
@@ -141,6 +165,7 @@ impl Host {
                 first_index: Default::default(),
                 committed: Default::default(),
                 stats: Default::default(),
+                progress: None,
             },
         };
         self.slots.borrow().iter().map(report).collect()
@@ -230,8 +255,17 @@ impl Host {
         let Posting { partition, table, placement } = posting;
         let dir = self.workshop.disk.replicas().join(partition.id.to_string());
         let layout = table.layouts[placement.layout].clone();
-        let open = move || trefoil_store::Replica::open(&dir, table, layout, Default::default());
-        let store = blocking(open).await?;
+        // A store that cannot be opened is no reason for its member not to vote.
+        let open = move || {
+            use trefoil_store::Replica as Store;
+            let finding = Finding::load(&dir);
+            match Store::open(&dir, table.clone(), layout.clone(), Default::default()) {
+                Ok(store) => Ok((store, finding, None)),
+                Err(failure) => Store::wrecked(&dir, table, layout, Default::default())
+                    .map(|store| (store, finding, Some(failure))),
+            }
+        };
+        let (store, finding, failure) = blocking(open).await?;
         let applied = store.applied();
         let spec = GroupSpec {
             id: partition.id,
@@ -250,7 +284,16 @@ impl Host {
             inbox,
             flushes: watch::Sender::default(),
             marked: Default::default(),
+            lacks_room: Default::default(),
+            peer_strains: Default::default(),
+            meter: Meter::start(Task::Sorting, 0, 0).into(),
+            finding: Default::default(),
+            saving_finding: Default::default(),
+            condemned: Default::default(),
+            suspicion: Default::default(),
         });
+        replica.meter_sorting();
+        replica.take_stock(finding, failure);
 
         let (host, running, stop) = (self.clone(), replica.clone(), stop.clone());
         self.vitals.spawn("a replica", async move {
@@ -263,7 +306,9 @@ impl Host {
                 outcome.unwrap_or_else(|error| (running.fail(&error), (), ()))
             };
             let leading = running.keep_leading(requests, &host.catalog);
-            let all = async { tokio::join!(store, leading, running.keep_dropping_marks()) };
+            let auditing = running.keep_clearing_suspicion(&host.workshop);
+            let all =
+                async { tokio::join!(store, leading, auditing, running.keep_dropping_marks()) };
             stop.run_until_cancelled(all).await;
             Ok(())
         });

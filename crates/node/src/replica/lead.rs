@@ -85,7 +85,10 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         join_all(partitions.into_iter().map(fence))
     });
     handlers.serve(host, |host, save: Save| async move {
-        host.member_of(save.partition)?.save(save.id, save.rows).await
+        let replica = host.member_of(save.partition)?;
+        leading_term(&replica.group)?;
+        replica.hold_back(&host.workshop.peers).await.map_err(Rebuff::Refused)?;
+        replica.save(save.id, save.rows).await
     });
     handlers.serve(host, |host, Mark(partition)| async move {
         let group = &host.member_of(partition)?.group;
@@ -123,7 +126,6 @@ impl Inbox {
 
 impl Replica {
     async fn save(self: Arc<Self>, id: WriteId, rows: EncodedRows) -> Result<(), Rebuff> {
-        leading_term(&self.group)?;
         // Damaged rows would stop every replica that tried to apply them.
         rows.check().map_err(Rebuff::Refused)?;
         let size = rows.size().min(UNAPPLIED_BYTES) as u32;

@@ -3,30 +3,40 @@
 //! - [lead] stamps writes and appends them, and places fences, while this member leads;
 //! - [apply] feeds committed entries to the store;
 //! - [upkeep] flushes and merges, and lets the log go behind what is flushed;
-//! - [transfer] copies a peer's checkpoint when the log has gone too far ahead;
+//! - [strain] holds writers back when that falls behind;
+//! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
+//! - [damage] has that replace a store that is damaged, which [scrub] looks out for;
+//! - [retry] decides what each of these tasks does about a failure;
 //! - [roster] changes who is in the group, when the steward says so;
 //! - [host] starts and removes replicas as the catalog says.
 
 mod apply;
+pub(crate) mod damage;
 pub(crate) mod host;
 pub(crate) mod lead;
+mod lend;
+mod pace;
+mod retry;
 pub(crate) mod roster;
-pub(crate) mod transfer;
+pub(crate) mod scrub;
+mod strain;
+mod transfer;
 pub(crate) mod upkeep;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use trefoil_catalog::Partition;
 use trefoil_log::Group;
 use trefoil_model::{
     EncodedRows, Error, ErrorKind, Fence, LogIndex, LogPosition, MemberId, PartitionId,
-    ReplicaReport, ReplicaState, Result, Stamp, WriteId,
+    ReplicaReport, ReplicaState, Result, Stamp, Task, WriteId,
 };
 use trefoil_store::View;
 
@@ -63,12 +73,23 @@ pub(crate) struct Replica {
     flushes: watch::Sender<()>,
     /// The views at recent `Verify` entries, and when each was taken.
     marked: Mutex<VecDeque<(View, Instant)>>,
+    /// Whether the last flush found the disk full.
+    lacks_room: AtomicBool,
+    peer_strains: Mutex<strain::PeerStrains>,
+    /// The progress of the copy that is under way, or else of sorting the last one.
+    meter: Mutex<pace::Meter>,
+    finding: Mutex<Option<damage::Finding>>,
+    saving_finding: Mutex<()>,
+    /// Wakes the applying task when the store has been condemned.
+    condemned: Notify,
+    /// Asks for an audit.
+    suspicion: Notify,
 }
 
 #[derive(Clone, Default)]
 struct Progress {
     applied: LogPosition,
-    /// Why the store is not following the log, if it is not: `Copying` or `Failed`.
+    /// Why the store is not following the log, if it is not: `Copying`, `Repairing` or `Failed`.
     setback: Option<ReplicaState>,
 }
 
@@ -104,6 +125,11 @@ impl Replica {
             None if stats.foreign_segments > 0 => ReplicaState::Sorting,
             None => ReplicaState::Ready,
         };
+        let mut meter = *self.meter.lock();
+        if meter.task == Task::Sorting {
+            meter.left_bytes = stats.foreign_bytes;
+        }
+        let is_at_work = meter.task != Task::Sorting || stats.foreign_bytes > 0;
         ReplicaReport {
             partition: self.id,
             state,
@@ -111,6 +137,7 @@ impl Replica {
             first_index: status.first_index,
             committed: status.committed,
             stats,
+            progress: is_at_work.then(|| meter.read(tokio::time::Instant::now())),
         }
     }
 
@@ -127,6 +154,9 @@ impl Replica {
         match &now.setback {
             None => Ok(()),
             Some(ReplicaState::Failed(why)) => Err(self.unavailable(&format!("has failed: {why}"))),
+            Some(ReplicaState::Repairing(why)) => {
+                Err(self.unavailable(&format!("is being repaired: {why}")))
+            }
             Some(_) => Err(self.unavailable("is copying a checkpoint")),
         }
     }

@@ -1,190 +1,264 @@
-//! Catching up by copying a peer's checkpoint.
+//! Replacing the store by a peer's checkpoint: to catch up, to rebuild, or to repair.
 //!
-//! The peer flushes, pins its files and sends them as they are, in its own order, which costs it no
-//! sorting. They are usable as soon as they are installed, and merging then rewrites them into this
-//! replica's layout.
+//! The peer flushes, pins its files and [sends](super::lend) them as they are, in its own order,
+//! which costs it no sorting. They are usable as soon as they are installed, and merging then rewrites
+//! them into this replica's layout.
+//!
+//! Files wait in a folder for each peer, which outlives a crash of either end. Every attempt borrows
+//! a new checkpoint and fetches only the segments that the folder lacks. That also lets a long copy
+//! catch up with its source before it is installed, by when the log may have moved far on.
 
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, LogIndex, LogPosition, NodeId, PartitionId, ReplicaState, Result};
-use trefoil_store::Checkpoint;
+use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, NodeId, ReplicaState, Result, Task};
+use trefoil_store::{MANIFEST_NAME, still_to_copy};
 
 use super::Replica;
-use super::host::{Host, Workshop};
+use super::damage::Suspect;
+use super::host::Workshop;
+use super::lend::{Borrow, Fetch, LOAN_LAPSES_AFTER, Renew};
+use super::pace::Meter;
 use crate::disk::remove_dir_if_present;
-use crate::net::call::{Call, Handlers};
-use crate::net::lane::Lane;
+use crate::net::call::NoReply;
 use crate::threads::blocking;
 
-const CHUNK_BYTES: u64 = 2 << 20;
-/// Files stay pinned for this long after they were last read.
-const LOAN_LAPSES_AFTER: Duration = Duration::from_secs(20);
-const LENDER_PATIENCE: Duration = Duration::from_secs(5);
+const STAGING: &str = "from-node-";
+/// How long to wait for a silent peer, rather than give up on the files that it has sent.
+const SOURCE_PATIENCE: Duration = Duration::from_secs(15);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A round that took this long is followed by another, for what has been written meanwhile.
+const LONG_ROUND: Duration = Duration::from_secs(10);
+const MAX_ROUNDS: usize = 4;
 
-/// Asks for a checkpoint at or above an index.
-#[derive(Serialize, Deserialize)]
-struct Borrow {
-    partition: PartitionId,
-    at_least: LogIndex,
+/// What speaks against copying from a peer, the gravest first. The least is tried first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Drawbacks {
+    must_start_over: bool,
+    is_silent: bool,
+    /// This node's copies from it, which spreads them over both survivors.
+    copies: usize,
+    leads: bool,
 }
 
-impl Call for Borrow {
-    /// The loan's id, and each file's name and length.
-    type Reply = Result<(u64, Vec<(String, u64)>)>;
-    const NAME: &'static str = "borrow-checkpoint";
-    const TIMEOUT: Duration = Duration::from_secs(120);
-}
-
-/// Reads part of a borrowed file.
-#[derive(Serialize, Deserialize)]
-struct Fetch {
-    loan: u64,
-    file: usize,
-    offset: u64,
-}
-
-impl Call for Fetch {
-    type Reply = Result<Bytes>;
-    const NAME: &'static str = "fetch-checkpoint";
-    const LANE: Lane = Lane::Bulk;
-}
-
-/// The checkpoints that peers are copying from this node.
-struct Lender {
-    host: Arc<Host>,
-    loans: Mutex<HashMap<u64, (Arc<Checkpoint>, Instant)>>,
-}
-
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    let lender = Arc::new(Lender { host: host.clone(), loans: Mutex::default() });
-    handlers.serve(&lender, Lender::lend);
-    handlers.serve(&lender, Lender::fetch);
-}
-
-impl Lender {
-    async fn lend(self: Arc<Self>, borrow: Borrow) -> Result<(u64, Vec<(String, u64)>)> {
-        let replica = self.host.replica(borrow.partition).await?;
-        replica.wait_until(|applied| applied.index >= borrow.at_least, LENDER_PATIENCE).await?;
-        let pin = move || -> Result<_> {
-            let checkpoint = replica.store.checkpoint()?;
-            replica.flushes.send_replace(());
-            let sized = |(name, path)| Ok((name, fs::metadata::<std::path::PathBuf>(path)?.len()));
-            Ok((checkpoint.files().into_iter().map(sized).collect::<Result<_>>()?, checkpoint))
-        };
-        let (files, checkpoint) = self.host.workshop.flushes.run(pin).await?;
-        let loan = rand::random();
-        self.loans.lock().insert(loan, (Arc::new(checkpoint), Instant::now()));
-        tokio::spawn(self.reclaim(loan));
-        Ok((loan, files))
-    }
-
-    async fn reclaim(self: Arc<Self>, loan: u64) {
-        while self.loans.lock()[&loan].1.elapsed() < LOAN_LAPSES_AFTER {
-            tokio::time::sleep(LOAN_LAPSES_AFTER / 4).await;
-        }
-        let lapsed = self.loans.lock().remove(&loan);
-        blocking(|| drop(lapsed)).await;
-    }
-
-    async fn fetch(self: Arc<Self>, Fetch { loan, file, offset }: Fetch) -> Result<Bytes> {
-        let lapsed = || ErrorKind::Unavailable.error("the checkpoint is no longer on loan");
-        let checkpoint = self.loans.lock().get_mut(&loan).map(|(checkpoint, last_read)| {
-            *last_read = Instant::now();
-            checkpoint.clone()
-        });
-        let checkpoint = checkpoint.ok_or_else(lapsed)?;
-        blocking(move || {
-            let file = File::open(&checkpoint.files().get(file).ok_or_else(lapsed)?.1)?;
-            let length = file.metadata()?.len().saturating_sub(offset).min(CHUNK_BYTES);
-            let mut chunk = vec![0; length as usize];
-            file.read_exact_at(&mut chunk, offset)?;
-            Ok(chunk.into())
-        })
-        .await
-    }
+/// One copy, from one peer. While it exists it counts among that peer's.
+struct Transfer<'a> {
+    replica: &'a Arc<Replica>,
+    workshop: &'a Workshop,
+    peer: NodeId,
+    staging: PathBuf,
+    last_heard: Instant,
 }
 
 impl Replica {
-    /// Tries each peer once. The caller comes back for as long as the log needs a checkpoint.
+    /// Tries each peer in turn. The caller comes back for as long as it needs a checkpoint.
     pub(super) async fn copy_checkpoint(
         self: &Arc<Self>,
         at_least: LogIndex,
         workshop: &Workshop,
     ) -> Result<()> {
-        let id = self.id;
-        self.progress.send_modify(|progress| progress.setback = Some(ReplicaState::Copying));
-        // The leader has enough to do.
-        let leader = self.group.status().borrow().leader;
-        let mut peers: Vec<NodeId> = self.partition.lock().nodes().collect();
-        peers.retain(|&node| node != workshop.peers.me.node);
-        peers.sort_by_key(|&node| Some(node) == leader);
-
-        let at_least = at_least.max(self.store.applied().index);
-        for peer in peers {
-            match self.copy_from(peer, at_least, workshop).await {
-                Ok(applied) => {
-                    tracing::info!(
-                        "copied partition {id} from node {peer}, up to entry {}",
-                        applied.index
-                    );
-                    self.group.restore(applied).await?;
-                    self.progress.send_replace(super::Progress { applied, setback: None });
-                    self.flushes.send_replace(());
-                    return Ok(());
-                }
-                Err(error) => {
-                    tracing::warn!("cannot copy partition {id} from node {peer}: {error}")
-                }
-            }
-        }
-        // The log may yet find a way without a checkpoint, if another member takes the lead.
-        tokio::time::sleep(RETRY_AFTER).await;
-        self.progress.send_modify(|progress| progress.setback = None);
+        self.progress.send_modify(|now| _ = now.setback.get_or_insert(ReplicaState::Copying));
+        let installed =
+            self.copy_from_any(at_least.max(self.store.applied().index), workshop).await;
+        self.meter_sorting();
+        let position = installed.inspect_err(|_| {
+            // The log may yet find a way without a checkpoint, if another member takes the lead.
+            let is_copying = |state: &mut ReplicaState| *state == ReplicaState::Copying;
+            self.progress.send_modify(|now| _ = now.setback.take_if(is_copying));
+        })?;
+        self.group.restore(position).await?;
+        self.remove_staging().await;
+        self.absolve().await;
+        self.flushes.send_replace(());
         Ok(())
     }
 
-    async fn copy_from(
+    async fn copy_from_any(
         self: &Arc<Self>,
-        peer: NodeId,
         at_least: LogIndex,
         workshop: &Workshop,
     ) -> Result<LogPosition> {
         let _turn = workshop.copies.acquire().await;
-        let partition = self.id;
-        let (loan, files) = workshop.peers.call(peer, &Borrow { partition, at_least }).await??;
-
-        let staging = workshop.disk.scratch().join(format!("checkpoint-{partition}"));
-        let dir = staging.clone();
-        blocking(move || remove_dir_if_present(&dir).and_then(|()| fs::create_dir(&dir))).await?;
-        for (file, (name, length)) in files.into_iter().enumerate() {
-            if Path::new(&name).file_name() != Some(name.as_ref()) {
-                return Err(ErrorKind::Corrupt.error(format!("{name:?} is not a file's name")));
+        let mut untried: Vec<NodeId> = self.partition.lock().nodes().collect();
+        untried.retain(|&node| node != workshop.peers.me.node);
+        let mut failures = String::new();
+        while let Some(mut transfer) = Transfer::choose(self, workshop, &mut untried) {
+            let (id, peer) = (self.id, transfer.peer);
+            match transfer.persist(at_least).await {
+                Ok(position) => {
+                    let index = position.index;
+                    tracing::info!("copied partition {id} from node {peer}, up to entry {index}");
+                    return Ok(position);
+                }
+                Err(error) if error.kind == ErrorKind::DiskFull => return Err(error),
+                Err(error) => {
+                    if error.kind == ErrorKind::Corrupt {
+                        let _ = workshop.peers.call(peer, &Suspect(id)).await;
+                    }
+                    failures += &format!("; node {peer}: {error}");
+                }
             }
-            let copy = Arc::new(File::create(staging.join(name))?);
-            for offset in (0..length).step_by(CHUNK_BYTES as usize) {
-                let chunk = workshop.peers.call(peer, &Fetch { loan, file, offset }).await??;
-                let copy = copy.clone();
-                blocking(move || (&*copy).write_all(&chunk)).await?;
-            }
-            blocking(move || copy.sync_all()).await?;
         }
-
-        let replica = self.clone();
-        blocking(move || {
-            let position = replica.store.install(&staging)?;
-            let _ = remove_dir_if_present(&staging);
-            Ok(position)
-        })
-        .await
+        Err(ErrorKind::Unavailable.error(format!("it has no peer to copy from{failures}")))
     }
+
+    /// Removes what a copy left that turned out not to be needed.
+    pub(super) async fn discard_abandoned_copies(&self) {
+        if self.report().state == ReplicaState::Ready {
+            self.remove_staging().await;
+        }
+    }
+
+    async fn remove_staging(&self) {
+        let dir = self.store.dir().to_owned();
+        blocking(move || {
+            for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+                if entry.file_name().to_string_lossy().starts_with(STAGING) {
+                    let _ = remove_dir_if_present(&entry.path());
+                }
+            }
+        })
+        .await;
+    }
+
+    fn staging(&self, peer: NodeId) -> PathBuf {
+        self.store.dir().join(format!("{STAGING}{peer}"))
+    }
+
+    /// Starts measuring how long it takes to sort whatever is in another order.
+    pub(super) fn meter_sorting(&self) {
+        let foreign = self.store.stats().foreign_bytes;
+        *self.meter.lock() = Meter::start(Task::Sorting, foreign, foreign);
+    }
+}
+
+impl<'a> Transfer<'a> {
+    /// Takes the best of the peers that are `untried`.
+    fn choose(
+        replica: &'a Arc<Replica>,
+        workshop: &'a Workshop,
+        untried: &mut Vec<NodeId>,
+    ) -> Option<Self> {
+        let leader = replica.group.status().borrow().leader;
+        let mut sources = workshop.sources.lock();
+        let drawbacks = |peer: NodeId| Drawbacks {
+            must_start_over: !has_files(&replica.staging(peer)),
+            is_silent: workshop.peers.is_suspect(peer),
+            copies: sources.iter().filter(|&&source| source == peer).count(),
+            leads: leader == Some(peer),
+        };
+        let peer = untried.remove((0..untried.len()).min_by_key(|&at| drawbacks(untried[at]))?);
+        sources.push(peer);
+        let staging = replica.staging(peer);
+        Some(Self { replica, workshop, peer, staging, last_heard: Instant::now() })
+    }
+
+    /// Stays with the peer through a restart.
+    async fn persist(&mut self, at_least: LogIndex) -> Result<LogPosition> {
+        loop {
+            match self.copy(at_least).await {
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && has_files(&self.staging)
+                        && self.last_heard.elapsed() < SOURCE_PATIENCE =>
+                {
+                    tokio::time::sleep(RETRY_AFTER).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn copy(&mut self, at_least: LogIndex) -> Result<LogPosition> {
+        for _ in 0..MAX_ROUNDS {
+            if self.round(at_least).await? < LONG_ROUND {
+                break;
+            }
+        }
+        let (replica, staging) = (self.replica.clone(), self.staging.clone());
+        self.workshop.installs.run(move || replica.store.install(&staging)).await
+    }
+
+    /// Makes the folder a copy of a new checkpoint, and says how long the fetching took.
+    async fn round(&mut self, at_least: LogIndex) -> Result<Duration> {
+        let (peers, peer, partition) = (&self.workshop.peers, self.peer, self.replica.id);
+        let (loan, lengths) = lent(peers.call(peer, &Borrow { partition, at_least }).await)?;
+        let length_of = |name: &str| {
+            let is_plain = Path::new(name).file_name() == Some(name.as_ref());
+            let length = lengths.get(name).copied().filter(|_| is_plain);
+            length.ok_or_else(|| ErrorKind::Corrupt.error(format!("the loan lacks {name:?}")))
+        };
+        let renewing = async {
+            loop {
+                tokio::time::sleep(LOAN_LAPSES_AFTER / 4).await;
+                let _ = peers.call(peer, &Renew(loan)).await;
+            }
+        };
+        let fetching = async {
+            let staging = self.staging.clone();
+            blocking(move || fs::create_dir_all(staging)).await?;
+            self.fetch(loan, MANIFEST_NAME, length_of(MANIFEST_NAME)?).await?;
+            let staging = self.staging.clone();
+            let missing = self.workshop.installs.run(move || still_to_copy(&staging)).await?;
+
+            let left = missing.iter().map(|name| length_of(name)).sum::<Result<u64>>()?;
+            let total = lengths.values().sum();
+            tracing::info!(
+                "fetching {left} of {total} bytes of partition {partition} from node {peer}"
+            );
+            *self.replica.meter.lock() = Meter::start(Task::Copying(peer), total, left);
+            let started = Instant::now();
+            for name in missing {
+                self.fetch(loan, &name, length_of(&name)?).await?;
+            }
+            Ok(started.elapsed())
+        };
+        tokio::select! {
+            took = fetching => took,
+            never = renewing => never,
+        }
+    }
+
+    async fn fetch(&mut self, loan: u64, name: &str, length: u64) -> Result<()> {
+        let Workshop { peers, receiving, .. } = self.workshop;
+        let path = self.staging.join(name);
+        let file = Arc::new(blocking(move || File::create(path)).await?);
+        let mut offset = 0;
+        while offset < length {
+            let bytes = (length - offset).min(receiving.chunk_bytes());
+            let fetch = Fetch { loan, name: name.to_owned(), offset, bytes };
+            let chunk = lent(peers.call(self.peer, &fetch).await)?;
+            let (file, bytes) = (file.clone(), chunk.len() as u64);
+            blocking(move || (&*file).write_all(&chunk)).await?;
+            (offset, self.last_heard) = (offset + bytes, Instant::now());
+            self.replica.meter.lock().advance(bytes);
+            receiving.take(bytes).await;
+        }
+        Ok(blocking(move || file.sync_all()).await?)
+    }
+}
+
+impl Drop for Transfer<'_> {
+    fn drop(&mut self) {
+        let mut sources = self.workshop.sources.lock();
+        let at = sources.iter().position(|&source| source == self.peer);
+        sources.swap_remove(at.expect("it was added when it was chosen"));
+    }
+}
+
+/// Whether a folder holds more than a manifest.
+fn has_files(staging: &Path) -> bool {
+    fs::read_dir(staging).is_ok_and(|mut entries| entries.nth(1).is_some())
+}
+
+/// A lender's reply. Its disk's troubles must not be taken for this one's.
+fn lent<T>(reply: Result<Result<T>, NoReply>) -> Result<T> {
+    reply?.map_err(|error| match error.kind {
+        ErrorKind::DiskFull => Error { kind: ErrorKind::Unavailable, ..error },
+        ErrorKind::Io => Error { kind: ErrorKind::Corrupt, ..error },
+        _ => error,
+    })
 }

@@ -1,6 +1,7 @@
 //! Flushing and merging, behind the writes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
@@ -10,13 +11,13 @@ use trefoil_model::{ErrorKind, Fence, PartitionId, Result};
 
 use super::Replica;
 use super::host::{Host, Workshop};
+use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
 
 /// A buffer that is not full is flushed once writes have paused for this long...
 const FLUSH_WHEN_QUIET_FOR: Duration = Duration::from_secs(3);
 /// ...or its oldest row has waited for this long. Until then, no layout helps to find its rows.
 const FLUSH_WHEN_OLDER_THAN: Duration = Duration::from_secs(30);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Has a node flush its replicas of these partitions, up to the fences, and finish merging them.
@@ -39,29 +40,35 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
 async fn tidy(host: Arc<Host>, partition: PartitionId, fence: Fence) -> Result<()> {
     // A replica that is out of service has nothing to tidy.
     let Ok(replica) = host.replica(partition).await else { return Ok(()) };
-    if replica.view(Some(fence), CATCH_UP_PATIENCE).await.is_ok() {
-        replica.flush(&host.workshop).await?;
-        replica.merge(&host.workshop).await?;
+    if replica.view(Some(fence), CATCH_UP_PATIENCE).await.is_err() {
+        return Ok(());
+    }
+    replica.flush(&host.workshop).await?;
+    match replica.merge(&host.workshop).await {
+        Err(error) if error.kind == ErrorKind::Corrupt => replica.condemn(error),
+        outcome => outcome?,
     }
     Ok(())
 }
 
 impl Replica {
     pub(super) async fn keep_flushing(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+        let mut backoff = Backoff::default();
         loop {
             self.flush_is_due().await;
-            wait_out_a_full_disk(self.flush(workshop).await).await?;
+            self.until_sound().await;
+            self.cope(self.flush(workshop).await, &mut backoff).await?;
         }
     }
 
     pub(super) async fn keep_merging(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
-        let mut flushes = self.flushes.subscribe();
+        let (mut flushes, mut backoff) = (self.flushes.subscribe(), Backoff::default());
         loop {
             let outcome = self.merge(workshop).await;
             if outcome.is_ok() {
                 let _ = flushes.changed().await;
             }
-            wait_out_a_full_disk(outcome).await?;
+            self.cope(outcome, &mut backoff).await?;
         }
     }
 
@@ -80,7 +87,10 @@ impl Replica {
     async fn flush(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
         let replica = self.clone();
         let flush = move || {
-            replica.group.release(replica.store.flush()?.index);
+            let flushed = replica.store.flush();
+            let lacks_room = flushed.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull);
+            replica.lacks_room.store(lacks_room, Ordering::Relaxed);
+            replica.group.release(flushed?.index);
             replica.flushes.send_replace(());
             Ok(())
         };
@@ -89,24 +99,12 @@ impl Replica {
 
     /// Merges until nothing is due, giving other replicas their turn between pieces.
     async fn merge(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
-        while self.store.wants_merge() {
+        while self.store.wants_merge() && !self.is_condemned() {
             let replica = self.clone();
             if !workshop.merges.run(move || replica.store.merge()).await? {
                 break;
             }
         }
         Ok(())
-    }
-}
-
-/// A full disk may have room later. Any other failure is the end of the store.
-async fn wait_out_a_full_disk(outcome: Result<()>) -> Result<()> {
-    match outcome {
-        Err(error) if error.kind == ErrorKind::DiskFull => {
-            tracing::warn!("cannot write a segment: {error}");
-            tokio::time::sleep(RETRY_AFTER).await;
-            Ok(())
-        }
-        other => other,
     }
 }

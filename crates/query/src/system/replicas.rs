@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use trefoil_catalog::{Catalog, NodeEntry, Partition, Placement, TableEntry};
-use trefoil_model::{ReplicaReport, ReplicaState, Table};
+use trefoil_model::{ReplicaReport, ReplicaState, Table, Task};
 
 use super::computed::Columns;
 use crate::{Cluster, NodeReport};
@@ -132,11 +132,19 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     columns.text("digest", |row| Some(format!("{:032x}", stats(row)?.digest)));
     columns.text("detail", |row| match &row.report {
         Some(ReplicaReport {
-            state: ReplicaState::Failed(why) | ReplicaState::InDoubt(why),
+            state: ReplicaState::Failed(why) | ReplicaState::InDoubt(why) | ReplicaState::Repairing(why),
             ..
         }) => Some(why.clone()),
         _ => row.unreachable.clone(),
     });
+    let progress = |row: &ReplicaRow| row.report.as_ref()?.progress;
+    columns.text("task", |row| match progress(row)?.task {
+        Task::Copying(node) => Some(format!("copying from node {node}")),
+        Task::Sorting => Some("sorting".into()),
+    });
+    columns.integer("task_bytes", |row| Some(progress(row)?.total_bytes));
+    columns.integer("task_bytes_done", |row| Some(progress(row)?.done_bytes));
+    columns.float("task_seconds_left", |row| Some(progress(row)?.time_left?.as_secs_f64()));
 }
 
 pub(super) fn table_columns(columns: &mut Columns<'_, Arc<TableEntry>>) {

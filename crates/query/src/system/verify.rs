@@ -49,7 +49,11 @@ pub(super) async fn verify(cluster: Arc<dyn Cluster>, tables: Vec<Arc<TableEntry
 /// The verdict on one replica, given the results of all of its partition's, and the reason.
 fn judge(own: &ReplicaAudit, group: &[ReplicaAudit]) -> (&'static str, Option<String>) {
     if let Err(error) = &own.outcome {
-        let outcome = if error.kind == ErrorKind::Corrupt { "corrupt" } else { "not_compared" };
+        let outcome = match error.kind {
+            ErrorKind::Corrupt => "corrupt",
+            ErrorKind::Mismatch => "mismatch",
+            _ => "not_compared",
+        };
         return (outcome, Some(error.message.clone()));
     }
     let comparable = |other: &ReplicaAudit| other.outcome.is_ok() && other.index == own.index;

@@ -207,6 +207,7 @@ impl Cluster for Node {
                 first_index: LogIndex(1),
                 committed: replica.applied().index,
                 stats: replica.stats(),
+                progress: None,
             });
             Ok(NodeReport {
                 catalog_voter: true,

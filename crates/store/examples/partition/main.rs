@@ -4,6 +4,7 @@
 //! cargo run --release -p trefoil-store --example partition -- --help
 //! ```
 
+mod rebuild;
 mod workload;
 
 use std::sync::Arc;
@@ -49,6 +50,9 @@ struct Arguments {
     /// Run each query this many times, and show the quickest
     #[arg(long, default_value_t = 5)]
     repeats: usize,
+    /// Instead of scanning, rebuild each other layout from each one
+    #[arg(long)]
+    rebuild: bool,
 }
 
 fn main() -> Result<()> {
@@ -64,6 +68,12 @@ fn main() -> Result<()> {
         let replica =
             Replica::open(dir.path(), Arc::clone(&workload.table), layout.clone(), options)?;
         load(&replica, layout, &workload, Duration::from_secs(arguments.flush_seconds))?;
+        if arguments.rebuild {
+            let mut others =
+                workload.table.layouts.iter().filter(|other| other.name != layout.name);
+            others.try_for_each(|lost| rebuild::compare(&replica, &workload.table, lost))?;
+            continue;
+        }
         println!(
             "  {:<34}{:>10}{:>8}{:>13}{:>10}",
             "query", "rows", "blocks", "estimate us", "scan ms"

@@ -24,6 +24,7 @@ mod write;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
@@ -112,12 +113,15 @@ pub struct Segment {
     /// Where the index is, which is at the end.
     pub index_extent: Extent,
     pub index: Index,
+    /// The scans that have wanted some of it since it was opened, and the estimates too: the router
+    /// sends few scans to a segment in the wrong order.
+    pub demand: AtomicU64,
 }
 
 impl Segment {
     pub fn open(file: StoredFile, index_extent: Extent) -> Result<Self> {
         let index = read_index(&file.path, index_extent)?;
-        Ok(Self { file, index_extent, index })
+        Ok(Self { file, index_extent, index, demand: 0.into() })
     }
 
     /// Checks again all that [`open`](Self::open) checked.
@@ -141,6 +145,14 @@ impl Segment {
         }
         matching
     }
+}
+
+/// Checks every byte of a file against the checksum of its index, without decoding a row.
+pub fn check_bytes(path: &Path, index_extent: Extent) -> Result<()> {
+    let Index { blocks, pages, stamps, .. } = read_index(path, index_extent)?;
+    let file = File::open(path).map_err(unreadable(path))?;
+    let mut extents = blocks.iter().map(|block| block.extent).chain(pages).chain([stamps]);
+    extents.try_for_each(|extent| extent.read(&file, path).map(drop))
 }
 
 fn read_index(path: &Path, extent: Extent) -> Result<Index> {

@@ -99,7 +99,7 @@ impl Draft<'_> {
         let index_extent = out.put(|bytes| bytes.extend(encoded))?;
         out.file.flush().map_err(failed(&file.path))?;
         directory.sync(out.file.get_ref(), &file.path)?;
-        Ok(Segment { file, index_extent, index })
+        Ok(Segment { file, index_extent, index, demand: 0.into() })
     }
 
     fn members(&self) -> impl Iterator<Item = usize> + '_ {

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 
 use trefoil_model::{ColumnType, ErrorKind, Filter, Result};
-use trefoil_store::{Options, Replica};
+use trefoil_store::{MANIFEST_NAME, Options, Replica, Scrub, still_to_copy};
 
 use crate::model::{Cell, EPOCH, Model, open, position, scan, stage, table};
 
@@ -71,6 +72,7 @@ fn any_harm_to_any_file_is_found_and_never_served() {
     let expected = model.expected(stamp, &all, &[0, 1, 2]);
     with_each_harm(dir.path(), || {
         assert_corrupt(replica.view().audit());
+        assert_corrupt(scrub(&replica));
         match scan(&model.table, &replica.view(), stamp, &all, &[0, 1, 2]) {
             Ok(rows) => assert_eq!(rows, expected),
             failure => assert_corrupt(failure),
@@ -79,6 +81,81 @@ fn any_harm_to_any_file_is_found_and_never_served() {
         assert_corrupt(reopened.and_then(|replica| replica.view().audit()));
     });
     replica.view().audit().unwrap();
+    scrub(&replica).unwrap();
+}
+
+fn scrub(replica: &Replica) -> Result<()> {
+    let mut scrub = Scrub::default();
+    while scrub.step(&replica.view())? {}
+    Ok(())
+}
+
+#[test]
+fn a_reader_raises_the_alarm_but_not_over_files_that_have_been_replaced() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let ((model, peer), (_, replica)) = (filled(dirs[0].path(), 2), filled(dirs[1].path(), 2));
+    let (alarms, heard) = mpsc::channel();
+    let listen = || {
+        let alarms = alarms.clone();
+        replica.on_damage(move |error| alarms.send(error.kind).unwrap());
+    };
+    let old = replica.view();
+    let read_old =
+        || assert_corrupt(scan(&model.table, &old, model.stamp(), &Filter::default(), &[2]));
+    contents(dirs[1].path()).keys().for_each(|path| fs::write(path, "").unwrap());
+
+    listen();
+    read_old();
+    assert_eq!(heard.try_recv(), Ok(ErrorKind::Corrupt));
+    listen();
+    replica.install(stage(&peer.checkpoint().unwrap()).path()).unwrap();
+    listen();
+    read_old();
+    assert!(heard.try_recv().is_err());
+    model.check_all(&replica.view());
+}
+
+#[test]
+fn a_wreck_keeps_its_files_until_a_sound_checkpoint_has_replaced_them() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let ((model, peer), _) = (filled(dirs[0].path(), 2), filled(dirs[1].path(), 1));
+    fs::write(dirs[1].path().join(MANIFEST_NAME), "harmed").unwrap();
+    let before = contents(dirs[1].path());
+    let layout = model.table.layouts[1].clone();
+    let wreck = Replica::wrecked(dirs[1].path(), model.table.clone(), layout, OPTIONS).unwrap();
+
+    let staging = stage(&peer.checkpoint().unwrap());
+    with_each_harm(staging.path(), || assert_corrupt(wreck.install(staging.path())));
+    assert_eq!(contents(dirs[1].path()), before);
+
+    wreck.install(staging.path()).unwrap();
+    assert_eq!(contents(dirs[1].path()).len(), contents(staging.path()).len());
+    model.check_all(&open(dirs[1].path(), &model.table, 1, &OPTIONS).unwrap().view());
+}
+
+#[test]
+fn a_copy_that_is_taken_up_again_keeps_only_the_segments_that_are_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_, peer) = filled(dir.path(), 2);
+    let staging = stage(&peer.checkpoint().unwrap());
+    let whole = contents(staging.path());
+    let segments_to_copy = || {
+        let names = still_to_copy(staging.path()).unwrap().into_iter();
+        let segments = names.filter(|name| name.ends_with(".segment"));
+        segments.map(|name| staging.path().join(name)).collect::<Vec<_>>()
+    };
+    assert!(segments_to_copy().is_empty());
+
+    let (path, bytes) = whole.first_key_value().unwrap();
+    for at in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1;
+        for harmed in [&flipped, &bytes[..at]] {
+            fs::write(path, harmed).unwrap();
+            assert_eq!(segments_to_copy(), std::slice::from_ref(path));
+            assert!(!path.exists());
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,202 @@
+//! A store that is found damaged: out of service at once, and then replaced by a peer's checkpoint.
+//!
+//! Whoever comes across the damage *condemns* the store: opening it, a scan, a merge, the scrub, or
+//! peers that outvote its digest. From then on it answers nothing and changes none of its files. Its
+//! member goes on voting, since the log is unharmed, and [`apply`](super::apply) starts a copy.
+//!
+//! A disk that does this deserves an operator's eye even though nothing was lost. So the *finding*
+//! is kept, in memory and in a file, until it has been both repaired and reported by `verify`.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{Error, ErrorKind, PartitionId, ReplicaState};
+
+use super::Replica;
+use super::host::{Host, Workshop};
+use crate::net::call::{Call, Handlers};
+use crate::threads::blocking;
+
+const FILE: &str = "damage";
+/// How long the `verify` that first reports damage waits for the repair, so that the next can pass.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Finding {
+    error: Error,
+    /// Whether the store has been replaced since, or is trusted again for another reason.
+    is_mended: bool,
+    is_reported: bool,
+}
+
+/// Tells a replica that the other two agree with each other and not with it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outvote {
+    pub partition: PartitionId,
+    pub why: String,
+    /// Whether the caller is a `verify`, which will say so itself.
+    pub is_reported: bool,
+}
+
+impl Call for Outvote {
+    type Reply = ();
+    const NAME: &'static str = "outvote";
+}
+
+/// Tells a replica that a copy of its files failed its checks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Suspect(pub PartitionId);
+
+impl Call for Suspect {
+    type Reply = ();
+    const NAME: &'static str = "suspect";
+}
+
+pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    handlers.serve(host, |host, Outvote { partition, why, is_reported }| async move {
+        let Ok(replica) = host.replica(partition).await else { return };
+        replica.condemn(ErrorKind::Mismatch.error(why));
+        if is_reported {
+            replica.confess().await;
+        }
+    });
+    handlers.serve(host, |host, Suspect(partition)| async move {
+        if let Ok(replica) = host.replica(partition).await {
+            replica.suspicion.notify_one();
+        }
+    });
+}
+
+impl Finding {
+    /// What an earlier process left in a replica's directory.
+    pub fn load(dir: &Path) -> Option<Self> {
+        postcard::from_bytes(&fs::read(dir.join(FILE)).ok()?).ok()
+    }
+
+    fn save(finding: Option<&Self>, dir: &Path) -> io::Result<()> {
+        let Some(finding) = finding else { return fs::remove_file(dir.join(FILE)) };
+        fs::create_dir_all(dir)?;
+        let mut file = File::create(dir.join(FILE))?;
+        file.write_all(&postcard::to_stdvec(finding).map_err(io::Error::other)?)?;
+        file.sync_all()?;
+        File::open(dir)?.sync_all()
+    }
+}
+
+impl Replica {
+    /// Carries on from the finding of an earlier process, and from a failure to open the store.
+    pub(super) fn take_stock(self: &Arc<Self>, earlier: Option<Finding>, failure: Option<Error>) {
+        self.listen_for_damage();
+        *self.finding.lock() = earlier.clone().map(|one| Finding { is_mended: true, ..one });
+        match (failure, earlier.filter(|finding| !finding.is_mended)) {
+            (Some(failure), _) => self.condemn(Error { kind: ErrorKind::Corrupt, ..failure }),
+            (_, Some(Finding { error, .. })) if error.kind == ErrorKind::Mismatch => {
+                self.condemn(error)
+            }
+            // Checksums keep such damage from being served, and the file may have been put back.
+            (_, Some(_)) => self.suspicion.notify_one(),
+            (None, None) => {}
+        }
+    }
+
+    /// Takes the store out of service until it has been replaced.
+    pub(super) fn condemn(&self, error: Error) {
+        let mut finding = self.finding.lock();
+        if finding.as_ref().is_some_and(|finding| !finding.is_mended) {
+            return;
+        }
+        tracing::error!("the replica of partition {} is damaged: {error}", self.id);
+        self.progress.send_modify(|now| {
+            if !matches!(now.setback, Some(ReplicaState::Failed(_))) {
+                now.setback = Some(ReplicaState::Repairing(error.to_string()));
+            }
+        });
+        *finding = Some(Finding { error, is_mended: false, is_reported: false });
+        self.condemned.notify_one();
+    }
+
+    pub(super) fn is_condemned(&self) -> bool {
+        self.finding.lock().as_ref().is_some_and(|finding| !finding.is_mended)
+    }
+
+    pub(super) async fn until_sound(&self) {
+        let mut progress = self.progress.subscribe();
+        let _ =
+            progress.wait_for(|now| !matches!(now.setback, Some(ReplicaState::Repairing(_)))).await;
+    }
+
+    /// Puts the store back into service, now that a checkpoint has been installed.
+    pub(super) async fn absolve(self: &Arc<Self>) {
+        let has_finding = {
+            let mut finding = self.finding.lock();
+            finding.iter_mut().for_each(|finding| finding.is_mended = true);
+            let applied = self.store.applied();
+            self.progress.send_modify(|now| (now.applied, now.setback) = (applied, None));
+            finding.is_some()
+        };
+        self.listen_for_damage();
+        if has_finding {
+            self.save_finding().await;
+        }
+    }
+
+    /// What `verify` must hear: damage that has yet to be repaired, or that it has not heard of.
+    pub async fn confess(self: &Arc<Self>) -> Option<Error> {
+        if !self.finding.lock().as_ref()?.is_reported {
+            let _ = tokio::time::timeout(REPAIR_PATIENCE, self.until_sound()).await;
+        }
+        let before = {
+            let mut finding = self.finding.lock();
+            let finding = finding.as_mut()?;
+            std::mem::replace(finding, Finding { is_reported: true, ..finding.clone() })
+        };
+        self.save_finding().await;
+        let since = match (before.is_mended, before.is_reported) {
+            (true, true) => return None,
+            (true, false) => "it has been repaired since, and this is said only once",
+            (false, _) => "it is out of service until a peer's copy has replaced it",
+        };
+        Some(before.error.kind.error(format!("{}; {since}", before.error)))
+    }
+
+    /// Brings the file up to date, if the disk allows: without it, damage is only found again later.
+    pub(super) async fn save_finding(self: &Arc<Self>) {
+        let replica = self.clone();
+        let save = move || {
+            let _in_turn = replica.saving_finding.lock();
+            let finding = {
+                let mut finding = replica.finding.lock();
+                finding.take_if(|finding| finding.is_mended && finding.is_reported);
+                finding.clone()
+            };
+            Finding::save(finding.as_ref(), replica.store.dir())
+        };
+        if let Err(error) = blocking(save).await {
+            tracing::debug!("cannot record damage to partition {}: {error}", self.id);
+        }
+    }
+
+    /// Audits the store whenever there is a reason to doubt it.
+    pub(super) async fn keep_clearing_suspicion(&self, workshop: &Workshop) {
+        loop {
+            self.suspicion.notified().await;
+            if let Ok(view) = self.view(None, Duration::ZERO).await {
+                // The store's alarm passes on what it finds.
+                let _ = workshop.audits.run(move || view.audit()).await;
+            }
+        }
+    }
+
+    fn listen_for_damage(self: &Arc<Self>) {
+        let replica = Arc::downgrade(self);
+        self.store.on_damage(move |error| {
+            if let Some(replica) = replica.upgrade() {
+                replica.condemn(error);
+            }
+        });
+    }
+}

@@ -1,0 +1,147 @@
+//! Holding writers back when the stores cannot keep up with them.
+//!
+//! The log takes a write long before any store has sorted it. So a leader that is being written to
+//! asks its peers, now and then, how their stores are doing, and goes at the pace of a majority: one
+//! slow or full node does not hold the others up.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, PartitionId, Result};
+
+use super::Replica;
+use super::host::Host;
+use crate::net::call::{Call, Handlers};
+use crate::net::peers::Peers;
+
+/// The backlog of merges, in segments, from which writes are delayed, and at which they stop.
+const SLOW_FROM: u64 = 64;
+const STOP_AT: u64 = 256;
+const LONGEST_DELAY: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// How long a write waits before it is refused: long enough for the peers to be asked again.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// How far behind a store is. The greater is the worse.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Strain {
+    /// Its buffer is full, and there is no room to flush it.
+    is_out_of_room: bool,
+    merge_backlog: u64,
+}
+
+/// What a leader last heard from its peers.
+#[derive(Default)]
+pub(super) struct PeerStrains {
+    asked: Option<Instant>,
+    answers: Vec<Strain>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskStrain(PartitionId);
+
+impl Call for AskStrain {
+    /// Nothing from a store that is out of service.
+    type Reply = Option<Strain>;
+    const NAME: &'static str = "strain";
+    const TIMEOUT: Duration = ASK_EVERY;
+}
+
+pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    handlers.serve(host, |host, AskStrain(id)| async move { host.member_of(id).ok()?.strain() });
+}
+
+impl Replica {
+    /// Waits for as long as a write should be delayed, or says why it is refused.
+    pub(super) async fn hold_back(self: &Arc<Self>, peers: &Arc<Peers>) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            let (replicas, heard) =
+                (self.partition.lock().replicas.len(), self.peer_strains(peers));
+            let (kind, why) = match delay(self.strain(), heard, replicas) {
+                Ok(Duration::ZERO) => return Ok(()),
+                Ok(delay) => return tokio::time::sleep(delay).map(Ok).await,
+                Err(ErrorKind::DiskFull) => (ErrorKind::DiskFull, "has no room for its segments"),
+                Err(kind) => (kind, "is too far behind with merging"),
+            };
+            if started.elapsed() > PATIENCE {
+                return Err(kind.error(format!("partition {} {why}", self.id)));
+            }
+            tokio::time::sleep(ASK_EVERY / 10).await;
+        }
+    }
+
+    fn strain(&self) -> Option<Strain> {
+        let is_in_service = self.progress.borrow().setback.is_none();
+        is_in_service.then(|| Strain {
+            is_out_of_room: self.lacks_room.load(Ordering::Relaxed) && self.store.is_full(),
+            merge_backlog: self.store.merge_backlog(),
+        })
+    }
+
+    /// The latest answers. Nobody waits for new ones.
+    fn peer_strains(self: &Arc<Self>, peers: &Arc<Peers>) -> Vec<Strain> {
+        let mut known = self.peer_strains.lock();
+        if known.asked.is_none_or(|asked| asked.elapsed() > ASK_EVERY) {
+            known.asked = Some(Instant::now());
+            let (replica, peers) = (self.clone(), peers.clone());
+            tokio::spawn(async move {
+                let (partition, ask) = (replica.partition.lock().clone(), AskStrain(replica.id));
+                let others = partition.nodes().filter(|&node| node != peers.me.node);
+                let answers = join_all(others.map(|node| peers.call(node, &ask))).await;
+                replica.peer_strains.lock().answers =
+                    answers.into_iter().flatten().flatten().collect();
+            });
+        }
+        known.answers.clone()
+    }
+}
+
+/// How long to delay a write, or how to refuse it. A store that has not answered is no help.
+fn delay(
+    leader: Option<Strain>,
+    mut strains: Vec<Strain>,
+    replicas: usize,
+) -> Result<Duration, ErrorKind> {
+    strains.extend(leader);
+    strains.sort();
+    let majority = strains.get(replicas / 2).or(strains.last()).copied().unwrap_or_default();
+    // A leader admits only a little more than its own store has applied.
+    if majority.is_out_of_room || leader.is_some_and(|leader| leader.is_out_of_room) {
+        return Err(ErrorKind::DiskFull);
+    }
+    if majority.merge_backlog >= STOP_AT {
+        return Err(ErrorKind::Overloaded);
+    }
+    let excess = majority.merge_backlog.saturating_sub(SLOW_FROM) as u32;
+    Ok(LONGEST_DELAY * excess / (STOP_AT - SLOW_FROM) as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writers_go_at_the_pace_of_a_majority() {
+        use ErrorKind::{DiskFull, Overloaded};
+        let behind = |merge_backlog| Strain { merge_backlog, is_out_of_room: false };
+        let (fine, full) = (behind(0), Strain { is_out_of_room: true, merge_backlog: 0 });
+        for (case, leader, peers, expected) in [
+            ("all keep up", Some(fine), vec![behind(64), behind(64)], Ok(0)),
+            ("one is far behind", Some(behind(999)), vec![fine, fine], Ok(0)),
+            ("two are behind", Some(fine), vec![behind(160), behind(999)], Ok(500)),
+            ("two are far behind", Some(fine), vec![behind(256), behind(999)], Err(Overloaded)),
+            ("one is far behind and one away", Some(fine), vec![behind(256)], Err(Overloaded)),
+            ("one follower is full", Some(fine), vec![full, fine], Ok(0)),
+            ("both are", Some(fine), vec![full, full], Err(DiskFull)),
+            ("the leader is", Some(full), vec![fine, fine], Err(DiskFull)),
+            ("nothing is known", None, vec![], Ok(0)),
+        ] {
+            assert_eq!(delay(leader, peers, 3).map(|delay| delay.as_millis()), expected, "{case}");
+        }
+    }
+}

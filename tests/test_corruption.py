@@ -1,0 +1,164 @@
+"""Damaged files are never served, and are repaired from the other replicas without an operator."""
+
+import shutil
+
+import psycopg
+import pytest
+
+from harness import Load, eventually, readings, wait_until
+from harness.readings import ORDERS, grid
+from test_verify import ROWS, faults, forge, load, segment_of
+
+
+def flip(file):
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 1
+    file.write_bytes(content)
+
+
+def cut(file):
+    file.write_bytes(file.read_bytes()[:-1])
+
+
+def remove(file):
+    file.unlink()
+
+
+def file_of(cluster, replica, pattern):
+    return max(cluster.folder_of(replica).glob(pattern))
+
+
+def state_of(cluster, replica):
+    same = (replica.partition, replica.node)
+    return next(r.state for r in cluster.replicas() if (r.partition, r.node) == same)
+
+
+def until_copied(cluster, replica, times=1):
+    """Waits without reading the replica or running `verify`, either of which would find damage."""
+    copied = f"copied partition {replica.partition} from"
+    wait_until(lambda: cluster.node(replica.node).log().count(copied) >= times, "it is replaced")
+    cluster.settle()
+
+
+def assert_repaired(cluster, replica, outcome="corrupt", rows=ROWS):
+    assert readings.read(cluster, layout=replica.layout) == sorted(rows)
+    assert faults(cluster) == {(replica.partition, replica.node): outcome}, "it is said once"
+    assert faults(cluster) == {}
+    assert all(s["order"] == ORDERS[replica.layout] for s in cluster.inspect(replica))
+
+
+@pytest.mark.parametrize("pattern", ["*.segment", "*.series", "manifest"])
+def test_the_scrub_finds_every_kind_of_damage_that_nobody_reads(up, pattern):
+    cluster = up(scrub_interval="200ms")
+    replica = load(cluster, ROWS)
+    for times, harm in enumerate([flip, cut, remove], 1):
+        harm(file_of(cluster, replica, pattern))
+        until_copied(cluster, replica, times)
+        assert_repaired(cluster, replica)
+        cluster.sql("CHECKPOINT")
+
+
+def test_a_replica_that_cannot_be_opened_is_repaired_and_a_restart_does_not_hide_it(cluster):
+    replica = load(cluster, ROWS)
+    victim = cluster.node(replica.node)
+    harms = [(flip, "manifest"), (remove, "manifest"), (cut, "*.segment"), (remove, "*.series")]
+    for times, (harm, pattern) in enumerate(harms, 1):
+        victim.kill()
+        harm(file_of(cluster, replica, pattern))
+        victim.start()
+        until_copied(cluster, replica, times)
+        victim.kill()
+        victim.start()
+        cluster.settle()
+        assert_repaired(cluster, replica)
+        kinds = sorted(file.suffix or file.name for file in cluster.folder_of(replica).iterdir())
+        assert kinds == [".segment", ".series", "manifest"], "the damaged files have gone"
+
+
+def test_a_scan_that_meets_damage_has_it_repaired(cluster):
+    replica = load(cluster, ROWS)
+    flip(segment_of(cluster, replica))
+    with pytest.raises(psycopg.Error):
+        readings.read(cluster, layout=replica.layout)
+    assert readings.read(cluster) == sorted(ROWS)
+    until_copied(cluster, replica)
+    assert_repaired(cluster, replica)
+
+
+def test_a_correction_that_meets_damage_has_it_repaired(cluster):
+    replica = load(cluster, ROWS)
+    flip(segment_of(cluster, replica))
+    corrected = [row._replace(value=-1.0) for row in ROWS]
+    readings.copy(cluster, corrected)
+    until_copied(cluster, replica)
+    assert_repaired(cluster, replica, rows=corrected)
+
+
+def test_a_replicas_whole_folder_can_vanish_under_load(up):
+    cluster = up(log_tail="1KiB")
+    cluster.sql(readings.create(shards=1))
+    with Load(cluster.nodes) as writers:
+        writers.advance()
+        cluster.sql("CHECKPOINT")
+        [replica] = [r for r in cluster.replicas() if r.leader and r.rows]
+        folder = cluster.folder_of(replica)
+        folder.rename(cluster.dir / "vanished")
+        copied = f"copied partition {replica.partition} from"
+        wait_until(lambda: copied in cluster.node(replica.node).log(), "it is replaced")
+        writers.advance()
+    cluster.settle()
+    writers.check(cluster, layout=replica.layout)
+    assert faults(cluster) == {(replica.partition, replica.node): "corrupt"}
+    cluster.verify()
+
+
+def test_a_damaged_replica_still_votes_and_keeps_its_files_until_it_has_a_copy(up):
+    # So slow a copy leaves time to look.
+    cluster = up(copy_rate="16KiB")
+    rows = grid(2000)
+    replica = load(cluster, rows)
+    victim, segment = cluster.node(replica.node), segment_of(cluster, replica)
+    gone, witness = [node for node in cluster.nodes if node is not victim]
+    cluster.kill([victim, gone])
+    flip(cluster.folder_of(replica) / "manifest")
+    before = segment.read_bytes()
+    victim.start()
+
+    late = readings.row(second=5000)
+    eventually(lambda: readings.insert(witness, [late]))
+    files_were_kept = segment.exists() and segment.read_bytes() == before
+    assert state_of(cluster, replica) == "repairing" and files_were_kept
+    assert faults(cluster)[replica.partition, replica.node] == "corrupt"
+
+    wait_until(lambda: state_of(cluster, replica) == "ready", "it is repaired")
+    assert readings.read(victim, layout=replica.layout) == sorted([*rows, late])
+
+
+def test_a_damaged_source_is_found_out_by_the_copy_and_repaired_too(cluster):
+    load(cluster, ROWS)
+    replicas = [r for r in cluster.replicas() if r.rows]
+    # A follower copies from the other follower before it turns to the leader.
+    first, second = [r for r in replicas if not r.leader]
+    flip(segment_of(cluster, first))
+    flip(segment_of(cluster, second))
+    with pytest.raises(psycopg.Error):
+        readings.read(cluster, layout=first.layout)
+    for replica in first, second:
+        until_copied(cluster, replica)
+        assert readings.read(cluster, layout=replica.layout) == sorted(ROWS)
+
+
+def test_a_replica_that_the_other_two_outvote_is_replaced_without_a_verify(cluster, tmp_path):
+    forge(cluster, tmp_path / "forged")
+    replica = load(cluster, ROWS)
+    more = grid(range(200, 205))
+    for second in range(200, 205):
+        readings.copy(cluster, grid(range(second, second + 1)))
+    cluster.settle()
+    victim = cluster.node(replica.node)
+    victim.kill()
+    shutil.rmtree(cluster.folder_of(replica))
+    shutil.copytree(tmp_path / "forged", cluster.folder_of(replica))
+    victim.start(env={"TREFOIL_SCRUB_INTERVAL": "200ms"})
+    until_copied(cluster, replica)
+    assert_repaired(cluster, replica, "mismatch", ROWS + more)
