@@ -44,6 +44,28 @@ fn a_copy_keeps_its_peers_order_until_merged_and_then_has_its_own() {
     assert_stored_in(["c", "b", "time", "a"]);
 }
 
+#[test]
+fn a_copy_sorts_first_what_queries_have_asked_about() {
+    let (mut model, options) = (ten_series(), Options::default());
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [peer, replica] =
+        [0, 1].map(|at| open(dirs[at].path(), &model.table, at, &options).unwrap());
+    let hours = [0, 3600, 7200];
+    model.write(1, &readings(hours, 1.0));
+    model.catch_up(&peer);
+    replica.install(stage(&peer.checkpoint().unwrap()).path()).unwrap();
+
+    let [oldest, middle, newest] = hours.map(|second| EPOCH + second * SECOND);
+    let time = TimeRange { first: oldest, last: oldest };
+    replica.view().estimate(&Filter { time, ..Filter::default() });
+    let mut sorted = Vec::new();
+    while replica.merge().unwrap() {
+        let segments = inspect(dirs[1].path(), 0).unwrap();
+        sorted.push(segments.iter().max_by_key(|segment| &segment.path).unwrap().time.first);
+    }
+    assert_eq!(sorted, [oldest, newest, middle]);
+}
+
 /// A table of ten series, whose second layout is (tag, time).
 fn ten_series() -> Model {
     Model::new(&table(&[("time", Timestamp), ("tag", Int32), ("value", Float64)], 2, &[]))
