@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use trefoil_model::{ErrorKind, NodeId, Result};
 
 use super::morsels::relabel;
-use super::route::{Dispatcher, Target};
+use super::route::{Choice, Dispatcher, Target};
 use super::scanner::{Failure, Piece, Read, Scan, Summary};
 use super::tally::{Reading, Tally};
 use super::weather::Trouble;
@@ -53,7 +53,7 @@ impl Held {
 }
 
 impl Fetch {
-    /// Ends, since each failed request rules out at least one replica.
+    /// Ends, since each failed request rules out a replica, or passes one over for the only time.
     pub async fn run(&self, mut targets: Vec<Target>) -> Result<()> {
         let mut requests = FuturesUnordered::new();
         loop {
@@ -97,7 +97,10 @@ impl Fetch {
             scan: self.scan.clone(),
             fragment: self.fragment.clone(),
             needs_empty_input: self.needs_empty_input,
-            partitions: targets.iter().map(|target| (target.partition, target.fence)).collect(),
+            partitions: targets
+                .iter()
+                .map(|target| (target.partition, target.fence, target.has_rival()))
+                .collect(),
         };
         let Dispatcher { cluster, scanner, .. } = &*self.dispatcher;
         let can_go_elsewhere = targets.iter().all(|target| target.replicas.len() > 1)
@@ -144,7 +147,7 @@ impl Fetch {
         &self,
         node: NodeId,
         mut targets: Vec<Target>,
-        Failure { error, mut partitions }: Failure,
+        Failure { error, mut partitions, behind }: Failure,
         held: &Held,
     ) -> Result<Vec<Target>> {
         if !error.kind.is_local_to_a_replica() {
@@ -163,7 +166,10 @@ impl Fetch {
             return Err(ErrorKind::Unavailable.error(message).with_hint("Run the query again."));
         }
         for target in targets.iter_mut().filter(|target| partitions.contains(&target.partition)) {
-            target.replicas.remove(0);
+            let failed = target.replicas.remove(0);
+            if behind.contains(&target.partition) {
+                target.replicas.push(Choice { passed_over: true, ..failed });
+            }
             if target.replicas.is_empty() {
                 let partition = target.partition;
                 // Whatever is wrong with a replica, the client's remedy is to wait for another.

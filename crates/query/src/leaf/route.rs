@@ -38,10 +38,19 @@ pub(crate) struct Target {
     pub replicas: Vec<Choice>,
 }
 
+impl Target {
+    /// Whether the first replica may be passed over if it is behind. Each is, at most once.
+    pub(super) fn has_rival(&self) -> bool {
+        self.replicas.len() > 1 && !self.replicas[0].passed_over
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Choice {
     pub node: NodeId,
     pub layout: usize,
+    /// Whether it has already been passed over once for being behind.
+    pub passed_over: bool,
 }
 
 /// One scan, ready to be sent.
@@ -116,8 +125,9 @@ impl Dispatcher {
                 blocks.extend(of_layout.filter_map(|candidate| candidate.blocks).min());
             }
             let allowed = candidates.iter().filter(|c| forced.is_none_or(|only| c.layout == only));
-            let replicas: Vec<_> =
-                allowed.map(|c| Choice { node: c.node, layout: c.layout }).collect();
+            let replicas: Vec<_> = allowed
+                .map(|c| Choice { node: c.node, layout: c.layout, passed_over: false })
+                .collect();
             if replicas.is_empty() {
                 let message = format!("partition {} has no replica in that layout", partition.id);
                 return Err(ErrorKind::Unavailable

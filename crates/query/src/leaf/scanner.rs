@@ -17,7 +17,7 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use trefoil_model::{Error, Estimate, Fence, Filter, PartitionId, Result, Stamp};
+use trefoil_model::{Error, ErrorKind, Estimate, Fence, Filter, PartitionId, Result, Stamp};
 use trefoil_router::{Load, NOTABLE_LAG};
 
 use super::fragment;
@@ -29,6 +29,9 @@ use crate::plan::states::States;
 
 /// A scan gets a thread for each so many blocks, and is large if it could use two.
 const BLOCKS_PER_LANE: u64 = 128;
+/// How long a replica may take to reach its fence while another could be asked. It may be cut off
+/// from its leader, or have no room for its log.
+const SHORT_WAIT: Duration = Duration::from_millis(300);
 
 /// The rows and columns that a fragment reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +50,8 @@ pub(super) struct Read {
     pub fragment: Bytes,
     /// Whether the fragment must run even if there is no block to read.
     pub needs_empty_input: bool,
-    pub partitions: Vec<(PartitionId, Fence)>,
+    /// Each partition's fence, and whether another replica could be asked if this one is behind it.
+    pub partitions: Vec<(PartitionId, Fence, bool)>,
 }
 
 /// A piece of the reply to a [`Read`]: any number of batches, and then how it ended.
@@ -72,11 +76,13 @@ pub(super) struct Failure {
     pub error: Error,
     /// The replicas at fault. None means all of them.
     pub partitions: Vec<PartitionId>,
+    /// Those of them that were not waited for, and may yet catch up.
+    pub behind: Vec<PartitionId>,
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, partitions: Vec::new() }
+        Self { error, partitions: Vec::new(), behind: Vec::new() }
     }
 }
 
@@ -143,7 +149,7 @@ impl Scanner {
             lane(0).await
         };
         let partitions = std::mem::take(&mut *morsels.unreadable.lock());
-        outcome.map_err(|error| Failure { error, partitions })?;
+        outcome.map_err(|error| Failure { partitions, ..error.into() })?;
 
         // This scan is over, and must not count in the load that its own reply reports.
         let blocks = morsels.blocks_taken.load(Relaxed);
@@ -158,8 +164,10 @@ impl Scanner {
         lags: &mut Vec<(PartitionId, Duration)>,
     ) -> Result<Morsels, Failure> {
         let began = Instant::now();
-        let views = read.partitions.iter().map(|&(partition, fence)| async move {
-            (partition, self.cluster.view(partition, Some(fence)).await, began.elapsed())
+        let views = read.partitions.iter().map(|&(partition, fence, has_rival)| async move {
+            let patience = if has_rival { SHORT_WAIT } else { Duration::MAX };
+            let view = tokio::time::timeout(patience, self.cluster.view(partition, Some(fence)));
+            (partition, view.await, began.elapsed())
         });
         let Scan { stamp, filter, columns, .. } = &*read.scan;
         let (mut all, mut failure) = (Vec::new(), None::<Failure>);
@@ -167,6 +175,13 @@ impl Scanner {
             if waited > NOTABLE_LAG {
                 lags.push((partition, waited));
             }
+            let Ok(view) = view else {
+                let error = ErrorKind::Unavailable.error("a replica is behind its log");
+                let failure = failure.get_or_insert(error.into());
+                failure.partitions.push(partition);
+                failure.behind.push(partition);
+                continue;
+            };
             match view.and_then(|view| view.scan(*stamp, filter, columns)) {
                 Ok(morsels) => all.extend(morsels.into_iter().map(|morsel| (partition, morsel))),
                 Err(error) => failure.get_or_insert(error.into()).partitions.push(partition),

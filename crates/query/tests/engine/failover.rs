@@ -79,9 +79,18 @@ async fn a_frozen_node_is_given_up_once_it_is_suspect() {
     cluster.world.afflict(Fault::Hang, on_node(2));
     let (found, ()) = tokio::join!(cluster.rows(TOTALS), async {
         until("the node is asked", || cluster.world.hanging.load(SeqCst) > 0).await;
+        cluster.link(2).freeze();
         cluster.world.suspects.lock().insert(NodeId(2));
     });
     assert_eq!(found, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_replica_that_never_reaches_its_fence_is_passed_over() {
+    let cluster = TestCluster::with_readings(10).await;
+    let expected = cluster.rows(TOTALS).await;
+    cluster.world.afflict(Fault::Hang, on_node(2));
+    assert_eq!(cluster.rows(TOTALS).await, expected);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

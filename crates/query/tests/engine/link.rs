@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -17,6 +17,7 @@ pub struct Link {
     /// How many more bytes the node may send.
     budget: AtomicUsize,
     is_cut: watch::Sender<bool>,
+    is_frozen: AtomicBool,
 }
 
 impl Link {
@@ -27,8 +28,8 @@ impl Link {
         let incoming = TcpIncoming::from(back).with_nodelay(Some(true));
         tokio::spawn(Server::builder().add_routes(routes).serve_with_incoming(incoming));
 
-        let link =
-            Arc::new(Self { address, budget: usize::MAX.into(), is_cut: Default::default() });
+        let (is_cut, is_frozen) = Default::default();
+        let link = Arc::new(Self { address, budget: usize::MAX.into(), is_cut, is_frozen });
         let accepting = link.clone();
         tokio::spawn(async move {
             while let Ok((client, _)) = front.accept().await {
@@ -46,6 +47,11 @@ impl Link {
     /// Cuts the link once the node has sent this much more.
     pub fn cut_after(&self, bytes: usize) {
         self.budget.store(bytes, SeqCst);
+    }
+
+    /// Passes on nothing more that the node says, and keeps its connections open.
+    pub fn freeze(&self) {
+        self.is_frozen.store(true, SeqCst);
     }
 
     pub fn is_cut(&self) -> bool {
@@ -73,7 +79,9 @@ impl Link {
                     self.cut();
                     break;
                 }
-                to_client.write_all(&buffer[..length]).await?;
+                if !self.is_frozen.load(SeqCst) {
+                    to_client.write_all(&buffer[..length]).await?;
+                }
             }
             Ok(())
         };
