@@ -22,6 +22,11 @@ const NEXT_MANIFEST: &str = "manifest.next";
 /// What reading a bad sector gives.
 const EIO: i32 = 5;
 
+/// The highest number that this process has seen on any file. A replica can be deleted and made again
+/// under the same path while views of the old one remain, and those must not find, or remove, a new
+/// file by an old name.
+static HIGHEST_NUMBER: AtomicU64 = AtomicU64::new(0);
+
 /// The kinds of numbered file.
 #[derive(Clone, Copy)]
 pub enum Kind {
@@ -79,7 +84,6 @@ impl Drop for StoredFile {
 /// The directory that holds one replica.
 pub struct Directory {
     pub path: PathBuf,
-    next_number: AtomicU64,
     poison: OnceLock<Error>,
 }
 
@@ -98,14 +102,15 @@ impl Directory {
                 files.push((number, entry.path()));
             }
         }
-        let next = files.iter().map(|(number, _)| number + 1).max().unwrap_or(1);
-        Ok((Self { path: path.into(), next_number: next.into(), poison: OnceLock::new() }, files))
+        let highest = files.iter().map(|&(number, _)| number).max().unwrap_or(0);
+        HIGHEST_NUMBER.fetch_max(highest, Ordering::Relaxed);
+        Ok((Self { path: path.into(), poison: OnceLock::new() }, files))
     }
 
     /// Claims a name that no file has.
     pub fn claim(&self, kind: Kind) -> StoredFile {
-        let file =
-            StoredFile::listed(&self.path, kind, self.next_number.fetch_add(1, Ordering::Relaxed));
+        let number = HIGHEST_NUMBER.fetch_add(1, Ordering::Relaxed) + 1;
+        let file = StoredFile::listed(&self.path, kind, number);
         file.set_in_manifest(false);
         file
     }
@@ -218,6 +223,16 @@ pub fn unseal<T: DeserializeOwned>(path: &Path) -> Result<(T, u64)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_claim_that_outlives_its_directory_spares_the_files_of_the_next() {
+        let temp = tempfile::tempdir().unwrap();
+        let claim = || Directory::open(temp.path()).unwrap().0.claim(Kind::Segment);
+        let (old, new) = (claim(), claim());
+        fs::write(&new.path, "rows").unwrap();
+        drop(old);
+        assert!(new.path.exists());
+    }
 
     #[test]
     fn nothing_is_saved_after_a_failed_fsync() {

@@ -317,8 +317,12 @@ impl Host {
 
     /// The directory goes last, so that a removal which is cut short is taken up again.
     async fn remove(&self, id: PartitionId) {
-        self.slots
-            .send_modify(|slots| slots.remove(&id).iter().for_each(|slot| slot.stop.cancel()));
+        let mut slot = None;
+        self.slots.send_modify(|slots| slot = slots.remove(&id));
+        if let Some(Slot { replica: Ok(replica), stop, .. }) = slot {
+            stop.cancel();
+            replica.wind_up().await;
+        }
         let dir = self.workshop.disk.replicas().join(id.to_string());
         let removal = async {
             self.log.remove(id).await?;

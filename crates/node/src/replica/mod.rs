@@ -161,6 +161,16 @@ impl Replica {
         }
     }
 
+    /// Sends away whoever waits for the replica, and waits until nothing can write its files.
+    async fn wind_up(self: Arc<Self>) {
+        let moved = ReplicaState::Failed("it has been moved away".into());
+        self.progress.send_modify(|now| now.setback = Some(moved));
+        // A flush or a merge that has begun runs to its end, and holds the replica until then.
+        while Arc::strong_count(&self) > 1 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
     fn unavailable(&self, why: &str) -> Error {
         ErrorKind::Unavailable.error(format!("the replica of partition {} {why}", self.id))
     }
