@@ -74,6 +74,17 @@ def test_after_a_power_cut_the_whole_cluster_comes_back_by_itself(cluster):
     assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
 
 
+def test_a_power_cut_that_empties_one_disk_needs_no_operator(cluster):
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(10))
+    cluster.kill(cluster.nodes)
+    wipe(cluster.node(2))()
+    for node in cluster.nodes:
+        node.forget_mark()
+        node.start()
+    assert_all_there(cluster, grid(10))
+
+
 def test_a_node_whose_log_is_damaged_starts_afresh(cluster):
     cluster.sql(readings.create())
     readings.copy(cluster, grid(10))

@@ -90,6 +90,12 @@ impl Catalog {
         self.nodes.values().find(|entry| entry.disk == disk)
     }
 
+    /// The member that had an applicant's address, if the applicant has another disk.
+    pub fn predecessor_of(&self, applicant: &Applicant) -> Option<MemberId> {
+        let old = self.nodes.values().find(|old| old.addresses.peer == applicant.addresses.peer)?;
+        self.node_with_disk(applicant.disk).is_none().then_some(old.member)
+    }
+
     /// Fails unless the cluster can take this many more partitions.
     pub fn check_room(&self, more: usize) -> Result<()> {
         let existing = self.partitions().count();
@@ -142,9 +148,8 @@ impl Catalog {
         if let Some(known) = self.node_with_disk(applicant.disk) {
             return Ok(known.member);
         }
-        let peer = &applicant.addresses.peer;
-        if let Some(old) = self.nodes.values().find(|entry| entry.addresses.peer == *peer) {
-            return Ok(MemberId { incarnation: old.member.incarnation + 1, ..old.member });
+        if let Some(old) = self.predecessor_of(applicant) {
+            return Ok(MemberId { incarnation: old.incarnation + 1, ..old });
         }
         let unused = NodeId(self.nodes.keys().next_back().map_or(1, |last| last.0 + 1));
         let node = applicant.node.unwrap_or(unused);

@@ -21,7 +21,10 @@
 //! the floor, as it would have if it remembered. Once its own log does, the doubt is over. If no
 //! leader comes of that, the disk that held the floor may have lost it since, and it surveys again.
 //!
-//! Not caught: two old disks in one group during a survey, and a disk that goes back to a time when
+//! A voter whose disk is known to be gone will never report. But it is then the one bad disk, so a
+//! majority is enough.
+//!
+//! Not caught: two old or empty disks in one group during a survey, and a disk that goes back to a time when
 //! its member was the only voter, which then has nobody to ask.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,6 +102,8 @@ pub(crate) struct Doubt {
     pub term: u64,
     /// Those who have called on this member, and so may know of voters that it has forgotten.
     pub callers: BTreeSet<MemberId>,
+    /// Members whose disks are known to be gone. Such a one is the bad disk that a survey allows for.
+    pub emptied: BTreeSet<MemberId>,
     reports: BTreeMap<MemberId, Report>,
     ticks: usize,
 }
@@ -111,6 +116,7 @@ impl Doubt {
             is_surveying: true,
             term: 0,
             callers: BTreeSet::new(),
+            emptied: BTreeSet::new(),
             reports: BTreeMap::new(),
             ticks: 0,
         }
@@ -152,7 +158,12 @@ impl Doubt {
         let report = |voter: &MemberId| self.reports.get(voter).filter(|it| it.term >= self.term);
         let mut missing = BTreeSet::new();
         for Membership { voters, .. } in changes.chain([current]) {
-            if voters.iter().filter_map(report).count() < enough(voters.len()) {
+            let is_emptied = |voter| self.emptied.contains(voter) && report(voter).is_none();
+            let needed = match voters.iter().any(is_emptied) {
+                true => voters.len() / 2 + 1,
+                false => enough(voters.len()),
+            };
+            if voters.iter().filter_map(report).count() < needed {
                 missing.extend(voters.iter().filter(|voter| report(voter).is_none()));
             }
         }
@@ -237,6 +248,18 @@ mod tests {
         doubt.note(member_id(4), report(9, 6, &five));
         doubt.note(member_id(4), report(7, 5, &five));
         assert_eq!(doubt.finding(), Finding::Floor(report(9, 6, &five).last));
+    }
+
+    #[test]
+    fn a_voter_whose_disk_is_gone_is_not_waited_for_but_a_majority_is() {
+        let (mut doubt, three) = (Doubt::new(0), voters(0, &[1, 2, 3]));
+        doubt.note(member_id(1), report(1, 5, &three));
+        doubt.emptied.insert(member_id(3));
+        assert_eq!(doubt.finding(), missing(&[2, 3]));
+        doubt.note(member_id(2), report(1, 5, &three));
+        assert_eq!(doubt.finding(), Finding::Term(3));
+        doubt.emptied.clear();
+        assert_eq!(doubt.finding(), missing(&[3]));
     }
 
     #[test]

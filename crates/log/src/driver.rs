@@ -38,6 +38,7 @@ pub(crate) enum Input {
     Wake(PartitionId),
     ForceAlone(PartitionId, u64, oneshot::Sender<Result<()>>),
     BoundDoubt(PartitionId),
+    Emptied(MemberId),
     Abdicate(oneshot::Sender<()>),
     /// Whether the disk is full.
     Full(bool),
@@ -119,7 +120,15 @@ impl Driver {
     pub fn new(me: MemberId, options: Options, reboots: Reboots, seed: u64) -> Self {
         let (rng, outbox) = (SmallRng::seed_from_u64(seed), Outbox::default());
         Self {
-            context: Context { me, options, rng, outbox, reboots, health: Health::default() },
+            context: Context {
+                me,
+                options,
+                rng,
+                outbox,
+                reboots,
+                emptied: BTreeSet::new(),
+                health: Health::default(),
+            },
             members: BTreeMap::new(),
             loading: BTreeMap::new(),
             stopped: BTreeMap::new(),
@@ -161,6 +170,7 @@ impl Driver {
                 Err(error) => _ = reply.send(Err(error)),
             },
             Input::BoundDoubt(last) => self.bound_doubt(last),
+            Input::Emptied(member) => _ = self.context.emptied.insert(member),
             Input::Abdicate(reply) => {
                 self.context.health.is_abdicating = true;
                 self.touched.extend(&self.awake);

@@ -89,6 +89,11 @@ impl Log {
         self.threads.inbox.send(Input::BoundDoubt(last), None);
     }
 
+    /// Says that a member's disk is gone, so that members in doubt stop waiting for its report.
+    pub fn note_emptied(&self, member: MemberId) {
+        self.threads.inbox.send(Input::Emptied(member), None);
+    }
+
     /// Hands every lead to another voter, leaving no proposal in doubt, and takes none from now on.
     /// Resolves once no lead is left that a peer could take. Sleeping groups are left asleep.
     pub fn abdicate(&self) -> BoxFuture<'static, ()> {

@@ -153,6 +153,7 @@ async fn assemble(
     verify::serve(&host, &mut handlers);
     report::serve(voter.clone(), host.clone(), &mut handlers);
     recover::serve(voter.clone(), host.clone(), &mut handlers);
+    renew::serve(&log, &mut handlers);
     let calls = peers.serve(handlers).routes();
 
     let grace = config.grace.unwrap_or(DEFAULT_GRACE);
@@ -163,7 +164,7 @@ async fn assemble(
     vitals.spawn("the scrub", keep_scrubbing(host.clone(), leaders.clone(), scrub_interval));
     vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
-    vitals.spawn("the disk", renew::watch_for_successor(copy.clone(), me));
+    vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone(), me));
     vitals.spawn("the disk", renew::discard_former(disk.clone(), copy, me));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());

@@ -9,16 +9,19 @@
 //! node has admitted the new incarnation, and beside it until everything has been rebuilt. And such a
 //! node never founds a cluster: if all nodes go back in time together, they all wait for an operator.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Catalog;
+use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
 use crate::catalog::copy::CatalogCopy;
 use crate::disk::{Disk, remove_dir_if_present};
+use crate::net::call::{Call, Handlers};
 use crate::threads::blocking;
 use crate::{Config, join};
 
@@ -71,12 +74,38 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     disk.forget(FILE).map(|()| true)
 }
 
-/// Fails once the catalog has given this node's name to a later disk.
-pub(crate) async fn watch_for_successor(copy: Arc<CatalogCopy>, me: MemberId) -> Result<()> {
-    let is_succeeded =
-        |catalog: &Arc<Catalog>| catalog.nodes.get(&me.node).is_some_and(|entry| entry.member > me);
-    let _ = copy.watch().wait_for(is_succeeded).await;
-    Err(ErrorKind::StaleDisk.error("the cluster has written this disk off"))
+/// Tells a voter of the catalog that a member's node has come back with another disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Emptied(pub MemberId);
+
+impl Call for Emptied {
+    type Reply = ();
+    const NAME: &'static str = "emptied";
+}
+
+pub(crate) fn serve(log: &Arc<Log>, handlers: &mut Handlers) {
+    handlers.serve(log, |log, Emptied(member)| async move { log.note_emptied(member) });
+}
+
+/// Tells the log of each member whose name the catalog has given to a later disk, and fails once
+/// that happens to this one.
+pub(crate) async fn watch_successions(
+    copy: Arc<CatalogCopy>,
+    log: Arc<Log>,
+    me: MemberId,
+) -> Result<()> {
+    let (mut changes, mut told) = (copy.watch(), HashSet::new());
+    loop {
+        let catalog = changes.borrow_and_update().clone();
+        for MemberId { node, incarnation } in catalog.nodes.values().map(|entry| entry.member) {
+            let earlier = (0..incarnation).map(|incarnation| MemberId { node, incarnation });
+            earlier.filter(|&old| told.insert(old)).for_each(|old| log.note_emptied(old));
+        }
+        if told.contains(&me) {
+            return Err(ErrorKind::StaleDisk.error("the cluster has written this disk off"));
+        }
+        changes.changed().await.expect("the copy is held here");
+    }
 }
 
 /// Deletes what earlier incarnations left, once the cluster no longer counts on any of it.

@@ -24,8 +24,9 @@ use crate::settings::{Ports, Service, Settings};
 use crate::signal::StopRequests;
 use crate::{claim, display};
 
-/// Libraries report their routine at `info`, which would bury ours.
-const DEFAULT_LOG_FILTER: &str = "warn,trefoil=info";
+/// Libraries report their routine at `info`, which would bury ours. And raft-engine warns of
+/// corruption at the torn end that every crash leaves; the log itself says when that matters.
+const DEFAULT_LOG_FILTER: &str = "warn,trefoil=info,raft_engine=error";
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -93,6 +93,7 @@ impl Member {
             let report = self.report();
             let doubt = self.doubt.as_mut().expect("it is surveying");
             doubt.note(context.me, report);
+            doubt.emptied.clone_from(&context.emptied);
             match doubt.finding() {
                 Finding::Missing(mut missing) => {
                     missing.extend(&doubt.callers);

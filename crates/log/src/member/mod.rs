@@ -11,7 +11,7 @@ mod clearing;
 mod hearing;
 mod sleep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raft::eraftpb::{self, MessageType};
@@ -50,6 +50,8 @@ pub(crate) struct Context {
     pub rng: SmallRng,
     pub outbox: Outbox,
     pub reboots: Reboots,
+    /// Members whose disks are known to be gone.
+    pub emptied: BTreeSet<MemberId>,
     pub health: Health,
 }
 

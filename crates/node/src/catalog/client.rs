@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use trefoil_catalog::{Applicant, Catalog, Change};
@@ -16,6 +17,7 @@ use super::copy::CatalogCopy;
 use super::oracle::{Petition, Watch, Wish};
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
+use crate::renew::Emptied;
 use crate::vital::Vitals;
 
 const QUEUE: usize = 1 << 14;
@@ -52,6 +54,12 @@ impl CatalogClient {
             // place would elect itself, and lead a second catalog.
             if client.copy.get().nodes.is_empty() {
                 return Err(ErrorKind::Unavailable.error("it has yet to enter its own catalog"));
+            }
+            let catalog = client.copy.get();
+            if let Some(old) = catalog.predecessor_of(&applicant) {
+                // After a power cut, the other voters may be waiting for that very disk.
+                let (peers, news) = (&client.leaders.peers, Emptied(old));
+                join_all(catalog.voters.iter().map(|voter| peers.call(voter.node, &news))).await;
             }
             client.change(Change::Join(applicant)).await?;
             Ok(Catalog::clone(&client.copy.get()))
