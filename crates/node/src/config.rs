@@ -20,6 +20,10 @@ pub struct Config {
     /// If the list is empty, or starts with the node's own address and no other node on it has a
     /// cluster, the node founds one.
     pub join: Vec<String>,
+    /// The rows in each block that its replicas write.
+    pub block_rows: Option<usize>,
+    /// The size at which a replica's buffer is flushed.
+    pub buffer_bytes: Option<usize>,
     /// The memory that all its queries together may use; 1 GiB by default.
     pub query_memory_bytes: Option<usize>,
     /// The cores that it should count on; all of the machine's by default.

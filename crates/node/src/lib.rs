@@ -144,7 +144,7 @@ async fn assemble(
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
     let catalog = CatalogClient::start(copy.clone(), leaders.clone(), &mut handlers, vitals);
-    let workshop = Workshop::new(peers.clone(), disk.clone(), threads, cores);
+    let workshop = Workshop::new(peers.clone(), disk.clone(), threads, cores).sized(&config);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
     report::serve(voter.clone(), host.clone(), &mut handlers);

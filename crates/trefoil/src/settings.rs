@@ -5,7 +5,7 @@
 
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::{NonZeroU16, NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -53,6 +53,14 @@ pub struct Settings {
     /// Threads for queries [default: one for each core]
     #[arg(long, env = "TREFOIL_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
+
+    /// Rows in each block that it writes: the least that a scan can read [default: 4096]
+    #[arg(long, env = "TREFOIL_BLOCK_ROWS", value_name = "N")]
+    pub block_rows: Option<NonZeroU16>,
+
+    /// Rows that a replica gathers in memory before it writes a segment [default: 24MiB]
+    #[arg(long, env = "TREFOIL_BUFFER", value_name = "SIZE")]
+    pub buffer: Option<Size>,
 
     /// Memory for all running queries together, such as 4GiB
     #[arg(long, env = "TREFOIL_QUERY_MEMORY", value_name = "SIZE")]
@@ -125,6 +133,8 @@ impl Settings {
             advertise: self.advertise.or(fallback.advertise),
             join: if self.join.is_empty() { fallback.join } else { self.join },
             threads: self.threads.or(fallback.threads),
+            block_rows: self.block_rows.or(fallback.block_rows),
+            buffer: self.buffer.or(fallback.buffer),
             query_memory: self.query_memory.or(fallback.query_memory),
             log_tail: self.log_tail.or(fallback.log_tail),
             zone: self.zone.or(fallback.zone),
@@ -165,6 +175,7 @@ impl Settings {
         if let Some(peer) = join.iter().find(|peer| !has_port(peer)) {
             bail!("--join takes host:port, where the port is a node's base port + 3, not {peer}");
         }
+        ensure!(self.buffer != Some(Size(0)), "--buffer must be larger than nothing");
         Ok(Config {
             id: self.id.map(|id| NodeId(id.get())),
             data_dir: self.data_dir().to_owned(),
@@ -175,6 +186,8 @@ impl Settings {
                 peer: advertised(Service::Peer),
             },
             join,
+            block_rows: self.block_rows.map(|rows| rows.get().into()),
+            buffer_bytes: self.buffer.map(|size| size.0.try_into()).transpose()?,
             query_memory_bytes: self.query_memory.map(|size| size.0.try_into()).transpose()?,
             threads: self.threads.map(NonZeroUsize::get),
             log_tail_bytes: self.log_tail.map(|size| size.0),

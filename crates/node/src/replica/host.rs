@@ -14,6 +14,7 @@ use trefoil_model::{ErrorKind, PartitionId, ReplicaReport, ReplicaState, Result,
 
 use super::lead::{self, Inbox};
 use super::{Progress, Replica, roster, transfer, upkeep};
+use crate::Config;
 use crate::catalog::client::CatalogClient;
 use crate::disk::{Disk, remove_dir_if_present};
 use crate::net::call::Handlers;
@@ -30,6 +31,7 @@ const START_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) struct Workshop {
     pub(super) peers: Arc<Peers>,
     pub(super) disk: Arc<Disk>,
+    pub(super) sizes: trefoil_store::Options,
     pub(super) flushes: Pool,
     pub(super) merges: Pool,
     pub(super) copies: Semaphore,
@@ -43,12 +45,20 @@ impl Workshop {
         Self {
             peers,
             disk,
+            sizes: trefoil_store::Options::default(),
             // Writes wait for flushes, so these keep the normal priority.
             flushes: Pool::new(&threads.control, slots),
             merges: Pool::new(&threads.background, slots),
             copies: Semaphore::new(2),
             audits: Pool::new(&threads.background, slots),
         }
+    }
+
+    /// With the sizes of blocks and buffers that the node was given, if it was given any.
+    pub fn sized(mut self, config: &Config) -> Self {
+        self.sizes.block_rows = config.block_rows.unwrap_or(self.sizes.block_rows);
+        self.sizes.buffer_bytes = config.buffer_bytes.unwrap_or(self.sizes.buffer_bytes);
+        self
     }
 }
 
@@ -230,7 +240,8 @@ impl Host {
         let Posting { partition, table, placement } = posting;
         let dir = self.workshop.disk.replicas().join(partition.id.to_string());
         let layout = table.layouts[placement.layout].clone();
-        let open = move || trefoil_store::Replica::open(&dir, table, layout, Default::default());
+        let sizes = self.workshop.sizes.clone();
+        let open = move || trefoil_store::Replica::open(&dir, table, layout, sizes);
         let store = blocking(open).await?;
         let applied = store.applied();
         let spec = GroupSpec {
