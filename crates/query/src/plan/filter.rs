@@ -5,6 +5,7 @@
 //! predicate is dropped, since the store applies a filter exactly. Otherwise the predicate stays as
 //! a residual, and its box only prunes. Keys are never null, so two-valued logic is enough.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, TimeUnit};
@@ -76,6 +77,9 @@ impl Cover {
     }
 
     fn or(self, mut other: Self) -> Self {
+        if self.time.is_empty() || other.time.is_empty() {
+            return if self.time.is_empty() { other } else { self }.loosely();
+        }
         let exact = self.only_tag().is_some() && self.only_tag() == other.only_tag();
         let time = TimeRange {
             first: self.time.first.min(other.time.first),
@@ -152,10 +156,10 @@ impl Keys<'_> {
             let tags = values.iter().map(|value| tag(value)).collect::<Option<Vec<_>>>()?;
             return Some(Cover::tag(column, Intervals::points(tags)));
         }
-        self.is_time(key).then_some(())?;
-        values.iter().try_fold(Cover::time(NO_TIME).loosely(), |cover, value| {
-            Some(cover.or(Cover::time(times_where(Operator::Eq, value)?)))
-        })
+        let mut values: Vec<_> = values.iter().filter(|value| !value.is_null()).collect();
+        values.sort_by(|a, b| a.partial_cmp(b).unwrap_or(Ordering::Equal));
+        let from = self.comparison(key, Operator::GtEq, values.first()?)?;
+        Some(from.and(self.comparison(key, Operator::LtEq, values.last()?)?).loosely())
     }
 
     fn like(&self, like: &Like) -> Option<Cover> {

@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 
+use arrow::array::timezone::Tz;
 use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use chrono::{DateTime, Offset, TimeZone};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
@@ -32,16 +34,14 @@ pub(super) fn times_where(
 ) -> Option<TimeRange> {
     let ty = DataType::Timestamp(TimeUnit::Microsecond, Some(zone.into()));
     let schema = DFSchema::try_from(Schema::new(vec![Field::new(time, ty, false)])).ok()?;
-    let mut rising = Rising { schema: &schema, reads_local_time: false };
+    let mut rising = Rising { schema: &schema, zone, zones: Vec::new(), shifts: false };
     if value.is_null() || !rising.holds_for(expr) {
         return None;
     }
-    let fixed_offset = zone.starts_with(['+', '-']) || zone == "UTC";
-    let slack = if rising.reads_local_time && !fixed_offset { CLOCK_CHANGE } else { 0 };
 
     let turns = |op| first_true(&binary_expr(expr.clone(), op, lit(value.clone())), &schema, zone);
-    let from = |op| turns(op).map_or(i64::MIN, |time| time - slack);
-    let until = |op| turns(op).map_or(i64::MAX, |time| time - 1 + slack);
+    let from = |op| turns(op).map_or(i64::MIN, |time| time - rising.slack(time));
+    let until = |op| turns(op).map_or(i64::MAX, |time| time - 1 + rising.slack(time));
     let (first, last) = match op {
         Operator::Gt | Operator::GtEq => (from(op), i64::MAX),
         Operator::Lt => (i64::MIN, until(Operator::GtEq)),
@@ -73,17 +73,40 @@ fn first_true(predicate: &Expr, schema: &DFSchema, zone: &str) -> Option<i64> {
 /// Recognises the expressions that never decrease with time.
 struct Rising<'a> {
     schema: &'a DFSchema,
-    reads_local_time: bool,
+    /// The connection's.
+    zone: &'a str,
+    /// Those whose clocks the expression reads.
+    zones: Vec<String>,
+    /// Whether it might read them at another time than the row's.
+    shifts: bool,
 }
 
 impl Rising<'_> {
+    /// How far from `turn` a comparison might change its mind again. Mostly no clock is changed
+    /// anywhere near, and then it cannot.
+    fn slack(&self, turn: i64) -> i64 {
+        let is_steady = |zone: &String| {
+            let offset = |days: i64| {
+                let time = DateTime::from_timestamp_micros(turn + days * CLOCK_CHANGE)?;
+                Some(zone.parse::<Tz>().ok()?.offset_from_utc_datetime(&time.naive_utc()).fix())
+            };
+            let is_fixed = zone.starts_with(['+', '-']) || zone == "UTC";
+            is_fixed || (!self.shifts && (-2..=2).all(|days| offset(days) == offset(0)))
+        };
+        if self.zones.iter().all(is_steady) { 0 } else { CLOCK_CHANGE }
+    }
+
+    fn read_clocks_if(&mut self, reads: bool) {
+        self.zones.extend(reads.then(|| self.zone.into()));
+    }
+
     fn holds_for(&mut self, expr: &Expr) -> bool {
         match expr {
             Expr::Column(column) => self.schema.has_column(column),
             Expr::Cast(Cast { expr, field }) => {
                 let to = field.data_type();
                 let own_zone = self.schema.field(0).data_type();
-                self.reads_local_time |= to.is_temporal();
+                self.read_clocks_if(to.is_temporal());
                 let ordered = match (to, own_zone) {
                     (DataType::Timestamp(_, Some(to)), DataType::Timestamp(_, Some(own))) => {
                         to == own
@@ -101,6 +124,7 @@ impl Rising<'_> {
                     }
                     _ => return false,
                 };
+                self.shifts = true;
                 self.arithmetic_keeps_order(inner, *op, constant) && self.holds_for(inner)
             }
             Expr::ScalarFunction(call) => match (call.name(), call.args.as_slice()) {
@@ -118,9 +142,12 @@ impl Rising<'_> {
                     "date_bin" | "date_trunc" | "time_bucket",
                     [Expr::Literal(..), inner, rest @ ..],
                 ) => {
-                    self.reads_local_time = true;
-                    rest.iter().all(|origin| matches!(origin, Expr::Literal(ty, _) if ty.data_type().is_temporal()))
-                        && self.holds_for(inner)
+                    self.read_clocks_if(call.name() == "date_trunc");
+                    let constants: Vec<_> = rest.iter().filter_map(Expr::as_literal).collect();
+                    let texts = constants.iter().filter_map(|constant| constant.try_as_str()?);
+                    self.zones
+                        .extend(texts.filter(|text| text.parse::<Tz>().is_ok()).map(String::from));
+                    constants.len() == rest.len() && self.holds_for(inner)
                 }
                 _ => false,
             },
@@ -140,7 +167,7 @@ impl Rising<'_> {
         let shift = matches!(op, Operator::Plus | Operator::Minus);
         if let ScalarValue::IntervalMonthDayNano(Some(interval)) = constant {
             // A month after both 30 and 31 January is the same day, so its hours come twice.
-            self.reads_local_time = true;
+            self.read_clocks_if(interval.days != 0);
             return shift && interval.months == 0;
         }
         let Ok(ScalarValue::Float64(Some(number))) = constant.cast_to(&DataType::Float64) else {
