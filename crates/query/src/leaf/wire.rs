@@ -76,15 +76,22 @@ pub(super) fn read(
     });
     let mut decoder = StreamDecoder::new();
     let mut decode = move |reply: Result<Reply>| match reply? {
-        Reply::Piece(Piece::Batch(bytes)) => decoder
-            .decode(&mut Buffer::from(bytes))
-            .map_err(from_arrow)?
-            .map(Piece::Batch)
-            .ok_or_else(|| ErrorKind::Internal.error("a message holds no batch")),
+        Reply::Piece(Piece::Batch(bytes)) => decode_batch(&mut decoder, bytes).map(Piece::Batch),
         Reply::Piece(Piece::End(end)) => Ok(Piece::End(end)),
         Reply::Estimates(_) => Err(ErrorKind::Internal.error("estimates came unasked")),
     };
     replies.try_flatten().map(move |reply| decode(reply).unwrap_or_else(failed)).boxed()
+}
+
+fn decode_batch(decoder: &mut StreamDecoder, bytes: Bytes) -> Result<RecordBatch> {
+    // A batch without columns has an empty body. The decoder notices that such a body is complete
+    // only when it is shown a further byte, which it does not take.
+    for mut buffer in [Buffer::from(bytes), Buffer::from([0u8])] {
+        if let Some(batch) = decoder.decode(&mut buffer).map_err(from_arrow)? {
+            return Ok(batch);
+        }
+    }
+    Err(ErrorKind::Internal.error("a message holds no batch"))
 }
 
 /// Waits for the end of a stream whose last message has come. Dropping it sooner would reset it,
