@@ -25,6 +25,7 @@ use url::Url;
 use crate::Cluster;
 use crate::failure::into_datafusion;
 use crate::leaf::{Dispatcher, LeafCodec, LeafExec};
+use crate::plan::relay::RelayCodec;
 use crate::plan::states::{self, States};
 
 const ZONE_HEADER: &str = "trefoil-time-zone";
@@ -58,6 +59,7 @@ impl Stages {
                 Ok(states::configure(query.builder, zone, threads)
                     .with_distributed_channel_resolver(channels)
                     .with_distributed_user_codec(LeafCodec(dispatcher))
+                    .with_distributed_user_codec(RelayCodec)
                     .build())
             }
         });
@@ -110,6 +112,7 @@ impl Stages {
             .with_distributed_channel_resolver(Channels(self.cluster.clone()))
             .with_distributed_local_worker_context(local)
             .with_distributed_user_codec(LeafCodec(self.dispatcher.clone()))
+            .with_distributed_user_codec(RelayCodec)
             .with_distributed_desired_task_count_handler(desired)
             .with_distributed_scale_up_leaf_node_handler(divide)
             .with_distributed_route_tasks_handler(place)

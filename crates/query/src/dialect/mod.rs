@@ -17,6 +17,8 @@ use std::sync::Arc;
 
 use datafusion::execution::SessionStateBuilder;
 
+pub(crate) use rewrite::times;
+
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
 ///
 /// Every session state, on gateways and on the replicas that work for them, must come from here.
@@ -27,11 +29,14 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let scalars = builder.scalar_functions().get_or_insert_default();
     // These say where a row is stored.
     scalars.retain(|function| !["file_row_index", "input_file_name"].contains(&function.name()));
+    *scalars = scalars.drain(..).map(scalar::growing::bounded).collect();
     scalars.extend(scalar::all());
     series::accept_any_time(builder.table_functions().get_or_insert_default());
 
     builder.analyzer().get_or_insert_default().rules.push(Arc::new(rewrite::OneAnswer));
-    rewrite::guard(&mut builder.optimizer().get_or_insert_default().rules);
+    let rules = &mut builder.optimizer().get_or_insert_default().rules;
+    rewrite::guard(rules);
+    rules.push(Arc::new(rewrite::DropRepeatedKeys));
     // It drops groups as it goes, by comparisons of its own, and keeps the first of equals.
     let physical = builder.physical_optimizers().get_or_insert_default();
     physical.rules.retain(|rule| rule.name() != "LimitAggregation");
@@ -39,6 +44,8 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let options = builder.config().get_or_insert_default().options_mut();
     // It skips rows that seem not to beat the running min or max, by another order than ours.
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    // Its logical and physical planners disagree on whether `x IS NOT TRUE` can be null.
+    options.execution.skip_physical_aggregate_schema_check = true;
     // A LIMIT on a sorted subquery takes the subquery's first rows, as it does in PostgreSQL.
     options.sql_parser.enable_subquery_sort_elimination = false;
     builder

@@ -10,6 +10,8 @@ use datafusion::catalog::{TableFunction, TableFunctionArgs, TableFunctionImpl, T
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, lit};
 
+use super::times;
+
 pub fn accept_any_time(functions: &mut HashMap<String, Arc<TableFunction>>) {
     for name in ["generate_series", "range"] {
         if let Some(function) = functions.get_mut(name) {
@@ -34,7 +36,10 @@ impl TableFunctionImpl for Series {
             let types = [time.clone(), time, DataType::Interval(IntervalUnit::MonthDayNano)];
             for (expr, data_type) in exprs.iter_mut().zip(&types) {
                 if let Expr::Literal(value, _) = expr {
-                    *expr = lit(value.cast_to(data_type)?);
+                    *expr = lit(times::read(value, data_type)
+                        .as_ref()
+                        .unwrap_or(value)
+                        .cast_to(data_type)?);
                 }
             }
         }

@@ -11,7 +11,7 @@ use chrono::{DateTime, Utc};
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::alias::AliasGenerator;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DataFusionError, Result, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
@@ -32,6 +32,7 @@ use trefoil_model::ErrorKind;
 use super::states::ZoneStates;
 use super::table::UserTable;
 use crate::Snapshot;
+use crate::dialect::times;
 use crate::failure::into_datafusion;
 use crate::system::System;
 
@@ -105,7 +106,8 @@ impl<'a> Planner<'a> {
             .with_query_execution_start_time(self.query_execution_start_time())
             .build();
         let simplifier = ExprSimplifier::new(context);
-        simplifier.simplify(simplifier.coerce(argument, &DFSchema::empty())?)
+        let argument = simplifier.coerce(argument, &DFSchema::empty())?;
+        simplifier.simplify(argument.transform_up(|expr| Ok(times::read_literal(expr)))?.data)
     }
 }
 

@@ -14,6 +14,7 @@ use datafusion::logical_expr::planner::TypePlanner;
 use parking_lot::RwLock;
 use trefoil_model::{ErrorKind, Result};
 
+use super::relay::Duty;
 use super::{clock, identity};
 use crate::failure::from_datafusion;
 use crate::leaf::PushIntoLeaves;
@@ -105,6 +106,9 @@ pub(crate) fn configure(
     let mut builder = dialect::install(builder);
     let functions = identity::functions().chain(clock::functions(zone));
     builder.scalar_functions().get_or_insert_default().extend(functions);
-    builder.physical_optimizers().get_or_insert_default().rules.insert(0, Arc::new(PushIntoLeaves));
+    let rules = &mut builder.physical_optimizers().get_or_insert_default().rules;
+    rules.insert(0, Arc::new(PushIntoLeaves));
+    rules.insert(1, Arc::new(Duty::Forget));
+    rules.push(Arc::new(Duty::Reserve));
     builder
 }

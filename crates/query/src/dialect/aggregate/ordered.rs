@@ -9,13 +9,16 @@ use arrow::array::{Array, ArrayRef, AsArray, LargeStringArray, ListArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Field};
 use arrow::row::{RowConverter, Rows, SortField};
-use datafusion::common::{Result, ScalarValue, exec_datafusion_err, plan_err};
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err, plan_err, resources_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use serde::{Deserialize, Serialize};
 
 use super::fold::{Accumulators, Fold};
 use super::function::{Definition, Order, constant};
 use super::keys::{Bytes, Keys};
+
+/// Each row of a window gets its own copy of its frame, in memory that nothing accounts for.
+const MAX_FRAME: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Ordered {
@@ -169,6 +172,11 @@ impl Fold for Collect {
 
     fn finish(&self, states: &mut [Collected]) -> Result<ArrayRef> {
         states.iter_mut().for_each(|state| self.tidy(state));
+        if self.kind == Ordered::ByPosition && states.iter().any(|s| s.entries.len() > MAX_FRAME) {
+            return resources_err!(
+                "a window function can gather at most {MAX_FRAME} values for a row; use GROUP BY"
+            );
+        }
         if self.kind == Ordered::Nth {
             let nth = states.iter().map(|state| Some(&state.entries.get(self.limit - 1)?.1));
             return self.values.values(nth);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_datafusion_err, plan_err};
+use datafusion::common::{
+    DFSchema, Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err,
+};
 use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
@@ -44,6 +46,10 @@ fn settle(mut call: AggregateFunction, schema: &DFSchema) -> Result<AggregateFun
     }
     let params = &mut call.params;
     if params.distinct {
+        // DataFusion's forgets the DISTINCT when there is a GROUP BY.
+        if call.func.name() == "bit_xor" {
+            return not_impl_err!("bit_xor cannot be DISTINCT; use SELECT DISTINCT in a subquery");
+        }
         for arg in &mut params.args {
             *arg = floats::canonical(std::mem::take(arg), schema)?;
         }
@@ -51,9 +57,14 @@ fn settle(mut call: AggregateFunction, schema: &DFSchema) -> Result<AggregateFun
     if ORDERED.contains(&call.func.name()) {
         params.order_by = keys::canonical(std::mem::take(&mut params.order_by), schema)?;
         if params.distinct {
-            let by_argument =
-                keys::canonical(vec![params.args[0].clone().sort(true, false)], schema)?;
-            if params.order_by.iter().any(|key| key.expr != by_argument[0].expr) {
+            // `string_agg` has had its argument cast to one kind of text, and its key has not.
+            let mut forms = vec![params.args[0].clone()];
+            if let Expr::Cast(cast) = &params.args[0] {
+                forms.push((*cast.expr).clone());
+            }
+            let forms = forms.into_iter().map(|form| form.sort(true, false)).collect();
+            let forms = keys::canonical(forms, schema)?;
+            if params.order_by.iter().any(|key| forms.iter().all(|form| form.expr != key.expr)) {
                 return plan_err!(
                     "with DISTINCT, {} can be ordered only by its argument",
                     call.func.name()

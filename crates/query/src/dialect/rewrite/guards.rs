@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
 use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -13,7 +14,8 @@ type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 /// Limits the rules that could change an answer to the nodes where they cannot.
 pub fn guard(rules: &mut [Rule]) {
-    let guarded: [Rule; 2] = [
+    let guarded: [Rule; 3] = [
+        Arc::new(Guarded(CommonSubexprEliminate::new(), has_no_window_on_a_window)),
         Arc::new(Guarded(SingleDistinctToGroupBy::new(), has_no_plain_sum)),
         Arc::new(Guarded(EliminateDuplicatedExpr::new(), is_not_a_sort)),
     ];
@@ -38,6 +40,12 @@ fn has_no_plain_sum(plan: &LogicalPlan) -> bool {
 /// after an `unnest` has made it false.
 fn is_not_a_sort(plan: &LogicalPlan) -> bool {
     !matches!(plan, LogicalPlan::Sort(_))
+}
+
+/// The rule computes what adjacent windows share below all of them, even if it uses one's result.
+fn has_no_window_on_a_window(plan: &LogicalPlan) -> bool {
+    let is_window = |plan: &LogicalPlan| matches!(plan, LogicalPlan::Window(_));
+    matches!(plan.exists(|node| Ok(is_window(node) && is_window(node.inputs()[0]))), Ok(false))
 }
 
 #[derive(Debug)]

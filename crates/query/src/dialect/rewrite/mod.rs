@@ -5,7 +5,7 @@
 //! are settled and before the optimiser runs: the keys then follow from the text of the query
 //! alone, and not from statistics or the shape of the cluster, and the optimiser must respect them.
 //!
-//! The same pass mends two constructs that DataFusion answers wrongly: `multisets` and `quantified`.
+//! The same pass mends what DataFusion answers wrongly: `lists`, `multisets` and `quantified`.
 
 mod aggregates;
 mod by_position;
@@ -13,10 +13,13 @@ mod epoch;
 mod floats;
 mod guards;
 mod keys;
-
+mod lists;
 mod multisets;
 mod quantified;
+mod repeated_keys;
 mod sorts;
+pub mod times;
+mod window_keys;
 mod windows;
 
 use std::sync::Arc;
@@ -30,6 +33,7 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
 pub use guards::guard;
+pub use repeated_keys::DropRepeatedKeys;
 #[cfg(test)]
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::RANKS};
 
@@ -82,7 +86,9 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
         let name = names.save(&expr);
         let rewritten = expr.transform_up(|expr| {
             epoch::bucket(expr, &schema)?
+                .transform_data(|expr| Ok(times::read_literal(expr)))?
                 .transform_data(|expr| floats::comparison(expr, &schema))?
+                .transform_data(|expr| lists::protect(expr, &schema))?
                 .transform_data(quantified::rename_subquery)?
                 .transform_data(|expr| Ok(sorts::exists(expr)))
         })?;

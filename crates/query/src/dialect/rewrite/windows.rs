@@ -25,7 +25,7 @@ use datafusion::logical_expr::{
 };
 
 use super::aggregates::ORDERED;
-use super::{by_position, floats, keys, unaliased};
+use super::{by_position, floats, keys, unaliased, window_keys};
 
 /// Window functions that give tied rows the same result.
 pub const RANKS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
@@ -98,13 +98,16 @@ fn refers_to(reference: &Column, column: &Column) -> bool {
 }
 
 pub fn window(Window { input, window_expr, schema: output }: Window) -> Result<LogicalPlan> {
+    let mut columns: Vec<Expr> = keys::columns(input.schema()).collect();
+    let given = columns.len();
+    let (input, window_expr) = window_keys::simplify(input, window_expr)?;
     let schema = input.schema();
     let mut layers = Layers::default();
-    let mut columns: Vec<Expr> = keys::columns(schema).collect();
-    for (expr, (qualifier, field)) in window_expr.into_iter().zip(output.iter().skip(columns.len()))
-    {
+    for (expr, (qualifier, field)) in window_expr.into_iter().zip(output.iter().skip(given)) {
         let result = match unaliased(expr) {
-            Expr::WindowFunction(call) => rewrite_call(*call, schema, &mut layers)?,
+            Expr::WindowFunction(call) => {
+                rewrite_call(*call, schema, &columns[..given], &mut layers)?
+            }
             other => other,
         };
         columns.push(result.alias_qualified(qualifier.cloned(), field.name()));
@@ -135,6 +138,12 @@ impl Layers {
                     && other.params.order_by == call.params.order_by)
         };
         let node = nodes.iter_mut().find(shares_keys);
+        // The optimiser would take a call that is there twice out of its node.
+        let is_same = |other: &&Expr| matches!(super::bare(other), Expr::WindowFunction(other) if **other == call);
+        if let Some(Expr::Alias(earlier)) = node.as_ref().and_then(|node| node.iter().find(is_same))
+        {
+            return Expr::Column(Column::from_name(&earlier.name));
+        }
         self.calls += 1;
         let name = format!("__window_{}", self.calls);
         let call = Expr::from(call).alias(&name);
@@ -147,7 +156,13 @@ impl Layers {
 }
 
 /// Adds what a call needs to `layers`, and returns its result in terms of their columns.
-fn rewrite_call(mut call: WindowFunction, schema: &DFSchema, layers: &mut Layers) -> Result<Expr> {
+/// Ties go by `columns`.
+fn rewrite_call(
+    mut call: WindowFunction,
+    schema: &DFSchema,
+    columns: &[Expr],
+    layers: &mut Layers,
+) -> Result<Expr> {
     let name = call.fun.name().to_owned();
     let params = &mut call.params;
     for key in
@@ -171,7 +186,7 @@ fn rewrite_call(mut call: WindowFunction, schema: &DFSchema, layers: &mut Layers
     }
 
     let mut total_order = params.order_by.clone();
-    let others = keys::columns(schema).filter(|column| !params.partition_by.contains(column));
+    let others = columns.iter().filter(|column| !params.partition_by.contains(column)).cloned();
     keys::break_ties(&mut total_order, others, schema)?;
     if counts_rows {
         params.order_by.clone_from(&total_order);

@@ -109,7 +109,8 @@ fn micros(interval: IntervalMonthDayNano) -> Option<i64> {
 
 /// An origin without a zone is in that of the times, which is the connection's.
 fn origin_of(origin: &ScalarValue, times: &DataType) -> Result<Option<i64>> {
-    Ok(match origin.cast_to(times)? {
+    let unusual = crate::dialect::times::read(origin, times);
+    Ok(match unusual.as_ref().unwrap_or(origin).cast_to(times)? {
         ScalarValue::TimestampMicrosecond(origin, _) => origin,
         _ => None,
     })

@@ -3,6 +3,7 @@
 pub mod bucket;
 pub mod epoch;
 pub mod float;
+pub mod growing;
 pub mod nested;
 mod to_timestamp;
 

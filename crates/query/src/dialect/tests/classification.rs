@@ -10,6 +10,7 @@ use datafusion::prelude::SessionConfig;
 use super::shuffle::{answer, awkward, check_refused, context};
 use crate::dialect::aggregate;
 use crate::dialect::rewrite::{COUNTERS, ORDERED, RANKS};
+use crate::dialect::scalar::growing::GROWING;
 
 /// DataFusion's aggregates that are kept as they are, each with arguments to try it on.
 const KEPT: [(&str, &str); 7] = [
@@ -63,7 +64,10 @@ fn the_volatile_functions_are_those_that_are_documented() {
     let functions = state.scalar_functions().values();
     let volatile =
         functions.filter(|function| function.signature().volatility == Volatility::Volatile);
-    assert_eq!(volatile.map(|function| function.name()).collect::<BTreeSet<_>>(), VOLATILE.into());
+    // These are only marked as such, to keep the optimiser from running them.
+    let is_marked = |name: &&str| GROWING.iter().any(|(marked, _)| marked == name);
+    let names = volatile.map(|function| function.name()).filter(|name| !is_marked(name));
+    assert_eq!(names.collect::<BTreeSet<_>>(), VOLATILE.into());
 }
 
 #[test]
