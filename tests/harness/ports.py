@@ -5,10 +5,12 @@ no outgoing connection can take the port of a node while it is down.
 """
 
 import contextlib
+import os
 import socket
 
 BLOCK = 50
-BLOCKS = range(17000, 20000, BLOCK)
+FIRST = int(os.environ.get("TREFOIL_TEST_PORTS", 17000))
+BLOCKS = range(FIRST, FIRST + 2000, BLOCK)
 
 
 @contextlib.contextmanager

@@ -15,6 +15,8 @@ const USAGE: &str = "\
 usage: cargo xtask test             run every test
        cargo xtask test ARGS...     run only tests/, with these arguments for pytest (-k verify)
        cargo xtask faults ARGS...   run the fault test (--help lists its arguments)
+       cargo xtask differential --queries 100000
+                                    try random queries with new seeds (--help lists the rest)
 
 TREFOIL_BIN names a server for tests/ and the fault test to run, instead of building one.";
 
@@ -29,6 +31,7 @@ fn main() -> ExitCode {
     let outcome = match arguments.split_first() {
         Some((task, rest)) if task == "test" => test(rest),
         Some((task, rest)) if task == "faults" => faults(rest),
+        Some((task, rest)) if task == "differential" => differential(rest),
         _ => {
             eprintln!("{USAGE}");
             return ExitCode::from(2);
@@ -52,6 +55,14 @@ fn test(pytest_arguments: &[String]) -> Result<()> {
         .current_dir(root().join("tests"))
         .env("TREFOIL_BIN", server()?))?;
     if pytest_arguments.is_empty() { faults(&[]) } else { Ok(()) }
+}
+
+fn differential(arguments: &[String]) -> Result<()> {
+    run(Command::new(install_python_packages()?)
+        .args(["-m", "differential"])
+        .args(arguments)
+        .current_dir(root().join("tests"))
+        .env("TREFOIL_BIN", server()?))
 }
 
 fn faults(arguments: &[String]) -> Result<()> {

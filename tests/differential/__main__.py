@@ -1,0 +1,46 @@
+"""The long run: many trials at once, with new seeds unless one is given."""
+
+import argparse
+import math
+import multiprocessing
+import os
+import secrets
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor, as_completed
+
+from . import trial
+
+#: A dropped table's partitions stay until the horizon passes, so a cluster is not used for ever.
+TRIALS_IN_A_CLUSTER = 8
+
+
+def main():
+    parser = argparse.ArgumentParser("cargo xtask differential", description=__doc__)
+    parser.add_argument(
+        "--queries", type=int, default=trial.QUERIES_IN_A_TRIAL, help="how many [one trial's]"
+    )
+    parser.add_argument(
+        "--seed", type=int, default=secrets.randbelow(10**9), help="the first trial's [a new one]"
+    )
+    parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 2), help="clusters at once")
+    options = parser.parse_args()
+
+    seeds = range(options.seed, options.seed + math.ceil(options.queries / trial.QUERIES_IN_A_TRIAL))
+    print(f"seeds {seeds[0]} to {seeds[-1]}; `--seed N` replays one", flush=True)
+    share = min(TRIALS_IN_A_CLUSTER, math.ceil(len(seeds) / options.jobs))
+    total, began = trial.Outcome(), time.monotonic()
+    with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
+        runs = [
+            pool.submit(trial.run_trials, seeds[at : at + share]) for at in range(0, len(seeds), share)
+        ]
+        for outcome in (run.result() for run in as_completed(runs)):
+            total.add(outcome)
+            print(*(f"\n{finding}\n" for finding in outcome.findings), sep="", end="")
+            print(f"{total.counts['queries']:,} queries, {len(total.findings)} findings", flush=True)
+    print(f"{total}\n{len(total.findings)} findings in {time.monotonic() - began:.0f} s")
+    return 1 if total.findings else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

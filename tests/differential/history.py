@@ -1,0 +1,62 @@
+"""Random writes to a table, and the rows that it must hold after each."""
+
+from .sql import commas
+from .table import moment
+
+_COPY_TYPES = {"double precision": "float8"}
+
+
+class History:
+    def __init__(self, random, table):
+        self._random, self._table = random, table
+        #: The values of each key: the whole model of the table.
+        self.live = {}
+        self._late, self._sent = [], []
+        self._done = 0
+
+    def advance(self, connections, until, checkpoints=0.3):
+        """Writes the times up to the share `until` of all, with all that befalls real data."""
+        random, times = self._random, self._table.times
+        while self._done < until * len(times):
+            some = times[self._done :][: random.randint(1, len(times) // 10 + 1)]
+            self._done += len(some)
+            rows = [self._row((time, *tags)) for time in some for tags in self._table.series]
+            fates = [random.random() for _ in rows]
+            self._late += [row for row, fate in zip(rows, fates) if 0.05 < fate <= 0.1]
+            self._write(connections, [row for row, fate in zip(rows, fates) if fate > 0.1])
+            while random.random() < 0.6:
+                self._write(connections, random.choice(self._mishaps)(self))
+            if random.random() < checkpoints:
+                random.choice(connections).execute("CHECKPOINT")
+
+    def _row(self, key):
+        return key + tuple(column.draw(self._random) for column in self._table.values)
+
+    def _late_rows(self):
+        rows, self._late = self._late[::2], self._late[1::2]
+        return rows
+
+    def _corrections(self):
+        """Some keys come twice, and the last must win."""
+        count = self._random.choice([1, 5, len(self.live) // 20]) if self.live else 0
+        return [self._row(key) for key in self._random.choices(list(self.live), k=count)]
+
+    def _repeat(self):
+        return self._random.choice(self._sent or [[]])
+
+    _mishaps = [_late_rows, _corrections, _repeat]
+
+    def _write(self, connections, rows):
+        if not rows:
+            return
+        random, table = self._random, self._table
+        if random.random() < 0.3:
+            rows = random.sample(rows, len(rows))
+        target = f"{table.name} ({commas(column.name for column in table.columns)})"
+        cursor = random.choice(connections).cursor()
+        with cursor.copy(f"COPY {target} FROM STDIN (FORMAT binary)") as stream:
+            stream.set_types([_COPY_TYPES.get(c.declared, c.declared) for c in table.columns])
+            for time, *rest in rows:
+                stream.write_row([moment(time), *rest])
+        self._sent.append(rows)
+        self.live.update((row[: len(table.key)], row) for row in rows)

@@ -1,0 +1,81 @@
+"""Random queries have one answer, and the right one. `differential/` has the workings."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+import pytest
+
+from differential import trial
+from differential.table import LAYOUTS
+from harness import eventually
+
+SECONDS_BEHIND = 3
+
+
+@pytest.mark.parametrize("seed", range(1, 13))
+def test_every_layout_and_every_mix_of_them_gives_the_oracles_answer(unstarted, seed):
+    cluster = trial.start(unstarted())
+    outcome = trial.Trial([node.url for node in cluster.nodes], seed).run()
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+
+    # A test of empty answers, or one without an oracle, would pass too.
+    counts = outcome.counts
+    assert counts["queries"] == trial.QUERIES_IN_A_TRIAL
+    assert counts["queries that return rows"] > 0.75 * counts["queries"]
+    assert counts["queries checked by no oracle"] < 0.15 * counts["queries"]
+
+
+def test_a_snapshot_has_one_answer_while_one_replica_is_seconds_behind_and_another_merges(unstarted):
+    cluster = trial.start(unstarted())
+    merging, _, held = cluster.nodes
+    run = trial.Trial([node.url for node in cluster.nodes], seed=1, sizes=[8000])
+    random, problems = Random(1), []
+
+    def draw():
+        stamp = random.choice([run.stamps[0], run.stamps[-1]])
+        return *run.draw_query(random, stamp, "UTC"), stamp
+
+    def ask(query, expected, stamp, ways):
+        ways = [{"layout": None, "routing": None, "snapshot": stamp} | way for way in ways]
+        if problem := run.check(query, expected, stamp, ways):
+            problems.append(f"{problem}\n{query.sql}")
+
+    def segments():
+        return set((merging.data / "replicas").glob("*/*.segment"))
+
+    with run.begun(), ThreadPoolExecutor() as threads:
+        run.history.advance(run.writers, until=0.2)
+        run.take_snapshot()
+        for until in (0.4, 0.8):
+            with held.paused():
+                eventually(lambda: merging.sql(f"SELECT count(*) FROM {run.table.name}"))
+                run.history.advance(run.writers[:2], until, checkpoints=0)
+                stamp, behind_since = run.take_snapshot(), time.monotonic()
+
+                # The held node is asked now, and wakes to answer at a snapshot that it has not reached.
+                whole = run.whole_table(stamp)
+                own = {
+                    replica.layout for replica in cluster.replicas(run.table.name) if replica.node == 3
+                }
+                on_waking = threads.submit(
+                    ask, *whole, stamp, [{"node": 2, "layout": name} for name in sorted(own)]
+                )
+
+                # More writes keep the first node, whose buffers are tiny, flushing and merging.
+                writing = threads.submit(
+                    run.history.advance, run.writers[:2], until + 0.2, checkpoints=0
+                )
+                seen, asked = segments(), []
+                while not writing.done() or time.monotonic() < behind_since + SECONDS_BEHIND:
+                    asked.append(draw())
+                    ask(*asked[-1], [{"node": 0}, {"node": 1, "routing": "round_robin"}])
+                    seen |= segments()
+                writing.result()
+                assert seen - segments(), "no segment was merged away while the queries ran"
+
+            on_waking.result()
+            for query in asked[:30]:
+                ask(*query, [{"node": node, "layout": name} for node, name in enumerate(LAYOUTS)])
+    assert not problems, "\n\n".join(problems)

@@ -1,0 +1,130 @@
+"""Each way that people restrict time or tags reads only the blocks that it needs."""
+
+import re
+from datetime import timedelta
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from harness import readings
+from harness.readings import at
+
+#: Rows lie ten seconds apart for two hours, in one window, so no partition can be skipped by time.
+SECONDS = range(0, 7200, 10)
+FROM, UNTIL = at(1800), at(2100)
+EPOCH = FROM.timestamp()
+BERLIN = ZoneInfo("Europe/Berlin")
+MINUTES = "floor(extract(epoch from time) / 60) * 60"
+
+
+def wall(time):
+    return time.astimezone(BERLIN).replace(tzinfo=None)
+
+
+#: Each of these selects the five minutes from FROM. `{ago}` is how long ago that is.
+TIMES = [
+    f"time BETWEEN '{FROM.isoformat()}' AND '{at(2099).isoformat()}'",
+    f"time BETWEEN '{FROM:%FT%T}Z' AND '{at(2099):%FT%T}.999Z'",
+    f"time >= '{FROM}'::timestamptz AND time < timestamptz '{FROM}' + interval '5 minutes'",
+    f"time >= '{wall(FROM)}' AND time < '{wall(UNTIL)}'",
+    f"time >= timestamp '{wall(FROM)}' AND time < timestamp '{wall(UNTIL)}'",
+    f"time >= timestamp '{wall(FROM)}' AT TIME ZONE 'Europe/Berlin' AND time < '{UNTIL}'",
+    f"time AT TIME ZONE 'Asia/Tokyo' >= '{FROM}' AND time AT TIME ZONE 'Asia/Tokyo' < '{UNTIL}'",
+    f"time >= to_timestamp({EPOCH:.0f}) AND time < to_timestamp({EPOCH + 300})",
+    "time >= now() - interval '{ago}' AND time < now() - interval '{ago}' + interval '5 minutes'",
+    f"NOT (time < '{FROM}' OR time >= '{UNTIL}')",
+    f"time + interval '5 minutes' >= '{UNTIL}' AND time < '{UNTIL}'",
+    f"time IN ({', '.join(repr(str(at(second))) for second in range(1800, 2100, 10))})",
+    f"date_bin('5 minutes', time) = '{FROM}'",
+    f"date_bin('1 minute', time, '2000-01-01') BETWEEN '{FROM}' AND '{at(2040)}'",
+    f"date_bin('1 minute', time) IN ({', '.join(repr(str(at(s))) for s in range(1800, 2100, 60))})",
+    f"time_bucket('5 minutes', time) = '{FROM}'",
+    f"time_bucket('5 minutes', time, 'Europe/Berlin') = '{FROM}'",
+    f"date_trunc('minute', time) >= '{FROM}' AND date_trunc('minute', time) < '{UNTIL}'",
+    f"extract(epoch from time) >= {EPOCH:.0f} AND extract(epoch from time) < {EPOCH + 300:.0f}",
+    f"{MINUTES} BETWEEN {EPOCH:.0f} AND {EPOCH + 240:.0f}",
+    f"to_timestamp({MINUTES}) >= '{FROM}' AND to_timestamp({MINUTES}) < '{UNTIL}'",
+    ("time >= %s AND time < %s", [FROM, UNTIL]),
+    ("time BETWEEN %s AND %s", [FROM.isoformat(), at(2099).isoformat()]),
+    ("time >= %s AND time < %s + %s", [FROM, FROM, timedelta(minutes=5)]),
+]
+
+#: Each of these selects the sensors x010 to x012.
+TAGS = [
+    "sensor IN ('x010', 'x011', 'x012')",
+    "sensor IN ('x010', 'x011', 'x012', NULL)",
+    "sensor = 'x010' OR sensor = 'x011' OR sensor = 'x012'",
+    "sensor = ANY (ARRAY['x010', 'x011', 'x012'])",
+    "sensor BETWEEN 'x010' AND 'x012'",
+    "sensor LIKE 'x01%'",
+    "sensor LIKE 'x01_'",
+    "starts_with(sensor, 'x01')",
+    "sensor ~ '^x01'",
+    "sensor NOT LIKE 'x00%'",
+    "sensor > 'x' || lpad('9', 3, '0')",
+    ("sensor IN (%s, %s, %s)", ["x010", "x011", "x012"]),
+    ("sensor = ANY (%s)", [["x010", "x011", "x012"]]),
+    ("sensor LIKE %s", ["x01%"]),
+]
+
+#: Queries whose condition has some way to go to reach the scan.
+SHAPES = [
+    "WITH r AS (SELECT * FROM readings) SELECT avg(value) FROM r WHERE {}",
+    "SELECT last(value, time), first(value, time) FROM readings WHERE {} GROUP BY turbine, sensor",
+    "SELECT DISTINCT ON (turbine, sensor) * FROM readings WHERE {} ORDER BY turbine, sensor, time DESC",
+    "SELECT lag(value) OVER (PARTITION BY turbine, sensor ORDER BY time) FROM readings WHERE {}",
+    "SELECT * FROM (SELECT time, sensor, sum(value) FROM readings GROUP BY 1, 2) WHERE {}",
+    "SELECT * FROM (SELECT time, sensor, rank() OVER (PARTITION BY time, sensor ORDER BY value) FROM readings) WHERE {}",
+]
+PLAIN = {"by_time": f"time >= '{FROM}' AND time < '{UNTIL}'", "by_sensor": "sensor >= 'x010'"}
+COUNT = "SELECT count(*), sum(value) FROM readings WHERE {}"
+
+
+@pytest.fixture(scope="module")
+def ask(shared_cluster):
+    """Gives the rows of a query, and the blocks that each of its scans read."""
+    shared_cluster.sql(readings.create(shards=1))
+    readings.copy(shared_cluster, readings.grid(SECONDS, turbines=24, sensors=13))
+    shared_cluster.sql("CHECKPOINT")
+    with shared_cluster.connect() as connection:
+        [[stamp]] = connection.execute("SELECT trefoil_snapshot()")
+        connection.execute(f"SET trefoil.snapshot = {stamp}; SET trefoil.shortcuts = off")
+        ago = f"{stamp - int(EPOCH) * 10**6} microseconds"
+
+        def ask(layout, query, parameters=None, zone="Europe/Berlin"):
+            connection.execute(f"SET trefoil.layout = '{layout}'; SET TimeZone = '{zone}'")
+            query = query.replace("{ago}", ago)
+            plan = str(connection.execute(f"EXPLAIN ANALYZE {query}", parameters).fetchall())
+            blocks = [int(count) for count in re.findall(r"blocks read: (\d+)", plan)]
+            return connection.execute(query, parameters).fetchall(), blocks
+
+        yield ask
+
+
+@pytest.mark.parametrize(
+    "layout, conditions", [("by_time", TIMES), ("by_sensor", TAGS)], ids=["time", "tags"]
+)
+def test_every_spelling_of_a_condition_reads_as_few_blocks_as_the_plainest(ask, layout, conditions):
+    _, [all_blocks] = ask(layout, COUNT.format("true"))
+    rows, [blocks] = ask(layout, COUNT.format(PLAIN[layout]))
+    assert 0 < blocks < all_blocks / 2
+
+    conditions = [(c, None) if isinstance(c, str) else c for c in conditions]
+    outcomes = {sql: ask(layout, COUNT.format(sql), parameters) for sql, parameters in conditions}
+    odd = [f"{sql}: {outcome}" for sql, outcome in outcomes.items() if outcome != (rows, [blocks])]
+    assert not odd, "\n".join([f"the plainest gives {rows} from {blocks} blocks, but", *odd])
+
+
+@pytest.mark.parametrize("layout", PLAIN)
+def test_a_condition_prunes_through_ctes_groupings_and_windows(ask, layout):
+    _, blocks = ask(layout, COUNT.format(PLAIN[layout]))
+    read = {shape: ask(layout, shape.format(PLAIN[layout]))[1] for shape in SHAPES}
+    assert read == dict.fromkeys(SHAPES, blocks)
+
+
+def test_a_join_of_two_sensors_prunes_both_by_a_condition_on_one(ask):
+    _, [blocks] = ask("by_time", COUNT.format(PLAIN["by_time"]))
+    join = f"""
+        SELECT corr(a.value, b.value) FROM readings a JOIN readings b ON a.turbine = b.turbine AND a.time = b.time
+        WHERE a.sensor = 'x001' AND b.sensor = 'x002' AND a.time >= '{FROM}' AND a.time < '{UNTIL}'"""
+    assert ask("by_time", join)[1] == [blocks, blocks]
