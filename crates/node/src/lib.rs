@@ -148,7 +148,8 @@ async fn assemble(
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
     let catalog = CatalogClient::start(copy.clone(), leaders.clone(), &mut handlers, vitals);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
-    let workshop = Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate);
+    let workshop =
+        Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(&config);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
     report::serve(voter.clone(), host.clone(), &mut handlers);

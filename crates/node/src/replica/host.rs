@@ -19,6 +19,7 @@ use super::damage::{self, Finding};
 use super::lead::{self, Inbox};
 use super::pace::{Meter, Throttle};
 use super::{Progress, Replica, lend, roster, strain, upkeep};
+use crate::Config;
 use crate::catalog::client::CatalogClient;
 use crate::disk::{Disk, remove_dir_if_present};
 use crate::net::call::Handlers;
@@ -36,6 +37,7 @@ const START_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) struct Workshop {
     pub(super) peers: Arc<Peers>,
     pub(super) disk: Arc<Disk>,
+    pub(super) sizes: trefoil_store::Options,
     pub(super) flushes: Pool,
     pub(super) merges: Pool,
     pub(super) copies: Semaphore,
@@ -61,6 +63,7 @@ impl Workshop {
         Self {
             peers,
             disk,
+            sizes: trefoil_store::Options::default(),
             // Writes wait for flushes, so these keep the normal priority.
             flushes: Pool::new(&threads.control, slots),
             merges: Pool::new(&threads.background, slots),
@@ -71,6 +74,13 @@ impl Workshop {
             installs: Pool::new(&threads.background, slots.min(2)),
             audits: Pool::new(&threads.background, slots),
         }
+    }
+
+    /// With the sizes of blocks and buffers that the node was given, if it was given any.
+    pub fn sized(mut self, config: &Config) -> Self {
+        self.sizes.block_rows = config.block_rows.unwrap_or(self.sizes.block_rows);
+        self.sizes.buffer_bytes = config.buffer_bytes.unwrap_or(self.sizes.buffer_bytes);
+        self
     }
 }
 
@@ -255,13 +265,14 @@ impl Host {
         let Posting { partition, table, placement } = posting;
         let dir = self.workshop.disk.replicas().join(partition.id.to_string());
         let layout = table.layouts[placement.layout].clone();
+        let sizes = self.workshop.sizes.clone();
         // A store that cannot be opened is no reason for its member not to vote.
         let open = move || {
             use trefoil_store::Replica as Store;
             let finding = Finding::load(&dir);
-            match Store::open(&dir, table.clone(), layout.clone(), Default::default()) {
+            match Store::open(&dir, table.clone(), layout.clone(), sizes.clone()) {
                 Ok(store) => Ok((store, finding, None)),
-                Err(failure) => Store::wrecked(&dir, table, layout, Default::default())
+                Err(failure) => Store::wrecked(&dir, table, layout, sizes)
                     .map(|store| (store, finding, Some(failure))),
             }
         };
