@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p trefoil-log --example latency -- GROUPS WRITES_PER_S BYTES FENCES_PER_S`
 //!
-//! Requests are paced by the clock, not by answers, and go to 64 groups at most. The rest are idle.
+//! Requests are paced by the clock, not by answers, and go to 64 groups at most. The others rest.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -37,6 +37,7 @@ async fn start(logs: &[Log], founders: &[MemberId], id: usize) -> (Group, Term) 
     let groups = join_all(logs.iter().map(|log| log.start(spec.clone()))).await;
     let groups: Vec<Group> = groups.into_iter().map(Result::unwrap).collect();
     for group in groups.clone() {
+        group.rest(id >= BUSY_GROUPS);
         tokio::spawn(async move {
             let mut status = group.status();
             while status.changed().await.is_ok() {

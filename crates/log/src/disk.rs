@@ -8,6 +8,9 @@ use crate::cache::weight;
 use crate::doubt::Reboots;
 use crate::membership::Membership;
 
+/// What a write may take besides its data: whole blocks, a new file, the file system's own records.
+const SLACK_BYTES: u64 = 128 << 10;
+
 /// A term, and whom the member has voted for in it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ballot {
@@ -55,11 +58,11 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
-    /// About how much of the disk it takes.
+    /// How much of the disk it may take.
     pub fn bytes(&self) -> u64 {
         let bytes =
             |it: &Update| size_of::<Update>() + it.entries.iter().map(weight).sum::<usize>();
-        self.updates.iter().map(bytes).sum::<usize>() as u64
+        self.updates.iter().map(bytes).sum::<usize>() as u64 + SLACK_BYTES
     }
 }
 

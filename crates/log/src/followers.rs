@@ -190,13 +190,34 @@ mod tests {
     use crate::member::new_raft;
     use crate::membership::{Membership, member_id};
 
-    #[test]
-    fn an_acknowledgement_of_another_leaders_entry_does_not_count() {
+    fn leader() -> Raft<Storage> {
         let mut storage = Storage::default();
         storage.amend().membership = Membership::founded_by(&[1, 2, 3].map(member_id));
         let mut raft = new_raft(1, storage).unwrap();
         raft.become_candidate();
         raft.become_leader();
+        raft
+    }
+
+    #[test]
+    fn what_a_follower_acknowledged_before_its_doubt_is_sent_again() {
+        let mut raft = leader();
+        let mut followers = Followers::new(&raft);
+        raft.mut_prs().get_mut(2).unwrap().matched = 1;
+        followers.doubt(&mut raft, 2, Floor { nonce: 0, index: 2 });
+        assert_eq!(matched(&raft, 2), 0);
+
+        // The same acknowledgement arrives once more, late.
+        raft.mut_prs().get_mut(2).unwrap().matched = 1;
+        let msg_type = MessageType::MsgAppendResponse;
+        let rejection = Message { msg_type, from: 2, index: 1, reject: true, ..Message::default() };
+        followers.hear(&mut raft, &rejection);
+        assert_eq!(matched(&raft, 2), 0);
+    }
+
+    #[test]
+    fn an_acknowledgement_of_another_leaders_entry_does_not_count() {
+        let mut raft = leader();
         let mut followers = Followers::new(&raft);
 
         for (index, log_term, counts) in [(1, 1, true), (1, 2, false), (2, 0, false)] {

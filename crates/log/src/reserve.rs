@@ -10,9 +10,6 @@ use std::path::{Path, PathBuf};
 use fs2::FileExt;
 use trefoil_model::Result;
 
-/// What a write may take besides its bytes: whole blocks, a new file, the file system's own records.
-const SLACK: u64 = 1 << 20;
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Plan {
     ballast: u64,
@@ -23,7 +20,7 @@ impl Plan {
     /// What to do before writing `bytes`. The disk is full unless as much again as the reserve would
     /// be left, and stays so until there is half as much more.
     fn next(self, reserve: u64, free: u64, bytes: u64) -> Self {
-        let left = (free + self.ballast).saturating_sub(bytes + SLACK);
+        let left = (free + self.ballast).saturating_sub(bytes);
         let is_full = left / 2 < reserve + if self.is_full { reserve / 4 } else { 0 };
         Self { ballast: if is_full { self.ballast.min(left) } else { reserve }, is_full }
     }
@@ -48,7 +45,7 @@ impl Reserve {
         self.plan.is_full
     }
 
-    /// Looks at the disk, and says whether a write of `bytes` fits now.
+    /// Looks at the disk, and says whether a write that takes `bytes` fits now.
     pub fn make_room(&mut self, bytes: u64) -> Result<bool> {
         let (free, held) = (fs2::available_space(&self.path)?, self.plan.ballast);
         self.plan = self.plan.next(self.size, free, bytes);
@@ -58,7 +55,7 @@ impl Reserve {
             // Another writer was quicker, or the file system cannot set room aside.
             self.plan.ballast = held;
         }
-        Ok(free + held >= bytes + SLACK)
+        Ok(free + held >= bytes)
     }
 }
 
@@ -71,9 +68,9 @@ mod tests {
         let story = [
             ("plenty", 1000, 1, 32, false),
             ("nearly full", 30, 1, 32, true),
-            ("someone took the rest", 0, 1, 30, true),
-            ("and what was given up", 0, 0, 29, true),
-            ("a little room", 40, 0, 29, true),
+            ("someone took the rest", 0, 1, 31, true),
+            ("nothing to write", 0, 0, 31, true),
+            ("a little room", 40, 0, 31, true),
             ("enough", 60, 0, 32, false),
             ("a write that is larger than all", 60, 100, 0, true),
         ];

@@ -88,7 +88,7 @@ impl Wal {
         File::open(dir.join(".."))?.sync_all()?;
         let file_bytes = (options.wal_bytes as u64 / FILES).max(4096);
         let mut reserve = Reserve::open(dir, file_bytes)?;
-        reserve.make_room(0)?;
+        reserve.make_room(Batch::default().bytes())?;
         let engine = Engine::open(Config {
             dir: dir.to_str().ok_or_else(not_text)?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,

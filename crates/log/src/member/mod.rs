@@ -9,7 +9,10 @@
 
 mod clearing;
 mod hearing;
+mod publishing;
 mod sleep;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,7 +35,7 @@ use crate::followers::everyone_has;
 use crate::gate::{Gate, Saved, is_acknowledgement};
 use crate::health::{Condition, Health};
 use crate::lead::{Lead, Request};
-use crate::membership::{member_id, raft_id};
+use crate::membership::raft_id;
 use crate::packet::{Note, Outbox};
 use crate::storage::Storage;
 use crate::truncation::{self, Marks};
@@ -431,49 +434,4 @@ impl Member {
         }
         Ok(())
     }
-
-    fn publish(&self, context: &Context) {
-        let (raft, log) = (&self.raft, &self.raft.raft_log);
-        let (base, membership) = (log.store.base(), &log.store.record().membership);
-        let own_gap = (self.released < base).then_some(base);
-        let leaders_gap = self.leaders_base.filter(|base| *base > log.committed);
-        log.store.cache.set_readable(base, log.applied);
-        let is_newcomer = log.store.record().is_newcomer;
-        let doubt = self.doubt.as_ref().map(|doubt| doubt.describe(context.me, is_newcomer));
-        self.status.send_if_modified(|status| {
-            (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());
-            let members_changed =
-                status.voters != membership.voters || status.learners != membership.learners;
-            if members_changed {
-                (status.voters, status.learners) =
-                    (membership.voters.clone(), membership.learners.clone());
-            }
-            let leader = (raft.leader_id != INVALID_ID).then(|| member_id(raft.leader_id).node);
-            let leading = self.lead.as_ref().is_some_and(|lead| lead.is_established(raft));
-            members_changed
-                | set(&mut status.doubt, doubt)
-                | set(&mut status.term, Term(raft.term))
-                | set(&mut status.leader, leader)
-                | set(&mut status.leading, leading)
-                | set(&mut status.first_index, LogIndex(base + 1))
-                | set(&mut status.committed, LogIndex(log.applied))
-                | set(&mut status.needs_checkpoint, own_gap.max(leaders_gap).map(LogIndex))
-        });
-    }
-
-    /// Says why in the status, and answers everyone who waits.
-    pub fn stop(self, why: Error) {
-        self.status.send_modify(|status| {
-            (status.leader, status.leading, status.needs_checkpoint) = (None, false, None);
-            status.stopped = Some(why);
-        });
-        if let Some(lead) = self.lead {
-            lead.end(&self.raft);
-        }
-    }
-}
-
-/// Says whether that was a change.
-fn set<T: PartialEq>(field: &mut T, value: T) -> bool {
-    std::mem::replace(field, value) != *field
 }

@@ -1,0 +1,54 @@
+//! Keeps a member's [`Status`](crate::Status) up to date, waking its watchers only for news.
+
+use raft::INVALID_ID;
+use trefoil_model::{Error, LogIndex, Term};
+
+use super::{Context, Member};
+use crate::membership::member_id;
+
+impl Member {
+    pub(super) fn publish(&self, context: &Context) {
+        let (raft, log) = (&self.raft, &self.raft.raft_log);
+        let (base, membership) = (log.store.base(), &log.store.record().membership);
+        let own_gap = (self.released < base).then_some(base);
+        let leaders_gap = self.leaders_base.filter(|base| *base > log.committed);
+        log.store.cache.set_readable(base, log.applied);
+        let is_newcomer = log.store.record().is_newcomer;
+        let doubt = self.doubt.as_ref().map(|doubt| doubt.describe(context.me, is_newcomer));
+        self.status.send_if_modified(|status| {
+            (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());
+            let members_changed =
+                status.voters != membership.voters || status.learners != membership.learners;
+            if members_changed {
+                (status.voters, status.learners) =
+                    (membership.voters.clone(), membership.learners.clone());
+            }
+            let leader = (raft.leader_id != INVALID_ID).then(|| member_id(raft.leader_id).node);
+            let leading = self.lead.as_ref().is_some_and(|lead| lead.is_established(raft));
+            members_changed
+                | set(&mut status.doubt, doubt)
+                | set(&mut status.term, Term(raft.term))
+                | set(&mut status.leader, leader)
+                | set(&mut status.leading, leading)
+                | set(&mut status.first_index, LogIndex(base + 1))
+                | set(&mut status.committed, LogIndex(log.applied))
+                | set(&mut status.needs_checkpoint, own_gap.max(leaders_gap).map(LogIndex))
+        });
+    }
+
+    /// Says why in the status, and answers everyone who waits.
+    pub fn stop(self, why: Error) {
+        self.status.send_modify(|status| {
+            (status.leader, status.leading, status.needs_checkpoint) = (None, false, None);
+            status.stopped = Some(why);
+        });
+        if let Some(lead) = self.lead {
+            lead.end(&self.raft);
+        }
+    }
+}
+
+/// Says whether that was a change.
+fn set<T: PartialEq>(field: &mut T, value: T) -> bool {
+    std::mem::replace(field, value) != *field
+}
