@@ -57,9 +57,31 @@ large, rare entries. Otherwise a driver that is inside an fsync is not reading a
 At a load average of 9, the second row gave 0.14 and 0.86 ms for fences, and 1.4 and 3.2 ms for commits. 64 new groups
 had leaders after 8 ms, and 3,000 after 216 ms.
 
-**Idle groups are not free yet.** 3,000 of them (`3000 0 0 1`) took 7.5 CPU-seconds in 9.3 s for the three nodes,
+**Idle groups are not free.** 3,000 of them (`3000 0 0 1`) took 7.5 CPU-seconds in 9.3 s for the three nodes,
 about a quarter of a core each, and the worst of ten fences waited 17 ms. The profile is flat: it is ten heartbeats a
-second for each group. The cure is for sealed partitions to sleep.
+second for each group. The cure is for sealed partitions to sleep, and the example now rests all but 64 groups.
+Over 4 s, the three nodes took 0.10 CPU-seconds with those 64 alone and 0.13 with 3,000 sleeping besides (`3064 0 0 1`;
+one run each, at a load average near 100). Nothing watches a sleeping leader: the next request finds it dead, and waits
+for an election.
+
+## Changing the membership
+
+One member at a time, each change in effect once it has committed (`steering.rs`). A voter leaves in two entries: it is
+demoted, and then dropped. With one entry, four voters could commit the removal of the fourth, which deletes its log;
+if the leader then died before telling anyone, the other two would need a vote that no longer exists.
+
+## A disk that is full, or hangs
+
+raft-engine survives `ENOSPC`, but by starting a new file at each attempt, so the writer looks at the free space before
+each batch instead. With less than 32 MiB left, entries are refused, except the catalog's, without which nobody could
+read or drop a table. A ballast file of the same size keeps elections going after others have used up the rest.
+
+A single voter on a 300 MB tmpfs, filled to the last block for 3 s out of 10, refused 1,200 proposals of 4,000, failed
+no fence, and took entries again once there was room. A first version kept a megabyte free even with nothing to write,
+and a writer that went on filling the disk drained a third of the ballast in 3 s.
+
+A leader whose disk is full, or has been inside one write for 5 s, hands over to a peer that is fit. If there is none it
+stays, as fences need no disk.
 
 ## Fail-over
 
@@ -71,7 +93,7 @@ after another whole timeout. In 1,000 simulated deaths (1 ms network, 3 ms fsync
 ## What the tests found
 
     cargo test --profile checked -p trefoil-log
-    TREFOIL_SEEDS=0..60000 cargo test --profile checked -p trefoil-log --lib promises_hold -- --nocapture
+    TREFOIL_SEEDS=0..60000 cargo test --profile checked -p trefoil-log --lib every_storm -- --nocapture
 
 A seed is 15 simulated seconds of five nodes under faults, and then recovery. 2,000 take about 3 s on 32 cores. 60,000
 took 61 s and passed: 18 million acknowledged entries, 22 million fences, 2.1 million crashes, 1.3 million checkpoints.
@@ -80,7 +102,7 @@ took 61 s and passed: 18 million acknowledged entries, 22 million fences, 2.1 mi
    leader told it the membership as of the checkpoint. The leader had restarted without its last commit index, so it
    could not say, and it could commit nothing without that follower. The question now names the checkpoint, which
    proves that much committed.
-2. **Groups that did not finish growing** (7 seeds in 2,000). The leader dropped `add_voter` while another change was
+2. **Groups that did not finish growing** (7 seeds in 2,000). The leader dropped a request to add a voter while another change was
    pending; it now remembers (3e829c6). Four seeds still failed, and there the test was wrong: a trace showed that its
    client had never named the missing member to the last leader. It now names them all once the faults end (ba0c7e1).
 3. **A panic in raft-engine** (fixed in 6acacb6). It moves a quiet group's entries to another file, and can then delete
@@ -114,9 +136,9 @@ and the other three rules have a small test each.
 raft-engine's strict mode refuses to start after a torn write. Its default mode takes damage anywhere in the last file
 for a torn write and drops the rest, acknowledged or not, and it checks the entries of only the last record. So each
 fsync covers exactly one record, and batches are numbered in a small file beside the log: a log that ends before that
-number is refused. The file is not synced, which would double the fsyncs. So damage to the last seconds of writes
-together with a loss of power goes unnoticed, and so does a directory put back from an old copy. Power loss has only
-been simulated.
+number is refused. The file is not synced, which would double the fsyncs. Damage to the last seconds of writes
+together with a loss of power, and a directory put back from an old copy, are left to [the rules for old
+disks](old-disks.md).
 
 One record for all groups has a cost: reading one entry back reads and checks its whole batch. A cache of 64 MiB keeps
 that off the path of members that keep up.
