@@ -23,6 +23,7 @@ fn start(reboots: u64) -> (Member, Context) {
         rng: SmallRng::seed_from_u64(0),
         outbox: Outbox::default(),
         reboots: Reboots { count: reboots, bound: None },
+        emptied: BTreeSet::new(),
         health: Health::default(),
     };
     let applied = LogPosition::default();
