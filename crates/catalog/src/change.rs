@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, Table, TableId};
 
+use crate::retention::{has_expired, window_has_expired};
 use crate::{
     Addresses, Catalog, NodeEntry, Partition, REPLICAS, ShardPlan, Step, TableEntry, Window,
 };
@@ -28,8 +29,9 @@ pub enum Change {
     },
     /// Hides a table from later snapshots.
     DropTable(TableId),
-    /// Forgets the tables that were dropped before the horizon.
-    ForgetDropped,
+    /// Hides the windows that are past their retention from later snapshots, and forgets the windows
+    /// and tables that were hidden before the horizon.
+    Expire,
     /// Creates the partitions of a window.
     OpenWindow {
         /// The table.
@@ -76,9 +78,9 @@ impl Catalog {
             }
             Change::Drain { node, draining } => self.drain(*node, *draining)?,
             Change::Repair(steps) => steps.iter().for_each(|step| self.take_step(step)),
-            Change::ForgetDropped => self.tables.retain(|_, entry| !entry.is_forgettable(stamp)),
+            Change::Expire => self.expire(stamp),
             Change::OpenWindow { table, time, shards } => {
-                self.open_window(*table, *time, shards)?;
+                self.open_window(stamp, *table, *time, shards)?;
             }
         }
         self.version += 1;
@@ -178,16 +180,26 @@ impl Catalog {
             created: stamp,
             dropped: None,
             windows: Default::default(),
+            expired: Vec::new(),
         };
         self.tables.insert(entry.id, entry.into());
         Ok(())
     }
 
-    fn open_window(&mut self, table: TableId, time: i64, shards: &[ShardPlan]) -> Result<()> {
+    fn open_window(
+        &mut self,
+        stamp: Stamp,
+        table: TableId,
+        time: i64,
+        shards: &[ShardPlan],
+    ) -> Result<()> {
         let entry = self.table_mut(table)?;
         let time = entry.table.window_of(time);
         if entry.windows.contains_key(&time.first) {
             return Ok(());
+        }
+        if has_expired(&entry.table, time, stamp) {
+            return Err(window_has_expired());
         }
         self.check_room(shards.len())?;
         let first_id = self.last_id + 1;
@@ -217,13 +229,6 @@ impl Catalog {
     fn table_mut(&mut self, table: TableId) -> Result<&mut Arc<TableEntry>> {
         let entry = self.tables.get_mut(&table);
         entry.ok_or_else(|| ErrorKind::UndefinedTable.error("the table has been dropped"))
-    }
-}
-
-impl TableEntry {
-    /// Whether no snapshot that can still be read at `now` sees the table.
-    pub fn is_forgettable(&self, now: Stamp) -> bool {
-        self.dropped.is_some_and(|dropped| dropped < now.horizon())
     }
 }
 
@@ -286,9 +291,9 @@ mod tests {
         let seen = [9, 10, 19, 20, 30].map(|at| catalog.table_at("t", Stamp(at)).map(|t| t.id.0));
         assert_eq!(seen, [None, Some(1), Some(1), None, Some(2)]);
 
-        catalog.apply(Stamp(20).plus(Duration::from_secs(600)), &Change::ForgetDropped).unwrap();
+        catalog.apply(Stamp(20).plus(Duration::from_secs(600)), &Change::Expire).unwrap();
         assert_eq!(catalog.tables.len(), 2);
-        catalog.apply(Stamp(21).plus(Stamp::HORIZON_LAG), &Change::ForgetDropped).unwrap();
+        catalog.apply(Stamp(21).plus(Stamp::HORIZON_LAG), &Change::Expire).unwrap();
         assert_eq!(catalog.tables.len(), 1);
     }
 }

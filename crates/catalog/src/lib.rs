@@ -4,14 +4,18 @@
 //! copied to every node. Nothing here touches a socket, a disk or a clock.
 
 mod change;
+#[cfg(test)]
+mod example;
 mod placement;
 mod repair;
+mod retention;
 mod stamps;
 mod state;
 
 pub use change::{Applicant, Change};
 pub use placement::{REPLICAS, ShardPlan, place};
 pub use repair::{Action, Health, Step, plan_repairs};
+pub use retention::{Expired, window_has_expired};
 pub use stamps::{StampIssuer, majority_time};
 pub use state::{
     Addresses, Catalog, Incoming, NodeEntry, Partition, PartitionKey, Placement, TableEntry, Window,

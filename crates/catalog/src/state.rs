@@ -6,6 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, MemberId, NodeId, PartitionId, Stamp, Table, TableId, TimeRange};
 
+use crate::Expired;
+
 /// Everything that the cluster has agreed on, at one version. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -73,6 +75,8 @@ pub struct TableEntry {
     pub dropped: Option<Stamp>,
     /// Its windows, by their first microsecond.
     pub windows: BTreeMap<i64, Arc<Window>>,
+    /// Those that only older snapshots see, oldest first.
+    pub expired: Vec<Expired>,
 }
 
 /// The partitions of one table for one span of time.
@@ -152,12 +156,21 @@ impl Catalog {
         self.tables_at(stamp).find(|entry| entry.table.name == name)
     }
 
-    /// Every partition of every table.
+    /// Every partition that nodes keep, including those that only older snapshots see.
     pub fn partitions(&self) -> impl Iterator<Item = &Arc<Partition>> {
-        self.tables.values().flat_map(|entry| entry.partitions())
+        self.tables.values().flat_map(|entry| {
+            let expired = entry.expired.iter().flat_map(|expired| &expired.window.partitions);
+            expired.chain(entry.partitions())
+        })
     }
 
-    /// The partition with this key, unless it has been forgotten.
+    /// The partitions that have neither expired nor been dropped.
+    pub fn live_partitions(&self) -> impl Iterator<Item = &Arc<Partition>> {
+        let live = self.tables.values().filter(|entry| entry.dropped.is_none());
+        live.flat_map(|entry| entry.partitions())
+    }
+
+    /// The partition with this key, unless it has expired or been forgotten.
     pub fn partition(&self, key: PartitionKey) -> Option<&Arc<Partition>> {
         self.tables.get(&key.table)?.windows.get(&key.window)?.partitions.get(key.shard as usize)
     }
@@ -218,7 +231,7 @@ impl Partition {
 }
 
 impl TableEntry {
-    /// All the table's partitions, oldest window first.
+    /// The partitions of its `windows`, oldest window first.
     pub fn partitions(&self) -> impl Iterator<Item = &Arc<Partition>> {
         self.windows.values().flat_map(|window| &window.partitions)
     }

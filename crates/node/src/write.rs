@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use trefoil_catalog::{Partition, TableEntry};
+use trefoil_catalog::{Partition, TableEntry, window_has_expired};
 use trefoil_model::{EncodedRows, ErrorKind, Result, Rows, Stamp, TableId, TimeRange, WriteId};
 
 use crate::catalog::client::CatalogClient;
@@ -81,6 +81,10 @@ impl Writer {
                 self.catalog.open_window(entry.id, window.first).await?;
             }
             entry = self.table(entry.id)?;
+        }
+        // One that was there at first, or was only just opened, may have expired meanwhile.
+        if !windows.iter().all(|window| entry.windows.contains_key(&window.first)) {
+            return Err(window_has_expired());
         }
         Ok(entry)
     }

@@ -41,8 +41,7 @@ pub(super) struct Census {
 impl Census {
     pub fn of(catalog: &Catalog) -> Self {
         let mut census = Self::default();
-        let live = catalog.tables.values().filter(|entry| entry.dropped.is_none());
-        for partition in live.flat_map(|entry| entry.partitions()) {
+        for partition in catalog.live_partitions() {
             census.count(partition, Duty::Lead, partition.preferred_leader, 1);
             for replica in &partition.replicas {
                 census.count(partition, Duty::Layout(replica.layout), replica.member.node, 1);

@@ -27,8 +27,7 @@ pub struct Health {
 
 /// The steps to take now. Planning again once they are in the catalog gives the next ones.
 pub fn plan_repairs(catalog: &Catalog, health: &Health) -> Vec<Step> {
-    let live = catalog.tables.values().filter(|entry| entry.dropped.is_none());
-    let mut partitions: Vec<&Partition> = live.flat_map(|e| e.partitions()).map(|p| &**p).collect();
+    let mut partitions: Vec<&Partition> = catalog.live_partitions().map(|p| &**p).collect();
     partitions.sort_by_key(|partition| Reverse(partition.time.first));
     let mut planner = Planner { catalog, health, census: Census::of(catalog) };
 

@@ -129,7 +129,7 @@ mod tests {
     use super::*;
 
     fn advance(copy: &CatalogCopy, versions: usize) {
-        let changes = vec![(Stamp(1), Change::ForgetDropped); versions];
+        let changes = vec![(Stamp(1), Change::Expire); versions];
         copy.accept(Update::Changes { after: copy.get().version, changes });
     }
 

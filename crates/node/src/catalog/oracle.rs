@@ -276,8 +276,8 @@ impl Reign {
         if let Some(&voter) = catalog.leaving_voters.iter().find(has_left) {
             self.serve(1, Some(Change::Repair(vec![Step::VoterLeft(voter)])), time).await?;
         }
-        if catalog.tables.values().any(|entry| entry.is_forgettable(time)) {
-            self.serve(1, Some(Change::ForgetDropped), time).await?;
+        if catalog.has_anything_to_expire(time) {
+            self.serve(1, Some(Change::Expire), time).await?;
         }
         Ok(())
     }

@@ -53,8 +53,9 @@ impl Steward {
                 planned_for = steps.is_empty().then_some(situation);
             }
 
-            let live = catalog.partitions().filter(|p| catalog.tables[&p.table].dropped.is_none());
-            for partition in live.filter(|p| p.incoming.is_some() || p.unsettled) {
+            for partition in
+                catalog.live_partitions().filter(|p| p.incoming.is_some() || p.unsettled)
+            {
                 if moving.insert(partition.id) {
                     moves.spawn(advance(self.leaders.clone(), partition.clone()));
                 }

@@ -1,5 +1,5 @@
 //! The replicas on this node: started when the catalog places them here, and removed once it has
-//! moved them elsewhere or forgotten their table.
+//! moved them elsewhere or forgotten their window.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -95,8 +95,8 @@ impl<'a> Planner<'a> {
     fn user_table(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
         self.need(Needs::Snapshot);
         let snapshot = self.snapshot?;
-        let entry = snapshot.catalog.table_at(name, snapshot.stamp)?;
-        Some(Arc::new(UserTable::new(entry.clone(), snapshot.stamp, self.states.zone.clone())))
+        let entry = snapshot.catalog.table_at(name, snapshot.stamp)?.as_of(snapshot.stamp);
+        Some(Arc::new(UserTable::new(entry, snapshot.stamp, self.states.zone.clone())))
     }
 
     fn constant(&self, argument: Expr) -> Result<Expr> {
