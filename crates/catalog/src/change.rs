@@ -9,7 +9,8 @@ use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, Tab
 
 use crate::retention::{has_expired, window_has_expired};
 use crate::{
-    Addresses, Catalog, NodeEntry, Partition, REPLICAS, ShardPlan, Step, TableEntry, Window,
+    Addresses, Catalog, NodeEntry, Partition, Phase, REPLICAS, ShardPlan, Step, TableEntry,
+    Transition, Window,
 };
 
 /// Every replica has a running Raft group, so their number needs a bound.
@@ -50,6 +51,8 @@ pub enum Change {
     },
     /// Moves replicas, leads and votes.
     Repair(Vec<Step>),
+    /// Closes, seals and reopens partitions.
+    Transitions(Vec<Transition>),
 }
 
 /// A node that asks to be in the cluster.
@@ -78,6 +81,7 @@ impl Catalog {
             }
             Change::Drain { node, draining } => self.drain(*node, *draining)?,
             Change::Repair(steps) => steps.iter().for_each(|step| self.take_step(step)),
+            Change::Transitions(all) => all.iter().for_each(|it| self.make_transition(stamp, it)),
             Change::Expire => self.expire(stamp),
             Change::OpenWindow { table, time, shards } => {
                 self.open_window(stamp, *table, *time, shards)?;
@@ -216,6 +220,8 @@ impl Catalog {
                 leaving: Vec::new(),
                 unsettled: false,
                 revision: 0,
+                phase: Phase::Open { since: stamp },
+                epoch: 0,
             })
         };
         let partitions = shards.iter().enumerate().map(partition).collect();

@@ -9,6 +9,7 @@ mod example;
 mod placement;
 mod repair;
 mod retention;
+mod seal;
 mod stamps;
 mod state;
 
@@ -16,6 +17,7 @@ pub use change::{Applicant, Change};
 pub use placement::{REPLICAS, ShardPlan, place};
 pub use repair::{Action, Health, Step, plan_repairs};
 pub use retention::{Expired, window_has_expired};
+pub use seal::{Phase, Transition};
 pub use stamps::{StampIssuer, majority_time};
 pub use state::{
     Addresses, Catalog, Incoming, NodeEntry, Partition, PartitionKey, Placement, TableEntry, Window,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, MemberId, NodeId, PartitionId, Stamp, Table, TableId, TimeRange};
 
-use crate::Expired;
+use crate::{Expired, Phase};
 
 /// Everything that the cluster has agreed on, at one version. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -113,6 +113,10 @@ pub struct Partition {
     pub unsettled: bool,
     /// Counts the changes to the fields above, so that a step planned earlier cannot undo one.
     pub revision: u64,
+    /// Whether it takes writes.
+    pub phase: Phase,
+    /// How many times it has been reopened.
+    pub epoch: u64,
 }
 
 /// A replica that is being built.

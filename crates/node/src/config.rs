@@ -26,6 +26,9 @@ pub struct Config {
     pub threads: Option<usize>,
     /// How much of each log to keep behind the flushed data, for followers that fall behind.
     pub log_tail_bytes: Option<u64>,
+    /// How long a partition that it leads goes without a write before it is sealed; five minutes by
+    /// default.
+    pub seal_after: Option<Duration>,
     /// The rack or data centre that it may fail together with. Replicas are kept in different ones.
     pub zone: Option<String>,
     /// How long another node may be away before its replicas are rebuilt; five minutes by default.

@@ -10,13 +10,20 @@ use trefoil_model::{Fence, NodeId, Result};
 use crate::net::leaders::{Electorate, Leaders};
 use crate::replica::lead::{PlaceFence, PlaceFences};
 
-/// Fences each partition, with one call to each node that is thought to lead some of them. Those
-/// that it turns out not to lead are then followed up one by one.
+/// A fence for each partition of a snapshot's catalog. Those that are sealed come with theirs.
 pub(crate) async fn fence_all(
     leaders: &Leaders,
     partitions: &[Arc<Partition>],
 ) -> Vec<Result<Fence>> {
-    let electorates: Vec<Electorate> = partitions.iter().map(|p| Electorate::from(&**p)).collect();
+    let unsealed: Vec<_> = partitions.iter().map(|p| &**p).filter(|p| p.seal().is_none()).collect();
+    let mut placed = place(leaders, &unsealed).await.into_iter();
+    partitions.iter().filter_map(|p| p.seal().map(Ok).or_else(|| placed.next())).collect()
+}
+
+/// Fences each partition, with one call to each node that is thought to lead some of them. Those
+/// that it turns out not to lead are then followed up one by one.
+async fn place(leaders: &Leaders, partitions: &[&Partition]) -> Vec<Result<Fence>> {
+    let electorates: Vec<Electorate> = partitions.iter().map(|&p| Electorate::from(p)).collect();
     let mut by_leader: HashMap<NodeId, Vec<usize>> = HashMap::new();
     for (at, electorate) in electorates.iter().enumerate() {
         by_leader.entry(leaders.guess(electorate)).or_default().push(at);

@@ -51,6 +51,7 @@ use crate::net::peers::Peers;
 pub use crate::renew::trust_disk;
 use crate::replica::host::{Host, Workshop};
 use crate::replica::scrub::keep_scrubbing;
+use crate::replica::seal::keep_sealing;
 use crate::threads::Threads;
 use crate::vital::Vitals;
 use crate::write::Writer;
@@ -59,6 +60,7 @@ const DEFAULT_QUERY_MEMORY_BYTES: usize = 1 << 30;
 const DEFAULT_GRACE: Duration = Duration::from_secs(300);
 const DEFAULT_COPY_RATE: u64 = 128 << 20;
 const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+const DEFAULT_SEAL_AFTER: Duration = Duration::from_secs(300);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A running node. It has nothing to save when it stops: its process just ends.
@@ -162,6 +164,8 @@ async fn assemble(
     vitals.spawn("the steward", steward.run());
     let scrub_interval = config.scrub_interval.unwrap_or(DEFAULT_SCRUB_INTERVAL);
     vitals.spawn("the scrub", keep_scrubbing(host.clone(), leaders.clone(), scrub_interval));
+    let seal_after = config.seal_after.unwrap_or(DEFAULT_SEAL_AFTER);
+    vitals.spawn("sealing", keep_sealing(host.clone(), catalog.clone(), seal_after));
     vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone(), me));

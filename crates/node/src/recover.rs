@@ -7,6 +7,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,9 @@ use crate::catalog::voter::Voter;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::replica::host::Host;
+
+/// Time for a woken leader to miss its majority, and for a woken majority to replace its leader.
+const WAKING_UP: Duration = Duration::from_secs(3);
 
 /// Asks where each of a node's members stands.
 #[derive(Serialize, Deserialize)]
@@ -62,6 +66,10 @@ impl Members {
 pub(crate) fn serve(voter: Arc<Voter>, host: Arc<Host>, handlers: &mut Handlers) {
     let members = Arc::new(Members { voter, host });
     handlers.serve(&members, |members, Survey| async move {
+        let sleeping = members.groups().into_values().filter(|it| it.status().borrow().asleep);
+        if sleeping.inspect(Group::wake).count() > 0 {
+            tokio::time::sleep(WAKING_UP).await;
+        }
         let standing = |(id, group): (PartitionId, Group)| {
             let status = group.status().borrow().clone();
             (id, Standing { leading: status.leading, last: status.last })

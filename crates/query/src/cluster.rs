@@ -54,7 +54,7 @@ pub trait Cluster: Send + Sync + 'static {
     /// A pinned stamp is refused if it has not been issued yet, or is below the horizon.
     async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot>;
 
-    /// A fence for each partition, good for every snapshot that was taken before this call.
+    /// A fence for each of these partitions of a snapshot's catalog, good for that snapshot.
     async fn fence(&self, partitions: &[Arc<Partition>]) -> Result<Vec<Fence>>;
 
     /// This node's replica of a partition: once it has passed `fence`, or as it is now.

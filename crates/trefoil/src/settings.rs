@@ -62,6 +62,10 @@ pub struct Settings {
     #[arg(long, env = "TREFOIL_LOG_TAIL", value_name = "SIZE")]
     pub log_tail: Option<Size>,
 
+    /// How long a partition goes without a write before it is sealed and sleeps [default: 5m]
+    #[arg(long, env = "TREFOIL_SEAL_AFTER", value_name = "TIME")]
+    pub seal_after: Option<Span>,
+
     /// The rack or data centre that this node may fail together with. A partition's replicas are
     /// kept in different zones.
     #[arg(long, env = "TREFOIL_ZONE", value_name = "NAME")]
@@ -137,6 +141,7 @@ impl Settings {
             threads: self.threads.or(fallback.threads),
             query_memory: self.query_memory.or(fallback.query_memory),
             log_tail: self.log_tail.or(fallback.log_tail),
+            seal_after: self.seal_after.or(fallback.seal_after),
             zone: self.zone.or(fallback.zone),
             grace: self.grace.or(fallback.grace),
             copy_rate: self.copy_rate.or(fallback.copy_rate),
@@ -190,6 +195,7 @@ impl Settings {
             query_memory_bytes: self.query_memory.map(|size| size.0.try_into()).transpose()?,
             threads: self.threads.map(NonZeroUsize::get),
             log_tail_bytes: self.log_tail.map(|size| size.0),
+            seal_after: self.seal_after.map(|span| span.0),
             zone: self.zone.clone(),
             grace: self.grace.map(|span| span.0),
             copy_rate: self.copy_rate.map(|size| size.0),

@@ -41,6 +41,10 @@ pub struct Options {
     #[arg(long, value_name = "TIME")]
     grace: Option<Span>,
 
+    /// How long a partition goes without a write before it is sealed and sleeps [default: 5m]
+    #[arg(long, value_name = "TIME")]
+    seal_after: Option<Span>,
+
     /// Bytes of replicas that each node sends, and receives, in a second [default: 128MiB]
     #[arg(long, value_name = "SIZE")]
     copy_rate: Option<Size>,
@@ -59,6 +63,7 @@ pub async fn run(options: Options) -> Result<()> {
         query_memory,
         log_tail,
         grace,
+        seal_after,
         copy_rate,
         scrub_interval,
     } = options;
@@ -67,6 +72,7 @@ pub async fn run(options: Options) -> Result<()> {
         query_memory,
         log_tail,
         grace,
+        seal_after,
         copy_rate,
         scrub_interval,
         ..Settings::default()

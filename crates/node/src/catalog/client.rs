@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use trefoil_catalog::{Applicant, Catalog, Change};
+use trefoil_catalog::{Applicant, Catalog, Change, Partition, Transition};
 use trefoil_model::{ErrorKind, Result, Stamp, TableId};
 
 use super::copy::CatalogCopy;
@@ -33,11 +33,13 @@ impl Call for Join {
 }
 
 type Waiter = (u32, oneshot::Sender<Result<Stamp>>);
+type Reopener = (Transition, oneshot::Sender<Result<()>>);
 
 pub(crate) struct CatalogClient {
     pub copy: Arc<CatalogCopy>,
     leaders: Arc<Leaders>,
     waiters: mpsc::Sender<Waiter>,
+    reopeners: mpsc::Sender<Reopener>,
 }
 
 impl CatalogClient {
@@ -48,7 +50,8 @@ impl CatalogClient {
         vitals: &Vitals,
     ) -> Arc<Self> {
         let (waiters, waiting) = mpsc::channel(QUEUE);
-        let client = Arc::new(Self { copy, leaders, waiters });
+        let (reopeners, reopening) = mpsc::channel(QUEUE);
+        let client = Arc::new(Self { copy, leaders, waiters, reopeners });
         handlers.serve(&client, |client, Join(applicant)| async move {
             // The catalog takes its first node for the founder of its group. Another node in that
             // place would elect itself, and lead a second catalog.
@@ -65,6 +68,7 @@ impl CatalogClient {
             Ok(Catalog::clone(&client.copy.get()))
         });
         vitals.spawn("fetching stamps", client.clone().keep_fetching_stamps(waiting));
+        vitals.spawn("reopening partitions", client.clone().keep_reopening(reopening));
         vitals.spawn("following the catalog", client.clone().keep_following());
         client
     }
@@ -72,11 +76,12 @@ impl CatalogClient {
     /// The first of `count` consecutive stamps, all above every stamp issued before this call. By
     /// the time that it returns, the copy has every change below them.
     pub async fn stamps(&self, count: u32) -> Result<Stamp> {
-        let (reply, replied) = oneshot::channel();
-        self.waiters.try_send((count, reply)).map_err(|_| {
-            ErrorKind::Overloaded.error("too many requests are waiting for the catalog")
-        })?;
-        replied.await.map_err(|_| ErrorKind::Unavailable.error("the node is stopping"))?
+        join_next_batch(&self.waiters, count).await
+    }
+
+    /// Has a partition that is closing or sealed take writes again.
+    pub async fn reopen(&self, partition: &Partition) -> Result<()> {
+        join_next_batch(&self.reopeners, partition.to_open()).await
     }
 
     /// Changes the catalog, and the copy with it.
@@ -140,6 +145,18 @@ impl CatalogClient {
         Ok(())
     }
 
+    /// Late rows come for many partitions at once, and each change holds up all stamps for an fsync.
+    async fn keep_reopening(self: Arc<Self>, mut waiting: mpsc::Receiver<Reopener>) -> Result<()> {
+        let mut batch = Vec::new();
+        while waiting.recv_many(&mut batch, QUEUE).await > 0 {
+            let (transitions, replies): (_, Vec<_>) = batch.drain(..).unzip();
+            let outcome = self.petition(Wish::Change(Change::Transitions(transitions))).await;
+            let outcome = outcome.map(drop).map_err(|unconfirmed| unconfirmed.error);
+            replies.into_iter().for_each(|reply| _ = reply.send(outcome.clone()));
+        }
+        Ok(())
+    }
+
     /// Keeps the copy current on a node that asks for no stamps, so that it starts its new replicas.
     async fn keep_following(self: Arc<Self>) -> Result<()> {
         loop {
@@ -151,4 +168,15 @@ impl CatalogClient {
             }
         }
     }
+}
+
+async fn join_next_batch<R, T>(
+    queue: &mpsc::Sender<(R, oneshot::Sender<Result<T>>)>,
+    request: R,
+) -> Result<T> {
+    let (reply, replied) = oneshot::channel();
+    queue.try_send((request, reply)).map_err(|_| {
+        ErrorKind::Overloaded.error("too many requests are waiting for the catalog")
+    })?;
+    replied.await.map_err(|_| ErrorKind::Unavailable.error("the node is stopping"))?
 }

@@ -45,10 +45,18 @@ impl Rebuff {
 }
 
 /// The term in which this node leads a group, if it does.
+///
+/// Nothing watches the leader of a sleeping group, so a request that finds none here wakes it.
 pub(crate) fn leading_term(group: &Group) -> Result<Term, Rebuff> {
     let status = group.status();
     let status = status.borrow();
-    if status.leading { Ok(status.term) } else { Err(Rebuff::NotLeader(status.leader)) }
+    if status.leading {
+        return Ok(status.term);
+    }
+    if status.asleep {
+        group.wake();
+    }
+    Err(Rebuff::NotLeader(status.leader))
 }
 
 /// Why a group's status will never change again.

@@ -282,6 +282,7 @@ impl Host {
             group: self.log.start(spec).await?,
             progress: watch::Sender::new(Progress { applied, setback: None }),
             inbox,
+            is_resting: Default::default(),
             flushes: watch::Sender::default(),
             marked: Default::default(),
             lacks_room: Default::default(),

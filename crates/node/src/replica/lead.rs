@@ -8,14 +8,18 @@
 //! - A fence comes after the writes of earlier batches, which were already waiting for stamps. It
 //!   need not wait for those of its own batch: they have yet to ask, and so will be stamped above
 //!   the query, which had its stamp before it sent for the fence.
+//! - A write is appended only if the partition was open at its stamp. Otherwise the stamps are
+//!   thrown away, and the partition is reopened before new ones are asked for.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use trefoil_catalog::{Phase, window_has_expired};
 use trefoil_log::Failure;
 use trefoil_model::{EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Stamp, Term, WriteId};
 
@@ -30,6 +34,9 @@ const QUEUE: usize = 1024;
 /// The encoded rows that a leader admits ahead of what its own store has applied.
 const UNAPPLIED_BYTES: usize = 16 << 20;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
+/// Once to find the partition sealed, once more after reopening it, and one to spare.
+const STAMPINGS: usize = 3;
 
 /// Saves one write. The reply comes once a majority holds it durably.
 #[derive(Serialize, Deserialize)]
@@ -115,12 +122,23 @@ pub(super) struct PendingWrite {
 pub(super) struct Inbox {
     requests: mpsc::Sender<Request>,
     unapplied_bytes: Arc<Semaphore>,
+    last_activity: Mutex<Instant>,
 }
 
 impl Inbox {
     pub fn new() -> (Self, mpsc::Receiver<Request>) {
         let (requests, waiting) = mpsc::channel(QUEUE);
-        (Self { requests, unapplied_bytes: Semaphore::new(UNAPPLIED_BYTES).into() }, waiting)
+        let unapplied_bytes = Semaphore::new(UNAPPLIED_BYTES).into();
+        (Self { requests, unapplied_bytes, last_activity: Instant::now().into() }, waiting)
+    }
+
+    /// Puts off sealing.
+    pub fn note_activity(&self) {
+        *self.last_activity.lock() = Instant::now();
+    }
+
+    pub fn quiet_for(&self) -> Duration {
+        self.last_activity.lock().elapsed()
     }
 }
 
@@ -142,6 +160,19 @@ impl Replica {
             drop(share);
         });
         Ok(())
+    }
+
+    /// A fence that replicas can pass even if this leader is lost now, and no other is elected.
+    pub(super) async fn committed_fence(&self) -> Result<Fence, Rebuff> {
+        let committed = async {
+            let fence = self.request(Request::Fence).await?;
+            let mut status = self.group.status();
+            let now = status.wait_for(|now| now.committed >= fence.index || !now.leading).await;
+            let is_committed = now.is_ok_and(|now| now.committed >= fence.index);
+            if is_committed { Ok(fence) } else { Err(Rebuff::NotLeader(None)) }
+        };
+        let stuck = |_| Rebuff::Refused(self.unavailable("cannot commit its log"));
+        tokio::time::timeout(COMMIT_PATIENCE, committed).await.map_err(stuck)?
     }
 
     async fn request<T>(&self, request: impl FnOnce(Ticket<T>) -> Request) -> Result<T, Rebuff> {
@@ -172,7 +203,8 @@ impl Replica {
                 continue;
             }
 
-            let stamped = async { self.stamp(term?, writes.len() as u32, catalog).await }.await;
+            let stamped =
+                async { self.stamp_while_open(term?, writes.len() as u32, catalog).await }.await;
             for (nth, PendingWrite { id, rows, ticket }) in (0..).zip(writes) {
                 let append = |(term, first): (Term, Stamp)| {
                     let stamp = Stamp(first.0 + nth);
@@ -183,6 +215,30 @@ impl Replica {
         }
     }
 
+    /// Gets stamps for `count` writes, at which the partition was open.
+    async fn stamp_while_open(
+        &self,
+        term: Term,
+        count: u32,
+        client: &CatalogClient,
+    ) -> Result<(Term, Stamp), Rebuff> {
+        let key = self.partition.lock().key();
+        for _ in 0..STAMPINGS {
+            self.inbox.note_activity();
+            let first = self.stamp(term, count, client).await?;
+            let catalog = client.copy.get();
+            let partition = catalog.partition(key).ok_or_else(window_has_expired);
+            let partition = partition.map_err(Rebuff::Refused)?;
+            if partition.was_open_at(first) {
+                return Ok((term, first));
+            }
+            if !matches!(partition.phase, Phase::Open { .. }) {
+                client.reopen(partition).await.map_err(Rebuff::Refused)?;
+            }
+        }
+        Err(Rebuff::Refused(self.unavailable("was sealed again before it could take the write")))
+    }
+
     /// Gets stamps for `count` writes. Meanwhile it checks that a majority is still there: without
     /// one, writes that were never appended can be refused outright instead of left in doubt.
     async fn stamp(
@@ -190,11 +246,11 @@ impl Replica {
         term: Term,
         count: u32,
         catalog: &CatalogClient,
-    ) -> Result<(Term, Stamp), Rebuff> {
+    ) -> Result<Stamp, Rebuff> {
         let stamps = async { catalog.stamps(count).await.map_err(Rebuff::Refused) };
         let majority =
             async { self.group.fence(term).await.map_err(|f| Rebuff::of(f, &self.group)) };
         let (first, _) = tokio::try_join!(stamps, majority)?;
-        Ok((term, first))
+        Ok(first)
     }
 }

@@ -7,6 +7,7 @@
 //! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
 //! - [damage] has that replace a store that is damaged, which [scrub] looks out for;
 //! - [retry] decides what each of these tasks does about a failure;
+//! - [seal] seals the partition once it is quiet, and lets its group sleep;
 //! - [roster] changes who is in the group, when the steward says so;
 //! - [host] starts and removes replicas as the catalog says.
 
@@ -19,13 +20,14 @@ mod pace;
 mod retry;
 pub(crate) mod roster;
 pub(crate) mod scrub;
+pub(crate) mod seal;
 mod strain;
 mod transfer;
 pub(crate) mod upkeep;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -69,6 +71,8 @@ pub(crate) struct Replica {
     group: Group,
     progress: watch::Sender<Progress>,
     inbox: lead::Inbox,
+    /// Whether it holds all of a sealed partition, and so needs no leader.
+    is_resting: AtomicBool,
     /// Raised after each flush, which is what merging and a full buffer wait for.
     flushes: watch::Sender<()>,
     /// The views at recent `Verify` entries, and when each was taken.
@@ -118,10 +122,11 @@ impl Replica {
     pub fn report(&self) -> ReplicaReport {
         let (status, stats) = (self.group.status().borrow().clone(), self.store.stats());
         let behind = status.committed.0.saturating_sub(stats.applied.0) > CATCHING_UP_BEYOND;
+        let is_adrift = status.leader.is_none() && !self.is_resting.load(Relaxed);
         let doubt = status.doubt.map(ReplicaState::InDoubt);
         let state = match self.progress.borrow().setback.clone().or(doubt) {
             Some(setback) => setback,
-            None if behind || status.leader.is_none() => ReplicaState::CatchingUp,
+            None if behind || is_adrift => ReplicaState::CatchingUp,
             None if stats.foreign_segments > 0 => ReplicaState::Sorting,
             None => ReplicaState::Ready,
         };

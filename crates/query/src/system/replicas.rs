@@ -123,6 +123,7 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     columns.integer("shard", |row| Some(row.partition.shard));
     columns.time("window_start", |row| Some(row.partition.time.first));
     columns.boolean("leader", |row| Some(row.report.as_ref()?.leader));
+    columns.boolean("sealed", |row| Some(row.partition.seal().is_some()));
     columns.integer("first_index", |row| Some(row.report.as_ref()?.first_index.0));
     columns.integer("committed_index", |row| Some(row.report.as_ref()?.committed.0));
     columns.integer("flushed_index", |row| Some(stats(row)?.flushed.0));

@@ -1,0 +1,76 @@
+//! Sealing the quiet partitions that this node leads, and letting its sealed replicas rest.
+//!
+//! The protocol is the catalog's ([`Phase`]), and all its state is there: a new leader that finds a
+//! partition closing just carries on. Stamps wait for each change of the catalog, so one task does
+//! this for the whole node, and makes one change a round. Reopening is in [lead](super::lead).
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::StreamExt;
+use trefoil_catalog::{Change, Partition, Phase, Transition};
+use trefoil_model::Result;
+
+use super::Replica;
+use super::host::Host;
+use crate::catalog::client::CatalogClient;
+
+const ROUND: Duration = Duration::from_millis(500);
+const FENCES_AT_ONCE: usize = 256;
+
+/// Seals each partition once its leader has seen no write for the time `after`.
+pub(crate) async fn keep_sealing(
+    host: Arc<Host>,
+    client: Arc<CatalogClient>,
+    after: Duration,
+) -> Result<()> {
+    loop {
+        tokio::time::sleep(ROUND).await;
+        let catalog = client.copy.get();
+        let mut due = Vec::new();
+        for replica in host.running() {
+            let key = replica.partition.lock().key();
+            let Some(partition) = catalog.partition(key) else { continue };
+            replica.rest_if_sealed(partition);
+            if partition.seal().is_none() {
+                due.push(replica.step_towards_seal(partition.clone(), after));
+            }
+        }
+        let steps = futures::stream::iter(due).buffer_unordered(FENCES_AT_ONCE);
+        let steps: Vec<_> = steps.filter_map(std::future::ready).collect().await;
+        if !steps.is_empty()
+            && let Err(error) = client.change(Change::Transitions(steps)).await
+        {
+            tracing::debug!("cannot seal quiet partitions yet: {error}");
+        }
+    }
+}
+
+impl Replica {
+    /// A replica that is short of the seal keeps ticking, so that it finds a leader to catch up from.
+    fn rest_if_sealed(&self, partition: &Partition) {
+        let applied = self.progress.borrow().applied;
+        let may_rest = partition.seal().is_some_and(|fence| fence.is_passed_by(applied));
+        if self.is_resting.swap(may_rest, Relaxed) != may_rest {
+            self.group.rest(may_rest);
+        }
+    }
+
+    async fn step_towards_seal(
+        self: Arc<Self>,
+        partition: Arc<Partition>,
+        after: Duration,
+    ) -> Option<Transition> {
+        if !self.group.status().borrow().leading {
+            // Writes go to the leader, so a new one does not know how long they have paused.
+            self.inbox.note_activity();
+            return None;
+        }
+        match partition.phase {
+            Phase::Open { .. } => (self.inbox.quiet_for() >= after).then(|| partition.to_closing()),
+            Phase::Closing => Some(partition.to_sealed(self.committed_fence().await.ok()?)),
+            Phase::Sealed(_) => None,
+        }
+    }
+}
