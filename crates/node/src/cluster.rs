@@ -12,14 +12,16 @@ use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
     ErrorKind, Fence, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId,
 };
-use trefoil_query::{Cluster, NodeReport, Snapshot};
+use trefoil_query::{Cluster, Cut, CutLease, NodeReport, Snapshot};
 use trefoil_store::View;
 
 use crate::catalog::client::CatalogClient;
+use crate::cuts::Cuts;
 use crate::fence::fence_all;
 use crate::net::leaders::Leaders;
 use crate::recover::recover;
 use crate::replica::host::Host;
+use crate::replica::lead::Firmness;
 use crate::replica::upkeep::Tidy;
 use crate::report::Report;
 use crate::threads::finish;
@@ -35,6 +37,7 @@ pub(crate) struct ClusterHandle {
     pub leaders: Arc<Leaders>,
     pub host: Arc<Host>,
     pub writer: Arc<Writer>,
+    pub cuts: Arc<Cuts>,
 }
 
 #[async_trait]
@@ -52,8 +55,19 @@ impl Cluster for ClusterHandle {
         Ok(Snapshot { stamp: stamp_to_read_at(pinned, fresh)?, catalog: self.catalog() })
     }
 
-    async fn fence(&self, partitions: &[Arc<Partition>]) -> Result<Vec<Fence>> {
-        fence_all(&self.leaders, partitions).await.into_iter().collect()
+    fn lease_cuts(&self) -> CutLease {
+        self.cuts.lease()
+    }
+
+    fn cut(&self) -> Option<Cut> {
+        Some(self.cuts.latest()?.cut.clone())
+    }
+
+    async fn fence(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Result<Vec<Fence>> {
+        let cut = self.cuts.latest();
+        let remembered = |partition: &Partition| cut.as_ref()?.fence_for(partition, stamp);
+        let fences = fence_all(&self.leaders, partitions, Firmness::Confirmed, remembered);
+        fences.await.into_iter().collect()
     }
 
     async fn view(&self, partition: PartitionId, fence: Option<Fence>) -> Result<View> {
@@ -96,8 +110,8 @@ impl Cluster for ClusterHandle {
         let partitions: Vec<_> =
             catalog.tables_at(stamp).flat_map(|entry| entry.partitions().cloned()).collect();
         let mut work: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
-        for (partition, fence) in partitions.iter().zip(fence_all(&self.leaders, &partitions).await)
-        {
+        let fences = fence_all(&self.leaders, &partitions, Firmness::Confirmed, |_| None).await;
+        for (partition, fence) in partitions.iter().zip(fences) {
             let Ok(fence) = fence else { continue };
             for node in partition.nodes() {
                 work.entry(node).or_default().push((partition.id, fence));

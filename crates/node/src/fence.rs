@@ -8,21 +8,29 @@ use trefoil_catalog::Partition;
 use trefoil_model::{Fence, NodeId, Result};
 
 use crate::net::leaders::{Electorate, Leaders};
-use crate::replica::lead::{PlaceFence, PlaceFences};
+use crate::replica::lead::{Firmness, PlaceFence, PlaceFences};
 
-/// A fence for each partition of a snapshot's catalog. Those that are sealed come with theirs.
+/// A fence for each partition of a snapshot's catalog. No leader is asked about one that is sealed,
+/// or whose fence is `remembered`.
 pub(crate) async fn fence_all(
     leaders: &Leaders,
     partitions: &[Arc<Partition>],
+    firmness: Firmness,
+    remembered: impl Fn(&Partition) -> Option<Fence>,
 ) -> Vec<Result<Fence>> {
-    let unsealed: Vec<_> = partitions.iter().map(|p| &**p).filter(|p| p.seal().is_none()).collect();
-    let mut placed = place(leaders, &unsealed).await.into_iter();
-    partitions.iter().filter_map(|p| p.seal().map(Ok).or_else(|| placed.next())).collect()
+    let known = |partition: &Partition| partition.seal().or_else(|| remembered(partition));
+    let unknown: Vec<_> = partitions.iter().map(|p| &**p).filter(|p| known(p).is_none()).collect();
+    let mut placed = place(leaders, &unknown, firmness).await.into_iter();
+    partitions.iter().filter_map(|p| known(p).map(Ok).or_else(|| placed.next())).collect()
 }
 
 /// Fences each partition, with one call to each node that is thought to lead some of them. Those
 /// that it turns out not to lead are then followed up one by one.
-async fn place(leaders: &Leaders, partitions: &[&Partition]) -> Vec<Result<Fence>> {
+async fn place(
+    leaders: &Leaders,
+    partitions: &[&Partition],
+    firmness: Firmness,
+) -> Vec<Result<Fence>> {
     let electorates: Vec<Electorate> = partitions.iter().map(|&p| Electorate::from(p)).collect();
     let mut by_leader: HashMap<NodeId, Vec<usize>> = HashMap::new();
     for (at, electorate) in electorates.iter().enumerate() {
@@ -32,12 +40,13 @@ async fn place(leaders: &Leaders, partitions: &[&Partition]) -> Vec<Result<Fence
     let finish = async |at: usize, placed: Option<Fence>| match placed {
         Some(fence) => (at, Ok(fence)),
         None => {
-            let fence = leaders.ask(&electorates[at], &PlaceFence(partitions[at].id)).await;
+            let fence =
+                leaders.ask(&electorates[at], &PlaceFence(partitions[at].id, firmness)).await;
             (at, fence.map_err(|unconfirmed| unconfirmed.error))
         }
     };
     let ask = async |(node, led): (NodeId, Vec<usize>)| {
-        let call = PlaceFences(led.iter().map(|&at| partitions[at].id).collect());
+        let call = PlaceFences(led.iter().map(|&at| partitions[at].id).collect(), firmness);
         let mut placed = leaders.peers.call(node, &call).await.unwrap_or_default();
         placed.resize(led.len(), None);
         join_all(led.into_iter().zip(placed).map(|(at, placed)| finish(at, placed))).await

@@ -10,6 +10,7 @@
 mod catalog;
 mod cluster;
 mod config;
+mod cuts;
 mod disk;
 mod fence;
 mod join;
@@ -41,6 +42,7 @@ use crate::catalog::steward::Steward;
 use crate::catalog::voter::Voter;
 use crate::cluster::ClusterHandle;
 pub use crate::config::Config;
+use crate::cuts::Cuts;
 use crate::disk::Disk;
 use crate::join::Identity;
 use crate::net::call::Handlers;
@@ -172,7 +174,9 @@ async fn assemble(
     vitals.spawn("the disk", renew::discard_former(disk.clone(), copy, me));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
-    let cluster = ClusterHandle { catalog: catalog.clone(), leaders, host, writer };
+    let cuts = Arc::new(Cuts::default());
+    vitals.spawn("taking cuts", cuts.clone().keep_cutting(catalog.clone(), leaders.clone()));
+    let cluster = ClusterHandle { catalog: catalog.clone(), leaders, host, writer, cuts };
     let options = EngineOptions {
         memory_bytes: config.query_memory_bytes.unwrap_or(DEFAULT_QUERY_MEMORY_BYTES),
         threads: cores,

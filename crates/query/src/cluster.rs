@@ -1,6 +1,7 @@
 //! What SQL needs from the node that it runs on.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,18 @@ pub struct Snapshot {
     /// A catalog that has every table and partition which those writes went to.
     pub catalog: Arc<Catalog>,
 }
+
+/// A snapshot of known age.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    /// The snapshot.
+    pub snapshot: Snapshot,
+    /// A moment before its stamp was asked for. It has every write that was acknowledged by then.
+    pub asked: Instant,
+}
+
+/// Has the node keep its [`Cluster::cut`] recent, until this is dropped.
+pub type CutLease = Arc<()>;
 
 /// One node, as it sees itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,8 +67,14 @@ pub trait Cluster: Send + Sync + 'static {
     /// A pinned stamp is refused if it has not been issued yet, or is below the horizon.
     async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot>;
 
-    /// A fence for each of these partitions of a snapshot's catalog, good for that snapshot.
-    async fn fence(&self, partitions: &[Arc<Partition>]) -> Result<Vec<Fence>>;
+    /// Says that a connection allows stale reads.
+    fn lease_cuts(&self) -> CutLease;
+
+    /// The latest snapshot that can be fenced and read without any leader, if there is one.
+    fn cut(&self) -> Option<Cut>;
+
+    /// A fence for each of these partitions, which come from the catalog of the snapshot at `stamp`.
+    async fn fence(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Result<Vec<Fence>>;
 
     /// This node's replica of a partition: once it has passed `fence`, or as it is now.
     /// Fails with `Unavailable` if it is missing, or does not get there soon.

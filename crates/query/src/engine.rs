@@ -25,7 +25,7 @@ use crate::plan::statement;
 use crate::plan::states::{States, ZoneStates};
 use crate::stages::Stages;
 use crate::system::{Queries, System};
-use crate::{Cluster, Settings, Snapshot};
+use crate::{Cluster, Settings, Snapshot, recency};
 
 /// How long the `system` tables wait for a current catalog, before making do with this node's.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
@@ -152,10 +152,10 @@ impl Engine {
         let snapshot = match needs {
             Needs::Nothing => None,
             Needs::Catalog => {
-                let snapshot = self.cluster.snapshot(settings.snapshot);
+                let snapshot = recency::current_snapshot(&*self.cluster, settings);
                 tokio::time::timeout(CATALOG_PATIENCE, snapshot).await.ok().and_then(Result::ok)
             }
-            Needs::Snapshot => Some(self.cluster.snapshot(settings.snapshot).await?),
+            Needs::Snapshot => Some(recency::snapshot(&*self.cluster, settings).await?),
         };
         let plan = match &snapshot {
             Some(snapshot) => Planner::new(states, &self.system, Some(snapshot)).plan(query, types),

@@ -13,13 +13,15 @@ mod failure;
 mod leaf;
 mod memory;
 mod plan;
+mod recency;
 pub mod session;
 mod settings;
 mod stages;
 mod system;
 
-pub use cluster::{Cluster, NodeReport, Snapshot};
+pub use cluster::{Cluster, Cut, CutLease, NodeReport, Snapshot};
 pub use engine::{Answer, Engine, EngineOptions, PreparedQuery};
 pub use plan::statement::STACK_BYTES;
+pub use recency::Recency;
 pub use session::Session;
 pub use settings::{Distribute, Settings};

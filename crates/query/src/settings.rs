@@ -5,6 +5,8 @@ use std::time::Duration;
 use trefoil_model::Stamp;
 use trefoil_router::Policy;
 
+use crate::Recency;
+
 /// The settings that a query runs under.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -12,6 +14,8 @@ pub struct Settings {
     pub snapshot: Option<Stamp>,
     /// `trefoil.max_staleness`: how old a snapshot may be. A fresh one always satisfies it.
     pub max_staleness: Duration,
+    /// What the connection has read and written, which a stale snapshot must not lack.
+    pub recency: Recency,
     /// `trefoil.layout`: use only this layout, or fail.
     pub layout: Option<String>,
     /// `trefoil.routing`.
@@ -41,6 +45,7 @@ impl Default for Settings {
         Self {
             snapshot: None,
             max_staleness: Duration::ZERO,
+            recency: Recency::default(),
             layout: None,
             routing: Policy::default(),
             shortcuts: true,

@@ -53,9 +53,18 @@ impl Call for Save {
     const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
+/// When the reply with a fence comes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Firmness {
+    /// As soon as a majority has confirmed the lead.
+    Confirmed,
+    /// Once all that lies behind the fence is committed too.
+    Committed,
+}
+
 /// Fences one partition.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PlaceFence(pub PartitionId);
+pub(crate) struct PlaceFence(pub PartitionId, pub Firmness);
 
 impl Call for PlaceFence {
     type Reply = Result<Fence, Rebuff>;
@@ -64,7 +73,7 @@ impl Call for PlaceFence {
 
 /// Fences those of several partitions that the node leads.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PlaceFences(pub Vec<PartitionId>);
+pub(crate) struct PlaceFences(pub Vec<PartitionId>, pub Firmness);
 
 impl Call for PlaceFences {
     type Reply = Vec<Option<Fence>>;
@@ -81,14 +90,20 @@ impl Call for Mark {
 }
 
 pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    async fn fence(host: Arc<Host>, PlaceFence(partition): PlaceFence) -> Result<Fence, Rebuff> {
+    async fn fence(
+        host: Arc<Host>,
+        PlaceFence(partition, firmness): PlaceFence,
+    ) -> Result<Fence, Rebuff> {
         let replica = host.member_of(partition)?;
-        replica.request(Request::Fence).await
+        match firmness {
+            Firmness::Confirmed => replica.request(Request::Fence).await,
+            Firmness::Committed => replica.committed_fence().await,
+        }
     }
 
     handlers.serve(host, fence);
-    handlers.serve(host, |host, PlaceFences(partitions)| {
-        let fence = |partition| fence(host.clone(), PlaceFence(partition)).map(Result::ok);
+    handlers.serve(host, |host, PlaceFences(partitions, firmness)| {
+        let fence = |id| fence(host.clone(), PlaceFence(id, firmness)).map(Result::ok);
         join_all(partitions.into_iter().map(fence))
     });
     handlers.serve(host, |host, save: Save| async move {

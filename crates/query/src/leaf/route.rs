@@ -107,9 +107,10 @@ impl Dispatcher {
             settings.layout.as_deref().map(|name| layout_named(table, name)).transpose()?;
         let hopeless = filter.time.is_empty() || filter.tags.values().any(|set| set.0.is_empty());
         let partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
-        let (fences, estimates) = tokio::try_join!(self.cluster.fence(&partitions), async {
-            Ok(self.estimates(&partitions, filter, stamp, thorough).await)
-        })?;
+        let (fences, estimates) =
+            tokio::try_join!(self.cluster.fence(&partitions, stamp), async {
+                Ok(self.estimates(&partitions, filter, stamp, thorough).await)
+            })?;
         assert_eq!(fences.len(), partitions.len(), "a partition without a fence would go unread");
 
         self.weather.note_load(self.cluster.node(), self.scanner.load());

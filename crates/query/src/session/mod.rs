@@ -26,7 +26,7 @@ use variables::Variables;
 pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Reservation};
 use write::{Load, Progress, insert};
 
-use crate::{Answer, Engine};
+use crate::{Answer, CutLease, Engine};
 
 /// One client's connection.
 pub struct Session {
@@ -37,6 +37,8 @@ pub struct Session {
     initial: Variables,
     transaction: Option<Transaction>,
     progress: Arc<Mutex<Progress>>,
+    /// Held while the connection allows stale reads.
+    cuts: Option<CutLease>,
 }
 
 /// What lies between `BEGIN` and its end. It groups nothing: each write is saved as it is made.
@@ -87,14 +89,17 @@ pub enum Outcome {
 impl Session {
     /// A new connection. All those of one node share the memory for `loads`.
     pub fn new(engine: Arc<Engine>, loads: Budget) -> Self {
-        let (variables, initial, progress) = Default::default();
-        Self { engine, loads, variables, initial, transaction: None, progress }
+        let (variables, progress): (Variables, _) = Default::default();
+        // A clone, so that `RESET ALL` keeps the connection's recency.
+        let initial = variables.clone();
+        Self { engine, loads, variables, initial, transaction: None, progress, cuts: None }
     }
 
     /// Applies a setting that came with the connection. `RESET` keeps it.
     pub async fn configure(&mut self, name: &str, value: &str) -> Result<()> {
         self.set(name, value, false).await?;
         self.initial = self.variables.clone();
+        self.mind_staleness();
         Ok(())
     }
 
@@ -180,7 +185,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
         let (engine, settings) = (&self.engine, &self.variables.settings);
-        Ok(match &*statement.0 {
+        let outcome = match &*statement.0 {
             Command::Query(query) => {
                 Outcome::Rows(engine.run(query, coerce(parameters, types)?, settings).await?)
             }
@@ -254,7 +259,18 @@ impl Session {
             }
             Command::Deallocate(None) => Outcome::Deallocate(None, "DEALLOCATE ALL"),
             Command::Deallocate(name) => Outcome::Deallocate(name.clone(), "DEALLOCATE"),
-        })
+        };
+        self.mind_staleness();
+        Ok(outcome)
+    }
+
+    /// Cuts are leased as soon as stale reads are allowed, so that there is one before an election.
+    fn mind_staleness(&mut self) {
+        if self.variables.settings.max_staleness.is_zero() {
+            self.cuts = None;
+        } else {
+            self.cuts.get_or_insert_with(|| self.engine.cluster().lease_cuts());
+        }
     }
 
     /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
@@ -266,8 +282,8 @@ impl Session {
     async fn load(&self, table: &str) -> Result<Load> {
         self.check_writable()?;
         let cluster = self.engine.cluster().clone();
-        Load::begin(cluster, table, self.zone(), self.loads.reservation(), self.progress.clone())
-            .await
+        let (memory, recency) = (self.loads.reservation(), self.variables.settings.recency.clone());
+        Load::begin(cluster, table, self.zone(), memory, self.progress.clone(), recency).await
     }
 
     /// Changes the catalog. An error of the `harmless` kind means that there was nothing to do.
@@ -279,6 +295,7 @@ impl Session {
         self.check_writable()?;
         self.progress.lock().defining = true;
         let outcome = change.await;
+        self.variables.settings.recency.note_write();
         let kind = outcome.as_ref().err().map(|error| error.kind);
         let mut progress = self.progress.lock();
         progress.defining = false;

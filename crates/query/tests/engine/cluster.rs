@@ -21,7 +21,9 @@ use trefoil_model::{
     ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Stamp, Table, TableDefinition,
     TableId, Term, WriteId,
 };
-use trefoil_query::{Cluster, Engine, EngineOptions, NodeReport, Settings, Snapshot};
+use trefoil_query::{
+    Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Settings, Snapshot,
+};
 use trefoil_store::{Options, Replica, View, Write};
 
 use crate::link::Link;
@@ -95,7 +97,15 @@ impl Cluster for Node {
         })
     }
 
-    async fn fence(&self, partitions: &[Arc<Partition>]) -> Result<Vec<Fence>> {
+    fn lease_cuts(&self) -> CutLease {
+        CutLease::default()
+    }
+
+    fn cut(&self) -> Option<Cut> {
+        None
+    }
+
+    async fn fence(&self, partitions: &[Arc<Partition>], _: Stamp) -> Result<Vec<Fence>> {
         Ok(vec![Fence { index: LogIndex(0), term: Term(1) }; partitions.len()])
     }
 

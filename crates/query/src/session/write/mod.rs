@@ -30,7 +30,7 @@ pub use ingest::Ingest;
 pub use memory::{Budget, Reservation};
 
 use super::sql::Target;
-use crate::{Cluster, Snapshot};
+use crate::{Cluster, Recency, Snapshot};
 
 /// Input beyond this many bytes is saved in batches of this size.
 pub const BATCH_BYTES: usize = 64 << 20;
@@ -110,6 +110,7 @@ pub(super) struct Load {
     memory: Reservation,
     saved: usize,
     progress: Arc<Mutex<Progress>>,
+    recency: Recency,
 }
 
 impl Load {
@@ -119,6 +120,7 @@ impl Load {
         zone: Tz,
         memory: Reservation,
         progress: Arc<Mutex<Progress>>,
+        recency: Recency,
     ) -> Result<Self> {
         let snapshot = cluster.snapshot(None).await?;
         let (id, table) = find_table(&snapshot, name)?;
@@ -135,6 +137,7 @@ impl Load {
             memory,
             saved,
             progress,
+            recency,
         })
     }
 
@@ -173,6 +176,7 @@ impl Load {
         let count = rows.len();
         self.record(count);
         let written = self.cluster.write(&self.snapshot, self.id, rows).await;
+        self.recency.note_write();
         match &written {
             Ok(()) => self.saved += count,
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => return written,

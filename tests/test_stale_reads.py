@@ -1,0 +1,77 @@
+"""`trefoil.max_staleness`: true earlier snapshots, which need no leader."""
+
+import psycopg
+import pytest
+
+from harness import eventually, readings, wait_until
+from harness.readings import grid, row
+
+QUERY = "SELECT trefoil_snapshot() AS stamp, count(*) AS rows, now() FROM readings"
+
+
+@pytest.fixture
+def filled(cluster):
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(5))
+    cluster.settle()
+    return cluster
+
+
+def stale_connection(node, bound):
+    connection = node.connect()
+    connection.execute(f"SET trefoil.max_staleness = '{bound}'")
+    return connection
+
+
+def read(connection):
+    return connection.execute(QUERY).fetchone()
+
+
+def until_on_a_cut(connection):
+    """Within its bound, a connection moves on from its first snapshot only to the node's cuts."""
+    first = read(connection).stamp
+    wait_until(lambda: read(connection).stamp > first, "the node has taken a cut")
+
+
+def test_stale_reads_go_on_while_no_leader_can_be_elected(filled):
+    reader, *others = filled.nodes
+    with stale_connection(reader, "5min") as connection:
+        until_on_a_cut(connection)
+        readings.copy(others[0], grid(range(5, 10)))
+        wait_until(lambda: read(connection).rows == len(grid(10)), "a cut has the new rows")
+        filled.settle()
+        filled.kill(others)
+
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            reader.sql(QUERY)
+        answer = read(connection)
+        assert answer.rows == len(grid(10))
+        assert round(answer.now.timestamp() * 1e6) == answer.stamp
+        assert readings.read(reader, max_staleness="5min") == sorted(grid(10))
+
+        # That cut is as old as the refusal above took, and nothing newer can be had.
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            reader.sql(QUERY, max_staleness="1ms")
+
+    for node in others:
+        node.start()
+    assert eventually(lambda: others[0].sql(QUERY, snapshot=answer.stamp)) == [answer]
+
+
+def test_a_stale_read_never_goes_back_behind_its_connections_writes_or_reads(filled):
+    with stale_connection(filled.node(2), "5min") as connection:
+        until_on_a_cut(connection)
+        rows = len(grid(5))
+        for second in range(100, 120):
+            connection.execute(*readings.insert_statement([row(second)]))
+            assert read(connection).rows == (rows := rows + 1)
+
+            readings.insert(filled.node(3), [row(second, turbine=1)])
+            connection.execute("RESET ALL")
+            fresh = read(connection)
+            assert fresh.rows == (rows := rows + 1)
+            connection.execute("SET trefoil.max_staleness = '5min'")
+            assert read(connection).stamp >= fresh.stamp
+
+        connection.execute(readings.create("another"))
+        assert connection.execute("SELECT count(*) FROM another").fetchone()[0] == 0
