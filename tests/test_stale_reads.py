@@ -6,7 +6,7 @@ import pytest
 from harness import eventually, readings, wait_until
 from harness.readings import grid, row
 
-QUERY = "SELECT trefoil_snapshot() AS stamp, count(*) AS rows, now() FROM readings"
+QUERY = "SELECT trefoil_snapshot() AS stamp, count(*) AS rows, now() AS now FROM readings"
 
 
 @pytest.fixture
