@@ -33,6 +33,9 @@ Even groups need one report more than their own majorities call for (4 of 4), si
 the three voters before. And a leader takes no proposal while a change of voters is under way, one round trip, so that
 whoever holds an entry knows which voters committed it.
 
+A voter whose disk is known to be gone is not waited for: it is the one bad disk, so a majority is enough. That passes
+2,000 seeds of its own, and gives up on an old disk elsewhere in the group at the same time.
+
 In 100 simulated power cuts, every group had a leader within 2 s of the last node's start.
 
 ## What the simulation found
@@ -85,7 +88,7 @@ rules has a small test of its own.
   both disks are almost surely honest. Its status names the node. The same holds for a group that is down to two voters.
 - A voter whose disk goes back to before it joined knows that it has forgotten, and does not report. If another voter
   reboots at the same time, the group needs the operator.
-- Two old disks in one group, with no leader left that remembers.
+- Two old or emptied disks in one group, with no leader left that remembers.
 - A disk that goes back to when its member was the only voter, together with a reboot. It has nobody to ask. For the
   catalog that is the founder's disk from before a second node joined.
 - A whole machine resumed from a snapshot, memory included: the mark goes back with the disk.

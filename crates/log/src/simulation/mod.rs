@@ -95,6 +95,11 @@ fn the_promises_hold_through_every_upheaval() {
 }
 
 #[test]
+fn the_promises_hold_when_surveys_do_not_wait_for_emptied_disks() {
+    endure_all(|seed| Weather { tells_of_losses: true, ..Weather::upheavals(seed) });
+}
+
+#[test]
 fn the_checker_catches_an_old_disk_that_votes() {
     let caught = |seed| {
         let weather =

@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::sync::oneshot;
 use trefoil_model::{MemberId, PartitionId};
 
-use super::node::{NODES, Node, Replica, founders, node_of};
+use super::node::{NODES, Node, Replica, founders, member, node_of};
 use super::world::{Local, World};
 use super::{FIVE, GROUPS, SECOND};
 use crate::driver::Input;
@@ -162,7 +162,21 @@ impl World {
         self.checker.tally.wipes += 1;
     }
 
+    fn tell_of_losses(&mut self) {
+        let earlier = |node: &Node| {
+            let (first, me) = (member(node_of(node.me)), node.me);
+            (first.incarnation..me.incarnation)
+                .map(move |incarnation| MemberId { incarnation, ..me })
+        };
+        for lost in Vec::from_iter(self.nodes.iter().flat_map(earlier)) {
+            (0..NODES).for_each(|node| self.input(node, Input::Emptied(lost)));
+        }
+    }
+
     pub fn tend_groups(&mut self) {
+        if self.weather.tells_of_losses {
+            self.tell_of_losses();
+        }
         for group in GROUPS {
             let is_quiet = self.steward().quiet.contains(&group);
             for node in Vec::from_iter((0..NODES).filter(|&node| self.is_running(node))) {

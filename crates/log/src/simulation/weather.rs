@@ -38,6 +38,8 @@ pub struct Weather {
     /// Whether someone steers the groups, and how often they are disturbed if so.
     pub has_steward: bool,
     pub upheaval_gap: Option<Duration>,
+    /// Whether the nodes are told of disks that have been emptied.
+    pub tells_of_losses: bool,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -57,6 +59,7 @@ impl Weather {
             untimely_crash: 0.0,
             has_steward: false,
             upheaval_gap: None,
+            tells_of_losses: false,
             sabotage: None,
         }
     }
@@ -86,6 +89,7 @@ impl Weather {
             untimely_crash: any(rng, [0.0, 0.002, 0.02]),
             has_steward: false,
             upheaval_gap: None,
+            tells_of_losses: false,
             sabotage: None,
         }
     }

@@ -146,6 +146,7 @@ impl World {
         self.weather = Weather {
             options: self.weather.options.clone(),
             sabotage: self.weather.sabotage,
+            tells_of_losses: self.weather.tells_of_losses,
             ..Weather::fair()
         };
         self.steward.iter_mut().for_each(|steward| steward.quiet.clear());
