@@ -27,6 +27,7 @@ impl Member {
             let leading = self.lead.as_ref().is_some_and(|lead| lead.is_established(raft));
             members_changed
                 | set(&mut status.doubt, doubt)
+                | set(&mut status.is_full, self.condition(context).is_full)
                 | set(&mut status.term, Term(raft.term))
                 | set(&mut status.leader, leader)
                 | set(&mut status.leading, leading)

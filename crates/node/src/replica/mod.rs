@@ -101,8 +101,18 @@ impl Replica {
     /// The replica once it has passed `fence`, or as it is now.
     pub async fn view(&self, fence: Option<Fence>, patience: Duration) -> Result<View> {
         let passed = |applied| fence.is_none_or(|fence| fence.is_passed_by(applied));
-        self.wait_until(passed, patience).await?;
-        Ok(self.store.view())
+        // A query should turn to another replica at once, and not wait for somebody to make room.
+        let no_room = || self.unavailable("is behind, and its disk is full");
+        if self.is_out_of_room() && !passed(self.store.applied()) {
+            return Err(no_room());
+        }
+        let mut status = self.group.status();
+        let stuck = async { status.wait_for(|now| now.is_full && !passed(now.last)).await.is_ok() };
+        tokio::select! {
+            biased;
+            outcome = self.wait_until(passed, patience) => outcome.map(|()| self.store.view()),
+            true = stuck => Err(no_room()),
+        }
     }
 
     /// Whether the catalog has accepted this member's copy. One that is being built serves no query.

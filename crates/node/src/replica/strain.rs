@@ -29,7 +29,6 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// How far behind a store is. The greater is the worse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Strain {
-    /// Its buffer is full, and there is no room to flush it.
     is_out_of_room: bool,
     merge_backlog: u64,
 }
@@ -75,10 +74,15 @@ impl Replica {
         }
     }
 
+    /// Whether applying has stopped, because the buffer is full and cannot be flushed.
+    pub(super) fn is_out_of_room(&self) -> bool {
+        self.lacks_room.load(Ordering::Relaxed) && self.store.is_full()
+    }
+
     fn strain(&self) -> Option<Strain> {
         let is_in_service = self.progress.borrow().setback.is_none();
         is_in_service.then(|| Strain {
-            is_out_of_room: self.lacks_room.load(Ordering::Relaxed) && self.store.is_full(),
+            is_out_of_room: self.is_out_of_room(),
             merge_backlog: self.store.merge_backlog(),
         })
     }
