@@ -87,3 +87,12 @@ the cautious choice, but a bug that made all three fail one check would then out
 stop such damage from being served in any case, so a restarted replica is only audited again. One that
 was outvoted stays out, since nothing else would stop it from answering. For the same reason an error such
 as too many open files is retried, and condemns nothing: it can strike every node at once.
+
+## A full disk held up readers too
+
+The fault test's `fill-disk` kept every promise, but fresh reads stalled for over 3 s in eight of its ten
+faults. A full follower takes no entries, and a query that was sent there waited out its patience for a
+fence that could not be passed. Such a replica now says so at once. With the same seed, on a debug build
+and a busy machine, the longest stall of reads went from 4.0 s to 1.8 s.
+
+    cargo xtask faults --faults fill-disk

@@ -8,12 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use trefoil_catalog::Partition;
-use trefoil_model::{LogIndex, NodeId, ReplicaState, Result};
+use trefoil_model::{LogIndex, NodeId, PartitionId, ReplicaState, Result};
 use trefoil_store::Scrub;
 
-use super::Replica;
 use super::host::Host;
 use super::lead::Mark;
 use super::roster::Inspect;
@@ -35,50 +34,50 @@ pub(crate) async fn keep_scrubbing(
 ) -> Result<()> {
     let interval = interval.max(SHORTEST_INTERVAL);
     sleep(FIRST_COMPARISON_AFTER.min(interval)).await;
-    for replica in host.running() {
-        replica.compare_with_peers(&leaders).await;
+    for id in running(&host) {
+        compare_with_peers(&host, &leaders, id).await;
     }
     sleep(interval / FIRST_PASS_SOONER).await;
     loop {
         let next_pass = sleep(interval);
-        // In an order that differs from one process to the next.
-        let ids: Vec<_> = host.running().iter().map(|replica| replica.id).collect();
-        for id in ids {
-            if let Ok(replica) = host.member_of(id) {
-                replica.compare_with_peers(&leaders).await;
-                replica.scrub(&host).await;
-            }
+        for id in running(&host) {
+            compare_with_peers(&host, &leaders, id).await;
+            scrub(&host, id).await;
         }
         next_pass.await;
     }
 }
 
-impl Replica {
-    async fn scrub(self: &Arc<Self>, host: &Host) {
-        let mut scrub = Scrub::default();
-        while host.member_of(self.id).is_ok_and(|running| Arc::ptr_eq(&running, self))
-            && let Ok(view) = self.view(None, Duration::ZERO).await
-        {
-            let step = move || {
-                let started = Instant::now();
-                // The store's alarm passes on any damage.
-                let has_more = scrub.step(&view).unwrap_or(false);
-                (has_more.then_some(scrub), Instant::now() + started.elapsed() * REST)
-            };
-            let (rest_of_it, rested) = host.workshop.audits.run(step).await;
-            sleep_until(rested).await;
-            match rest_of_it {
-                Some(rest_of_it) => scrub = rest_of_it,
-                None => return self.discard_abandoned_copies().await,
-            }
-        }
-    }
+/// In an order that differs from one process to the next. Only ids are held while the scrub waits,
+/// since a replica cannot be removed until everyone has let go of it.
+fn running(host: &Host) -> Vec<PartitionId> {
+    host.running().iter().map(|replica| replica.id).collect()
+}
 
-    async fn compare_with_peers(&self, leaders: &Leaders) {
-        let partition = self.partition.lock().clone();
-        if let Some((index, digests)) = kept_digests(leaders, &partition).await {
-            outvote(&leaders.peers, partition.id, index, &digests, false).await;
-        }
+async fn scrub(host: &Host, id: PartitionId) -> Option<()> {
+    let mut next = Some(Scrub::default());
+    while let Some(mut scrub) = next {
+        let view = host.member_of(id).ok()?.view(None, Duration::ZERO).await.ok()?;
+        let step = move || {
+            let started = Instant::now();
+            // The store's alarm passes on any damage.
+            let has_more = scrub.step(&view).unwrap_or(false);
+            (has_more.then_some(scrub), started.elapsed())
+        };
+        let (unfinished, took) = host.workshop.audits.run(step).await;
+        sleep(took * REST).await;
+        next = unfinished;
+    }
+    host.member_of(id).ok()?.discard_abandoned_copies().await;
+    Some(())
+}
+
+async fn compare_with_peers(host: &Host, leaders: &Leaders, id: PartitionId) {
+    let Ok(partition) = host.member_of(id).map(|replica| replica.partition.lock().clone()) else {
+        return;
+    };
+    if let Some((index, digests)) = kept_digests(leaders, &partition).await {
+        outvote(&leaders.peers, id, index, &digests, false).await;
     }
 }
 
