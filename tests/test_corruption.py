@@ -7,6 +7,7 @@ import pytest
 
 from harness import Load, eventually, readings, wait_until
 from harness.readings import ORDERS, grid
+from test_sealing import sealed_cluster
 from test_verify import ROWS, faults, forge, load, segment_of
 
 
@@ -73,6 +74,20 @@ def test_a_replica_that_cannot_be_opened_is_repaired_and_a_restart_does_not_hide
         assert_repaired(cluster, replica)
         kinds = sorted(file.suffix or file.name for file in cluster.folder_of(replica).iterdir())
         assert kinds == [".segment", ".series", "manifest"], "the damaged files have gone"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_sealed_and_sleeping_replica_is_repaired_too(up, restarts):
+    cluster = sealed_cluster(up, shards=1, scrub_interval="200ms")
+    [replica] = [r for r in cluster.replicas() if r.leader]
+    victim = cluster.node(replica.node)
+    if restarts:
+        victim.kill()
+    remove(cluster.folder_of(replica) / "manifest")
+    if restarts:
+        victim.start()
+    until_copied(cluster, replica)
+    assert_repaired(cluster, replica, rows=grid(5))
 
 
 def test_a_scan_that_meets_damage_has_it_repaired(cluster):
