@@ -1,5 +1,5 @@
 //! The replicas on this node: started when the catalog places them here, and removed once it has
-//! moved them elsewhere or forgotten their table.
+//! moved them elsewhere or forgotten their window.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -293,6 +293,7 @@ impl Host {
             group: self.log.start(spec).await?,
             progress: watch::Sender::new(Progress { applied, setback: None }),
             inbox,
+            is_resting: Default::default(),
             flushes: watch::Sender::default(),
             marked: Default::default(),
             lacks_room: Default::default(),
