@@ -34,6 +34,7 @@ mod rowset;
 mod scan;
 mod segment;
 mod series;
+mod spare;
 mod version;
 mod wire;
 mod writers;
