@@ -16,8 +16,6 @@ pub(crate) struct Threads {
     pub queries: Handle,
     /// Merges and audits, at a lower priority than everything else.
     pub background: Handle,
-    /// Flushes. Each thread keeps their scratch, so they must not wander over many.
-    pub flushing: Handle,
     runtimes: Vec<Runtime>,
 }
 
@@ -30,17 +28,12 @@ impl Threads {
         };
         let control = runtime("control", (cores / 4).clamp(2, 4)).build()?;
         let queries = runtime("query", cores).thread_stack_size(STACK_BYTES).build()?;
-        let background = runtime("background", 1)
-            .on_thread_start(step_aside)
-            .max_blocking_threads((cores / 4).clamp(1, 4))
-            .build()?;
-        let flushing = runtime("flush", 1).max_blocking_threads((cores / 4).clamp(1, 4)).build()?;
+        let background = runtime("background", 1).on_thread_start(step_aside).build()?;
         Ok(Self {
             control: control.handle().clone(),
             queries: queries.handle().clone(),
             background: background.handle().clone(),
-            flushing: flushing.handle().clone(),
-            runtimes: vec![control, queries, background, flushing],
+            runtimes: vec![control, queries, background],
         })
     }
 }

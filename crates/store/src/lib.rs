@@ -34,7 +34,6 @@ mod rowset;
 mod scan;
 mod segment;
 mod series;
-mod spare;
 mod version;
 mod wire;
 mod writers;

@@ -4,7 +4,6 @@
 //! time, and sort each part into the replica's layout. The input's order does not matter, which is
 //! why a peer's files need no code of their own.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,17 +18,10 @@ use crate::marks::Marked;
 use crate::policy::{Cuts, slice_micros};
 use crate::rowset::RowSet;
 use crate::segment::{Draft, Segment};
-use crate::spare;
 use crate::version::Version;
 
 /// The rows whose times are looked at to choose cuts.
 const SAMPLE: usize = 4096;
-
-thread_local! {
-    static IDS: RefCell<Vec<Vec<u32>>> = RefCell::default();
-    static TIMES: RefCell<Vec<Vec<i64>>> = RefCell::default();
-    static CELLS: RefCell<Vec<Vec<u64>>> = RefCell::default();
-}
 
 /// Makes segments for one replica.
 pub struct Rewriter<'a> {
@@ -77,9 +69,8 @@ impl Rewriter<'_> {
 
     fn room_for(&self, count: usize) -> RowSet {
         let mut rows = RowSet::new(&self.version.table);
-        (rows.series, rows.life) = (spare::take(&IDS, count), spare::take(&IDS, count));
-        rows.times = spare::take(&TIMES, count);
-        rows.values.iter_mut().for_each(|cells| cells.bits = spare::take(&CELLS, count));
+        rows.reserve(count);
+        rows.life.reserve(count);
         rows
     }
 
@@ -130,10 +121,6 @@ impl Rewriter<'_> {
             let message = format!("{place}: new segments do not hold the rows that went into them");
             return Err(ErrorKind::Corrupt.error(message));
         }
-        spare::keep(&IDS, rows.series);
-        spare::keep(&IDS, rows.life);
-        spare::keep(&TIMES, rows.times);
-        rows.values.into_iter().for_each(|cells| spare::keep(&CELLS, cells.bits));
         Ok(segments)
     }
 }

@@ -47,7 +47,7 @@ impl Workshop {
             disk,
             sizes: trefoil_store::Options::default(),
             // Writes wait for flushes, so these keep the normal priority.
-            flushes: Pool::new(&threads.flushing, slots),
+            flushes: Pool::new(&threads.control, slots),
             merges: Pool::new(&threads.background, slots),
             copies: Semaphore::new(2),
             audits: Pool::new(&threads.background, slots),

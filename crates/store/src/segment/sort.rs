@@ -70,8 +70,8 @@ impl Ranks {
         ranks
     }
 
-    /// Puts the same rows that the ranks were made for into `runs`, in order.
-    pub fn sort(&self, rows: &RowSet, members: &[Range<usize>], runs: &mut Vec<Run>) {
+    /// The same rows that the ranks were made for, in order.
+    pub fn sort(&self, rows: &RowSet, members: &[Range<usize>]) -> Vec<Run> {
         // There can be a run for each row, so they are counted first and dealt into one exact list.
         let mut places = vec![0; self.groups.last().map_or(0, |&last| last as usize + 1)];
         self.for_each_run(rows, members, |group, _| places[group] += 1);
@@ -80,10 +80,7 @@ impl Ranks {
             (*place, count) = (count, count + *place);
         }
 
-        if runs.capacity() < count {
-            *runs = Vec::with_capacity(count);
-        }
-        runs.resize(count, Run::default());
+        let mut runs = vec![Run::default(); count];
         self.for_each_run(rows, members, |group, run| {
             runs[places[group]] = run;
             places[group] += 1;
@@ -93,6 +90,7 @@ impl Ranks {
             runs[start..end].sort_by_key(|run| i128::from(run.time) << 32 | i128::from(run.rank));
             start = end;
         }
+        runs
     }
 
     /// Gives `visit` each run, in the order of the input, after its group.

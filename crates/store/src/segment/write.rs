@@ -1,6 +1,5 @@
 //! Writing rows as a segment.
 
-use std::cell::RefCell;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::iter::Peekable;
@@ -19,12 +18,7 @@ use crate::cells::Cells;
 use crate::directory::{Directory, Kind, MAGIC, failed};
 use crate::rowset::{Life, RowSet, range_of};
 use crate::series::Dictionary;
-use crate::spare;
 use crate::wire::{put_section, put_signed};
-
-thread_local! {
-    static RUNS: RefCell<Vec<Vec<Run>>> = RefCell::default();
-}
 
 /// Rows that are to become a segment.
 pub struct Draft<'a> {
@@ -55,9 +49,7 @@ impl Draft<'_> {
             self.rows.values.iter().map(|cells| self.frames(cells, &ranks)).collect();
         let (stamps, stamp_of_life) = self.stamps();
         let mut index = self.summary(&ranks, &stamps);
-        let mut sorted = spare::take(&RUNS, 0);
-        ranks.sort(self.rows, &self.members, &mut sorted);
-        let mut runs = sorted.iter().copied().peekable();
+        let mut runs = ranks.sort(self.rows, &self.members).into_iter().peekable();
 
         let file = directory.claim(Kind::Segment);
         let mut out = Output::create(&file.path)?;
@@ -79,7 +71,7 @@ impl Draft<'_> {
                 ),
             });
         }
-        spare::keep(&RUNS, sorted);
+        drop(runs);
         for (at, series) in ranks.series.chunks(PAGE_RANKS).enumerate() {
             let columns = frames.iter().map(|frames| &frames[at * PAGE_RANKS..][..series.len()]);
             index.pages.push(out.put(|bytes| page::encode(series, columns, bytes))?);
