@@ -49,10 +49,14 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
             |status: &trefoil_log::Status| (status.voters.clone(), status.learners.clone());
         let mut status = group.status();
         let before = members(&status.borrow());
-        group.steer(leading_term(group)?, roster);
+        let term = leading_term(group)?;
+        group.steer(term, roster);
         let stepped = status.wait_for(|now| members(now) != before);
         let _ = tokio::time::timeout(STEP_PATIENCE, stepped).await;
-        Ok(members(&status.borrow()))
+        let after = members(&status.borrow());
+        // Replicas are deleted on the strength of this, and a deposed leader's may be out of date.
+        group.fence(term).await.map_err(|failure| Rebuff::of(failure, group))?;
+        Ok(after)
     });
 }
 
