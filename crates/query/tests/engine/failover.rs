@@ -102,6 +102,7 @@ async fn a_lost_stage_is_run_again_at_the_same_snapshot() {
     cluster.world.afflict(Fault::Hang, on_node(2));
     let (found, ()) = tokio::join!(cluster.try_rows(sql, &staged), async {
         until("the stage has begun", || cluster.world.hanging.load(SeqCst) > 0).await;
+        cluster.link(2).freeze();
         cluster.write_readings(-20..-19).await;
         cluster.link(2).cut();
     });
@@ -116,6 +117,7 @@ async fn a_frozen_stage_is_given_up_once_its_node_is_suspect() {
     cluster.world.afflict(Fault::Hang, on_node(2));
     let (found, ()) = tokio::join!(cluster.try_rows(TOTALS, &staged), async {
         until("the stage has begun", || cluster.world.hanging.load(SeqCst) > 0).await;
+        cluster.link(2).freeze();
         cluster.world.suspects.lock().insert(NodeId(2));
     });
     assert_eq!(found, Ok(expected));
@@ -127,7 +129,8 @@ async fn dropping_an_answer_stops_the_work_on_every_node() {
     cluster.world.afflict(Fault::Hang, |_, _| true);
     let hanging = || cluster.world.hanging.load(SeqCst);
     for distribute in [Distribute::Off, Distribute::On] {
-        let settings = Settings { distribute, ..Settings::default() };
+        // With one layout there is no other replica to pass on to, so only cancelling ends the wait.
+        let settings = Settings { distribute, ..on_layout("by_time") };
         let mut answer = cluster.engine.run(&parse(TOTALS), Vec::new(), &settings).await.unwrap();
         tokio::select! {
             _ = answer.batches.next() => panic!("no replica has answered"),
