@@ -57,4 +57,6 @@ node is more than one ahead of another in leads or in any layout.
 - Shards are equal in number, not in weight. Sites have 10 to 400 turbines, so hashing leaves some
   shards much heavier than others.
 - With fewer shards than nodes there is no full lap, and a node again has only two partners.
-- A window that is opened while a node is down stays on the other nodes. Nothing moves replicas yet.
+- Evening out only moves replicas, and never swaps two. A single node that grows to three keeps the first layout of
+  every old partition. New windows are even.
+- It chooses greedily. Growing from three nodes to six with 12 shards takes 19 moves where 18 would do.
