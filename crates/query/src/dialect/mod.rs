@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use datafusion::execution::SessionStateBuilder;
 
-pub(crate) use rewrite::times;
+pub(crate) use rewrite::{standalone, times};
 
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
 ///
@@ -33,6 +33,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     scalars.extend(scalar::all());
     series::accept_any_time(builder.table_functions().get_or_insert_default());
 
+    builder.expr_planners().get_or_insert_default().push(Arc::new(rewrite::SignedDifference));
     builder.analyzer().get_or_insert_default().rules.push(Arc::new(rewrite::OneAnswer));
     let rules = &mut builder.optimizer().get_or_insert_default().rules;
     rewrite::guard(rules);

@@ -94,6 +94,25 @@ pub fn comparison(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>
     Ok(result)
 }
 
+/// Makes the operands canonical, if the expression chooses a value by comparing them.
+pub fn choice(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    match expr {
+        Expr::ScalarFunction(ref call)
+            if ["greatest", "least", "nullif"].contains(&call.name()) =>
+        {
+            expr.map_children(|operand| wrap(operand, schema))
+        }
+        Expr::Case(mut case) if case.expr.is_some() => {
+            let whens = case.when_then_expr.iter_mut().map(|(when, _)| when);
+            for operand in case.expr.iter_mut().chain(whens) {
+                **operand = canonical(std::mem::take(operand), schema)?;
+            }
+            Ok(Transformed::yes(Expr::Case(case)))
+        }
+        other => Ok(Transformed::no(other)),
+    }
+}
+
 fn is_correlation(inner: &Expr, outer: &Expr) -> bool {
     matches!(inner, Expr::Column(_)) && outer.contains_outer()
 }

@@ -12,6 +12,7 @@ mod by_position;
 mod epoch;
 mod floats;
 mod guards;
+mod integers;
 mod keys;
 mod lists;
 mod multisets;
@@ -33,6 +34,7 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
 pub use guards::guard;
+pub use integers::SignedDifference;
 pub use repeated_keys::DropRepeatedKeys;
 #[cfg(test)]
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::RANKS};
@@ -74,6 +76,7 @@ fn rewrite_node(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// Rewrites the expressions of one node, keeping the names by which other nodes know them.
 fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
     let schema: Arc<DFSchema> = match plan.inputs()[..] {
+        [] if matches!(plan, LogicalPlan::Values(_)) => Arc::new(DFSchema::empty()),
         [] => return Ok(plan),
         [input] => Arc::clone(input.schema()),
         ref inputs => Arc::new(merge_schema(inputs)),
@@ -90,6 +93,8 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
                 .transform_data(|expr| floats::comparison(expr, &schema))?
                 .transform_data(|expr| lists::protect(expr, &schema))?
                 .transform_data(quantified::rename_subquery)?
+                .transform_data(|expr| floats::choice(expr, &schema))?
+                .transform_data(|expr| integers::checked(expr, &schema))?
                 .transform_data(|expr| Ok(sorts::exists(expr)))
         })?;
         Ok(if rewritten.transformed {
@@ -103,6 +108,12 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ => rewrite(expr),
     })
     .data()
+}
+
+/// Rewrites a constant expression that is in no plan, such as a table function's argument.
+pub fn standalone(expr: Expr) -> Result<Expr> {
+    let schema = DFSchema::empty();
+    expr.transform_up(|expr| integers::checked(times::read_literal(expr).data, &schema)).data()
 }
 
 /// Changes an expression that a node has as a column, without changing the column's name.

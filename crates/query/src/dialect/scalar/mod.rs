@@ -4,6 +4,7 @@ pub mod bucket;
 pub mod epoch;
 pub mod float;
 pub mod growing;
+pub mod integer;
 pub mod nested;
 mod to_timestamp;
 
@@ -23,6 +24,9 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&epoch::EPOCH_BUCKET),
         Arc::clone(&float::CANONICAL),
         Arc::clone(&float::RANK),
+        Arc::clone(&integer::ADD),
+        Arc::clone(&integer::SUBTRACT),
+        Arc::clone(&integer::MULTIPLY),
         Arc::clone(&nested::BYTES),
     ]
 }
