@@ -41,8 +41,8 @@ Making the logical plan of a panel took as long as before, to within the noise (
 window query took up to 0.35 ms longer.
 
 The last row is the real price, and grows with the table: any ten rows could stop at once, but the least
-ten need all the rows. When time is the first column, a scan could read the oldest partition first and
-stop there. That is not built.
+ten need all the rows. When time is the first key, the scan is now cut short: see
+[first-and-last-rows.md](first-and-last-rows.md).
 
 ## What more keys do not solve
 
@@ -66,7 +66,7 @@ their wire encoding. They, and a wider trial of the same kind, found these:
 | `EXISTS (... LIMIT 1)` could not be planned with a sort in it. | The sort is left out there. |
 | `INTERSECT ALL` gave three copies of a row where one is right. | Copies are numbered and paired; `EXCEPT ALL` too. |
 | `n > ALL (SELECT n FROM t)` in a query on `t` compared the column with itself. | The subquery is renamed. |
-| A bare `x` after `FULL JOIN ... USING (x)` is only the left side's. | **Not mended**: the plan no longer shows that it was bare. It is in `docs/sql.md`. |
+| A bare `x` after `FULL JOIN ... USING (x)` is only the left side's. | The plan no longer shows that it was bare, so the syntax tree is respelled with `ON` and `coalesce`. |
 
 Two more came from reading its source. Its encoding of a window leaves out `FILTER` and `IGNORE NULLS`, so a
 plan sent to another node would silently give another answer; both are rewritten away. And its grouped

@@ -325,3 +325,14 @@ def test_flight_runs_statements_and_queries(node):
 def test_health_answers(node):
     with urllib.request.urlopen(f"http://127.0.0.1:{node.http_port}/health") as response:
         assert response.status == 200
+
+
+def test_current_setting_follows_set_even_in_a_prepared_statement(connection):
+    sql = "SELECT current_setting('timezone'), pg_catalog.current_setting('nothing', true)"
+    for zone in ["UTC", "Europe/Berlin"]:
+        connection.execute(f"SET TimeZone = '{zone}'")
+        cursor = connection.execute(sql, prepare=True)
+        assert cursor.fetchall() == [(zone, None)]
+        assert [column.name for column in cursor.description] == ["current_setting"] * 2
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        connection.execute("SELECT current_setting('nothing')")

@@ -1,7 +1,9 @@
 """A cluster run by `trefoil up`, and the things that can be done to its nodes."""
 
+import collections
 import contextlib
 import fcntl
+import functools
 import json
 import os
 import signal
@@ -10,10 +12,19 @@ import zlib
 from pathlib import Path
 
 import psycopg
-from psycopg.rows import namedtuple_row
 
 from .command import spawn, trefoil
 from .waiting import PATIENCE, wait_until
+
+
+def _named_rows(cursor):
+    """As psycopg's `namedtuple_row`, but for answers with two columns of one name, too."""
+    return _row_type(tuple(column.name for column in cursor.description or []))._make
+
+
+@functools.cache
+def _row_type(names):
+    return collections.namedtuple("Row", names, rename=True)
 
 
 class Node:
@@ -33,7 +44,7 @@ class Node:
 
     def connect(self, **options):
         """A new psycopg connection, whose rows are named tuples."""
-        defaults = {"autocommit": True, "row_factory": namedtuple_row, "connect_timeout": PATIENCE}
+        defaults = {"autocommit": True, "row_factory": _named_rows, "connect_timeout": PATIENCE}
         return psycopg.connect(self.url, **defaults | options)
 
     def sql(self, statement, parameters=None, **settings):

@@ -20,10 +20,12 @@ use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use crate::explain::{self, Analysis};
 use crate::failure::{contain, from_datafusion};
 use crate::leaf::Route;
+use crate::plan::edge::Edge;
 use crate::plan::logical::Planner;
 use crate::plan::size::{self, Size};
 use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
+use crate::plan::syntax::names;
 use crate::plan::{subqueries, table};
 use crate::system::Running;
 use crate::{Answer, Distribute, Engine, Settings, Snapshot, bulk};
@@ -59,10 +61,12 @@ impl Execution {
         while let Some(subquery) = subqueries::innermost(&plan).map_err(from_datafusion)? {
             let mut cursor = self.clone().open((*subquery).clone()).await?;
             let value = cursor.only_value().await?;
+            earlier_routes.append(&mut cursor.earlier_routes);
             earlier_routes.append(&mut cursor.attempt.routes);
             plan = subqueries::substitute(plan, &subquery, &value).map_err(from_datafusion)?;
         }
-        let cursor = Cursor { earlier_routes, ..self.open(plan).await? };
+        let mut cursor = self.open(plan).await?;
+        cursor.earlier_routes.splice(..0, earlier_routes);
         let schema = cursor.execution.wanted.schema(&cursor.plan);
         let next = |mut cursor: Cursor| async move {
             let batch = contain(cursor.next()).await;
@@ -71,7 +75,7 @@ impl Execution {
                 Ok(Some(batch)) => running.note_rows(batch.num_rows()),
                 end => running.finish(end.as_ref().err()),
             }
-            Ok(batch?.map(|batch| (batch, cursor)))
+            Ok(batch?.map(names::unmarked_rows).transpose()?.map(|batch| (batch, cursor)))
         };
         Ok(Answer { schema, batches: stream::try_unfold(cursor, next).boxed() })
     }
@@ -80,6 +84,12 @@ impl Execution {
         let plan = Planner::new(&self.states, &self.engine.system, self.snapshot.as_ref())
             .optimize(plan)
             .map_err(from_datafusion)?;
+        let mut cursor = self.cursor(plan).await?;
+        cursor.narrow_to_edge().await?;
+        Ok(cursor)
+    }
+
+    async fn cursor(self, plan: LogicalPlan) -> Result<Cursor> {
         Ok(Cursor {
             attempt: self.attempt(&plan).await?,
             execution: self,
@@ -133,7 +143,7 @@ impl Execution {
 struct Cursor {
     execution: Execution,
     plan: LogicalPlan,
-    /// The scans of the subqueries that were run beforehand.
+    /// The scans of the subqueries and counts that were run beforehand.
     earlier_routes: Vec<Arc<Route>>,
     attempt: Attempt,
     attempts: usize,
@@ -143,6 +153,29 @@ struct Cursor {
 }
 
 impl Cursor {
+    /// Cuts a large scan short, if only its first or last rows in time are wanted: see [`Edge`].
+    async fn narrow_to_edge(&mut self) -> Result<()> {
+        let [route] = &self.attempt.routes[..] else { return Ok(()) };
+        let Some(edge) = Edge::of(&self.plan, route) else { return Ok(()) };
+        let (route, mut tried) = (route.clone(), None);
+        for goal in edge.goals(&route) {
+            let cut = edge.find_cut(&route, goal).await;
+            if tried.replace(cut) == Some(cut) {
+                continue;
+            }
+            let count = edge.count(cut).map_err(from_datafusion)?;
+            let mut count = self.execution.clone().cursor(count).await?;
+            let found = count.only_value().await?;
+            self.earlier_routes.append(&mut count.attempt.routes);
+            if matches!(found, ScalarValue::Int64(Some(rows)) if rows as u64 >= edge.rows) {
+                self.plan = edge.narrow(self.plan.clone(), cut).map_err(from_datafusion)?;
+                self.attempt = self.execution.attempt(&self.plan).await?;
+                break;
+            }
+        }
+        Ok(())
+    }
+
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
         let analysis = match self.execution.wanted {
             Wanted::Rows => return self.next_rows().await,

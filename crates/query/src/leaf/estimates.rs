@@ -97,6 +97,15 @@ impl Dispatcher {
             .collect()
     }
 
+    /// Fresh estimates, from each partition's quickest replicas, that are not worth remembering.
+    pub(super) async fn passing_estimates(
+        &self,
+        partitions: &[Arc<Partition>],
+        filter: &Filter,
+    ) -> Vec<ByNode> {
+        self.ask(&partitions.iter().collect::<Vec<_>>(), filter, Duration::ZERO).await
+    }
+
     /// One call to each node that is not suspect, for all its replicas among `partitions`.
     async fn ask(
         &self,

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Partition, TableEntry};
-use trefoil_model::{Error, ErrorKind, Fence, Filter, NodeId, PartitionId, Result, Stamp, Table};
+use trefoil_model::{
+    Error, ErrorKind, Fence, Filter, NodeId, PartitionId, Result, Stamp, Table, TimeRange,
+};
 use trefoil_router::{Candidate, rank};
 
 use super::estimates::{ByNode, Remembered};
@@ -65,6 +67,27 @@ pub(crate) struct Route {
     pub rows: u64,
     pub tally: Arc<Tally>,
     pub(super) dispatcher: Arc<Dispatcher>,
+}
+
+impl Route {
+    /// The times that its filter and its partitions' windows leave room for.
+    pub fn times(&self) -> TimeRange {
+        let partitions = self.entry.partitions_matching(&self.filter);
+        let first = partitions.iter().map(|partition| partition.time.first).min().unwrap_or(0);
+        let last = partitions.iter().map(|partition| partition.time.last).max().unwrap_or(0);
+        self.filter.time.intersect(TimeRange { first, last })
+    }
+
+    /// About how many of the table's rows would pass another filter.
+    pub async fn estimate_rows(&self, filter: &Filter) -> u64 {
+        let partitions = self.entry.partitions_matching(filter);
+        matching_rows(&self.dispatcher.passing_estimates(&partitions, filter).await)
+    }
+}
+
+fn matching_rows(estimates: &[ByNode]) -> u64 {
+    let rows = |known: &ByNode| known.values().map(|estimate| estimate.matching_rows).min();
+    estimates.iter().filter_map(rows).sum()
 }
 
 impl Dispatcher {
@@ -137,13 +160,12 @@ impl Dispatcher {
             }
             targets.push(Target { partition: partition.id, fence, replicas });
         }
-        let rows = |known: &ByNode| known.values().map(|estimate| estimate.matching_rows).min();
         Ok(Arc::new(Route {
             entry: entry.clone(),
             filter: filter.clone(),
             targets,
             blocks,
-            rows: estimates.iter().filter_map(rows).sum(),
+            rows: matching_rows(&estimates),
             tally: Arc::default(),
             dispatcher: self.clone(),
         }))

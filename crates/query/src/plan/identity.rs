@@ -17,9 +17,14 @@ pub(super) fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
         ("current_user", "trefoil"),
         ("session_user", "trefoil"),
     ];
-    constants.into_iter().map(|(name, value)| {
+    let constants = constants.into_iter().map(|(name, value)| {
         let body = Arc::new(move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(value.into())));
         let function = create_udf(name, Vec::new(), DataType::Utf8, Volatility::Immutable, body);
         Arc::new(function)
-    })
+    });
+    // The session has put the setting's value in place of its name.
+    let body = Arc::new(|arguments: &[ColumnarValue]| Ok(arguments[0].clone()));
+    let (name, text) = ("trefoil.current_setting", DataType::Utf8);
+    constants
+        .chain([create_udf(name, vec![text.clone()], text, Volatility::Immutable, body).into()])
 }

@@ -11,7 +11,7 @@ use chrono::{DateTime, Utc};
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::alias::AliasGenerator;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, DataFusionError, Result, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
@@ -30,11 +30,11 @@ use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_model::ErrorKind;
 
 use super::states::ZoneStates;
+use super::syntax;
 use super::table::UserTable;
-use crate::Snapshot;
-use crate::dialect::times;
 use crate::failure::into_datafusion;
 use crate::system::System;
+use crate::{Snapshot, dialect};
 
 /// What a query needs from the catalog's leader, in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,7 +74,7 @@ impl<'a> Planner<'a> {
             PlannerContext::new().with_prepare_param_data_types(types.iter().map(field).collect());
         let options = ParserOptions::from(&self.states.narrow.config_options().sql_parser);
         SqlToRel::new_with_options(self, options)
-            .sql_statement_to_plan_with_context(query.clone(), &mut context)
+            .sql_statement_to_plan_with_context(syntax::respell(query.clone())?, &mut context)
     }
 
     /// Settles the plan's types.
@@ -107,7 +107,7 @@ impl<'a> Planner<'a> {
             .build();
         let simplifier = ExprSimplifier::new(context);
         let argument = simplifier.coerce(argument, &DFSchema::empty())?;
-        simplifier.simplify(argument.transform_up(|expr| Ok(times::read_literal(expr)))?.data)
+        simplifier.simplify(dialect::standalone(argument)?)
     }
 }
 

@@ -1,11 +1,14 @@
 //! From a statement to a physical plan.
 //!
 //! 1. [`statement`] lets only read-only queries of bounded depth through.
-//! 2. [`logical`] resolves names, binds [`parameters`] and [`subqueries`], and optimises.
-//! 3. Each scan of a [`table`] turns its predicates into a [`filter`], and is routed.
+//! 2. [`logical`] respells [`syntax`], resolves names, binds [`parameters`] and [`subqueries`], and
+//!    optimises.
+//! 3. Each scan of a [`table`] turns its predicates into a [`filter`], and is routed. One that is
+//!    wanted only for its [`edge`] in time is cut short.
 //! 4. The replicas' estimates give the plan's [`size`], which picks the [`states`] to plan it with.
 
 mod clock;
+pub(crate) mod edge;
 mod filter;
 mod identity;
 pub(crate) mod logical;
@@ -16,5 +19,6 @@ pub mod size;
 pub(crate) mod statement;
 pub(crate) mod states;
 pub(crate) mod subqueries;
+pub(crate) mod syntax;
 pub(crate) mod table;
 mod tag_set;

@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use trefoil_model::{Error, ErrorKind, Result};
 
+use super::syntax::names;
 use crate::explain;
 
 /// The stack that a thread needs to plan and run the deepest query that is let through.
@@ -40,7 +41,7 @@ pub(crate) enum Wanted {
 impl Wanted {
     /// The columns of the answer, for a query with this plan.
     pub fn schema(self, plan: &LogicalPlan) -> SchemaRef {
-        if self == Self::Rows { plan.schema().inner().clone() } else { explain::schema() }
+        if self == Self::Rows { names::unmarked(plan.schema().inner()) } else { explain::schema() }
     }
 }
 

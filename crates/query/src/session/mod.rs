@@ -4,6 +4,7 @@
 //! moment by dropping its future. Every failure, that one included, must then go through
 //! [`Session::fail`], which knows what the statement had saved and so what the client must be told.
 
+mod current_setting;
 pub mod literal;
 mod sql;
 mod variables;
@@ -154,6 +155,7 @@ impl Session {
             || declared.iter().map(|ty| ty.clone().unwrap_or(DataType::Utf8)).collect();
         let (parameters, schema) = match &*statement.0 {
             Command::Query(query) => {
+                let query = &current_setting::fill(query, &self.variables)?;
                 let prepared = engine.prepare(query, declared, settings).await?;
                 (prepared.parameters, Some(prepared.schema))
             }
@@ -187,6 +189,7 @@ impl Session {
         let (engine, settings) = (&self.engine, &self.variables.settings);
         let outcome = match &*statement.0 {
             Command::Query(query) => {
+                let query = &current_setting::fill(query, &self.variables)?;
                 Outcome::Rows(engine.run(query, coerce(parameters, types)?, settings).await?)
             }
             Command::CopyOut(query, format) => {

@@ -2,7 +2,9 @@
 
 mod answers;
 mod cluster;
+mod edges;
 mod failover;
 mod link;
 mod pruning;
+mod spellings;
 mod statements;

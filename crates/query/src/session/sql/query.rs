@@ -4,8 +4,6 @@
 //! as deep as the sum is long. Cloning or dropping that tree would overflow the stack, so its depth
 //! is estimated from the tokens before it is built.
 
-use std::collections::HashSet;
-
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -61,12 +59,7 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
         }
     })?;
     match <[_; 1]>::try_from(statements) {
-        Ok([mut statement]) if only_reads(&statement) => {
-            if let ast::Statement::Query(query) = &mut statement {
-                name_repeated_columns(&mut query.body);
-            }
-            Ok(Box::new(statement))
-        }
+        Ok([statement]) if only_reads(&statement) => Ok(Box::new(statement)),
         Ok(_) => {
             let verb = Lexer::new(sql).name().unwrap_or_default().to_uppercase();
             Err(ErrorKind::Unsupported.error(format!("this {verb} statement is not supported")).with_hint(
@@ -85,40 +78,6 @@ fn only_reads(statement: &ast::Statement) -> bool {
         }
         _ => false,
     }
-}
-
-/// DataFusion names a column after its expression, without any cast, and refuses two of one name.
-/// But `INSERT ... SELECT time, 'a', 'a', NULL, NULL` is ordinary, so each repeat gets a name.
-fn name_repeated_columns(body: &mut ast::SetExpr) {
-    let select = match body {
-        ast::SetExpr::Select(select) => select,
-        ast::SetExpr::Query(query) => return name_repeated_columns(&mut query.body),
-        ast::SetExpr::SetOperation { left, right, .. } => {
-            name_repeated_columns(left);
-            return name_repeated_columns(right);
-        }
-        _ => return,
-    };
-    let mut seen = HashSet::new();
-    let mut is_repeat = |item: &ast::SelectItem| {
-        let ast::SelectItem::UnnamedExpr(expr) = item else { return false };
-        !seen.insert(without_casts(expr).to_string())
-    };
-    for (at, item) in select.projection.iter_mut().enumerate() {
-        if is_repeat(item)
-            && let ast::SelectItem::UnnamedExpr(expr) = item.clone()
-        {
-            let alias = ast::Ident::with_quote('"', format!("column{}", at + 1));
-            *item = ast::SelectItem::ExprWithAlias { expr, alias };
-        }
-    }
-}
-
-fn without_casts(mut expr: &ast::Expr) -> &ast::Expr {
-    while let ast::Expr::Cast { expr: inner, .. } | ast::Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    expr
 }
 
 /// What has been seen inside one pair of brackets.
@@ -207,12 +166,6 @@ mod tests {
             let sql = format!("{start}{}", step.repeat(20_000));
             assert_eq!(parse(&sql).unwrap_err().kind, ErrorKind::TooLarge, "{step}");
         }
-    }
-
-    #[test]
-    fn a_column_that_repeats_an_expression_is_named_by_its_position() {
-        let parsed = parse("select a, 'a', a::real, 'a' as b").unwrap().to_string();
-        assert_eq!(parsed, r#"SELECT a, 'a', a::REAL AS "column3", 'a' AS b"#);
     }
 
     #[test]

@@ -1,0 +1,61 @@
+//! `current_setting('name')`. The engine knows few of a connection's variables, so it is given the
+//! value in place of the name, under a function that returns its argument.
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Statement, Value,
+    visit_expressions, visit_expressions_mut,
+};
+use trefoil_model::{ErrorKind, Result};
+
+use super::variables::Variables;
+
+const NAME: &str = "current_setting";
+
+/// The query, with the present value of each variable that it asks for.
+pub(super) fn fill<'a>(query: &'a Statement, variables: &Variables) -> Result<Cow<'a, Statement>> {
+    let first_call = visit_expressions(query, |expr| match expr {
+        Expr::Function(call) if is_wanted(call) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    if first_call.is_continue() {
+        return Ok(Cow::Borrowed(query));
+    }
+    let mut query = query.clone();
+    let failure = visit_expressions_mut(&mut query, |expr| match expr {
+        Expr::Function(call) if is_wanted(call) => {
+            answer(call, variables).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    failure.break_value().map_or(Ok(Cow::Owned(query)), Err)
+}
+
+fn is_wanted(call: &Function) -> bool {
+    let name = call.name.0.last().and_then(|part| part.as_ident());
+    name.is_some_and(|name| name.value.eq_ignore_ascii_case(NAME))
+}
+
+fn answer(call: &mut Function, variables: &Variables) -> Result<()> {
+    let not_constant = || ErrorKind::Unsupported.error("current_setting takes only constants");
+    let FunctionArguments::List(list) = &mut call.args else { return Err(not_constant()) };
+    let constants = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(constant))) => Some(&constant.value),
+        _ => None,
+    });
+    let (name, may_be_missing) = match constants.collect::<Vec<_>>()[..] {
+        [Some(Value::SingleQuotedString(name))] => (name, false),
+        [Some(Value::SingleQuotedString(name)), Some(Value::Boolean(may))] => (name, *may),
+        _ => return Err(not_constant()),
+    };
+    let value = match variables.get(name) {
+        Ok((_, value)) => Value::SingleQuotedString(value.into()),
+        Err(_) if may_be_missing => Value::Null,
+        Err(error) => return Err(error),
+    };
+    list.args = vec![FunctionArg::Unnamed(Expr::value(value).into())];
+    call.name = vec![Ident::new("trefoil"), Ident::new(NAME)].into();
+    Ok(())
+}

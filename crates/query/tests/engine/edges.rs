@@ -1,0 +1,51 @@
+//! Queries that want only the first or the last rows in time.
+
+use trefoil_query::{Distribute, Settings};
+
+use crate::cluster::{LAYOUTS, TestCluster, on_layout};
+
+async fn blocks_read(cluster: &TestCluster, sql: &str) -> u64 {
+    let plan = cluster.rows(&format!("EXPLAIN ANALYZE {sql}")).await;
+    let counts = plan.iter().filter_map(|line| line.trim().strip_prefix("blocks read: "));
+    counts.map(|count| count.parse::<u64>().unwrap()).sum()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_ends_of_a_large_table_are_read_without_its_middle() {
+    const SHORT: bool = true;
+    let cluster = TestCluster::with_readings(1300).await;
+    let whole = blocks_read(&cluster, "SELECT sum(value) FROM readings").await;
+    for (sql, is_short) in [
+        ("SELECT * FROM {} LIMIT 10", SHORT),
+        ("SELECT * FROM {} ORDER BY time DESC LIMIT 10", SHORT),
+        ("SELECT value, time AS t FROM {} ORDER BY t DESC, value DESC LIMIT 5 OFFSET 500", SHORT),
+        ("SELECT value FROM {} WHERE time > '2029-12-31 23:50' ORDER BY time LIMIT 300", SHORT),
+        ("SELECT max(time) FROM {}", SHORT),
+        ("SELECT min(time) FROM {} WHERE value > 100", SHORT),
+        ("SELECT sum(value) FROM (SELECT * FROM {} ORDER BY time DESC LIMIT 9) last", SHORT),
+        // The first cut leaves too few rows, and then every cut does.
+        ("SELECT * FROM {} WHERE value > 125.5 ORDER BY time DESC LIMIT 20", !SHORT),
+        ("SELECT * FROM {} WHERE value = 126 ORDER BY time DESC LIMIT 200", !SHORT),
+        ("SELECT max(time) FROM {} WHERE value < 0", !SHORT),
+        // These need every row.
+        ("SELECT min(time), max(time) FROM {}", !SHORT),
+        ("SELECT max(time) FILTER (WHERE time < '2030-01-01') FROM {}", !SHORT),
+        ("SELECT time, count(*) OVER () FROM {} ORDER BY time LIMIT 3", !SHORT),
+        ("SELECT DISTINCT time FROM {} ORDER BY time DESC LIMIT 30", !SHORT),
+        ("SELECT value AS time FROM {} ORDER BY time DESC LIMIT 30", !SHORT),
+    ] {
+        let disguised = "(SELECT time + interval '1 second' - interval '1 second' AS time,
+                          region, site, turbine, sensor, value FROM readings) r";
+        let expected = cluster.rows(&sql.replace("{}", disguised)).await;
+        let sql = sql.replace("{}", "readings r");
+        assert_eq!(cluster.rows(&sql).await, expected, "{sql}");
+        if is_short {
+            let staged = Settings { distribute: Distribute::On, ..Settings::default() };
+            for settings in LAYOUTS.map(on_layout).iter().chain([&staged]) {
+                assert_eq!(cluster.try_rows(&sql, settings).await.unwrap(), expected, "{sql}");
+            }
+            let blocks = blocks_read(&cluster, &sql).await;
+            assert!(blocks < whole / 2, "{sql} read {blocks} of {whole} blocks");
+        }
+    }
+}
