@@ -33,7 +33,7 @@ async fn predicates_become_filters_that_lose_no_row() {
         ("region LIKE 'no_t%'", "(region >= 'no' and region < 'np')", !EXACT),
         ("region NOT LIKE 'no_x%'", "none", !EXACT),
         ("region ILIKE 'NO%'", "none", !EXACT),
-        ("sensor NOT IN ('s1', 's2', 's3', 's4', NULL)", "false", !EXACT),
+        ("sensor NOT IN ('s1', 's2', 's3', 's4', NULL)", "false", EXACT),
         ("turbine = 2.5", "none", !EXACT),
         ("turbine = 1 OR sensor = 's1'", "none", !EXACT),
         (
