@@ -27,6 +27,7 @@ use crate::workload::Workload;
 
 const DEFAULT_FAULTS: &str =
     "kill,kill-two,kill-all,stop,pause,isolate,split,one-way,bridge,flap,black-hole,outage,slow";
+const DEFAULT_SETTINGS: [&str; 3] = ["threads = 4", "log_tail = '256KiB'", "grace = '5s'"];
 /// Set once this process has mounts of its own, which vanish with it.
 const OWN_MOUNTS: &str = "FAULTS_OWN_MOUNTS";
 
@@ -74,8 +75,8 @@ struct Options {
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u16).range(1..60_000))]
     base_port: u16,
 
-    /// Lines for each node's config.toml. The default makes absent nodes outrun the log.
-    #[arg(long, value_name = "LINE", default_values = ["threads = 4", "log_tail = '256KiB'"])]
+    /// Lines for each config.toml. By default, absent nodes outrun the log and are soon replaced.
+    #[arg(long, value_name = "LINE", default_values = DEFAULT_SETTINGS)]
     set: Vec<String>,
 
     /// Load the cluster that has these nodes, and leave the faults to someone else
