@@ -72,3 +72,45 @@ run was in the background, and another command of mine ended in that second. Tha
 cause, but I did not prove it. In those two long runs, losing one node stalled the others for a
 median of 1.2 s. Three of 74 stalls were over 2 s, the worst 4.7 s, at a load average of about 100
 on 32 cores.
+
+## Old disks, rebuilds and full disks
+
+A second checker, who had written neither the server nor the test, ran the faults that destroy data
+against 7b0f7f0. The load average was 120 to 320 on 32 cores. Each run was made once, all but
+the last with `--patience 60s`. *Mixed* is `wipe,roll-back,roll-back-reboot,corrupt-log,lose` three times over,
+then the default faults except `outage`, then `reboot`.
+
+| `--faults` | nodes | seed | seconds | result |
+| --- | --- | --- | --- | --- |
+| `wipe` | 3 | 101 | 50 | passed |
+| `roll-back,roll-back-reboot` | 3 | 102 | 50 | passed |
+| `corrupt-log,reboot` | 3 | 103 | 50 | passed |
+| `lose` | 3 | 104 | 50 | passed |
+| `rolling,bridge` | 3 | 105 | 50 | passed |
+| `fill-disk` | 3 | 106 | 50 | passed |
+| mixed | 3 | 111 | 130 | passed |
+| mixed | 5 | 112 | 130 | **`NoRecovery`**: bug 1 |
+| mixed, and `rolling` | 6 | 113 | 130 | **`NoRecovery`, `DigestsDiffer`**: bug 1 |
+| `wipe,wipe,roll-back,lose,reboot,kill-all` | 3 | 114 | 130 | **`NoRecovery`**: bug 2 |
+| `reboot,reboot,kill,isolate,flap,black-hole,pause,rolling` | 5 | 115 | 130 | passed |
+| `fill-disk,fill-disk,kill,wipe,reboot` | 3 | 116 | 130 | passed |
+| `wipe,roll-back,corrupt-log,lose,isolate,black-hole,pause,one-way` | 3 | 121 | 70 | passed |
+| `lose,wipe,fill-disk,kill,flap` | 5 | 122 | 70 | passed |
+| `rolling,bridge,reboot` | 6 | 123 | 60 | passed |
+| the default run | 3 | 1 | 90 | passed |
+
+No run saw a wrong answer or a lost write, but the three that failed could not read everything back.
+A fault that destroys data takes long, so in the mixed runs not every kind that is named occurred.
+
+1. **A replica lost files that nobody had harmed.** A partition moved off a node and back. Some 20 s
+   after the new copy, one of its segments was missing. A leftover of the deleted replica had removed
+   its file by name, and the successor used the same names. It needs spare nodes and a short grace,
+   so no run on three nodes could find it. Fixed in 5f18874.
+2. **A power cut just after a wipe stopped the cluster for good.** The two rebooted voters waited to
+   hear from the third, which could not be admitted without them. That was the design, but one bad
+   disk is what we promise to survive. `trefoil recover --lost 3` revived a copy of that cluster in
+   seconds. Since db1ddea a disk that is known to be gone is not waited for.
+3. **Stalls of 3 s**, each time, under `bridge`, with one full disk, and after a plain wipe. A query
+   waited for a replica that could not reach its fence. Since b0d32fe it asks another after 0.3 s.
+
+Not explained: with seed 123, a `bridge` of 1.4 s early in the run stalled other nodes for 9.7 s.
