@@ -51,6 +51,16 @@ sealed, and the write must not appear at W after all.
 The fence has to be committed before it is recorded. Otherwise a replica might only pass it after an
 election, which a lone survivor cannot hold.
 
+## How it was checked
+
+The fault test kept every promise with `seal_after = '1s'` for 90 s of the default faults, and with `'0s'`
+for four minutes of `--all-faults --seed 2`. At zero, even busy partitions are closed twice a second, so
+sealing races with writes all the time. Both were debug builds.
+
+With rule 1 taken out, the first test of late rows still passed: the replicas had applied the write by the
+time that they were asked, whatever the fence said. Only a replica that is behind shows a fence that is too
+low, so there is now a test that leaves one behind, and alone.
+
 ## What sleep broke
 
 Both were found by reading, and now have tests.

@@ -57,6 +57,20 @@ def test_one_replica_is_enough_to_read_a_sealed_partition_even_after_a_reboot(up
     assert [r.state for r in cluster.replicas() if r.node == last.number] == ["ready"]
 
 
+def test_a_lone_replica_that_missed_late_rows_does_not_answer_from_the_old_seal(up):
+    cluster = sealed_cluster(up, nodes=5, shards=1)
+    until_five_vote(cluster)
+    *others, ignorant = holders(cluster)
+    ignorant.kill()
+    eventually(lambda: readings.insert(others[0], [row(99)]))
+    cluster.kill(others)
+    ignorant.start()
+
+    eventually(lambda: ignorant.sql("SELECT trefoil_snapshot()"))
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        readings.read(ignorant)
+
+
 def test_late_rows_reopen_a_partition_whose_leader_died_in_its_sleep(up):
     cluster = sealed_cluster(up, shards=1)
     pin = cluster.value("SELECT trefoil_snapshot()")
