@@ -40,7 +40,7 @@ So the paper is no evidence about writes, lag or rebuilds, which are our three h
 | an update | an insert, and a deletion epoch in a sparse vector | a new row, and a mark on the old one with the replacing stamp |
 
 The visibility rule is the same in both. The difference is who pays for a consistent cut: C-Store's readers
-pay in freshness and send no messages, and ours pay round trips for a stamp and fences. Our brief wants rows
+pay in freshness and send no messages, and ours pay round trips for a stamp and fences. Our user wants rows
 visible at once, so we keep ours. `trefoil.max_staleness` is in effect C-Store's bargain, as an option.
 
 ### The tuple mover
