@@ -41,7 +41,7 @@ class Oracle:
     def __init__(self):
         self._db = duckdb.connect(config={"threads": 1})
         self._db.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
-        self._db.execute("SET integer_division = true")
+        self._db.execute("SET integer_division = true; SET enable_progress_bar = false")
         self._db.execute(_CANONICAL)
         for name, (function, types) in _FUNCTIONS.items():
             self._define(name, function, types)
