@@ -12,7 +12,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from . import trial
 
 #: A dropped table's partitions stay until the horizon passes, so a cluster is not used for ever.
-TRIALS_IN_A_CLUSTER = 8
+TRIALS_IN_A_CLUSTER = 5
 
 
 def main():

@@ -41,6 +41,8 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     // It drops groups as it goes, by comparisons of its own, and keeps the first of equals.
     let physical = builder.physical_optimizers().get_or_insert_default();
     physical.rules.retain(|rule| rule.name() != "LimitAggregation");
+    // It mistakes one aggregate for another that lies below it, and no table has exact statistics.
+    physical.rules.retain(|rule| rule.name() != "aggregate_statistics");
 
     let options = builder.config().get_or_insert_default().options_mut();
     // It skips rows that seem not to beat the running min or max, by another order than ours.

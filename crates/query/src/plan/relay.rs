@@ -1,9 +1,9 @@
 //! An operator that passes rows on unchanged, to make up for two failings of DataFusion's.
 //!
 //! It drops a sort when it can prove that the rows are in order already, from what it knows of
-//! constants, equal columns and orders. Around windows and grouping sets that knowledge is wrong: a
-//! column is still taken for a constant after `ROLLUP` has put nulls in it, and a moving count for
-//! one that only rises. So there the plan is made to *forget* it.
+//! constants, equal columns and orders. Around windows, grouping sets and outer joins that knowledge
+//! is wrong: a column is still taken for a constant after nulls have been put in it, and a moving
+//! count for one that only rises. So there the plan is made to *forget* it.
 //!
 //! And a window that needs whole partitions gathers all its input without asking for memory. So
 //! that memory is *reserved* for it, as the rows go by.
@@ -20,6 +20,7 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
@@ -52,6 +53,7 @@ impl PhysicalOptimizerRule for Duty {
             Ok(match self {
                 Self::Forget if is_window => Transformed::yes(self.above(self.below(plan)?)),
                 Self::Forget if makes_grouping_sets(&plan) => Transformed::yes(self.below(plan)?),
+                Self::Forget if is_outer_join(&plan) => Transformed::yes(self.above(plan)),
                 Self::Reserve if gathers => Transformed::yes(self.below(plan)?),
                 _ => Transformed::no(plan),
             })
@@ -75,6 +77,12 @@ fn makes_grouping_sets(plan: &Plan) -> bool {
     plan.downcast_ref::<AggregateExec>().is_some_and(|aggregate| {
         *aggregate.mode() == AggregateMode::Partial && aggregate.group_expr().has_grouping_set()
     })
+}
+
+fn is_outer_join(plan: &Plan) -> bool {
+    let by_hash = plan.downcast_ref::<HashJoinExec>().map(HashJoinExec::join_type);
+    let by_loop = plan.downcast_ref::<NestedLoopJoinExec>().map(NestedLoopJoinExec::join_type);
+    by_hash.or(by_loop).is_some_and(|kind| kind.is_outer())
 }
 
 impl Duty {

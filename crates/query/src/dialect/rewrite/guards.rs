@@ -15,7 +15,7 @@ type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 /// Limits the rules that could change an answer to the nodes where they cannot.
 pub fn guard(rules: &mut [Rule]) {
     let guarded: [Rule; 3] = [
-        Arc::new(Guarded(CommonSubexprEliminate::new(), has_no_window_on_a_window)),
+        Arc::new(Guarded(CommonSubexprEliminate::new(), has_no_window)),
         Arc::new(Guarded(SingleDistinctToGroupBy::new(), has_no_plain_sum)),
         Arc::new(Guarded(EliminateDuplicatedExpr::new(), is_not_a_sort)),
     ];
@@ -42,10 +42,10 @@ fn is_not_a_sort(plan: &LogicalPlan) -> bool {
     !matches!(plan, LogicalPlan::Sort(_))
 }
 
-/// The rule computes what adjacent windows share below all of them, even if it uses one's result.
-fn has_no_window_on_a_window(plan: &LogicalPlan) -> bool {
-    let is_window = |plan: &LogicalPlan| matches!(plan, LogicalPlan::Window(_));
-    matches!(plan.exists(|node| Ok(is_window(node) && is_window(node.inputs()[0]))), Ok(false))
+/// The rule computes what adjacent windows share below all of them, even if that is the result of
+/// one, or a whole call that is there twice.
+fn has_no_window(plan: &LogicalPlan) -> bool {
+    matches!(plan.exists(|node| Ok(matches!(node, LogicalPlan::Window(_)))), Ok(false))
 }
 
 #[derive(Debug)]

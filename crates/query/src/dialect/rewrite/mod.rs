@@ -5,7 +5,8 @@
 //! are settled and before the optimiser runs: the keys then follow from the text of the query
 //! alone, and not from statistics or the shape of the cluster, and the optimiser must respect them.
 //!
-//! The same pass mends what DataFusion answers wrongly: `lists`, `multisets` and `quantified`.
+//! The same pass mends what DataFusion gets wrong: `lists`, `multisets`, `quantified`, `sides`
+//! and `times`.
 
 mod aggregates;
 mod by_position;
@@ -18,6 +19,7 @@ mod lists;
 mod multisets;
 mod quantified;
 mod repeated_keys;
+mod sides;
 mod sorts;
 pub mod times;
 mod window_keys;
@@ -90,6 +92,7 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
         let rewritten = expr.transform_up(|expr| {
             epoch::bucket(expr, &schema)?
                 .transform_data(|expr| Ok(times::read_literal(expr)))?
+                .transform_data(|expr| Ok(sides::constant_last(expr)))?
                 .transform_data(|expr| floats::comparison(expr, &schema))?
                 .transform_data(|expr| lists::protect(expr, &schema))?
                 .transform_data(quantified::rename_subquery)?

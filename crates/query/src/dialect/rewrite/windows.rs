@@ -138,7 +138,7 @@ impl Layers {
                     && other.params.order_by == call.params.order_by)
         };
         let node = nodes.iter_mut().find(shares_keys);
-        // The optimiser would take a call that is there twice out of its node.
+        // Several calls often need the same numbering.
         let is_same = |other: &&Expr| matches!(super::bare(other), Expr::WindowFunction(other) if **other == call);
         if let Some(Expr::Alias(earlier)) = node.as_ref().and_then(|node| node.iter().find(is_same))
         {
