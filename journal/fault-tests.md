@@ -114,3 +114,9 @@ A fault that destroys data takes long, so in the mixed runs not every kind that 
    waited for a replica that could not reach its fence. Since b0d32fe it asks another after 0.3 s.
 
 Not explained: with seed 123, a `bridge` of 1.4 s early in the run stalled other nodes for 9.7 s.
+
+After those fixes, at d7b4987, seeds 112, 113 and 114 passed with the same arguments; 114 met the same
+power cut after the same wipe. So did two new runs on three nodes: `bridge,fill-disk,wipe` (seed 131,
+90 s), where a bridge or one full disk alone now stalled the others for 0.3 to 1.3 s, and
+`corrupt-segment,corrupt-manifest,kill,isolate` with `seal_after = '1s'` (seed 132, 100 s). One stall
+remains unexplained: with seed 113, both times, a pause of 4.7 s held up other nodes until it ended.
