@@ -45,7 +45,7 @@ enum Command {
     /// Run a cluster of node processes on this host, in the foreground.
     Up(up::Options),
     /// Run one node.
-    Node(node::Options),
+    Node(Box<node::Options>),
     /// Show a cluster's nodes, tables and replicas.
     Status(client::Options),
     /// Have every replica recompute its digest, and compare them. Exits 0 only if all agree.
@@ -75,7 +75,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Demo(options) => on_all_cores(demo::run(options)),
         Command::Up(options) => on_this_thread(up::run(options)),
-        Command::Node(options) => on_this_thread(node::run(options)),
+        Command::Node(options) => on_this_thread(node::run(*options)),
         Command::Status(options) => on_this_thread(status::run(options)),
         Command::Verify(options) => on_this_thread(verify::run(options)),
         Command::Drain(options) => on_this_thread(drain::run(options)),
