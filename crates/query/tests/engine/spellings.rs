@@ -115,6 +115,8 @@ async fn columns_are_named_as_in_postgresql_even_twice() {
             "south|23 north|20",
         ),
         ("SELECT v::int FROM (VALUES (1.25), (1.0)) t(v) GROUP BY v HAVING v > 1", "1"),
+        ("SELECT DISTINCT turbine % 2 FROM readings ORDER BY turbine % 2 DESC", "1 0"),
+        ("SELECT * FROM (SELECT max(1)), (SELECT max(2))", "1|2"),
         ("SELECT turbine::text FROM readings ORDER BY -turbine LIMIT 1", "23"),
     ];
     check(&cluster, &cases).await;

@@ -7,17 +7,20 @@ use std::ops::ControlFlow;
 
 use datafusion::common::{DataFusionError, Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments, Ident, LimitClause,
-    ObjectName, OrderByExpr, OrderByKind, Query, SetExpr, Statement, TableFactor, Value, VisitMut,
-    VisitorMut,
+    Distinct, Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments, Ident,
+    LimitClause, ObjectName, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
+    Statement, TableAlias, TableFactor, Value, VisitMut, VisitorMut,
 };
 
 /// The same query, for DataFusion.
 pub(super) fn respell(mut query: Statement) -> Result<Statement> {
-    query.visit(&mut Respell).break_value().map_or(Ok(query), Err)
+    query.visit(&mut Respell::default()).break_value().map_or(Ok(query), Err)
 }
 
-struct Respell;
+#[derive(Default)]
+struct Respell {
+    unnamed_tables: usize,
+}
 
 impl VisitorMut for Respell {
     type Break = DataFusionError;
@@ -31,6 +34,12 @@ impl VisitorMut for Respell {
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<DataFusionError> {
+        // Without a name, two subqueries could not each have a `count`.
+        if let TableFactor::Derived { alias: alias @ None, .. } = table {
+            self.unnamed_tables += 1;
+            let name = Ident::new(format!("unnamed subquery {}", self.unnamed_tables));
+            *alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        }
         flow(using::refuse_in_brackets(table))
     }
 
@@ -53,6 +62,7 @@ fn selects(body: &mut SetExpr, order: &mut [OrderByExpr]) -> Result<()> {
     match body {
         SetExpr::Select(select) => {
             using::merge_columns(select, order)?;
+            order_distinct_by_position(select, order);
             names::assign(select, order);
             Ok(())
         }
@@ -62,6 +72,29 @@ fn selects(body: &mut SetExpr, order: &mut [OrderByExpr]) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// After `DISTINCT`, DataFusion does not see that a sort key repeats a column that has an alias.
+fn order_distinct_by_position(select: &Select, order: &mut [OrderByExpr]) {
+    if select.distinct != Some(Distinct::Distinct) {
+        return;
+    }
+    // A name or a number there already stands for a column.
+    for key in
+        order.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_)))
+    {
+        let mut before_wildcard = select.projection.iter().map_while(|item| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        });
+        if let Some(at) = before_wildcard.position(|expr| *expr == key.expr) {
+            key.expr = number(at + 1);
+        }
+    }
+}
+
+fn number(number: usize) -> Expr {
+    Expr::value(Value::Number(number.to_string(), false))
 }
 
 fn fetch_as_limit(query: &mut Query) -> Result<()> {
@@ -74,7 +107,7 @@ fn fetch_as_limit(query: &mut Query) -> Result<()> {
         Some(LimitClause::LimitOffset { limit: None, offset, .. }) => offset,
         Some(_) => return not_impl_err!("a query has a LIMIT or a FETCH, not both"),
     };
-    let limit = fetch.quantity.or_else(|| Some(Expr::value(Value::Number("1".into(), false))));
+    let limit = fetch.quantity.or_else(|| Some(number(1)));
     query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
     Ok(())
 }
