@@ -59,6 +59,8 @@ use crate::vital::Vitals;
 use crate::write::Writer;
 
 const DEFAULT_QUERY_MEMORY_BYTES: usize = 1 << 30;
+/// Long enough for a healthy peer's answer, and short against a panel's 100 ms.
+const ESTIMATE_GRACE: Duration = Duration::from_millis(30);
 const DEFAULT_GRACE: Duration = Duration::from_secs(300);
 const DEFAULT_COPY_RATE: u64 = 128 << 20;
 const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
@@ -182,6 +184,7 @@ async fn assemble(
         memory_bytes: config.query_memory_bytes.unwrap_or(DEFAULT_QUERY_MEMORY_BYTES),
         threads: cores,
         spill_dir: disk.scratch(),
+        estimate_grace: ESTIMATE_GRACE,
     };
     let (engine, queries) = {
         let _on_query_threads = threads.queries.enter();

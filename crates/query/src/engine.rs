@@ -39,6 +39,8 @@ pub struct EngineOptions {
     pub threads: usize,
     /// Where queries spill.
     pub spill_dir: PathBuf,
+    /// How long routing waits for the other replicas' estimates, once every partition has one.
+    pub estimate_grace: Duration,
 }
 
 /// A node's query engine.
@@ -73,7 +75,8 @@ impl Engine {
         let states = Arc::new(States::new(&options)?);
         let bulk = Arc::new(Bulk::new(states.threads)?);
         let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone());
-        let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner));
+        let dispatcher =
+            Arc::new(Dispatcher::new(cluster.clone(), scanner, options.estimate_grace));
         let stages = Stages::new(cluster.clone(), states.clone(), dispatcher.clone());
         let queries = Arc::new(Queries::new(cluster.node()));
         let system = System { cluster: cluster.clone(), queries };

@@ -19,8 +19,6 @@ use super::wire;
 
 /// The longest wait for any estimate, and the one that `EXPLAIN` allows them all.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// The wait for the other replicas, once every partition has one that could serve.
-const GRACE: Duration = Duration::from_millis(30);
 /// How long estimates are used: those of all a partition's replicas, and those of some.
 const LONG_LIFE: Duration = Duration::from_secs(10);
 const SHORT_LIFE: Duration = Duration::from_secs(1);
@@ -86,7 +84,7 @@ impl Dispatcher {
         let unknown = partitions.iter().zip(&recalled).filter(|(_, known)| known.is_none());
         let unknown: Vec<_> = unknown.map(|(partition, _)| partition).collect();
 
-        let mut fresh = self.ask(&unknown, filter, GRACE).await;
+        let mut fresh = self.ask(&unknown, filter, self.estimate_grace).await;
         for (partition, estimates) in unknown.iter().zip(&mut fresh) {
             self.remembered.learn(partition, &shape, estimates, now);
         }
@@ -134,7 +132,7 @@ impl Dispatcher {
         }
 
         let mut found = vec![ByNode::new(); partitions.len()];
-        let mut deadline = tokio::time::Instant::now() + PATIENCE;
+        let mut deadline = tokio::time::Instant::now() + PATIENCE.max(grace);
         while let Ok(Some((node, indexes, reply))) =
             tokio::time::timeout_at(deadline, calls.next()).await
         {

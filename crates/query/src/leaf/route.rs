@@ -28,6 +28,7 @@ pub(crate) struct Dispatcher {
     pub(super) remembered: Remembered,
     pub(super) weather: Weather,
     pub(super) tallies: Tallies,
+    pub(super) estimate_grace: Duration,
     turns: AtomicU64,
 }
 
@@ -91,13 +92,14 @@ fn matching_rows(estimates: &[ByNode]) -> u64 {
 }
 
 impl Dispatcher {
-    pub fn new(cluster: Arc<dyn Cluster>, scanner: Scanner) -> Self {
+    pub fn new(cluster: Arc<dyn Cluster>, scanner: Scanner, estimate_grace: Duration) -> Self {
         Self {
             cluster,
             scanner: Arc::new(scanner),
             remembered: Remembered::default(),
             weather: Weather::default(),
             tallies: Tallies::default(),
+            estimate_grace,
             turns: AtomicU64::new(0),
         }
     }

@@ -252,7 +252,10 @@ impl TestCluster {
             world.change(Change::Join(applicant)).unwrap();
             let spill_dir = dir.path().join(format!("spill-{id}"));
             let node = Arc::new(Node { id, world: world.clone(), dir: dir.clone() });
-            let engine = Engine::new(node, EngineOptions { memory_bytes, threads: 3, spill_dir });
+            // Routes must not depend on how busy the machine is, or a fault may never be met.
+            let estimate_grace = std::time::Duration::from_secs(60);
+            let options = EngineOptions { memory_bytes, threads: 3, spill_dir, estimate_grace };
+            let engine = Engine::new(node, options);
             let engine = engine.unwrap();
             links.push(Link::open(engine.routes()).await);
             engines.push(engine);
