@@ -7,9 +7,12 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 pub fn constant_last(mut expr: Expr) -> Transformed<Expr> {
-    use Operator::{Eq, Gt, GtEq, Lt, LtEq};
-    if let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Eq | Lt | LtEq | Gt | GtEq), right }) =
-        &mut expr
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    if let Expr::BinaryExpr(BinaryExpr {
+        left,
+        op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq),
+        right,
+    }) = &mut expr
         && !reads_a_row(left)
         && reads_a_row(right)
         && let Some(swapped) = op.swap()
