@@ -71,10 +71,10 @@ fn the_volatile_functions_are_those_that_are_documented() {
 }
 
 #[test]
-fn the_rule_that_is_removed_still_has_that_name() {
+fn the_rules_that_are_removed_still_have_those_names() {
     let plain = datafusion::prelude::SessionContext::new().state();
     let ours = context(SessionConfig::new()).state();
-    assert_eq!(plain.physical_optimizers().len(), ours.physical_optimizers().len() + 1);
+    assert_eq!(plain.physical_optimizers().len(), ours.physical_optimizers().len() + 2);
 }
 
 fn arguments(name: &str) -> &'static str {
