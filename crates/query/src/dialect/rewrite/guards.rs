@@ -7,6 +7,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
+use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -14,7 +15,8 @@ type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 /// Limits the rules that could change an answer to the nodes where they cannot.
 pub fn guard(rules: &mut [Rule]) {
-    let guarded: [Rule; 3] = [
+    let guarded: [Rule; 4] = [
+        Arc::new(Guarded(PushDownFilter::new(), filters_no_grand_total)),
         Arc::new(Guarded(CommonSubexprEliminate::new(), has_no_window)),
         Arc::new(Guarded(SingleDistinctToGroupBy::new(), has_no_plain_sum)),
         Arc::new(Guarded(EliminateDuplicatedExpr::new(), is_not_a_sort)),
@@ -46,6 +48,18 @@ fn is_not_a_sort(plan: &LogicalPlan) -> bool {
 /// one, or a whole call that is there twice.
 fn has_no_window(plan: &LogicalPlan) -> bool {
     matches!(plan.exists(|node| Ok(matches!(node, LogicalPlan::Window(_)))), Ok(false))
+}
+
+/// The rule moves a condition without columns below an aggregate. But a grand total is there even
+/// if no row is, and would then escape the condition.
+fn filters_no_grand_total(plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Filter(filter) = plan else { return true };
+    match &*filter.input {
+        LogicalPlan::Aggregate(aggregate) => {
+            !matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)])
+        }
+        below => filters_no_grand_total(below),
+    }
 }
 
 #[derive(Debug)]
