@@ -53,6 +53,7 @@ Wrong answers:
 | an aggregate of an aggregate of no rows | the inner one's result was given for the outer, or the query failed | that rule is off |
 | `extract(year from t)` against a small number, and `extract(epoch from t)`, on `generate_series` | rows were lost; the last digit was off. Its times were in nanoseconds | they are in microseconds |
 | `HAVING count(*) NOT IN (9, NULL)` with `ROLLUP` | the null was applied below the aggregate, and the grand total escaped it | conditions stay above such aggregates |
+| `ORDER BY ... LIMIT 1` on groups that were in order already | the sort was dropped, and its limit with it | forgetting, below such a sort |
 | `ROLLUP` when no partition is read | no grand total | had just been mended |
 
 Queries that failed:
@@ -112,6 +113,7 @@ A query costs about 0.11 CPU-seconds, most of it in the nodes. The machine was s
 | before any remedy | 20 | 2,400 | 64 |
 | after the first remedies | 100 | 9,600 | 2, both the panic |
 | after the second | 951623817 | 44,800 | 10, from five causes |
-| just before `ea5acdc` was rebased | 277707095 | 100,000 | 2: the `HAVING`, and a `LIMIT` that was lost (seed 277707541) |
+| after the third | 277707095 | 100,000 | 2: the `HAVING`, and a `LIMIT` that was lost (seed 277707541) |
 
 That run took 639 s. Its 400,000 answers had no difference between replicas, and 95,042 of its queries had an oracle.
+Both findings have been mended, but the run has not been repeated since: each longer run has found rarer bugs.

@@ -21,6 +21,7 @@ use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
@@ -29,6 +30,8 @@ use datafusion::physical_plan::{
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use futures::StreamExt;
+
+use crate::leaf::LeafExec;
 
 /// A window holds its input twice, as it came and in one piece, and each result as a `ScalarValue`.
 const COPIES: usize = 2;
@@ -52,7 +55,9 @@ impl PhysicalOptimizerRule for Duty {
             let is_window = gathers || plan.is::<BoundedWindowAggExec>();
             Ok(match self {
                 Self::Forget if is_window => Transformed::yes(self.above(self.below(plan)?)),
-                Self::Forget if makes_grouping_sets(&plan) => Transformed::yes(self.below(plan)?),
+                Self::Forget if makes_grouping_sets(&plan) || is_top_k(&plan) => {
+                    Transformed::yes(self.below(plan)?)
+                }
                 Self::Forget if is_outer_join(&plan) => Transformed::yes(self.above(plan)),
                 Self::Reserve if gathers => Transformed::yes(self.below(plan)?),
                 _ => Transformed::no(plan),
@@ -77,6 +82,11 @@ fn makes_grouping_sets(plan: &Plan) -> bool {
     plan.downcast_ref::<AggregateExec>().is_some_and(|aggregate| {
         *aggregate.mode() == AggregateMode::Partial && aggregate.group_expr().has_grouping_set()
     })
+}
+
+/// A sort that is dropped as needless can take its `LIMIT` with it.
+fn is_top_k(plan: &Plan) -> bool {
+    plan.is::<SortExec>() && plan.fetch().is_some() && !plan.children()[0].is::<LeafExec>()
 }
 
 fn is_outer_join(plan: &Plan) -> bool {
