@@ -35,6 +35,7 @@ FAIL = [
     "SELECT repeat('x', 2000000000)",
     "SELECT repeat('x', 1000000) || site FROM readings",
     "SELECT repeat(site, 100000) FROM readings",
+    "SELECT max(length(s)) FROM " + 24 * "(SELECT s || s AS s FROM " + "(SELECT site AS s FROM readings) t" + 24 * ") t",
     "SELECT lpad(site, 200000) FROM readings",
     "SELECT replace(repeat('x', 50000), 'x', repeat('y', 50000))",
 ]

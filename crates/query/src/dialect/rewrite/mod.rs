@@ -35,6 +35,8 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
+use super::scalar::joined;
+
 pub use guards::guard;
 pub use integers::SignedDifference;
 pub use repeated_keys::DropRepeatedKeys;
@@ -98,6 +100,7 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
                 .transform_data(quantified::rename_subquery)?
                 .transform_data(|expr| floats::choice(expr, &schema))?
                 .transform_data(|expr| integers::checked(expr, &schema))?
+                .transform_data(|expr| Ok(joined::check(expr)))?
                 .transform_data(|expr| Ok(sorts::exists(expr)))
         })?;
         Ok(if rewritten.transformed {

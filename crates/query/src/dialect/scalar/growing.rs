@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
     Volatility,
 };
 
-const MAX_BATCH_BYTES: f64 = (64 << 20) as f64;
+pub(super) const MAX_BATCH_BYTES: f64 = (64 << 20) as f64;
 /// A constant may be copied into every row of a batch.
 const MAX_CONSTANT_BYTES: f64 = MAX_BATCH_BYTES / 8192.0;
 

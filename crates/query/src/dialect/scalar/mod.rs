@@ -5,6 +5,7 @@ pub mod epoch;
 pub mod float;
 pub mod growing;
 pub mod integer;
+pub mod joined;
 pub mod nested;
 mod to_timestamp;
 
@@ -27,6 +28,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&integer::ADD),
         Arc::clone(&integer::SUBTRACT),
         Arc::clone(&integer::MULTIPLY),
+        Arc::clone(&joined::JOINED),
         Arc::clone(&nested::BYTES),
     ]
 }
