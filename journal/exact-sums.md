@@ -66,8 +66,11 @@ Milliseconds are from the last run; ratios are from two, with the machine's load
 | `sum` of magnitudes from 1e-100 to 1e100 | 12.8 | 163 | **13, 15** |
 
 The plain sum of a column waits for memory, and more so on a busy machine. In cache, the first table
-shows the exact one at six times the plain one, which is 0.35 ns a value more. On an idle machine with
-quick memory, or without AVX2, the first ratio will be worse than here; neither has been measured.
+shows the exact one at six times the plain one, which is 0.35 ns a value more. We expected the first
+ratio to be worse on an idle machine, and it barely is. On that of [baseline.md](baseline.md), which has no
+AVX-512, three runs at 3d0bffb gave 13.1 ms against DataFusion's 10.9, 15.3 against 12.3, and 14.8 against
+11.8: **1.20 to 1.25**. Magnitudes from 1e-100 to 1e100 took 12.6 to 13.0 times as long. A machine without
+AVX2 has not been measured.
 
 The losses are in bold. Squares need twice the bits, which two doubles cannot hold, so moments always use
 the wide accumulator. Values over 2^33 apart in one block go to it as well.
