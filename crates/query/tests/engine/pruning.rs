@@ -1,8 +1,10 @@
 //! What a `WHERE` clause becomes, and where it is sent.
 
+use trefoil_query::Settings;
+use trefoil_router::Policy;
+
 use datafusion::common::ScalarValue;
 use trefoil_model::ErrorKind;
-use trefoil_query::Settings;
 
 use crate::cluster::{NOW, TestCluster, lines, on_layout};
 
@@ -121,9 +123,10 @@ async fn estimates_for_a_value_that_is_absent_do_not_mislead_the_next_query() {
         ("turbine", &["0", "5", "10", "15", "20"], "by_region"),
     ] {
         for value in values {
-            cluster
-                .rows(&format!("SELECT sum(value) FROM readings WHERE {column} = {value}"))
-                .await;
+            // By the estimates alone: on a busy machine, lag outweighs a difference of a few blocks.
+            let settings = Settings { routing: Policy::FewestBlocks, ..Settings::default() };
+            let sql = format!("SELECT sum(value) FROM readings WHERE {column} = {value}");
+            cluster.try_rows(&sql, &settings).await.unwrap();
         }
         let used = format!(
             "SELECT DISTINCT layouts FROM system.queries WHERE blocks > 0 AND sql LIKE '%{column} =%'"
