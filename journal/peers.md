@@ -40,6 +40,10 @@ The emptied one could not report, and could not rejoin without a majority. But w
 one bad disk, and a disk that is known to be gone is that one. Two are now enough in that case. The price is that an
 emptied disk and a second, rolled-back one in the same group are no longer caught.
 
+**An emptied node could not find its cluster.** Both of the other nodes on its `join` list had been replaced, so it asked
+two dead addresses for ever, while the cluster pinged it five times a second. A greeting now carries the caller's address,
+and a node without a cluster treats callers as seeds.
+
 **A deposed leader could have had a voter's files deleted.** This was found by reading. The answer to "who has left the
 group?" came from whichever member thought that it led. It is now confirmed by a fence.
 

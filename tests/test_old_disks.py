@@ -85,6 +85,22 @@ def test_a_power_cut_that_empties_one_disk_needs_no_operator(cluster):
     assert_all_there(cluster, grid(10))
 
 
+def test_an_emptied_node_with_no_live_seed_finds_its_cluster_and_founds_no_rival(up):
+    cluster = up(nodes=1)
+    founder = cluster.node(1)
+    cluster.add_node()
+    cluster.add_node()
+    wait_until(lambda: len(cluster.sql("SELECT * FROM system.nodes WHERE catalog_voter")) == 3, "all vote")
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(10))
+    founder.kill()
+    eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+    wipe(founder)()
+    founder.start()
+    assert eventually(lambda: readings.read(founder)) == sorted(grid(10))
+    assert_all_there(cluster, grid(10))
+
+
 def test_a_node_whose_log_is_damaged_starts_afresh(cluster):
     cluster.sql(readings.create())
     readings.copy(cluster, grid(10))

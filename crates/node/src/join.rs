@@ -3,6 +3,9 @@
 //! It asks its seeds which cluster they are in, and applies to the first that has one. Only the
 //! first seed may found a cluster, and only once every other seed has said that it has none: if the
 //! founder later loses its disk, it finds the old cluster instead of starting a rival.
+//!
+//! The seeds may all have been replaced since they were written down. But a cluster keeps calling on a
+//! node that it is missing, so whoever calls counts as a seed too.
 
 use std::time::{Duration, Instant};
 
@@ -16,9 +19,12 @@ use crate::catalog::client::Join;
 use crate::catalog::copy;
 use crate::disk::Disk;
 use crate::net::call::{self, Call};
+use crate::net::door::Door;
 use crate::net::lane::{self, ClusterId, Greeting};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A node with nobody to ask gives a cluster that is missing it time to ping it again.
+const LISTEN_BEFORE_FOUNDING: Duration = Duration::from_millis(600);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
 
@@ -69,8 +75,17 @@ pub(crate) fn applicant(config: &Config, disk: u128) -> Applicant {
 }
 
 /// Joins or founds a cluster, however long its seeds take to appear, and saves the result.
-pub(crate) async fn enter(config: &Config, disk: &Disk, applicant: &Applicant) -> Result<Identity> {
-    let (identity, catalog) = find_cluster(&config.join, may_found(config), applicant).await?;
+pub(crate) async fn enter(
+    config: &Config,
+    disk: &Disk,
+    door: &Door,
+    applicant: &Applicant,
+) -> Result<Identity> {
+    if config.join.iter().all(|seed| *seed == config.advertise.peer) {
+        tokio::time::sleep(LISTEN_BEFORE_FOUNDING).await;
+    }
+    let seeds = || [config.join.clone(), door.callers()].concat();
+    let (identity, catalog) = find_cluster(seeds, may_found(config), applicant).await?;
     identity.save(disk, &catalog)
 }
 
@@ -79,14 +94,14 @@ fn may_found(config: &Config) -> bool {
 }
 
 pub(crate) async fn find_cluster(
-    seeds: &[String],
+    seeds: impl Fn() -> Vec<String>,
     may_found: bool,
     applicant: &Applicant,
 ) -> Result<(Identity, Catalog)> {
-    let seeds: Vec<&String> =
-        seeds.iter().filter(|&seed| *seed != applicant.addresses.peer).collect();
     let mut quiet_since = Instant::now();
     loop {
+        let mut seeds = seeds();
+        seeds.retain(|seed| *seed != applicant.addresses.peer);
         let answers = join_all(seeds.iter().map(|seed| which_cluster(seed))).await;
         if may_found && answers.iter().all(|answer| matches!(answer, Ok(None))) {
             tracing::info!("founding a new cluster");

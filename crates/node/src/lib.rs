@@ -132,7 +132,7 @@ async fn assemble(
     let new_disk = renewed || (known.is_none() && !disk.log().exists());
     let identity = match known {
         Some(identity) => identity,
-        None => join::enter(&config, &disk, &applicant).await?,
+        None => join::enter(&config, &disk, &door, &applicant).await?,
     };
     door.belong_to(identity.cluster);
     let me = identity.member;

@@ -56,9 +56,9 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
         "this disk can neither vote nor answer ({why}), so the node asks to start afresh; \
          if it holds the best copy that is left, stop it and see `trefoil recover --help`"
     );
-    let seeds = [&config.join[..], &peers].concat();
+    let seeds = || [&config.join[..], &peers].concat();
     let applicant = join::applicant(config, next_disk_id);
-    let (identity, catalog) = join::find_cluster(&seeds, false, &applicant).await?;
+    let (identity, catalog) = join::find_cluster(seeds, false, &applicant).await?;
 
     let former = disk.root().join(format!("{FORMER}{next_disk_id:032x}"));
     fs::create_dir_all(&former)?;

@@ -1,9 +1,11 @@
 //! The peer port: hears each connection's greeting, and hands it to whoever serves its lane.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -18,6 +20,7 @@ use super::packets;
 use super::peers::Peers;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CALLERS: usize = 8;
 const BACKLOG: usize = 256;
 
 /// Open from a node's first moment, because the founder of a cluster must hear that the other nodes
@@ -25,6 +28,8 @@ const BACKLOG: usize = 256;
 #[derive(Default)]
 pub(crate) struct Door {
     cluster: OnceLock<ClusterId>,
+    /// The addresses of members who came for this node before it had a cluster.
+    callers: Mutex<BTreeSet<String>>,
     lanes: watch::Sender<Option<Arc<Lanes>>>,
 }
 
@@ -48,6 +53,10 @@ impl Door {
         }
         tokio::spawn(door.clone().keep_accepting(TcpListener::from_std(listener)?));
         Ok(door)
+    }
+
+    pub fn callers(&self) -> Vec<String> {
+        self.callers.lock().iter().cloned().collect()
     }
 
     pub fn belong_to(&self, cluster: ClusterId) {
@@ -95,6 +104,12 @@ impl Door {
         let Greeting::Open { cluster, lane, from, to } = lane::hear(&mut stream).await? else {
             return lane::say(&mut stream, &self.cluster.get()).await;
         };
+        if let (None, Some((_, address))) = (self.cluster.get(), &from) {
+            let mut callers = self.callers.lock();
+            if callers.len() < MAX_CALLERS {
+                callers.insert(address.clone());
+            }
+        }
         let mut ready = self.lanes.subscribe();
         let lanes = ready.wait_for(Option::is_some).await.map_err(io::Error::other)?.clone();
         let lanes = lanes.expect("it was waited for");
@@ -105,7 +120,7 @@ impl Door {
             // Its catalog is behind, and it is looking for whoever had this address before.
             return Ok(());
         }
-        if let Some(from) = from {
+        if let Some((from, _)) = from {
             lanes.peers.heard_from(from.node);
         }
         let server = match lane {

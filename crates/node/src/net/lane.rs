@@ -37,12 +37,12 @@ pub(crate) enum Lane {
 }
 
 /// The first thing said on a connection.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Greeting {
     /// Asks for the node's cluster, if it has one yet. The connection carries nothing else.
     WhichCluster,
-    /// Opens a lane. A node that is still joining knows neither its own name nor its seed's.
-    Open { cluster: ClusterId, lane: Lane, from: Option<MemberId>, to: Option<MemberId> },
+    /// Opens a lane, from a member at an address. A node that is still joining knows neither its own name nor its seed's.
+    Open { cluster: ClusterId, lane: Lane, from: Option<(MemberId, String)>, to: Option<MemberId> },
 }
 
 /// Connects to a peer and greets it.
@@ -57,7 +57,7 @@ pub(crate) async fn dial(address: &str, greeting: Greeting) -> io::Result<TcpStr
 pub(crate) fn channel(address: &str, greeting: Greeting) -> Channel {
     let address = address.to_owned();
     let connector = tower::service_fn(move |_| {
-        let address = address.clone();
+        let (address, greeting) = (address.clone(), greeting.clone());
         async move { dial(&address, greeting).await.map(TokioIo::new) }
     });
     Endpoint::from_static("http://peer")
@@ -72,8 +72,8 @@ pub(crate) fn channel(address: &str, greeting: Greeting) -> Channel {
 /// Sends one short message, outside any lane.
 pub(crate) async fn say(stream: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
-    let length = u8::try_from(body.len()).map_err(io::Error::other)?;
-    stream.write_all(&[&MAGIC[..], &[length], &body].concat()).await
+    let length = u16::try_from(body.len()).map_err(io::Error::other)?;
+    stream.write_all(&[&MAGIC[..], &length.to_be_bytes(), &body].concat()).await
 }
 
 /// Receives what [`say`] sent, and not a byte more.
@@ -85,7 +85,7 @@ pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut TcpStream)
             "the other end is not a peer port of this version of Trefoil",
         ));
     }
-    let mut body = vec![0; stream.read_u8().await?.into()];
+    let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
     postcard::from_bytes(&body).map_err(io::Error::other)
 }

@@ -170,7 +170,10 @@ impl Peers {
     }
 
     pub(super) fn greeting(&self, peer: &Peer, lane: Lane) -> Greeting {
-        Greeting::Open { cluster: self.cluster, lane, from: Some(self.me), to: Some(peer.member) }
+        let own =
+            self.catalog.borrow().nodes.get(&self.me.node).map(|me| me.addresses.peer.clone());
+        let from = Some((self.me, own.unwrap_or_default()));
+        Greeting::Open { cluster: self.cluster, lane, from, to: Some(peer.member) }
     }
 
     /// The node as the catalog now knows it. Asking counts as using it.
