@@ -114,6 +114,8 @@ A query costs about 0.11 CPU-seconds, most of it in the nodes. The machine was s
 | after the first remedies | 100 | 9,600 | 2, both the panic |
 | after the second | 951623817 | 44,800 | 10, from five causes |
 | after the third | 277707095 | 100,000 | 2: the `HAVING`, and a `LIMIT` that was lost (seed 277707541) |
+| ef99a85, after the fourth, with assertions on | 222298565 | 100,000 | none |
 
-That run took 639 s. Its 400,000 answers had no difference between replicas, and 95,042 of its queries had an oracle.
-Both findings have been mended, but the run has not been repeated since: each longer run has found rarer bugs.
+The last run took 700 s. Its 400,000 answers had no difference between replicas, and 95,068 of its queries had an oracle:
+53,626 DuckDB and exact arithmetic, and 41,442 DuckDB alone. Each longer run before it found rarer bugs, so a still longer
+one may find more.
