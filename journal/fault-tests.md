@@ -120,3 +120,37 @@ power cut after the same wipe. So did two new runs on three nodes: `bridge,fill-
 90 s), where a bridge or one full disk alone now stalled the others for 0.3 to 1.3 s, and
 `corrupt-segment,corrupt-manifest,kill,isolate` with `seal_after = '1s'` (seed 132, 100 s). One stall
 remains unexplained: with seed 113, both times, a pause of 4.7 s held up other nodes until it ended.
+
+## Every fault at once
+
+A third checker, who had written none of it, ran these once each, at a load average of 50 to 90 on 32
+cores. *Sealing* adds `seal_after = '1s'` to the default settings.
+
+| server | faults | nodes | seed | seconds | result |
+| --- | --- | --- | --- | --- | --- |
+| f7986e5 | all, sealing | 3 | 201 | 450 | **`NoRecovery`**, and so `Vacuous` |
+| f7986e5 | all | 6 | 202 | 450 | passed |
+| f7986e5 | `fill-disk,roll-back-reboot`, sealing | 3 | 203 | 130 | passed |
+| f7986e5 | the same | 5 | 204 | 130 | passed |
+| 40ad0b2 | all | 3 | 205 | 240 | passed |
+| 40ad0b2 | all, sealing | 6 | 206 | 240 | passed |
+
+**An emptied node could not find its cluster.** With seed 201, two of the three first nodes were lost
+and replaced, and then the third was wiped. Its `join` list named only the dead. A reboot of all
+followed, the other two waited to hear from it, and the cluster was down for good. I first took it for
+bug 2 again; the node's log showed that it had reached nobody. No answer was wrong, but nothing could
+be read back. It takes three rare faults in order, which no shorter run had drawn. Fixed in 026a124.
+
+Stalls that break no promise: with every disk full, fresh queries stalled for about 5.5 s in three
+cases (seeds 203 and 206), and for under 1 s in the others. Two of the three came just after a reboot.
+
+## Power cuts
+
+Only a power cut tests fsync, and only separate machines test TCP's own timeouts. These runs were on
+four two-core VMs: three nodes, and one for the clients, with `--url`. A cut drops what was not
+fsynced, in whole blocks of 4 KiB, so it tears no block.
+
+The first, by the server's author, was 6 minutes on 7b0f7f0 with seed 41: 22 power cuts, of which 14
+hit all three nodes, and 3 partitions. It saved 47,266 writes and got 38,426 answers, with no
+violation. After each cut of all three, writes resumed within about 1 s of the restart. The longest
+gap of one client was 18.5 s, which is not explained.
