@@ -134,15 +134,20 @@ cores. *Sealing* adds `seal_after = '1s'` to the default settings.
 | f7986e5 | the same | 5 | 204 | 130 | passed |
 | 40ad0b2 | all | 3 | 205 | 240 | passed |
 | 40ad0b2 | all, sealing | 6 | 206 | 240 | passed |
+| 026a124 | all, sealing | 3 | 201 | 450 | passed |
+| 026a124 | all | 6 | 207 | 450 | passed |
 
 **An emptied node could not find its cluster.** With seed 201, two of the three first nodes were lost
 and replaced, and then the third was wiped. Its `join` list named only the dead. A reboot of all
 followed, the other two waited to hear from it, and the cluster was down for good. I first took it for
 bug 2 again; the node's log showed that it had reached nobody. No answer was wrong, but nothing could
 be read back. It takes three rare faults in order, which no shorter run had drawn. Fixed in 026a124.
+There the same seed met the same losses, wipe and reboot, and writes resumed about 1 s after the restart.
 
 Stalls that break no promise: with every disk full, fresh queries stalled for about 5.5 s in three
 cases (seeds 203 and 206), and for under 1 s in the others. Two of the three came just after a reboot.
+In the last run of seed 201, the fault that fills every disk lasted 35 s instead of 4 s, and writes stalled for
+16 s of it. That is not explained.
 
 ## Power cuts
 
@@ -154,3 +159,22 @@ The first, by the server's author, was 6 minutes on 7b0f7f0 with seed 41: 22 pow
 hit all three nodes, and 3 partitions. It saved 47,266 writes and got 38,426 answers, with no
 violation. After each cut of all three, writes resumed within about 1 s of the restart. The longest
 gap of one client was 18.5 s, which is not explained.
+
+The second, by the third checker, was 30 minutes on f7986e5 with seed 4207, `--log-tail 256KiB` and
+`--seal-after 5s`. It was not repeated on 026a124.
+
+| fault | times |
+| --- | --- |
+| a power cut of all three nodes, with or without their marks | 28 |
+| a power cut of one, with or without its mark | 33 |
+| of those cuts, ones that also emptied one disk (two in a cut of all; one of these the founder's) | 4 |
+| a partition of 6 s: whole, one-way, or between two nodes only | 48 |
+| a pause of 5 s | 18 |
+
+It saved 207,549 writes and got 111,354 answers, with no violation. The nodes logged no panic and no
+error, and no disk that had only lost power was taken for an old one.
+
+The test reported a longest stall of 21 s, which was not traced. After 7 of the 28 cuts of all, nothing
+was saved through one node for 15.0 to 15.2 s from the cut. That is the clients' own timeout, and a cut
+closes no connection, so they were probably waiting for a reply from the dead process. The 21 s and the
+18.5 s may be that timeout and the next fault together. None of this is proved.
