@@ -26,6 +26,18 @@ def wipe(node):
     return lambda: shutil.rmtree(node.data)
 
 
+def keep_only_its_id(node):
+    """The disk as it was while the node first joined: the catalog knows it, and it remembers nothing."""
+
+    def damage():
+        disk_id = (node.data / "disk").read_bytes()
+        shutil.rmtree(node.data)
+        node.data.mkdir()
+        (node.data / "disk").write_bytes(disk_id)
+
+    return damage
+
+
 def assert_all_there(cluster, rows):
     wait_until(lambda: len(cluster.sql("SELECT * FROM system.nodes WHERE catalog_voter")) == 3, "all vote")
     cluster.settle()
@@ -99,6 +111,32 @@ def test_an_emptied_node_with_no_live_seed_finds_its_cluster_and_founds_no_rival
     founder.start()
     assert eventually(lambda: readings.read(founder)) == sorted(grid(10))
     assert_all_there(cluster, grid(10))
+
+
+@pytest.mark.parametrize("rebooted", [False, True], ids=["restarted", "rebooted"])
+def test_a_known_disk_that_has_lost_its_log_is_not_taken_for_a_new_one(up, rebooted):
+    # Five nodes, so that the catalog can admit it while the partition's other holder is down.
+    cluster = up(nodes=5)
+    cluster.sql(readings.create(shards=1))
+    readings.copy(cluster, grid(range(0, 5)))
+    cluster.settle()
+    forgetful, holder, ignorant = (cluster.node(replica.node) for replica in cluster.replicas())
+
+    ignorant.kill()
+    eventually(lambda: readings.copy(holder, grid(range(5, 10))))
+    cluster.kill([forgetful, holder])
+    keep_only_its_id(forgetful)()
+    if rebooted:
+        forgetful.forget_mark()
+    ignorant.start()
+    forgetful.start()
+    wait_until(lambda: (forgetful.data / "identity").exists(), "it has been admitted")
+    for _ in range(2):
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            ignorant.sql("SELECT count(*) FROM readings")
+
+    holder.start()
+    assert eventually(lambda: readings.read(ignorant)) == sorted(grid(10))
 
 
 def test_a_node_whose_log_is_damaged_starts_afresh(cluster):

@@ -63,6 +63,10 @@ pub(crate) fn disk_id(disk: &Disk) -> Result<u128> {
     }
 }
 
+pub(crate) fn has_disk_id(disk: &Disk) -> Result<bool> {
+    Ok(disk.load::<u128>("disk")?.is_some())
+}
+
 pub(crate) fn set_disk_id(disk: &Disk, id: u128) -> Result<u128> {
     disk.save("disk", &id).map(|()| id)
 }

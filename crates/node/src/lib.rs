@@ -125,11 +125,11 @@ async fn assemble(
     vitals: &Vitals,
 ) -> Result<(Arc<Engine>, Arc<Log>)> {
     let renewed = renew::renew_if_retired(&config, &disk).await?;
+    // A disk that already has an id may be known to the cluster, however little else is on it.
+    let new_disk = renewed || (!join::has_disk_id(&disk)? && !disk.log().exists());
     let applicant = join::applicant(&config, join::disk_id(&disk)?);
     let known = Identity::load(&disk)?;
     let door = Door::open(listener, known.map(|identity| identity.cluster))?;
-    // Without its identity, a log that exists is not new, whatever else is true of it.
-    let new_disk = renewed || (known.is_none() && !disk.log().exists());
     let identity = match known {
         Some(identity) => identity,
         None => join::enter(&config, &disk, &door, &applicant).await?,
