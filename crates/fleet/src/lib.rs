@@ -25,7 +25,8 @@ pub mod data;
 mod demo;
 mod options;
 mod report;
-mod traffic;
+#[doc(hidden)]
+pub mod traffic;
 mod viewers;
 mod writers;
 

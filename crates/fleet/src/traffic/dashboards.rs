@@ -1,17 +1,18 @@
 //! The dashboards: a fixed population, each with six panels that it refreshes every ten seconds.
 //!
-//! The classes of panel are dealt from a deck, not drawn, so that every seed has the same mix.
+//! The classes of panel are dealt from decks, not drawn, so that every seed has the same mix. A
+//! higher rate has the dashboards of a lower one, and more.
 
 use serde::Serialize;
 
-use super::{Bucket, Edges, Key, Measure, Query, Scope, Window};
-use crate::chance::{Chance, Dice, Zipf};
+use super::{Bucket, Edges, Key, Layout, Measure, Mix, Popularity, Query, Scope, Window};
+use crate::chance::{Chance, Dice};
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::data::{Fleet, SENSORS};
+use crate::data::Fleet;
 
 pub const REFRESH: Micros = 10 * SECOND;
 const PANELS: usize = 6;
-const ZIPF_EXPONENT: f64 = 1.1;
+const DASHBOARDS_PER_DECK: usize = 50;
 
 const MINUTE: i64 = 60;
 const HOUR: i64 = 3_600;
@@ -60,6 +61,15 @@ impl Class {
         }
     }
 
+    /// The layout whose leading columns it restricts the most.
+    pub fn favours(self) -> Layout {
+        match self {
+            Self::SiteOverview | Self::Reporting => Layout::ByTime,
+            Self::RegionModel | Self::DropDown => Layout::ByRegion,
+            _ => Layout::BySensor,
+        }
+    }
+
     /// The p99 that it should keep within.
     pub fn target(self) -> Micros {
         match self {
@@ -76,28 +86,47 @@ impl From<Class> for &'static str {
 }
 
 pub struct Dashboard {
+    /// Which client it is: the same at any rate.
+    pub number: usize,
     /// How far into each period of [`REFRESH`] it refreshes.
     pub phase: Micros,
+    pub protocol: Protocol,
     pub panels: Vec<(Class, Query)>,
+}
+
+/// How a dashboard's driver speaks to PostgreSQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// The whole query as text, and the answer as text.
+    Simple,
+    /// An unnamed statement, with any bounds of time as its parameters, and a binary answer.
+    Extended,
 }
 
 /// Enough dashboards to ask about this many panels a second, in the order of their phases.
 pub fn dashboards(fleet: &Fleet, seed: u64, panel_rate: f64) -> Vec<Dashboard> {
-    let count = (panel_rate * (REFRESH / SECOND) as f64 / PANELS as f64).ceil() as usize;
-    let mut dice = Chance::new(seed).named("dashboards").dice();
-    let hundred: Vec<Class> = Class::MIX.iter().flat_map(|&(class, n)| vec![class; n]).collect();
-    let panels = count * PANELS;
-    let mut deck: Vec<Class> = (0..panels).map(|n| hundred[(n * 100 + 50) / panels]).collect();
-    dice.shuffle(&mut deck);
+    dashboards_of(Mix::Usual, fleet, seed, panel_rate)
+}
 
-    let sites = Zipf::new(fleet.sites.len(), ZIPF_EXPONENT, &mut dice);
-    let sensors = Zipf::new(SENSORS, ZIPF_EXPONENT, &mut dice);
-    let mut author = Author { fleet, dice, sites, sensors };
-    let dashboard = |classes: &[Class]| Dashboard {
-        phase: author.dice.within(0..REFRESH),
-        panels: classes.iter().map(|&class| (class, author.panel(class))).collect(),
+/// [`dashboards`], of any mix.
+pub fn dashboards_of(mix: Mix, fleet: &Fleet, seed: u64, panel_rate: f64) -> Vec<Dashboard> {
+    let count = (panel_rate * (REFRESH / SECOND) as f64 / PANELS as f64).ceil() as usize;
+    let dice = Chance::new(seed).named("dashboards").dice();
+    let mut author = Author { fleet, dice, popularity: Popularity::new(fleet, seed) };
+    let mut deck = vec![];
+    let dashboard = |number| {
+        if deck.is_empty() {
+            deck = mix.deck(DASHBOARDS_PER_DECK * PANELS);
+            author.dice.shuffle(&mut deck);
+        }
+        Dashboard {
+            number,
+            phase: author.dice.within(0..REFRESH),
+            protocol: if author.dice.happens(0.5) { Protocol::Simple } else { Protocol::Extended },
+            panels: deck.drain(..PANELS).map(|class| (class, author.panel(class))).collect(),
+        }
     };
-    let mut dashboards: Vec<Dashboard> = deck.chunks(PANELS).map(dashboard).collect();
+    let mut dashboards: Vec<Dashboard> = (0..count).map(dashboard).collect();
     dashboards.sort_by_key(|dashboard| dashboard.phase);
     dashboards
 }
@@ -106,22 +135,15 @@ pub fn dashboards(fleet: &Fleet, seed: u64, panel_rate: f64) -> Vec<Dashboard> {
 struct Author<'a> {
     fleet: &'a Fleet,
     dice: Dice,
-    sites: Zipf,
-    sensors: Zipf,
+    popularity: Popularity,
 }
 
 impl Author<'_> {
     fn panel(&mut self, class: Class) -> Query {
         use Measure::{Avg, Count, DistinctTurbines, Last, Max, Min};
 
-        // Regions and models are those of a drawn turbine, so no panel is of a pair that is not built.
-        let site = self.sites.draw(&mut self.dice);
-        let turbines = &self.fleet.sites[site].turbines;
-        let turbine = turbines.start + self.dice.below(turbines.len());
-        let region = Some(self.fleet.sites[site].region);
-        let model = Some(self.fleet.turbines[turbine].model);
-        let (site, turbine) = (Some(site), Some(turbine));
-
+        let Scope { region, site, model, turbine, .. } =
+            self.popularity.turbine(self.fleet, &mut self.dice);
         let edges = if self.dice.happens(0.5) { Edges::Literal } else { Edges::Relative };
         let bucket = if self.dice.happens(0.5) { Bucket::DateBin } else { Bucket::FloorOfEpoch };
         let by = |seconds| Key::Time(seconds, bucket);
@@ -177,15 +199,7 @@ impl Author<'_> {
     }
 
     fn sensors(&mut self, least: usize, most: usize) -> Option<Vec<usize>> {
-        let count = least + self.dice.below(most - least + 1);
-        let mut sensors = vec![];
-        while sensors.len() < count {
-            let sensor = self.sensors.draw(&mut self.dice);
-            if !sensors.contains(&sensor) {
-                sensors.push(sensor);
-            }
-        }
-        Some(sensors)
+        Some(self.popularity.sensors(least, most, &mut self.dice))
     }
 }
 
@@ -201,6 +215,28 @@ mod tests {
             for (class, percent) in Class::MIX {
                 let panels = dashboards.iter().flat_map(|dashboard| &dashboard.panels);
                 assert_eq!(panels.filter(|panel| panel.0 == class).count(), percent * 30);
+            }
+        }
+    }
+
+    #[test]
+    fn a_burst_keeps_the_dashboards_that_were_there() {
+        let fleet = Fleet::new(1, 100, 10).unwrap();
+        let sql = |rate| {
+            let first = dashboards(&fleet, 1, rate).into_iter().filter(|d| d.number < 70);
+            first.flat_map(|d| d.panels).map(|(_, query)| query.sql(&fleet, 0)).collect::<Vec<_>>()
+        };
+        assert_eq!(sql(42.0), sql(126.0));
+    }
+
+    #[test]
+    fn both_kinds_of_window_come_by_both_protocols() {
+        let dashboards = dashboards(&Fleet::new(1, 100, 10).unwrap(), 1, 300.0);
+        for protocol in [Protocol::Simple, Protocol::Extended] {
+            for edges in [Edges::Literal, Edges::Relative] {
+                let panels = dashboards.iter().filter(|d| d.protocol == protocol);
+                let windows = panels.flat_map(|d| &d.panels).filter_map(|panel| panel.1.window);
+                assert!((600..900).contains(&windows.filter(|w| w.edges == edges).count()));
             }
         }
     }

@@ -1,7 +1,13 @@
 //! What is asked of the cluster, as pure functions of a seed.
 
+mod analysts;
 mod dashboards;
+mod mix;
+mod popularity;
 mod query;
 
-pub use self::dashboards::{Class, Dashboard, REFRESH, dashboards};
+pub use self::analysts::{Analysts, Kind, Question, STUDY_TARGET, Study, WORST_TURBINES};
+pub use self::dashboards::{Class, Dashboard, Protocol, REFRESH, dashboards, dashboards_of};
+pub use self::mix::{Layout, Mix};
+use self::popularity::Popularity;
 pub use self::query::{Bucket, Edges, Key, Measure, Query, Scope, Window};

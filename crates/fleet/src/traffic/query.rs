@@ -75,10 +75,12 @@ impl Window {
         (end - self.seconds * SECOND, end)
     }
 
-    fn sql(self, due: Micros) -> String {
-        match self.edges {
-            Edges::Relative => format!("time > now() - {}", interval(self.seconds)),
-            Edges::Literal => {
+    /// Without a time at which it is due, literal bounds are left to two parameters.
+    fn sql(self, due: Option<Micros>) -> String {
+        match (self.edges, due) {
+            (Edges::Relative, _) => format!("time > now() - {}", interval(self.seconds)),
+            (Edges::Literal, None) => "time BETWEEN $1 AND $2".to_owned(),
+            (Edges::Literal, Some(due)) => {
                 let (from, to) = self.literal_bounds(due);
                 format!("time BETWEEN '{}' AND '{}'", clock::iso(from), clock::iso(to))
             }
@@ -93,6 +95,17 @@ impl Query {
     }
 
     pub fn sql(&self, fleet: &Fleet, due: Micros) -> String {
+        self.text(fleet, Some(due))
+    }
+
+    /// Its SQL with parameters in place of any literal times, and those times.
+    pub fn statement(&self, fleet: &Fleet, due: Micros) -> (String, Vec<Micros>) {
+        let literal = self.window.filter(|window| window.edges == Edges::Literal);
+        let bounds = literal.map(|window| window.literal_bounds(due));
+        (self.text(fleet, None), bounds.map_or(vec![], |(from, to)| vec![from, to]))
+    }
+
+    fn text(&self, fleet: &Fleet, due: Option<Micros>) -> String {
         let mut columns: Vec<String> = self.keys.iter().map(|key| key.sql()).collect();
         columns.extend(self.measures.iter().map(|measure| measure.sql().to_owned()));
         columns.extend(self.returns_now().then(|| "now() AS as_of".to_owned()));
@@ -121,7 +134,7 @@ impl Query {
 }
 
 impl Scope {
-    fn sql(&self, fleet: &Fleet) -> Vec<String> {
+    pub(super) fn sql(&self, fleet: &Fleet) -> Vec<String> {
         let sensors = self.sensors.as_deref().map(|sensors| {
             let names = sensors.iter().map(|&sensor| format!("'{}'", fleet.sensors[sensor].name));
             let names = names.collect::<Vec<_>>().join(", ");
