@@ -4,6 +4,7 @@
 
 mod error;
 mod filter;
+mod grouping;
 mod id;
 mod report;
 mod rows;
@@ -12,6 +13,7 @@ mod table;
 
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange};
+pub use grouping::{Grid, Grouping, Measure};
 pub use id::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, WriteId};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,

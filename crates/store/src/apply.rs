@@ -13,6 +13,7 @@ use trefoil_exact::Digest;
 use trefoil_model::{ErrorKind, Result, Rows, Stamp, Table, TimeRange, WriteId};
 
 use crate::buffer::Chunk;
+use crate::changes::Touches;
 use crate::marks::{Mark, Marked};
 use crate::rowset::{Life, RowSet};
 use crate::scan::Sieve;
@@ -52,6 +53,7 @@ pub struct Change {
     joined: bool,
     added: (u64, Digest),
     removed: (u64, Digest),
+    touches: Touches,
 }
 
 impl Applier {
@@ -90,6 +92,7 @@ impl Applier {
             false => Lookup::new(version, &rows, &suspects, write.stamp).run(&mut change)?,
         };
         for rows in into_blocks(rows, &dropped, block_rows) {
+            change.touches.add(&rows);
             let chunk =
                 Chunk::new(rows, write.stamp, &version.dictionary, version.table.tags.len());
             change.added.0 += chunk.rows.len() as u64;
@@ -134,7 +137,8 @@ impl Applier {
 
 impl Change {
     /// Makes the change, in the version that it was worked out from.
-    pub fn commit(self, version: &mut Version) {
+    pub fn commit(self, version: &mut Version, stamp: Stamp) {
+        version.changes.record(version.applied.stamp, stamp, self.touches);
         for (at, marks) in self.chunk_marks {
             version.buffer[at].add(marks);
         }
@@ -148,6 +152,7 @@ impl Change {
         version.buffer.extend(self.chunks.into_iter().map(Marked::new));
 
         let applied = &mut version.applied;
+        applied.stamp = stamp;
         applied.rows = applied.rows + self.added.0 - self.removed.0;
         applied.digest += self.added.1;
         applied.digest -= self.removed.1;

@@ -27,6 +27,12 @@ impl BitSet {
         ((word(at + 1) << 64 | word(at)) >> (first % 64)) as u64
     }
 
+    /// Whether a member lies from one integer to another, both included.
+    pub fn any_in(&self, [first, last]: [u32; 2]) -> bool {
+        let any_from = |at: u32| self.window(at) & u64::MAX >> (63 - (last - at).min(63)) != 0;
+        (first..=last).step_by(64).any(any_from)
+    }
+
     /// Where the members are in the list that `stretches` was made from.
     pub fn positions_in(&self, stretches: &Stretches) -> Vec<usize> {
         let (mut positions, mut start) = (Vec::new(), 0);

@@ -8,6 +8,7 @@
 //!  Write --apply--> buffer --flush--> segments --merge--> fewer segments, all in this layout
 //!                      \                 /
 //!                       `---- View -----'--scan--> Morsels --> Arrow batches
+//!                              `--aggregate--> Totals
 //! ```
 //!
 //! Replacements are resolved on applying, so a scan never compares rows: it reads the blocks that
@@ -16,12 +17,14 @@
 //! The store owns no threads and reads no clock. Its node applies entries from one task, runs
 //! [`Replica::flush`] and [`Replica::merge`] on background threads, and scans from any number more.
 
+mod aggregate;
 mod alarm;
 mod apply;
 mod audit;
 mod bitset;
 mod buffer;
 mod cells;
+mod changes;
 mod checkpoint;
 mod directory;
 mod inspect;
@@ -39,6 +42,7 @@ mod version;
 mod wire;
 mod writers;
 
+pub use aggregate::{Aggregation, Cache, Totals};
 pub use apply::Write;
 pub use audit::Scrub;
 pub use checkpoint::{Checkpoint, MANIFEST_NAME, still_to_copy};

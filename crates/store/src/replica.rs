@@ -166,8 +166,7 @@ impl Replica {
         let version = Arc::make_mut(&mut current);
         version.applied.position = position;
         if let Some((write, change)) = write.zip(change) {
-            change.commit(version);
-            version.applied.stamp = write.stamp;
+            change.commit(version, write.stamp);
             applier.writers.record(write.id);
         }
         Ok(())

@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray};
 use arrow::datatypes::SchemaRef;
@@ -40,7 +39,7 @@ pub struct Sieve {
 }
 
 impl Sieve {
-    fn new(version: &Version, stamp: Stamp, filter: &Filter) -> Self {
+    pub fn new(version: &Version, stamp: Stamp, filter: &Filter) -> Self {
         Self { stamp, time: filter.time, series: Selection::matching(&version.dictionary, filter) }
     }
 
@@ -64,7 +63,12 @@ pub struct Pruner<'a> {
 
 impl Pruner<'_> {
     pub fn blocks_of(&mut self, segment: &Segment) -> Vec<u32> {
-        let (time, order) = (self.sieve.time, &segment.index.layout.order);
+        self.blocks_in(segment, self.sieve.time)
+    }
+
+    /// The same for another range of time than the sieve's.
+    pub fn blocks_in(&mut self, segment: &Segment, time: TimeRange) -> Vec<u32> {
+        let order = &segment.index.layout.order;
         if !segment.index.time.overlaps(time) {
             return Vec::new();
         }
@@ -146,11 +150,7 @@ impl View {
     /// matching projection of [`Table::arrow_schema`](trefoil_model::Table::arrow_schema).
     /// Refuses a stamp below the horizon.
     pub fn scan(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Result<Vec<Morsel>> {
-        let horizon = self.0.applied.stamp.horizon();
-        if stamp < horizon {
-            let message = format!("snapshot {stamp} is older than the horizon, {horizon}");
-            return Err(ErrorKind::SnapshotTooOld.error(message));
-        }
+        self.0.check_readable(stamp)?;
         let scan = Arc::new(Scan::new(&self.0, Sieve::new(&self.0, stamp, filter), columns)?);
 
         let mut morsels: Vec<Morsel> = Vec::new();
@@ -194,7 +194,7 @@ impl View {
         let segments = self.0.segments.iter().enumerate().filter_map(move |(at, segment)| {
             let blocks = pruner.blocks_of(&segment.data);
             (!blocks.is_empty()).then(|| {
-                segment.data.demand.fetch_add(1, Ordering::Relaxed);
+                segment.data.note_demand();
                 Piece::Segment(at, blocks)
             })
         });
@@ -246,7 +246,7 @@ impl Scan {
     }
 }
 
-fn bug(error: ArrowError) -> Error {
+pub fn bug(error: ArrowError) -> Error {
     ErrorKind::Internal.error(error.to_string())
 }
 

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
-use trefoil_model::{LogPosition, Stamp, Table};
+use trefoil_model::{ErrorKind, LogPosition, Result, Stamp, Table};
 
 use crate::alarm::Alarm;
 use crate::buffer::Chunk;
+use crate::changes::Changes;
 use crate::directory::StoredFile;
 use crate::marks::{Mark, Marked};
 use crate::rowset::Life;
@@ -54,6 +55,7 @@ pub struct Version {
     pub applied: Progress,
     /// What the files cover: every row of `segments`, and the marks up to its stamp.
     pub flushed: Progress,
+    pub changes: Arc<Changes>,
     pub alarm: Arc<Alarm>,
 }
 
@@ -68,8 +70,19 @@ impl Version {
             buffer_bytes: 0,
             applied: Progress::default(),
             flushed: Progress::default(),
+            changes: Arc::default(),
             alarm: Arc::default(),
         }
+    }
+
+    /// Refuses a stamp below the horizon.
+    pub fn check_readable(&self, stamp: Stamp) -> Result<()> {
+        let horizon = self.applied.stamp.horizon();
+        if stamp >= horizon {
+            return Ok(());
+        }
+        let message = format!("snapshot {stamp} is older than the horizon, {horizon}");
+        Err(ErrorKind::SnapshotTooOld.error(message))
     }
 
     /// The numbered files that the manifest names.

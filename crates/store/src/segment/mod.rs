@@ -24,7 +24,7 @@ mod write;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
@@ -122,6 +122,10 @@ impl Segment {
     pub fn open(file: StoredFile, index_extent: Extent) -> Result<Self> {
         let index = read_index(&file.path, index_extent)?;
         Ok(Self { file, index_extent, index, demand: 0.into() })
+    }
+
+    pub fn note_demand(&self) {
+        self.demand.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Checks again all that [`open`](Self::open) checked.

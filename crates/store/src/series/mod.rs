@@ -192,6 +192,11 @@ impl Series {
         self.codes[id as usize * self.tags.len() + tag]
     }
 
+    /// How many distinct values a tag has.
+    pub fn codes_of(&self, tag: usize) -> usize {
+        self.tags[tag].values.len()
+    }
+
     pub fn value(&self, id: u32, tag: usize) -> &Tag {
         &self.tags[tag].values[self.code(id, tag) as usize]
     }

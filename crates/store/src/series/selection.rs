@@ -54,6 +54,23 @@ impl Selection {
         self.members.contains(id)
     }
 
+    /// The members, in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
+        self.members.iter()
+    }
+
+    /// Whether a member lies from one series to another, both included.
+    pub fn any_in(&self, ends: [u32; 2]) -> bool {
+        self.members.any_in(ends)
+    }
+
+    /// Those of the members that are wanted.
+    pub fn only(mut self, is_wanted: impl Fn(&u32) -> bool) -> Self {
+        self.ids.retain(is_wanted);
+        let bound = self.ids.iter().max().map_or(0, |&id| id as usize + 1);
+        Self { allowed: self.allowed, ..Self::of(bound, self.ids) }
+    }
+
     /// Where in `series` the members are.
     pub fn positions_in(&self, series: &Stretches) -> Vec<usize> {
         self.members.positions_in(series)

@@ -1,5 +1,7 @@
 //! Random histories of writes, flushes, merges, restarts and copies, on three layouts at once.
 
+use std::ops::Range;
+
 use rand::Rng;
 use trefoil_model::{Audit, ErrorKind, Filter, Stamp};
 use trefoil_store::{Replica, View, inspect};
@@ -7,12 +9,16 @@ use trefoil_store::{Replica, View, inspect};
 use crate::model::{Cell, EPOCH, Model, SECOND, open, position, stage};
 use crate::random::{Random, every_type};
 
-/// `TREFOIL_SEEDS=100..5000` runs other histories.
+/// These, unless `TREFOIL_SEEDS=100..5000` asks for others.
+pub fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(seeds) = std::env::var("TREFOIL_SEEDS") else { return usual };
+    let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 #[test]
 fn every_layout_answers_as_the_model_does_whatever_has_happened_to_it() {
-    let seeds = std::env::var("TREFOIL_SEEDS").unwrap_or_else(|_| "0..16".into());
-    let (first, end) = seeds.split_once("..").expect("a range of seeds");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in seeds(0..16) {
         println!("seed {seed}");
         run_history(seed);
     }

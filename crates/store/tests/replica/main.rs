@@ -1,5 +1,6 @@
 //! A replica, tested through its public interface against a model that is too simple to be wrong.
 
+mod aggregates;
 mod concurrency;
 mod damage;
 mod histories;

@@ -185,7 +185,7 @@ pub fn scan(
     Ok(rows)
 }
 
-fn cell(array: &ArrayRef, row: usize) -> Cell {
+pub fn cell(array: &ArrayRef, row: usize) -> Cell {
     Cell::Integer(match array.data_type() {
         _ if array.is_null(row) => return Cell::Null,
         DataType::Utf8View => return Cell::Text(array.as_string_view().value(row).into()),

@@ -31,7 +31,7 @@ pub fn every_type() -> Arc<Table> {
 pub struct Random {
     pub rng: StdRng,
     /// The distinct values of each tag.
-    tag_values: i64,
+    pub tag_values: i64,
     /// The time of the latest rows that were on time.
     now: i64,
     sent: Vec<Row>,
@@ -102,10 +102,7 @@ impl Random {
 
     /// Checks a random scan at a random stamp that the view must still serve.
     pub fn check(&mut self, model: &Model, view: &View) {
-        let entries = view.position().index.0 as usize;
-        let near = model.stamp_at(entries.saturating_sub(self.rng.random_range(0..40)));
-        let stamp = Stamp(near.0 + self.rng.random_range(-1..=1));
-        let stamp = stamp.max(model.stamp_at(entries).horizon());
+        let stamp = self.stamp(model, view);
         let width = model.table.columns.len();
         let columns: Vec<usize> = (0..self.rng.random_range(0..=width))
             .map(|_| self.rng.random_range(0..width))
@@ -113,7 +110,14 @@ impl Random {
         model.check(view, stamp, &self.filter(&model.table), &columns);
     }
 
-    fn filter(&mut self, table: &Table) -> Filter {
+    /// A stamp that the view must still serve.
+    pub fn stamp(&mut self, model: &Model, view: &View) -> Stamp {
+        let entries = view.position().index.0 as usize;
+        let near = model.stamp_at(entries.saturating_sub(self.rng.random_range(0..40)));
+        Stamp(near.0 + self.rng.random_range(-1..=1)).max(model.stamp_at(entries).horizon())
+    }
+
+    pub fn filter(&mut self, table: &Table) -> Filter {
         let mut filter = Filter::default();
         if self.rng.random_bool(0.6) {
             let mut time = || {
@@ -143,7 +147,7 @@ impl Random {
         filter
     }
 
-    fn row(&mut self, table: &Table, time: i64, series: i64) -> Row {
+    pub fn row(&mut self, table: &Table, time: i64, series: i64) -> Row {
         let mut row = vec![Cell::Integer(time)];
         for (power, &column) in (0..).zip(&table.tags) {
             let number = series / self.tag_values.pow(power) % self.tag_values;

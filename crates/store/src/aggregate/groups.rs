@@ -1,0 +1,93 @@
+//! Which group each series belongs to.
+
+use foldhash::HashMap;
+use trefoil_model::{ColumnRole, Tag};
+
+use crate::series::Selection;
+use crate::version::Version;
+
+/// Up to so many combinations of codes are looked up in a table, and more by hashing.
+const MAX_TABLE: usize = 1 << 16;
+const UNSEEN: u32 = u32::MAX;
+
+/// The distinct values that some tags take among some series.
+///
+/// Groups are numbered in the order of their first series. A dictionary only grows, so a group
+/// keeps its number from one query to the next, and cached cells need not name theirs.
+pub struct Groups {
+    /// Positions in [`Table::tags`](trefoil_model::Table::tags).
+    tags: Vec<usize>,
+    /// The first series of each group.
+    leaders: Vec<u32>,
+    /// The group of each series from `least` on. Empty if there is only one group.
+    of: Vec<u32>,
+    least: u32,
+    /// How many series the dictionary had.
+    pub series_bound: usize,
+}
+
+impl Groups {
+    /// `columns` are tags, by their positions in the table.
+    pub fn new(version: &Version, selection: Option<&Selection>, columns: &[usize]) -> Self {
+        let tag = |&column: &usize| match version.table.role(column) {
+            ColumnRole::Tag(tag) => tag,
+            _ => panic!("column {column} was checked to be a tag"),
+        };
+        let tags: Vec<usize> = columns.iter().map(tag).collect();
+        let series = version.dictionary.read();
+        let most = if tags.is_empty() { 1 } else { usize::MAX };
+        let ids: Vec<u32> = match selection {
+            Some(selection) => selection.iter().take(most).collect(),
+            None => (0..series.len() as u32).take(most).collect(),
+        };
+
+        // Each tag in turn splits the groups that the earlier ones have made.
+        let mut groups = vec![0; ids.len()];
+        let mut leaders: Vec<u32> = ids.first().copied().into_iter().collect();
+        for &tag in &tags {
+            let codes = series.codes_of(tag);
+            let size = leaders.len() * codes;
+            let mut table = vec![UNSEEN; if size <= MAX_TABLE { size } else { 0 }];
+            let mut hashed: HashMap<usize, u32> = HashMap::default();
+            leaders.clear();
+            for (group, &id) in groups.iter_mut().zip(&ids) {
+                let key = *group as usize * codes + series.code(id, tag) as usize;
+                let split = table.get_mut(key);
+                let split = split.unwrap_or_else(|| hashed.entry(key).or_insert(UNSEEN));
+                if *split == UNSEEN {
+                    *split = leaders.len() as u32;
+                    leaders.push(id);
+                }
+                *group = *split;
+            }
+        }
+
+        let (least, mut of) = (ids.first().copied().unwrap_or(0), Vec::new());
+        if leaders.len() > 1 {
+            of = vec![0; (ids[ids.len() - 1] - least) as usize + 1];
+            ids.iter().zip(groups).for_each(|(id, group)| of[(id - least) as usize] = group);
+        }
+        Self { tags, leaders, of, least, series_bound: series.len() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.leaders.len()
+    }
+
+    /// The group of one of the series that they were made for.
+    #[inline]
+    pub fn of(&self, series: u32) -> u32 {
+        self.of.get((series - self.least) as usize).copied().unwrap_or(0)
+    }
+
+    /// The tags of each of these groups, end to end.
+    pub fn tags_of(&self, version: &Version, groups: &[u32]) -> Vec<Tag> {
+        let series = &version.dictionary.read();
+        let tags = |&group: &u32| {
+            self.tags
+                .iter()
+                .map(move |&tag| series.value(self.leaders[group as usize], tag).clone())
+        };
+        groups.iter().flat_map(tags).collect()
+    }
+}

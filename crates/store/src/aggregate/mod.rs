@@ -1,0 +1,233 @@
+//! Grouped aggregates, answered inside the replica.
+//!
+//! Tags are constant within a series, so a filter and a grouping are resolved once, to a
+//! [group](groups) for each series. A row then costs two lookups, which find its *cell* in a
+//! [sheet](sheet) of intervals of time by groups. No tag is ever made into a column.
+//!
+//! Sums are exact, so rows can be added in any order and in any portions, and still give the bits of
+//! a plain scan. The shortcuts all rest on that:
+//!
+//! - A window is cut into [tiles](tiles) on a fixed grid, and each tile's cells are
+//!   [cached](cache). When the window has moved on, only its edges are new, and those tiles that a
+//!   write has [touched](crate::changes) since.
+//! - A question about the last row of each group, or about which groups there are, is asked of the
+//!   most recent times first, and ends when every group has been found.
+
+mod cache;
+mod groups;
+mod sheet;
+mod sweep;
+mod tiles;
+mod totals;
+
+use std::sync::Arc;
+
+use trefoil_model::{Filter, Grid, Grouping, Measure, Result, Stamp, TimeRange};
+
+use crate::View;
+use crate::rowset::range_of;
+use crate::scan::Sieve;
+use crate::version::Version;
+pub use cache::Cache;
+use cache::{Key, Slab, Slabs};
+use groups::Groups;
+use sheet::{Part, Sheet};
+use sweep::Sweep;
+use tiles::{SECOND, Tile};
+pub use totals::Totals;
+
+/// The most cells that one replica works on at once.
+const MAX_CELLS: u64 = 1 << 18;
+/// A search backwards begins with so much time, and takes so many times more in each round.
+const FIRST_ROUND: i64 = 2 * SECOND;
+const ROUND_GROWTH: i64 = 8;
+
+/// One replica's share of a grouped aggregate, as work to be done in steps.
+pub struct Aggregation {
+    grouping: Grouping,
+    sweep: Sweep,
+    strategy: Strategy,
+}
+
+enum Strategy {
+    /// The sweep covers all that is wanted.
+    Whole,
+    /// The sweep has covered the times after `earlier`, and would take `length` more next.
+    Backwards { earlier: TimeRange, length: i64 },
+    /// The sweep covers those of the tiles that were not found in the cache.
+    Tiled { cache: Cache, key: Key, stamp: Stamp, tiles: Vec<(Tile, Option<Arc<Slab>>)> },
+}
+
+impl View {
+    /// Plans an aggregate of the rows that were live at `stamp` and pass `filter`. Without a
+    /// `cache` it takes no shortcut, and reads every one of those rows.
+    ///
+    /// Gives nothing if that would take too many cells, and so had better be done by a scan.
+    /// Refuses a stamp below the horizon.
+    pub fn aggregate(
+        &self,
+        stamp: Stamp,
+        filter: &Filter,
+        grouping: &Grouping,
+        cache: Option<&Cache>,
+    ) -> Result<Option<Aggregation>> {
+        let version = &self.0;
+        version.check_readable(stamp)?;
+        let parts = Part::all_for(&version.table, grouping)?;
+        let (time, grid) = (filter.time.intersect(times_held(version)), grouping.grid);
+        let only_last = grouping.measures.iter().all(|measure| matches!(measure, Measure::Last(_)));
+        let searches = cache.is_some() && only_last && grid.is_none();
+
+        // The slabs are taken before the series are, so that they hold no series unknown to us.
+        let tiled = cache.filter(|_| !searches && !time.is_empty()).map(|cache| {
+            let (coarsest, tiles) = tiles::cover(filter.time, time, stamp.0);
+            let key = Key::new(version, filter, grouping, &parts, coarsest);
+            (cache, cache.get(&key), key, tiles)
+        });
+        let sieve = Sieve::new(version, stamp, filter);
+        let groups = Groups::new(version, sieve.series.as_ref(), &grouping.tags);
+        let cells = |pieces: usize| {
+            (buckets_in(time, grid).saturating_add(pieces as u64))
+                .saturating_mul(groups.len() as u64)
+        };
+        if cells(0) > MAX_CELLS {
+            return Ok(None);
+        }
+        let tiled = tiled.filter(|(.., tiles)| (1..=MAX_CELLS).contains(&cells(tiles.len())));
+        let is_empty = time.is_empty() || groups.len() == 0;
+
+        let mut sweep = Sweep::new(version, sieve, groups, parts);
+        let strategy = if is_empty {
+            Strategy::Whole
+        } else if let Some((cache, slabs, key, tiles)) = tiled {
+            // No write is stamped between these two, so the answer is the same at either.
+            let stamp = stamp.min(version.applied.stamp);
+            let valid = slabs.map(|slabs| slabs.valid_at(stamp, version, sweep.series()));
+            let tiles = plan_tiles(&mut sweep, grid, tiles, &valid.unwrap_or_default());
+            Strategy::Tiled { cache: cache.clone(), key, stamp, tiles }
+        } else if searches {
+            sweep.add_intervals(intervals(time, None));
+            Strategy::Backwards { earlier: time, length: FIRST_ROUND }
+        } else {
+            sweep.add_intervals(intervals(time, grid));
+            sweep.cover(&[time]);
+            Strategy::Whole
+        };
+        let mut aggregation = Aggregation { grouping: grouping.clone(), sweep, strategy };
+        aggregation.search_further();
+        Ok(Some(aggregation))
+    }
+}
+
+/// Takes from `slabs` what they hold of each tile, and has `sweep` cover the rest.
+fn plan_tiles(
+    sweep: &mut Sweep,
+    grid: Option<Grid>,
+    tiles: Vec<Tile>,
+    slabs: &[Arc<Slab>],
+) -> Vec<(Tile, Option<Arc<Slab>>)> {
+    let mut gaps = Vec::new();
+    let plan = |tile: Tile| {
+        let from = &slabs[slabs.partition_point(|slab| slab.time.first < tile.time.first)..];
+        let within = &from[..from.partition_point(|slab| slab.time.last <= tile.time.last)];
+        if let [slab] = within
+            && slab.time == tile.time
+        {
+            return (tile, Some(Arc::clone(slab)));
+        }
+        sweep.add_intervals(intervals(tile.time, grid));
+        within.iter().for_each(|slab| sweep.add_slab(slab, grid));
+        tiles::add_gaps(tile.time, within.iter().map(|slab| slab.time), &mut gaps);
+        (tile, None)
+    };
+    let tiles = tiles.into_iter().map(plan).collect();
+    sweep.cover(&gaps);
+    tiles
+}
+
+impl Aggregation {
+    /// The blocks that it has yet to read, as far as is known.
+    pub fn blocks(&self) -> u64 {
+        self.sweep.blocks_left()
+    }
+
+    /// The blocks that it has read.
+    pub fn blocks_read(&self) -> u64 {
+        self.sweep.blocks_read()
+    }
+
+    /// Does a bounded piece of the work. The last step gives the totals, and none may follow it.
+    pub fn step(&mut self) -> Result<Option<Totals>> {
+        self.sweep.step()?;
+        self.search_further();
+        Ok(self.sweep.is_done().then(|| self.finish()))
+    }
+
+    /// Gives a search that has run out of work its next round, unless it is over.
+    fn search_further(&mut self) {
+        let Strategy::Backwards { earlier, length } = &mut self.strategy else { return };
+        while self.sweep.is_done() && !earlier.is_empty() && self.sweep.narrow_to_unseen() {
+            let first = earlier.last.saturating_sub(*length - 1).max(earlier.first);
+            self.sweep.cover(&[TimeRange { first, ..*earlier }]);
+            (earlier.last, *length) = (first - 1, length.saturating_mul(ROUND_GROWTH));
+        }
+    }
+
+    fn finish(&mut self) -> Totals {
+        let (sweep, grid) = (&self.sweep, self.grouping.grid);
+        let strategy = std::mem::replace(&mut self.strategy, Strategy::Whole);
+        let Strategy::Tiled { cache, key, stamp, tiles } = strategy else {
+            return sweep.totals(sweep.intervals(), sweep.sheet(), &self.grouping);
+        };
+
+        let time = range_of(tiles.iter().flat_map(|(tile, _)| [tile.time.first, tile.time.last]));
+        let buckets: Vec<TimeRange> = intervals(time, grid).collect();
+        let mut sheet = sweep.sheet().emptied(buckets.len() * sweep.groups());
+        let mut kept = Vec::with_capacity(tiles.len());
+        for (tile, cached) in tiles {
+            let slab = cached.unwrap_or_else(|| Arc::new(sweep.slab(tile.time)));
+            slab.add_to(&mut sheet, &buckets, sweep.groups(), grid);
+            kept.extend(tile.lasts.then_some(slab));
+        }
+        cache.put(key, Slabs { stamp, slabs: kept });
+        sweep.totals(&buckets, &sheet, &self.grouping)
+    }
+}
+
+/// A range that holds the time of every row.
+fn times_held(version: &Version) -> TimeRange {
+    let segments = version.segments.iter().map(|segment| segment.data.index.time);
+    let chunks = version.buffer.iter().map(|chunk| chunk.data.time);
+    range_of(segments.chain(chunks).flat_map(|time| [time.first, time.last]))
+}
+
+/// `time`, cut wherever a bucket begins.
+fn intervals(time: TimeRange, grid: Option<Grid>) -> impl Iterator<Item = TimeRange> {
+    let from = move |first: i64| {
+        let last = grid.map_or(time.last, |grid| grid.bucket(first).last.min(time.last));
+        (first <= last).then_some(TimeRange { first, last })
+    };
+    std::iter::successors(from(time.first), move |last| from(last.last.checked_add(1)?))
+}
+
+/// At least the number of [`intervals`].
+fn buckets_in(time: TimeRange, grid: Option<Grid>) -> u64 {
+    match grid {
+        _ if time.is_empty() => 0,
+        Some(grid) => (time.last.abs_diff(time.first) / grid.width as u64).saturating_add(2),
+        None => 1,
+    }
+}
+
+impl Slab {
+    /// Adds its cells to those of a sheet that has `groups` of them for each of some intervals. Each
+    /// of the slab's own intervals lies within one of those.
+    fn add_to(&self, sheet: &mut Sheet, all: &[TimeRange], groups: usize, grid: Option<Grid>) {
+        let first = all.partition_point(|interval| interval.last < self.time.first);
+        // It can have more groups only by series that came as it was planned, and had no rows.
+        let len = self.groups.min(groups);
+        for at in 0..intervals(self.time, grid).count() {
+            sheet.merge_run((first + at) * groups, &self.sheet, at * self.groups, len);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Cutting a window into tiles, most of which the same window will have again a little later.
+//!
+//! Tiles lie on a ladder of grids. The coarsest is chosen by the window's length, and finer ones
+//! lead up to it at each end:
+//!
+//! ```text
+//! .:::|-|-|---------|---------|---------|---------|-|-|-|::.
+//! ```
+//!
+//! So a window has a few dozen tiles however long it is, and what is left over at each end is
+//! shorter than the finest.
+
+use trefoil_model::{Grid, TimeRange};
+
+pub const SECOND: i64 = 1_000_000;
+/// The lengths of tiles, in seconds. Each divides the next.
+const LADDER: [i64; 7] = [10, 60, 300, 1_800, 3_600, 21_600, 86_400];
+/// The coarsest tile is at most this share of its window. As the window leaves one, the rest of it
+/// has to be worked out again in finer tiles, and that happens to all dashboards at once.
+const COARSEST_SHARE: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tile {
+    pub time: TimeRange,
+    /// Whether it is on the ladder, and so worth keeping.
+    pub lasts: bool,
+}
+
+/// Tiles within `wanted` that cover `held`, which is the part of it that can have rows, and the
+/// length of the coarsest. None that lasts reaches beyond `now`, where rows keep coming.
+pub fn cover(wanted: TimeRange, held: TimeRange, now: i64) -> (i64, Vec<Tile>) {
+    let length = held.last.min(now).saturating_sub(held.first).max(0) as u64;
+    let fits = |&&seconds: &&i64| (seconds * SECOND) as u64 * COARSEST_SHARE <= length;
+    let ladder = &LADDER[..LADDER.iter().take_while(fits).count().max(1)];
+    let grid = |seconds: i64| Grid { width: seconds * SECOND, origin: 0 };
+    let coarsest = grid(ladder[ladder.len() - 1]);
+
+    // Where the rows end before the window does, whole tiles cost no more than small ones.
+    let (first, last) = (coarsest.bucket(held.first).first, coarsest.bucket(held.last).last);
+    let time = wanted.intersect(TimeRange { first, last: last.min(now.max(held.last)) });
+    let lasting = time.last.min(now);
+
+    let (mut tiles, mut first) = (Vec::new(), time.first);
+    loop {
+        let buckets = ladder.iter().rev().map(|&seconds| grid(seconds).bucket(first));
+        let whole = buckets.clone().find(|time| time.first == first && time.last <= lasting);
+        let finest = grid(ladder[0]).bucket(first).last;
+        let rest = TimeRange { first, last: if finest < lasting { finest } else { time.last } };
+        let tile = Tile { time: whole.unwrap_or(rest), lasts: whole.is_some() };
+        tiles.push(tile);
+        if tile.time.last == time.last {
+            return (coarsest.width, tiles);
+        }
+        first = tile.time.last + 1;
+    }
+}
+
+/// Appends the parts of `time` that lie outside `covered`, which are within it and in order. Gaps
+/// that meet become one.
+pub fn add_gaps(
+    time: TimeRange,
+    covered: impl Iterator<Item = TimeRange>,
+    gaps: &mut Vec<TimeRange>,
+) {
+    let mut add = |gap: TimeRange| match gaps.last_mut() {
+        _ if gap.is_empty() => {}
+        Some(before) if before.last + 1 == gap.first => before.last = gap.last,
+        _ => gaps.push(gap),
+    };
+    let mut first = time.first;
+    for range in covered {
+        add(TimeRange { first, last: range.first - 1 });
+        first = range.last + 1;
+    }
+    add(TimeRange { first, ..time });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seconds(first: i64, end: i64) -> TimeRange {
+        TimeRange { first: first * SECOND, last: end * SECOND - 1 }
+    }
+
+    /// Each tile's length in seconds, negative unless it lasts.
+    fn lengths(wanted: TimeRange, held: TimeRange, now: i64) -> Vec<i64> {
+        let (_, tiles) = cover(wanted, held, now * SECOND - 1);
+        assert!(tiles.windows(2).all(|pair| pair[0].time.last + 1 == pair[1].time.first));
+        let length = |tile: &Tile| (tile.time.last + 1 - tile.time.first) / SECOND;
+        tiles.iter().map(|tile| if tile.lasts { length(tile) } else { -length(tile) }).collect()
+    }
+
+    #[test]
+    fn fine_tiles_lead_up_to_coarse_ones_at_each_end() {
+        let window = seconds(163, 2_775);
+        let expected = [-7, 10, 60, 60, 300, 300, 300, 300, 300, 300, 300, 300, 60, 10, -5];
+        assert_eq!(lengths(window, window, 2_775), expected);
+    }
+
+    #[test]
+    fn rows_that_ended_long_ago_get_only_coarse_tiles() {
+        assert_eq!(lengths(TimeRange::default(), seconds(7, 595), 9_999), [60; 10]);
+    }
+
+    #[test]
+    fn nothing_from_the_present_on_is_kept() {
+        assert_eq!(lengths(seconds(0, 999), seconds(0, 900), 25), [10, 10, -880]);
+        assert_eq!(lengths(seconds(50, 60), seconds(50, 60), 25), [-10]);
+    }
+
+    #[test]
+    fn gaps_that_meet_are_one() {
+        let mut gaps = Vec::new();
+        add_gaps(seconds(0, 10), [seconds(0, 2), seconds(4, 6)].into_iter(), &mut gaps);
+        add_gaps(seconds(10, 20), [seconds(15, 20)].into_iter(), &mut gaps);
+        assert_eq!(gaps, [seconds(2, 4), seconds(6, 15)]);
+    }
+}

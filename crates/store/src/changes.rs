@@ -1,0 +1,108 @@
+//! Where a replica's latest writes fell, so that an earlier answer can be told to be still true.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::RwLock;
+use trefoil_model::{Stamp, TimeRange};
+
+use crate::rowset::{RowSet, range_of};
+use crate::series::Selection;
+
+/// The touches that are remembered: some minutes of a busy partition.
+const REMEMBERED: usize = 2048;
+/// A write is described by at most so many touches.
+const TOUCHES_PER_WRITE: usize = 8;
+
+/// A box around some rows of a write. The rows that they replace have the same keys, so it is around
+/// those too.
+#[derive(Clone, Copy)]
+struct Touch {
+    time: TimeRange,
+    /// The least and the greatest.
+    series: [u32; 2],
+}
+
+impl Touch {
+    fn widen(&mut self, other: Self) {
+        self.time = range_of([self.time.first, self.time.last, other.time.first, other.time.last]);
+        self.series = [self.series[0].min(other.series[0]), self.series[1].max(other.series[1])];
+    }
+}
+
+/// Boxes around all the rows that one write adds.
+#[derive(Default)]
+pub struct Touches(Vec<Touch>);
+
+impl Touches {
+    /// Each time gets a box of its own while there are few, so that a correction which comes with
+    /// fresh rows does not seem to touch all that lies between them.
+    pub fn add(&mut self, rows: &RowSet) {
+        let mut series = &rows.series[..];
+        for run in rows.times.chunk_by(|a, b| a == b) {
+            let ids = series.split_off(..run.len()).expect("each row has a series");
+            let ends = ids.iter().fold([u32::MAX, 0], |[a, b], &id| [a.min(id), b.max(id)]);
+            let touch = Touch { time: TimeRange { first: run[0], last: run[0] }, series: ends };
+            let is_full = self.0.len() == TOUCHES_PER_WRITE;
+            match self.0.last_mut() {
+                Some(last) if is_full || last.time == touch.time => last.widen(touch),
+                _ => self.0.push(touch),
+            }
+        }
+    }
+}
+
+/// The recent touches of one replica, shared by its versions. A replica that is opened again or
+/// copied starts afresh.
+pub struct Changes {
+    /// Differs from that of all others in this process.
+    pub id: u64,
+    recent: RwLock<Recent>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// Every write stamped after this is here. None until there has been one.
+    since: Option<Stamp>,
+    touches: VecDeque<(Stamp, Touch)>,
+}
+
+impl Default for Changes {
+    fn default() -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), recent: RwLock::default() }
+    }
+}
+
+impl Changes {
+    /// Notes the write that follows the one stamped `previous`, before any view has it.
+    pub fn record(&self, previous: Stamp, stamp: Stamp, touches: Touches) {
+        let recent = &mut *self.recent.write();
+        let since = recent.since.get_or_insert(previous);
+        for touch in touches.0 {
+            if recent.touches.len() == REMEMBERED {
+                *since = recent.touches.pop_front().map_or(*since, |(forgotten, _)| forgotten);
+            }
+            recent.touches.push_back((stamp, touch));
+        }
+    }
+
+    /// Times outside which these series have the same rows at both stamps, if that is known. Neither
+    /// stamp is beyond the last write that was applied.
+    pub fn between(
+        &self,
+        a: Stamp,
+        b: Stamp,
+        series: Option<&Selection>,
+    ) -> Option<Vec<TimeRange>> {
+        let (earlier, later) = (a.min(b), a.max(b));
+        let recent = self.recent.read();
+        if earlier < later && recent.since.is_none_or(|since| earlier < since) {
+            return None;
+        }
+        let after = |stamp: Stamp| recent.touches.partition_point(|(at, _)| *at <= stamp);
+        let touches = recent.touches.range(after(earlier)..after(later)).map(|(_, touch)| touch);
+        let ours = |touch: &&Touch| series.is_none_or(|series| series.any_in(touch.series));
+        Some(touches.filter(ours).map(|touch| touch.time).collect())
+    }
+}

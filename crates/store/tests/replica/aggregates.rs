@@ -1,0 +1,298 @@
+//! Grouped aggregates, with every shortcut and with none, held against the model's rows.
+
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
+use trefoil_exact::{Sum, quotient, rank};
+use trefoil_model::{
+    ColumnType, ErrorKind, Filter, Grid, Grouping, Measure, Result, Stamp, Table, TimeRange,
+};
+use trefoil_store::{Cache, Options, Replica, Totals, View};
+
+use crate::histories::seeds;
+use crate::model::{Cell, EPOCH, Model, Row, SECOND, cell, open, stage, table};
+use crate::random::Random;
+
+/// Panels that are refreshed again and again, while every series reports each second or two, late
+/// rows and corrections come, and the replicas flush, merge, restart and copy one another.
+#[test]
+fn shortcuts_give_the_bits_of_a_scan_whatever_has_happened() {
+    let (mut with, mut without) = (0, 0);
+    for seed in seeds(0..10) {
+        println!("seed {seed}");
+        let blocks = refresh_panels(seed);
+        (with, without) = (with + blocks[0], without + blocks[1]);
+    }
+    assert!(with * 5 < without * 4, "shortcuts were hardly taken: {with} blocks, or {without}");
+}
+
+/// Returns the blocks that were read with shortcuts, and without.
+fn refresh_panels(seed: u64) -> [u64; 2] {
+    let mut random = Random::new(seed);
+    random.tag_values = 2;
+    let table = random.table();
+    let mut model = Model::new(&table);
+    let homes = [(); 2].map(|()| (tempfile::tempdir().unwrap(), random.options()));
+    let reopen = |at: usize| open(homes[at].0.path(), &table, at + seed as usize, &homes[at].1);
+    let mut replicas: Vec<Replica> = (0..2).map(|at| reopen(at).unwrap()).collect();
+    let panels = [(); 4].map(|()| panel(&mut random, &table));
+    let (cache, mut blocks) = (Cache::new(16 << 20), [0; 2]);
+    let mut fleet = Fleet { now: EPOCH, sent: Vec::new() };
+    let mut old_view = replicas[0].view();
+
+    for _ in 0..300 {
+        let at = usize::from(random.rng.random_bool(0.2));
+        match random.rng.random_range(0..100) {
+            0..35 => fleet.write(&mut random, &mut model),
+            35..43 => drop(replicas[at].flush().unwrap()),
+            43..48 => drop(replicas[at].merge().unwrap()),
+            48 => {
+                old_view = replicas[1 - at].view();
+                drop(replicas.remove(at));
+                replicas.insert(at, reopen(at).unwrap());
+            }
+            49 => {
+                let checkpoint = replicas[1 - at].checkpoint().unwrap();
+                replicas[at].install(stage(&checkpoint).path()).unwrap();
+            }
+            50..52 => old_view = replicas[at].view(),
+            _ => {
+                model.catch_up(&replicas[at]);
+                let is_old = random.rng.random_bool(0.1);
+                let view = if is_old { old_view.clone() } else { replicas[at].view() };
+                let stamp = match random.rng.random_bool(0.2) {
+                    true => random.stamp(&model, &view),
+                    false => Stamp(model.stamp().0 + 1),
+                };
+                let (filter, grouping, length) = panels.choose(&mut random.rng).unwrap();
+                let last = [fleet.now, i64::MAX][random.rng.random_range(0..2)];
+                let time = TimeRange { first: fleet.now - length, last };
+                let filter = Filter { time, ..filter.clone() };
+                let reached = model.stamp_at(view.position().index.0 as usize);
+                let expected = expected(&model, stamp.min(reached), &filter, grouping);
+                for (cache, blocks) in [Some(&cache), None].into_iter().zip(&mut blocks) {
+                    let (totals, read) = aggregate(&view, stamp, &filter, grouping, cache).unwrap();
+                    let found = rows(totals, &table, grouping);
+                    assert_eq!(found, expected, "{stamp} {filter:?} {grouping:?}");
+                    *blocks += read;
+                }
+            }
+        }
+    }
+    blocks
+}
+
+struct Fleet {
+    now: i64,
+    sent: Vec<Row>,
+}
+
+impl Fleet {
+    fn write(&mut self, random: &mut Random, model: &mut Model) {
+        let (table, mut rows, began) = (&model.table, Vec::new(), self.now);
+        let series = random.tag_values.pow(table.tags.len() as u32);
+        for _ in 0..*[0, 1, 3, 20].choose(&mut random.rng).unwrap() {
+            self.now += [SECOND, SECOND, SECOND + 1, 2 * SECOND].choose(&mut random.rng).unwrap();
+            // Series begin one after another, so that groups come to be while tiles are cached.
+            for series in 0..series.min(1 + (self.now - EPOCH) / (20 * SECOND)) {
+                let row = random.row(table, self.now, series);
+                rows.extend(random.rng.random_bool(0.9).then_some(row));
+            }
+        }
+        self.sent.extend(rows.iter().cloned());
+        for _ in 0..*[0, 0, 1, 12].choose(&mut random.rng).unwrap() {
+            let late = self.now - random.rng.random_range(-5 * SECOND..400 * SECOND);
+            let series = random.rng.random_range(0..series);
+            let mut row = random.row(table, late, series);
+            let recent = *[5, usize::MAX].choose(&mut random.rng).unwrap();
+            let earlier = &self.sent[self.sent.len().saturating_sub(recent)..];
+            if let Some(earlier) = earlier.choose(&mut random.rng)
+                && random.rng.random_bool(0.7)
+            {
+                row[..=table.tags.len()].clone_from_slice(&earlier[..=table.tags.len()]);
+            }
+            self.sent.push(row.clone());
+            rows.push(row);
+        }
+        model.write((self.now - began).max(1), &rows);
+    }
+}
+
+/// A filter, a grouping, and the length of a window.
+fn panel(random: &mut Random, table: &Table) -> (Filter, Grouping, i64) {
+    let (filter, rng) = (random.filter(table), &mut random.rng);
+    let tags = table.tags.iter().copied().filter(|_| rng.random_bool(0.35)).collect();
+    let width = *[7, 10, 60, 120, 3_600].choose(rng).unwrap() * SECOND;
+    let origin = *[0, 0, 0, -3 * SECOND, EPOCH + 1].choose(rng).unwrap();
+    let grid = rng.random_bool(0.5).then_some(Grid { width, origin });
+
+    let mut choices = vec![Measure::Rows];
+    for &column in table.values.iter().filter(|&&at| table.columns[at].ty.arrow().is_numeric()) {
+        use Measure::{Count, Last, Max, Mean, Min, Sum};
+        choices.extend([Count, Sum, Mean, Min, Max, Last].map(|measure| measure(column)));
+    }
+    if rng.random_bool(0.15) {
+        choices.retain(|measure| matches!(measure, Measure::Last(_)));
+    }
+    let count = rng.random_range(0..4);
+    let measures = choices.choose_multiple(rng, count).copied().collect();
+    let length = *[15, 100, 700, 5_000].choose(rng).unwrap() * SECOND;
+    (filter, Grouping { tags, grid, measures }, length)
+}
+
+fn aggregate(
+    view: &View,
+    stamp: Stamp,
+    filter: &Filter,
+    grouping: &Grouping,
+    cache: Option<&Cache>,
+) -> Result<(Totals, u64)> {
+    let mut aggregation = view.aggregate(stamp, filter, grouping, cache)?.expect("it is small");
+    loop {
+        if let Some(totals) = aggregation.step()? {
+            return Ok((totals, aggregation.blocks_read()));
+        }
+    }
+}
+
+/// The answer, or nothing if a sum is out of range.
+fn rows(totals: Totals, table: &Table, grouping: &Grouping) -> Option<Vec<Row>> {
+    let batch = match totals.into_batch(table, grouping) {
+        Err(error) if error.kind == ErrorKind::NumberOutOfRange => return None,
+        batch => batch.unwrap(),
+    };
+    let row = |row: usize| batch.columns().iter().map(|array| cell(array, row)).collect();
+    Some((0..batch.num_rows()).map(row).collect())
+}
+
+fn expected(model: &Model, stamp: Stamp, filter: &Filter, grouping: &Grouping) -> Option<Vec<Row>> {
+    let columns: Vec<usize> = (0..model.table.columns.len()).collect();
+    let mut groups: BTreeMap<Row, Vec<Row>> = BTreeMap::new();
+    if grouping.tags.is_empty() && grouping.grid.is_none() {
+        groups.insert(Vec::new(), Vec::new());
+    }
+    for row in model.expected(stamp, filter, &columns) {
+        let time = row[0].integer().unwrap();
+        let start = |grid: Grid| Cell::Integer(time - (time - grid.origin).rem_euclid(grid.width));
+        let tags = grouping.tags.iter().map(|&column| row[column].clone());
+        groups
+            .entry(grouping.grid.map(start).into_iter().chain(tags).collect())
+            .or_default()
+            .push(row);
+    }
+    let finish = |(key, rows): (Row, Vec<Row>)| {
+        let measures = grouping.measures.iter().map(|&one| measure(&model.table, one, &rows));
+        key.into_iter().map(Some).chain(measures).collect()
+    };
+    groups.into_iter().map(finish).collect()
+}
+
+fn measure(table: &Table, measure: Measure, rows: &[Row]) -> Option<Cell> {
+    use Measure::{Count, Last, Max, Mean, Min, Rows};
+    let (Count(column)
+    | Measure::Sum(column)
+    | Mean(column)
+    | Min(column)
+    | Max(column)
+    | Last(column)) = measure
+    else {
+        assert_eq!(measure, Rows);
+        return Some(Cell::Integer(rows.len() as i64));
+    };
+    let ty = table.columns[column].ty;
+    let latest = rows.iter().map(|row| &row[0]).max();
+    let rows = rows.iter().filter(|row| measure != Last(column) || Some(&row[0]) == latest);
+    let values: Vec<i64> = rows.filter_map(|row| row[column].integer()).collect();
+    let float = |bits: i64| match ty {
+        ColumnType::Float32 => Some(f64::from(f32::from_bits(bits as u32))),
+        ColumnType::Float64 => Some(f64::from_bits(bits as u64)),
+        _ => None,
+    };
+    let order = |&bits: &i64| float(bits).map_or(bits, rank);
+    // A float's NaN may change on its way through a double, as it does in every query.
+    let extreme = |bits: i64| match (ty, float(bits)) {
+        (ColumnType::Float32, Some(wide)) => (std::hint::black_box(wide) as f32).to_bits().into(),
+        _ => bits,
+    };
+    let (count, mut sum) = (values.len() as u64, Sum::default());
+    values.iter().filter_map(|&bits| float(bits)).for_each(|value| sum.add(value));
+    let whole: i128 = values.iter().map(|&value| i128::from(value)).sum();
+    Some(match (measure, float(0)) {
+        (Count(_), _) => Cell::Integer(count as i64),
+        _ if values.is_empty() => Cell::Null,
+        (Min(_), _) => Cell::Integer(extreme(values.into_iter().min_by_key(order)?)),
+        (Max(_) | Last(_), _) => Cell::Integer(extreme(values.into_iter().max_by_key(order)?)),
+        (Mean(_), Some(_)) => Cell::double(sum.mean(count)),
+        (Mean(_), None) => Cell::double(quotient(whole, count)),
+        (_, Some(_)) => Cell::double(sum.value()),
+        (_, None) => Cell::Integer(whole.try_into().ok()?),
+    })
+}
+
+/// Two series that have reported each second for ten minutes, and a replica that has it all.
+fn ten_minutes() -> (Model, Replica, tempfile::TempDir) {
+    use ColumnType::{Float64, Int32, Timestamp};
+    let table = table(&[("time", Timestamp), ("a", Int32), ("value", Float64)], 2, &[]);
+    let (mut model, dir) = (Model::new(&table), tempfile::tempdir().unwrap());
+    for second in 1..=600 {
+        model.write(SECOND, &[reading(second, 0, 1.5), reading(second, 1, 0.1)]);
+    }
+    let replica = open(dir.path(), &table, 0, &Options { block_rows: 2, ..Options::default() });
+    let replica = replica.unwrap();
+    model.catch_up(&replica);
+    replica.flush().unwrap();
+    (model, replica, dir)
+}
+
+fn reading(second: i64, series: i64, value: f64) -> Row {
+    vec![Cell::Integer(EPOCH + second * SECOND), Cell::Integer(series), Cell::double(value)]
+}
+
+#[test]
+fn a_refresh_reads_only_what_is_new_or_was_corrected() {
+    let (mut model, replica, _dir) = ten_minutes();
+    let grouping =
+        Grouping { measures: vec![Measure::Last(2), Measure::Rows], ..Default::default() };
+    let (filter, cache) = (Filter::default(), Cache::new(1 << 20));
+    let blocks = |model: &Model| {
+        model.catch_up(&replica);
+        aggregate(&replica.view(), model.stamp(), &filter, &grouping, Some(&cache)).unwrap().1
+    };
+    assert_eq!([blocks(&model), blocks(&model)], [600, 1]);
+    model.write(1, &[reading(130, 1, 7.0)]);
+    assert_eq!([blocks(&model), blocks(&model)], [62, 1]);
+}
+
+#[test]
+fn the_last_values_are_found_without_reading_the_past() {
+    let (model, replica, _dir) = ten_minutes();
+    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Last(2)] };
+    let cache = Cache::new(1 << 20);
+    let found =
+        aggregate(&replica.view(), model.stamp(), &Filter::default(), &grouping, Some(&cache));
+    assert_eq!(found.unwrap().1, 2);
+}
+
+#[test]
+fn totals_of_parts_merge_into_those_of_the_whole() {
+    let (model, replica, _dir) = ten_minutes();
+    let measures = vec![Measure::Mean(2), Measure::Min(2), Measure::Last(2)];
+    let grid = Some(Grid { width: 100 * SECOND, origin: 0 });
+    let grouping = Grouping { tags: vec![1], grid, measures };
+    let part = |(first, last): (i64, i64)| {
+        let time = TimeRange { first: EPOCH + first * SECOND, last: EPOCH + last * SECOND };
+        let filter = Filter { time, ..Filter::default() };
+        aggregate(&replica.view(), model.stamp(), &filter, &grouping, None).unwrap().0
+    };
+    let merged = Totals::merge([(351, 600), (900, 999), (0, 20), (21, 350)].map(part).into());
+    let expected = expected(&model, model.stamp(), &Filter::default(), &grouping);
+    assert_eq!(rows(merged, &model.table, &grouping), expected);
+}
+
+#[test]
+fn a_grouping_with_too_many_cells_is_declined() {
+    let (model, replica, _dir) = ten_minutes();
+    let grouping = Grouping { grid: Some(Grid { width: 1, origin: 0 }), ..Grouping::default() };
+    let planned = replica.view().aggregate(model.stamp(), &Filter::default(), &grouping, None);
+    assert!(planned.unwrap().is_none());
+}
