@@ -12,10 +12,10 @@ use trefoil_model::{
 
 use crate::budget::{Budget, Permit, Reply};
 use crate::cache::Cache;
+use crate::disk::Disk;
 use crate::driver::{Input, Running};
 use crate::lead::Request;
 use crate::threads::{Inbox, closed};
-use crate::wal::Wal;
 use crate::{Log, Roster, Status};
 
 /// Keeps a batch well below the 2 GiB that raft-engine can write at once.
@@ -74,7 +74,7 @@ pub struct Group {
     status: watch::Receiver<Status>,
     cache: Arc<Cache>,
     /// Weak, so that the directory is free again as soon as the log is dropped.
-    wal: Weak<Wal>,
+    wal: Weak<dyn Disk + Send + Sync>,
     inbox: Inbox,
     proposals: Budget,
     requests: Budget,

@@ -13,7 +13,8 @@
 //!
 //! The `driver` is a state machine: ticks, packets and the disk's answers go in, and packets and
 //! disk requests come out. It never waits, so a heartbeat or a fence is never behind an fsync, and
-//! a seeded simulation can run it. `threads` is the shell that runs it for real.
+//! a seeded simulation can run it. `threads` is the shell that runs it for real, and
+//! `stepped` the one for a simulation of whole nodes.
 //!
 //! Elections and replication are raft-rs. Around it, each in its own module:
 //!
@@ -27,7 +28,7 @@
 //! | `mark`, `doubt` | whether a disk has gone back in time, and what to do if nobody can tell |
 //! | `health`, `reserve` | what goes on when a disk is full or hangs |
 //! | `truncation` | which entries to drop |
-//! | `storage`, `cache`, `disk`, `wal` | where the entries are |
+//! | `storage`, `cache`, `disk`, `wal`, `memory` | where the entries are |
 
 mod budget;
 mod cache;
@@ -46,6 +47,7 @@ mod log;
 mod mark;
 mod member;
 mod membership;
+mod memory;
 mod options;
 mod packet;
 mod reserve;
@@ -53,6 +55,7 @@ mod reserve;
 mod simulation;
 mod status;
 mod steering;
+mod stepped;
 mod storage;
 mod threads;
 mod trace;
@@ -65,4 +68,5 @@ pub use log::Log;
 pub use options::Options;
 pub use status::Status;
 pub use steering::Roster;
+pub use stepped::{SimulatedDisk, SteppedLog};
 pub use transport::{Lane, Transport};

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result};
 
 use crate::budget::Budget;
+use crate::disk::Disk;
 use crate::driver::Input;
 use crate::packet::Packet;
 use crate::threads::{Threads, closed, without_panic};
@@ -22,7 +23,7 @@ const CONTROL_BYTES: usize = 64 << 20;
 /// A node's Raft groups. Dropping it stops them, and waits for the write in progress.
 pub struct Log {
     pub(crate) threads: Threads,
-    pub(crate) wal: Arc<Wal>,
+    pub(crate) wal: Arc<dyn Disk + Send + Sync>,
     pub(crate) proposals: Budget,
     pub(crate) requests: Budget,
     bulk_packets: Budget,
@@ -40,14 +41,22 @@ impl Log {
     ) -> Result<Self> {
         // raft-engine asserts on some kinds of damage.
         let wal = Arc::new(without_panic(|| Wal::open(dir, me, &options))?);
-        Ok(Self {
+        Ok(Self::new(Threads::spawn(me, options.clone(), &wal, transport)?, wal, &options))
+    }
+
+    pub(crate) fn new(
+        threads: Threads,
+        wal: Arc<dyn Disk + Send + Sync>,
+        options: &Options,
+    ) -> Self {
+        Self {
             proposals: Budget::new(options.backlog_bytes),
             requests: Budget::new(CONTROL_BYTES),
             bulk_packets: Budget::new(options.backlog_bytes),
             control_packets: Budget::new(CONTROL_BYTES),
-            threads: Threads::spawn(me, options, &wal, transport)?,
+            threads,
             wal,
-        })
+        }
     }
 
     /// Takes a packet from a peer, and checks it on the caller's thread. It is dropped if it is

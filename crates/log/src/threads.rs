@@ -29,7 +29,7 @@ const TICKS_PER_PURGE: u32 = 100;
 /// How often the writer looks for room on the disk, when it has nothing to write or no room for it.
 const TICKS_PER_LOOK: u32 = 5;
 
-enum Event {
+pub(crate) enum Event {
     /// With the room that it takes in the inbox.
     Input(Input, Option<Permit>),
     Failed(Error),
@@ -73,15 +73,20 @@ struct Outlets {
 }
 
 impl Threads {
+    /// No threads yet, and the driver's ends of the inbox and of the news of its failure.
+    pub fn none() -> (Self, Receiver<Event>, watch::Sender<Option<Error>>) {
+        let (inbox, events) = mpsc::channel();
+        let (report, failure) = watch::channel(None);
+        (Self { inbox: Inbox(inbox), failure, handles: Vec::new() }, events, report)
+    }
+
     pub fn spawn(
         me: MemberId,
         options: Options,
         wal: &Arc<Wal>,
         transport: Arc<dyn Transport>,
     ) -> Result<Self> {
-        let (inbox, events) = mpsc::channel();
-        let (report, failure) = watch::channel(None);
-        let mut threads = Self { inbox: Inbox(inbox), failure, handles: Vec::new() };
+        let (mut threads, events, report) = Self::none();
         let tick = options.tick();
 
         let (batches, queue) = mpsc::channel();

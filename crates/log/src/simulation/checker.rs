@@ -29,6 +29,8 @@ pub struct Tally {
     pub checkpoints: u64,
     pub old_disks: u64,
     pub wipes: u64,
+    /// How often a node was told of an emptied disk while one of its members was in doubt.
+    pub losses_told: u64,
     pub removals: u64,
     pub forced: u64,
     pub naps: u64,
@@ -48,6 +50,7 @@ impl Tally {
             checkpoints: self.checkpoints + other.checkpoints,
             old_disks: self.old_disks + other.old_disks,
             wipes: self.wipes + other.wipes,
+            losses_told: self.losses_told + other.losses_told,
             removals: self.removals + other.removals,
             forced: self.forced + other.forced,
             naps: self.naps + other.naps,
@@ -64,7 +67,8 @@ impl Tally {
     }
 
     pub fn covers_upheavals(&self) -> bool {
-        [self.old_disks, self.wipes, self.removals, self.forced, self.naps].iter().all(|n| *n > 100)
+        let upheavals = [self.old_disks, self.wipes, self.removals, self.forced, self.naps];
+        self.covers_everything() && upheavals.iter().all(|count| *count > 100)
     }
 }
 

@@ -90,13 +90,15 @@ fn the_promises_hold_in_every_storm() {
 
 #[test]
 fn the_promises_hold_through_every_upheaval() {
-    let covers = |total: Tally| total.covers_everything() && total.covers_upheavals();
-    assert!(endure_all(Weather::upheavals).is_none_or(covers), "the storms were too mild");
+    let total = endure_all(Weather::upheavals);
+    assert!(total.is_none_or(|total| total.covers_upheavals()), "the storms were too mild");
 }
 
 #[test]
 fn the_promises_hold_when_surveys_do_not_wait_for_emptied_disks() {
-    endure_all(|seed| Weather { tells_of_losses: true, ..Weather::upheavals(seed) });
+    let total = endure_all(|seed| Weather { tells_of_losses: true, ..Weather::upheavals(seed) });
+    let covers = |total: Tally| total.covers_upheavals() && total.losses_told > 100;
+    assert!(total.is_none_or(covers), "the storms were too mild");
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raft::eraftpb::Entry;
 use raft::eraftpb::MessageType::{
     MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVoteResponse,
 };
@@ -14,11 +13,12 @@ use trefoil_model::{
 
 use super::checker::{Checker, violation};
 use super::{FIVE, GROWING, THREE};
-use crate::disk::{Batch, Disk, Record};
+use crate::disk::{Batch, Record};
 use crate::doubt::Reboots;
 use crate::driver::{Driver, Running};
 use crate::mark::Mark;
 use crate::membership::Membership;
+use crate::memory::MemoryDisk;
 use crate::packet::{Message, Packet};
 use crate::{GroupSpec, Status};
 
@@ -41,13 +41,6 @@ pub fn node_of(member: MemberId) -> usize {
     member.node.0 as usize - 1
 }
 
-#[derive(Clone, Default)]
-pub struct MemoryDisk {
-    groups: BTreeMap<PartitionId, (Record, BTreeMap<u64, Entry>)>,
-    reboots: Reboots,
-    batches: u64,
-}
-
 impl MemoryDisk {
     pub fn group(&self, group: PartitionId) -> Option<&Record> {
         self.groups.get(&group).map(|(record, _)| record)
@@ -56,20 +49,6 @@ impl MemoryDisk {
     pub fn changes(&self, group: PartitionId) -> impl Iterator<Item = Membership> {
         let entries = self.groups.get(&group).into_iter().flat_map(|(_, log)| log.values());
         entries.filter_map(Membership::from_entry)
-    }
-
-    pub fn write(&mut self, batch: &Batch) {
-        self.batches += 1;
-        self.reboots = batch.reboots.unwrap_or(self.reboots);
-        for update in &batch.updates {
-            let (record, entries) = self.groups.entry(update.group).or_default();
-            let kept = update.record.base.index.0 + 1
-                ..update.entries.first().map_or(u64::MAX, |first| first.index);
-            entries.retain(|index, _| !update.reset && kept.contains(index));
-            entries.extend(update.entries.iter().map(|entry| (entry.index, entry.clone())));
-            *record = update.record.clone();
-        }
-        self.groups.retain(|group, _| !batch.removals.contains(group));
     }
 
     /// Checks that a packet speaks of no term or vote that a crash could take back. Clients would
@@ -92,16 +71,6 @@ impl MemoryDisk {
             }
         }
         Ok(())
-    }
-}
-
-impl Disk for MemoryDisk {
-    fn record(&self, group: PartitionId) -> Result<Option<Record>> {
-        Ok(self.groups.get(&group).map(|(record, _)| record.clone()))
-    }
-
-    fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
-        Ok(self.groups.get(&group).and_then(|(_, entries)| entries.get(&index).cloned()))
     }
 }
 

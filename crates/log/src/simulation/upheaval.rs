@@ -169,7 +169,12 @@ impl World {
                 .map(move |incarnation| MemberId { incarnation, ..me })
         };
         for lost in Vec::from_iter(self.nodes.iter().flat_map(earlier)) {
-            (0..NODES).for_each(|node| self.input(node, Input::Emptied(lost)));
+            for node in 0..NODES {
+                let mut statuses = GROUPS.iter().filter_map(|&group| self.status(node, group));
+                let is_in_doubt = statuses.any(|status| status.doubt.is_some());
+                self.checker.tally.losses_told += u64::from(is_in_doubt);
+                self.input(node, Input::Emptied(lost));
+            }
         }
     }
 

@@ -1,0 +1,105 @@
+//! Runs the driver behind a real [`Log`] without threads or files, for a simulation of whole nodes.
+//!
+//! The caller decides when a tick passes, when an fsync ends and what a crash leaves of one that had
+//! not. Given the same seed and the same calls, the log does the same.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raft::eraftpb::Entry;
+use trefoil_model::{MemberId, PartitionId, Result};
+
+use crate::disk::{Batch, Disk, Record};
+use crate::driver::{Driver, Input};
+use crate::memory::MemoryDisk;
+use crate::threads::{Event, Threads};
+use crate::{Log, Options, Transport};
+
+/// What a [`SteppedLog`] has synced. It outlives the log, as a disk does a process.
+#[derive(Default)]
+pub struct SimulatedDisk(Mutex<MemoryDisk>);
+
+impl SimulatedDisk {
+    /// Puts every group in doubt, as starting without a mark does.
+    pub fn reboot(&self) {
+        let mut disk = self.0.lock();
+        disk.reboots = disk.reboots.one_more();
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn record(&self, group: PartitionId) -> Result<Option<Record>> {
+        self.0.lock().record(group)
+    }
+
+    fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
+        self.0.lock().entry(group, index)
+    }
+}
+
+/// The driver of a [`Log`] that moves only when it is told to. Dropping it is a loss of power.
+pub struct SteppedLog {
+    driver: Driver,
+    events: Receiver<Event>,
+    disk: Arc<SimulatedDisk>,
+    transport: Arc<dyn Transport>,
+    unsynced: Option<Batch>,
+    /// How often it expects [`tick`](Self::tick).
+    pub tick_every: Duration,
+}
+
+impl SteppedLog {
+    /// Stands in for [`Log::open`].
+    pub fn open(
+        disk: Arc<SimulatedDisk>,
+        me: MemberId,
+        options: Options,
+        transport: Arc<dyn Transport>,
+        seed: u64,
+    ) -> (Log, Self) {
+        let (threads, events, _) = Threads::none();
+        let (log, tick_every) = (Log::new(threads, disk.clone(), &options), options.tick());
+        let driver = Driver::new(me, options, disk.0.lock().reboots, seed);
+        (log, Self { driver, events, disk, transport, unsynced: None, tick_every })
+    }
+
+    /// Lets the driver's unit of time pass.
+    pub fn tick(&mut self) {
+        self.driver.handle(Input::Tick);
+    }
+
+    /// Whether a batch has been written and not yet synced.
+    pub fn is_syncing(&self) -> bool {
+        self.unsynced.is_some()
+    }
+
+    /// Makes that batch durable. The driver hears of it, but does nothing before the next round.
+    pub fn sync(&mut self) {
+        if let Some(batch) = self.unsynced.take() {
+            self.disk.0.lock().write(&batch);
+            self.driver.handle(Input::Saved(batch));
+        }
+    }
+
+    /// Takes all that waits in the inbox, and sends what comes of it. Fails if the log has.
+    pub fn run_round(&mut self) -> Result<()> {
+        for event in self.events.try_iter() {
+            match event {
+                Event::Input(input, _permit) => self.driver.handle(input),
+                Event::Failed(error) => return Err(error),
+                Event::Close => {}
+            }
+        }
+        let output = self.driver.finish_round()?;
+        self.unsynced = self.unsynced.take().or(output.batch);
+        for read in output.reads {
+            self.driver.handle(read.perform(&*self.disk));
+        }
+        for packet in output.packets {
+            self.transport.send(packet.to.node, packet.lane(), packet.encode());
+        }
+        Ok(())
+    }
+}
