@@ -19,6 +19,8 @@ mod recover;
 mod renew;
 mod replica;
 mod report;
+#[cfg(all(test, target_os = "linux"))]
+mod simulation;
 mod threads;
 mod verify;
 mod vital;
@@ -139,7 +141,6 @@ async fn assemble(
 
     let copy = CatalogCopy::load(&disk)?;
     let peers = Peers::new(me, identity.cluster, copy.watch(), threads.queries.clone());
-    let leaders = Leaders::new(peers.clone());
     let mark = renew::mark(&config, applicant.disk)?;
     let mut log_options = trefoil_log::Options { mark, new_disk, ..Default::default() };
     if let Some(bytes) = config.log_tail_bytes {
@@ -149,19 +150,59 @@ async fn assemble(
     vitals.spawn("the log", log.failed().map(Err));
     let log = Arc::new(log);
 
+    let footing = Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone() };
+    let (cluster, handlers) = take_part(&config, footing, threads, cores, vitals)?;
+    let catalog = cluster.catalog.clone();
+    let options = EngineOptions {
+        memory_bytes: config.query_memory_bytes.unwrap_or(DEFAULT_QUERY_MEMORY_BYTES),
+        threads: cores,
+        spill_dir: disk.scratch(),
+        estimate_grace: ESTIMATE_GRACE,
+    };
+    let (engine, queries) = {
+        let _on_query_threads = threads.queries.enter();
+        let engine = Engine::new(Arc::new(cluster), options)?;
+        (engine.clone(), engine.routes())
+    };
+    door.serve(peers, log.clone(), handlers.routes(), (queries, &threads.queries));
+
+    let announcing = tokio::spawn(async move { catalog.announce(&applicant).await });
+    if known.is_none() {
+        threads::finish(announcing).await;
+    }
+    Ok((engine, log))
+}
+
+/// What a node stands on, once it has a name. The simulation brings its own.
+struct Footing {
+    disk: Arc<Disk>,
+    copy: Arc<CatalogCopy>,
+    peers: Arc<Peers>,
+    log: Arc<Log>,
+}
+
+/// Starts all that lies below SQL, and returns it with the calls that it serves.
+fn take_part(
+    config: &Config,
+    Footing { disk, copy, peers, log }: Footing,
+    threads: &Threads,
+    cores: usize,
+    vitals: &Vitals,
+) -> Result<(ClusterHandle, Arc<Handlers>)> {
+    let (me, leaders) = (peers.me, Leaders::new(peers.clone()));
     let mut handlers = Handlers::default();
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
     let catalog = CatalogClient::start(copy.clone(), leaders.clone(), &mut handlers, vitals);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let workshop =
-        Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(&config);
+        Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
     report::serve(voter.clone(), host.clone(), &mut handlers);
     recover::serve(voter.clone(), host.clone(), &mut handlers);
     renew::serve(&log, &mut handlers);
-    let calls = peers.serve(handlers).routes();
+    let handlers = peers.serve(handlers);
 
     let grace = config.grace.unwrap_or(DEFAULT_GRACE);
     let steward =
@@ -179,25 +220,7 @@ async fn assemble(
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let cuts = Arc::new(Cuts::default());
     vitals.spawn("taking cuts", cuts.clone().keep_cutting(catalog.clone(), leaders.clone()));
-    let cluster = ClusterHandle { catalog: catalog.clone(), leaders, host, writer, cuts };
-    let options = EngineOptions {
-        memory_bytes: config.query_memory_bytes.unwrap_or(DEFAULT_QUERY_MEMORY_BYTES),
-        threads: cores,
-        spill_dir: disk.scratch(),
-        estimate_grace: ESTIMATE_GRACE,
-    };
-    let (engine, queries) = {
-        let _on_query_threads = threads.queries.enter();
-        let engine = Engine::new(Arc::new(cluster), options)?;
-        (engine.clone(), engine.routes())
-    };
-    door.serve(peers, log.clone(), calls, (queries, &threads.queries));
-
-    let announcing = tokio::spawn(async move { catalog.announce(&applicant).await });
-    if known.is_none() {
-        threads::finish(announcing).await;
-    }
-    Ok((engine, log))
+    Ok((ClusterHandle { catalog, leaders, host, writer, cuts }, handlers))
 }
 
 /// Starts what must wait until this process has heard from the catalog's leader.

@@ -7,6 +7,7 @@ use std::io;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use trefoil_query::STACK_BYTES;
 
 pub(crate) struct Threads {
@@ -35,6 +36,13 @@ impl Threads {
             background: background.handle().clone(),
             runtimes: vec![control, queries, background],
         })
+    }
+
+    /// Has one runtime stand in for them all.
+    #[cfg(all(test, target_os = "linux"))]
+    pub fn only(runtime: &Handle) -> Self {
+        let [control, queries, background] = [(); 3].map(|()| runtime.clone());
+        Self { control, queries, background, runtimes: Vec::new() }
     }
 }
 
@@ -65,17 +73,29 @@ impl Pool {
 
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
-        finish(self.runtime.spawn_blocking(move || (job(), slot).0)).await
+        finish(set_aside(&self.runtime, move || (job(), slot).0)).await
     }
 }
 
 /// Runs a job that computes or waits for the disk, off the async threads of the current runtime.
 pub(crate) async fn blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    finish(tokio::task::spawn_blocking(job)).await
+    finish(set_aside(&Handle::current(), job)).await
+}
+
+/// The one way by which work leaves the async threads, so that the simulation can do it instead.
+fn set_aside<T: Send + 'static>(
+    runtime: &Handle,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    #[cfg(all(test, target_os = "linux"))]
+    if let Some(machine) = crate::simulation::here() {
+        return runtime.spawn(machine.work(job));
+    }
+    runtime.spawn_blocking(job)
 }
 
 /// Waits for a task, and shares its fate.
-pub(crate) async fn finish<T>(task: tokio::task::JoinHandle<T>) -> T {
+pub(crate) async fn finish<T>(task: JoinHandle<T>) -> T {
     match task.await.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(outcome) => outcome,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),

@@ -122,10 +122,10 @@ pub(super) async fn send_encoded(
     Ok(response.into_body().collect().await.map_err(NoReply::lost)?.to_bytes())
 }
 
-pub(super) fn encode(message: &impl Serialize) -> Bytes {
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("messages always serialise").into()
 }
 
-pub(super) fn decode<C: Call>(reply: &[u8]) -> Result<C::Reply, NoReply> {
+pub(crate) fn decode<C: Call>(reply: &[u8]) -> Result<C::Reply, NoReply> {
     postcard::from_bytes(reply).map_err(NoReply::lost)
 }

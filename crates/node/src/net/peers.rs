@@ -139,9 +139,24 @@ impl Peers {
             return Err(NoReply::unsent("not answering"));
         }
         tokio::select! {
-            reply = call::send_encoded(self.channel_to(&peer, lane), name, call) => reply,
+            reply = self.carry(&peer, lane, name, call) => reply,
             _ = suspect.wait_for(|&suspect| suspect) => Err(NoReply::lost("stopped answering")),
         }
+    }
+
+    /// The one way by which calls leave the node, so that the simulation can carry them instead.
+    async fn carry(
+        &self,
+        peer: &Peer,
+        lane: Lane,
+        name: &str,
+        call: Bytes,
+    ) -> Result<Bytes, NoReply> {
+        #[cfg(all(test, target_os = "linux"))]
+        if let Some(machine) = crate::simulation::here() {
+            return machine.call(peer.member, name, call).await;
+        }
+        call::send_encoded(self.channel_to(peer, lane), name, call).await
     }
 
     /// A channel to a node's query engine.
@@ -210,9 +225,9 @@ impl Peers {
 
     async fn keep_pinging(self: Arc<Self>, peer: Weak<Peer>) {
         while let Some(peer) = peer.upgrade() {
-            let ping = call::send(self.channel_to(&peer, Lane::Control), &Ping);
-            let reading = tokio::time::timeout(PING_TIMEOUT, ping).await.ok().and_then(Result::ok);
-            peer.note_ping(reading);
+            let ping = self.carry(&peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
+            let reply = tokio::time::timeout(PING_TIMEOUT, ping).await.ok().and_then(Result::ok);
+            peer.note_ping(reply.and_then(|reply| call::decode::<Ping>(&reply).ok()));
             self.forget_if_idle(peer);
             tokio::time::sleep(PING_EVERY).await;
         }

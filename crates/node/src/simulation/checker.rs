@@ -1,0 +1,180 @@
+//! Holds what the clients saw against the promises. It sees nothing of logs, fences or seals.
+//!
+//! - A stamp is above every one that was given out before it was asked for, by whichever leader.
+//! - One stamp has one answer, on every replica and for ever, and a later one has all its writes.
+//! - A read has every write that was acknowledged before it began, and none that was refused. The run
+//!   ends with a read of every replica, so this also says that no saved write is lost.
+//! - No stamp has a write without one that was acknowledged before it was sent, in any partition.
+//! - A write takes effect once: the register moves only to a write that has just appeared.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
+
+/// How often each kind of thing happened, to show that a run tested something.
+pub type Tally = BTreeMap<String, u64>;
+
+/// Something that can be written and read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cell {
+    Catalog,
+    /// A window and a shard.
+    Partition((i64, u32)),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Content {
+    pub receipts: BTreeSet<i64>,
+    pub register: Option<i64>,
+}
+
+pub struct Answer {
+    pub cell: Cell,
+    pub stamp: Stamp,
+    /// It must have what was acknowledged before this. A pinned read owes nothing of the kind.
+    pub began: Option<Instant>,
+    pub node: NodeId,
+    pub content: Content,
+}
+
+struct Write {
+    cells: Vec<Cell>,
+    sent: Instant,
+    acknowledged: Option<Instant>,
+    is_refused: bool,
+}
+
+impl Write {
+    fn precedes(&self, moment: Instant) -> bool {
+        self.acknowledged.is_some_and(|acknowledged| acknowledged < moment)
+    }
+}
+
+#[derive(Default)]
+struct History {
+    writes: Vec<Write>,
+    answers: Vec<Answer>,
+    /// Each fresh stamp, and when it was given.
+    stamps: Vec<(Stamp, Instant)>,
+    tally: Tally,
+}
+
+#[derive(Default)]
+pub struct Checker(Mutex<History>);
+
+impl Checker {
+    pub fn count(&self, what: &str, times: u64) {
+        *self.0.lock().tally.entry(what.into()).or_default() += times;
+    }
+
+    pub fn count_if(&self, happened: bool, what: &str) {
+        if happened {
+            self.count(what, 1);
+        }
+    }
+
+    /// Numbers a write that is about to be sent.
+    pub fn sent(&self, cells: Vec<Cell>) -> i64 {
+        let writes = &mut self.0.lock().writes;
+        tracing::debug!("write {} goes to {cells:?}", writes.len());
+        writes.push(Write { cells, sent: Instant::now(), acknowledged: None, is_refused: false });
+        writes.len() as i64 - 1
+    }
+
+    pub fn ended(&self, number: i64, outcome: Result<()>) -> Option<()> {
+        tracing::debug!("write {number} ends with {outcome:?}");
+        let is_refused = outcome.as_ref().is_err_and(|it| it.kind != ErrorKind::OutcomeUnknown);
+        self.count_if(outcome.is_ok(), "writes saved");
+        self.count_if(is_refused, "writes refused");
+        self.count_if(outcome.is_err() && !is_refused, "writes of unknown outcome");
+        let write = &mut self.0.lock().writes[number as usize];
+        (write.acknowledged, write.is_refused) = (outcome.is_ok().then(Instant::now), is_refused);
+        outcome.ok()
+    }
+
+    pub fn stamped(&self, asked: Instant, stamp: Stamp) {
+        let stamps = &mut self.0.lock().stamps;
+        for &(other, given) in &*stamps {
+            assert!(other != stamp, "a stamp was issued twice: {stamp}");
+            assert!(other < stamp || asked < given, "stamps went back: {stamp} after {other}");
+        }
+        stamps.push((stamp, Instant::now()));
+    }
+
+    /// A stamp that has been given out, and often the last.
+    pub fn any_stamp(&self) -> Option<Stamp> {
+        let stamps = &self.0.lock().stamps;
+        let chosen = if rand::random() { stamps.last() } else { stamps.choose(&mut rand::rng()) };
+        chosen.map(|&(stamp, _)| stamp)
+    }
+
+    pub fn answered(&self, answer: Answer) {
+        let Answer { cell, stamp, began, node, ref content } = answer;
+        tracing::debug!("node {node} answers for {cell:?} at {stamp}: {content:?}");
+        let mut history = self.0.lock();
+        for (number, write) in (0..).zip(&history.writes) {
+            let is_owed = began.is_some_and(|began| write.precedes(began));
+            assert!(
+                !is_owed || !write.cells.contains(&cell) || content.receipts.contains(&number),
+                "a read missed a saved write: {number} in {cell:?} at {stamp}, on node {node}"
+            );
+        }
+        history.answers.push(answer);
+    }
+
+    /// Checks what can only be judged in hindsight.
+    pub fn finish(&self) -> Tally {
+        let History { writes, answers, tally, .. } = &mut *self.0.lock();
+        answers.sort_by_key(|answer| (answer.cell, answer.stamp));
+        // For each write, the highest stamp that lacks some of it and the lowest that has some.
+        let mut bounds = vec![(Stamp(i64::MIN), Stamp(i64::MAX)); writes.len()];
+        for answers in answers.chunk_by(|one, other| one.cell == other.cell) {
+            let mut before = (Stamp(i64::MIN), &Content::default());
+            for answer in answers {
+                for number in appeared(before, answer, writes) {
+                    let (lacking, having) = &mut bounds[number as usize];
+                    (*lacking, *having) = (before.0.max(*lacking), answer.stamp.min(*having));
+                }
+                before = (answer.stamp, &answer.content);
+            }
+        }
+        for (first, (earlier, &(lacking, _))) in writes.iter().zip(&bounds).enumerate() {
+            for (second, (later, &(_, having))) in writes.iter().zip(&bounds).enumerate() {
+                assert!(
+                    lacking < having || !earlier.precedes(later.sent),
+                    "not a cut: {having} has write {second}, and {lacking} lacks the earlier {first}"
+                );
+            }
+        }
+        tally.clone()
+    }
+}
+
+/// The writes that an answer has, and the one at the next lower stamp had not.
+fn appeared((stamp, before): (Stamp, &Content), answer: &Answer, writes: &[Write]) -> Vec<i64> {
+    let Answer { cell, stamp: now, node, content, .. } = answer;
+    let place = || format!("{cell:?} at {now}, on node {node}");
+    let new: Vec<i64> = content.receipts.difference(&before.receipts).copied().collect();
+    let gone: Vec<_> = before.receipts.difference(&content.receipts).collect();
+    assert!(stamp < *now || before == content, "two answers: {new:?} or {gone:?} in {}", place());
+    assert!(gone.is_empty(), "a write vanished: {gone:?} from {}", place());
+    for &number in &new {
+        let write = &writes[number as usize];
+        assert!(write.cells.contains(cell), "a write strayed: {number} to {}", place());
+        assert!(!write.is_refused, "a refused write is visible: {number} in {}", place());
+    }
+
+    let may_be_last = |last: i64| {
+        let follows = |&other: &i64| writes[last as usize].precedes(writes[other as usize].sent);
+        new.contains(&last) && !new.iter().any(follows)
+    };
+    let is_right = match new.is_empty() || *cell == Cell::Catalog {
+        true => content.register == before.register,
+        false => content.register.is_some_and(may_be_last),
+    };
+    assert!(is_right, "a correction was undone: by {:?} in {}", content.register, place());
+    new
+}

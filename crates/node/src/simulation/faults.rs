@@ -1,0 +1,134 @@
+//! The faults of a storm. They overlap, and half of them are aimed at a leader.
+
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use trefoil_model::PartitionId;
+use trefoil_query::Cluster;
+
+use super::machine::Machine;
+use super::network::Traffic;
+use super::weather::{any, ms, up_to};
+use super::world::World;
+
+const EVERYTHING: [Traffic; 2] = [Traffic::Calls, Traffic::Packets];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Crash,
+    /// A crash that also loses the mark, so that every member is in doubt.
+    Reboot,
+    CrashAll,
+    /// At most one in a run, since nothing is promised of two lost disks.
+    Wipe,
+    Pause,
+    Isolate,
+    Unheard,
+    Deaf,
+    /// One direction between two nodes.
+    CutOneLink,
+    /// Its log is cut off and its time stands still, so it claims a lead long after losing it.
+    Delude,
+    Sluggish,
+    SkewClock,
+    /// With SIGTERM.
+    Stop,
+    Drain,
+}
+
+impl World {
+    pub async fn keep_striking(&'static self) {
+        use Fault::*;
+        let all = [
+            Crash, Reboot, CrashAll, Wipe, Pause, Isolate, Unheard, Deaf, CutOneLink, Delude,
+            Sluggish, SkewClock, Stop, Drain,
+        ];
+        // Each storm leaves most kinds out, so that the rest come often enough to meet.
+        let mut kinds = all.into_iter().choose_multiple(&mut rand::rng(), any(&[3, 5, 8]));
+        let (gap, longest) = (ms(any(&[1000, 2500, 4000])), ms(any(&[1000, 3000, 9000])));
+        let mut under_way = JoinSet::new();
+        loop {
+            sleep(up_to(gap)).await;
+            let fault = any(&kinds);
+            kinds.retain(|&kind| (kind, fault) != (Wipe, Wipe));
+            under_way.spawn(self.strike(fault, self.choose_victim(), up_to(longest)));
+        }
+    }
+
+    fn choose_victim(&self) -> &Machine {
+        let (leaders, rng) = (self.leaders.lock(), &mut rand::rng());
+        let leader = match rand::random_range(0..4) {
+            0 => leaders.get(&PartitionId::CATALOG),
+            1 => leaders.values().choose(rng),
+            _ => None,
+        };
+        leader.map_or_else(|| self.any_machine(), |&leader| self.machine(leader))
+    }
+
+    pub fn any_machine(&self) -> &Machine {
+        &self.machines[rand::random_range(0..self.machines.len())]
+    }
+
+    async fn strike(&'static self, fault: Fault, victim: &'static Machine, lasting: Duration) {
+        tracing::info!("{fault:?} strikes node {} for {lasting:?}", victim.id);
+        let until = Some(Instant::now() + lasting);
+        let cut = |traffic: &[Traffic], outwards: bool, inwards: bool| {
+            for (other, &traffic) in
+                self.machines.iter().flat_map(|m| traffic.iter().map(move |t| (m, t)))
+            {
+                outwards.then(|| self.cut((victim.id, other.id, traffic), lasting));
+                inwards.then(|| self.cut((other.id, victim.id, traffic), lasting));
+            }
+        };
+        match fault {
+            Fault::Crash | Fault::Reboot | Fault::Wipe | Fault::Stop => {
+                if let Some(node) = victim.node().filter(|_| fault == Fault::Stop) {
+                    let _ = tokio::time::timeout(ms(2000), node.log.abdicate()).await;
+                }
+                victim.crash(&self.checker);
+                (fault == Fault::Reboot).then(|| victim.reboot());
+                (fault == Fault::Wipe).then(|| victim.wipe());
+                self.checker.count_if(fault == Fault::Wipe, "wipes");
+                sleep(lasting).await;
+                victim.start(false);
+            }
+            Fault::CrashAll => {
+                self.machines.iter().for_each(|machine| machine.crash(&self.checker));
+                self.machines.iter().filter(|_| rand::random()).for_each(Machine::reboot);
+                sleep(lasting / 10).await;
+                self.machines.iter().for_each(|machine| machine.start(false));
+            }
+            Fault::Pause => victim.condition.lock().paused_until = until,
+            Fault::Isolate => cut(&EVERYTHING, true, true),
+            Fault::Unheard => cut(&EVERYTHING, true, false),
+            Fault::Deaf => cut(&EVERYTHING, false, true),
+            Fault::CutOneLink => {
+                let other = self.any_machine().id;
+                for traffic in EVERYTHING {
+                    self.cut((victim.id, other, traffic), lasting);
+                }
+            }
+            Fault::Delude => {
+                cut(&[Traffic::Packets], true, true);
+                victim.condition.lock().timeless_until = until;
+            }
+            Fault::Sluggish => victim.condition.lock().sluggish_until = until,
+            Fault::SkewClock => {
+                let skew = 10i64.pow(rand::random_range(2..12)) * any(&[-1, 1]);
+                let wild = match self.setup.all_clocks_are_wild {
+                    true => &self.machines[rand::random_range(0..self.machines.len())..],
+                    false => &self.machines[..1],
+                };
+                wild.iter().for_each(|machine| machine.condition.lock().skew_millis = skew);
+                self.checker.count("clocks set wrong", wild.len() as u64);
+            }
+            Fault::Drain => {
+                let Some(node) = self.any_machine().node() else { return };
+                let (asked, draining) = (node.clone(), rand::random_bool(0.7));
+                node.run(async move { asked.cluster.drain(victim.id, draining).await }).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! One simulated machine: its disk and its clock, and the node that runs on it.
+//!
+//! A node's process is a runtime of its own, which moves only when the world steps it. So a pause is
+//! not being stepped, and a crash is dropping the runtime with every task in it.
+
+use std::cell::Cell;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::runtime::{Handle, Runtime};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use trefoil_catalog::{Addresses, Applicant, Catalog};
+use trefoil_log::{Log, SimulatedDisk, SteppedLog};
+use trefoil_model::{MemberId, NodeId, Result};
+
+use super::ambient;
+use super::checker::Checker;
+use super::network::Socket;
+use super::weather::{any, ms, up_to};
+use super::world::{new_runtime, run_what_is_ready, world};
+use crate::catalog::client::Join;
+use crate::catalog::copy::CatalogCopy;
+use crate::cluster::ClusterHandle;
+use crate::disk::Disk;
+use crate::join::{self, Identity};
+use crate::net::call::{self, Call, Handlers, NoReply};
+use crate::net::lane::ClusterId;
+use crate::net::peers::Peers;
+use crate::threads::Threads;
+use crate::vital::Vitals;
+use crate::{Config, Footing, take_part};
+
+const CLUSTER: ClusterId = ClusterId(0);
+
+thread_local! {
+    /// The machine that is being stepped.
+    static HERE: Cell<Option<&'static Machine>> = const { Cell::new(None) };
+}
+
+/// The machine that the caller runs on, if it is a simulated one.
+pub(crate) fn here() -> Option<&'static Machine> {
+    HERE.get()
+}
+
+pub(crate) struct Machine {
+    pub id: NodeId,
+    dir: PathBuf,
+    log_disk: Mutex<Arc<SimulatedDisk>>,
+    process: Mutex<Option<Runtime>>,
+    node: Mutex<Option<Arc<RunningNode>>>,
+    pub(super) condition: Mutex<Condition>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Condition {
+    pub skew_millis: i64,
+    pub paused_until: Option<Instant>,
+    /// Its log gets no ticks, so a leader does not notice that it has lost its followers.
+    pub timeless_until: Option<Instant>,
+    /// Its jobs are slow, so its replicas trail their logs.
+    pub sluggish_until: Option<Instant>,
+    is_syncing: bool,
+}
+
+fn lasts(until: Option<Instant>) -> bool {
+    until.is_some_and(|until| Instant::now() < until)
+}
+
+/// All of a node that lies below SQL.
+pub(super) struct RunningNode {
+    pub me: MemberId,
+    pub cluster: ClusterHandle,
+    pub handlers: Arc<Handlers>,
+    pub log: Arc<Log>,
+    runtime: Handle,
+}
+
+impl RunningNode {
+    /// Does something in the node's process, unless that ends first. Dropping this cancels it.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        AbortOnDropHandle::new(self.runtime.spawn(work)).await.ok()
+    }
+}
+
+impl Machine {
+    pub(super) fn new(id: NodeId, dir: PathBuf) -> Self {
+        let (log_disk, process, node, condition) = Default::default();
+        Self { id, dir, log_disk, process, node, condition }
+    }
+
+    /// Carries a call that the node makes.
+    pub async fn call(&self, to: MemberId, name: &str, call: Bytes) -> Result<Bytes, NoReply> {
+        world().call((self.id, to.node), Some(to), name, call).await
+    }
+
+    /// Does a job that the node would give to another thread: all at once, after a while.
+    pub async fn work<T>(&self, job: impl FnOnce() -> T) -> T {
+        let is_sluggish = lasts(self.condition.lock().sluggish_until);
+        sleep(up_to(if is_sluggish { ms(800) } else { world().weather().job })).await;
+        job()
+    }
+
+    pub(super) fn node(&self) -> Option<Arc<RunningNode>> {
+        self.node.lock().clone()
+    }
+
+    pub(super) fn step(&'static self) {
+        let condition = *self.condition.lock();
+        if let Some(runtime) =
+            self.process.lock().as_ref().filter(|_| !lasts(condition.paused_until))
+        {
+            let _span = tracing::error_span!("node", id = %self.id).entered();
+            HERE.set(Some(self));
+            ambient::skew(condition.skew_millis);
+            run_what_is_ready(runtime);
+            ambient::skew(0);
+            HERE.set(None);
+        }
+    }
+
+    /// Starts the node's process, unless it runs.
+    pub(super) fn start(&'static self, may_found: bool) {
+        self.process.lock().get_or_insert_with(|| {
+            let runtime = new_runtime();
+            runtime.spawn(async move {
+                let vitals = Vitals::default();
+                let error = match self.boot(may_found, &vitals).await {
+                    Ok(()) => vitals.failed().await,
+                    Err(error) => error,
+                };
+                panic!("node {} died: {error}", self.id);
+            });
+            runtime
+        });
+    }
+
+    /// Ends the process. What its log has not synced is lost, and so is what its stores have not flushed.
+    pub(super) fn crash(&self, checker: &Checker) {
+        self.node.lock().take();
+        if let Some(runtime) = self.process.lock().take() {
+            runtime.shutdown_background();
+        }
+        checker.count_if(
+            std::mem::take(&mut self.condition.lock().is_syncing),
+            "unsynced writes lost",
+        );
+        // The dead process's memory is never freed, so it would hold the lock for ever.
+        let _ = std::fs::remove_file(self.dir.join("lock"));
+    }
+
+    /// Loses the mark of a machine that has crashed.
+    pub(super) fn reboot(&self) {
+        self.log_disk.lock().reboot();
+    }
+
+    /// Empties the disk of a machine that has crashed.
+    pub(super) fn wipe(&self) {
+        *self.log_disk.lock() = Arc::default();
+        std::fs::remove_dir_all(&self.dir).expect("the machine has run");
+    }
+
+    async fn boot(&'static self, may_found: bool, vitals: &Vitals) -> Result<()> {
+        let setup = world().setup;
+        let address = |machine: &Self| format!("machine-{}", machine.id);
+        let config = Config {
+            id: Some(self.id),
+            advertise: Addresses { peer: address(self), ..Addresses::default() },
+            join: world().machines.iter().map(address).collect(),
+            block_rows: Some(64),
+            buffer_bytes: Some(setup.buffer_bytes),
+            seal_after: Some(setup.seal_after),
+            grace: Some(setup.grace),
+            ..Config::default()
+        };
+        let disk = Arc::new(Disk::open(&self.dir)?);
+        let applicant = join::applicant(&config, join::disk_id(&disk)?);
+        let me = match Identity::load(&disk)? {
+            Some(identity) => identity.member,
+            None => {
+                let founder = (MemberId { node: self.id, incarnation: 0 }, Catalog::default());
+                let (member, catalog) =
+                    if may_found { founder } else { self.join(&applicant).await };
+                Identity { cluster: CLUSTER, member }.save(&disk, &catalog)?.member
+            }
+        };
+
+        let options =
+            trefoil_log::Options { tail_entries: setup.tail_entries, ..Default::default() };
+        let (log_disk, socket) = (self.log_disk.lock().clone(), Arc::new(Socket(self.id)));
+        let (log, driver) = SteppedLog::open(log_disk, me, options, socket, rand::random());
+        vitals.spawn("the log", self.drive(driver));
+
+        let (log, copy, runtime) = (Arc::new(log), CatalogCopy::load(&disk)?, Handle::current());
+        let peers = Peers::new(me, CLUSTER, copy.watch(), runtime.clone());
+        let footing = Footing { disk, copy, peers, log: log.clone() };
+        let (cluster, handlers) = take_part(&config, footing, &Threads::only(&runtime), 1, vitals)?;
+        let catalog = cluster.catalog.clone();
+        tokio::spawn(async move { catalog.announce(&applicant).await });
+        *self.node.lock() = Some(Arc::new(RunningNode { me, cluster, handlers, log, runtime }));
+        Ok(())
+    }
+
+    async fn join(&self, applicant: &Applicant) -> (MemberId, Catalog) {
+        let seeds: Vec<NodeId> = world().machines.iter().map(|machine| machine.id).collect();
+        loop {
+            let join = call::encode(&Join(applicant.clone()));
+            let reply = world().call((self.id, any(&seeds)), None, Join::NAME, join);
+            if let Ok(Ok(reply)) = timeout(Join::TIMEOUT, reply).await
+                && let Ok(Ok(catalog)) = call::decode::<Join>(&reply)
+            {
+                return (
+                    catalog.node_with_disk(applicant.disk).expect("it joined").member,
+                    catalog,
+                );
+            }
+            sleep(ms(20)).await;
+        }
+    }
+
+    /// Does what the log's threads do.
+    async fn drive(&self, mut log: SteppedLog) -> Result<()> {
+        let (mut next_tick, mut synced_at) = (Instant::now(), None);
+        loop {
+            let now = Instant::now();
+            if now >= next_tick && !lasts(self.condition.lock().timeless_until) {
+                next_tick = now + log.tick_every;
+                log.tick();
+            }
+            log.run_round()?;
+            if log.is_syncing() {
+                synced_at.get_or_insert_with(|| now + up_to(world().weather().fsync));
+            }
+            if synced_at.take_if(|at| now >= *at).is_some() {
+                log.sync();
+            }
+            self.condition.lock().is_syncing = log.is_syncing();
+            // Until the next step.
+            sleep(Duration::from_micros(1)).await;
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Whole nodes in a simulated world, where a seed decides everything.
+//!
+//! Three to five nodes run all the code that lies below SQL, as it is: the log's driver, the catalog
+//! with its stamps and its steward, writes, fences, sealing, cuts, and stores in real files. The
+//! `clients` write and read through them while `faults` strike, and the `checker` sees only what the
+//! clients see. Then the faults end, and the cluster must serve again.
+//!
+//! | replaced | by |
+//! | --- | --- |
+//! | threads | a runtime for each `machine`, stepped in turn on one thread |
+//! | clocks and entropy | `ambient` |
+//! | TCP and HTTP/2 | `network` |
+//! | the write-ahead log's files | [`trefoil_log::SimulatedDisk`] |
+//!
+//! So it cannot show a race between two threads, a fault of the connections' own code, or a crash in
+//! the middle of a flush. Old disks are left to the log's own simulation.
+//!
+//! ```sh
+//! TREFOIL_SEEDS=0..5000 cargo test --release -p trefoil-node promises -- --nocapture
+//! TREFOIL_SEEDS=17..18 RUST_LOG=debug cargo test --release -p trefoil-node promises -- --nocapture
+//! ```
+
+mod ambient;
+mod checker;
+mod clients;
+mod faults;
+mod machine;
+mod network;
+mod weather;
+mod world;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{env, thread};
+
+use tracing_subscriber::EnvFilter;
+
+use self::checker::Tally;
+pub(crate) use self::machine::here;
+
+/// What the storms must have brought about, and how often in ten of them at the least.
+const COVERAGE: [(&str, u64); 14] = [
+    ("writes saved", 500),
+    ("writes refused", 1),
+    ("writes of unknown outcome", 1),
+    ("unsynced writes lost", 1),
+    ("new leaders of the catalog", 5),
+    ("new leaders of partitions", 20),
+    ("answers from sealed partitions", 200),
+    ("reopenings", 50),
+    ("stale answers", 200),
+    ("pinned answers", 200),
+    ("clocks set wrong", 5),
+    ("wipes", 1),
+    ("replicas moved", 5),
+    ("checkpoints asked for", 5),
+];
+const SEEDS_BY_DEFAULT: Range<u64> = 0..60;
+
+/// Set in a process that is there to run one seed, with the directory for its disks.
+const SEED: &str = "TREFOIL_SIMULATED_SEED";
+const DISKS: &str = "TREFOIL_SIMULATED_DISKS";
+
+/// Runs a seed in a process of its own, since tokio numbers things for a whole process.
+fn endure(seed: u64) -> Result<Tally, String> {
+    // Stores fsync, which costs nothing in memory.
+    let disks = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    let output = Command::new(env::current_exe().unwrap())
+        .args(["--exact", "simulation::the_promises_hold_in_every_storm", "--nocapture"])
+        .env(SEED, seed.to_string())
+        .env(DISKS, disks.path())
+        .stderr(Stdio::inherit())
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    let told = |prefix| said.lines().filter_map(move |line| line.strip_prefix(prefix));
+    if !output.status.success() {
+        let why = told("broken: ").next().map_or(output.status.to_string(), String::from);
+        return Err(format!("seed {seed}: {why}"));
+    }
+    let counts = told("counted: ").filter_map(|line| line.split_once(' '));
+    Ok(counts.map(|(times, what)| (what.to_owned(), times.parse().unwrap())).collect())
+}
+
+/// The other side of [`endure`]. The first panic, in whichever task, ends the process.
+fn endure_here(seed: u64, disks: String) {
+    if let Ok(filter) = EnvFilter::try_from_default_env() {
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    }
+    std::panic::set_hook(Box::new(|panic| {
+        let (what, place) = (panic.payload_as_str().unwrap_or_default(), panic.location().unwrap());
+        println!("\nbroken: {} ({place})", what.replace('\n', " "));
+        std::process::exit(1);
+    }));
+    let tally = thread::spawn(move || world::run(seed, disks.as_ref())).join().unwrap();
+    tally.iter().for_each(|(what, times)| println!("\ncounted: {times} {what}"));
+}
+
+fn endure_all(seeds: Range<u64>) -> Vec<Result<Tally, String>> {
+    let next = AtomicU64::new(seeds.start);
+    let share = || {
+        let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        mine.take_while(|seed| seeds.contains(seed)).map(endure).collect::<Vec<_>>()
+    };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..cores).map(|_| scope.spawn(share)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn the_promises_hold_in_every_storm() {
+    if let (Ok(seed), Ok(disks)) = (env::var(SEED), env::var(DISKS)) {
+        return endure_here(seed.parse().unwrap(), disks);
+    }
+    let seeds = env::var("TREFOIL_SEEDS").map_or(SEEDS_BY_DEFAULT, |range| {
+        let (from, to) = range.split_once("..").expect("a range, such as 17..18");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
+    let outcomes = endure_all(seeds);
+    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
+    failures.iter().for_each(|failure| println!("{failure}"));
+    assert_eq!(failures.len(), 0, "seeds that failed");
+
+    let storms = outcomes.len() as u64;
+    for (what, in_ten) in COVERAGE {
+        let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
+        println!("{times:>9} {what}");
+        let are_few = storms < SEEDS_BY_DEFAULT.end;
+        assert!(are_few || times * 10 >= in_ten * storms, "the storms had too few {what}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let [once, again] = [(); 2].map(|()| BTreeSet::from_iter(endure_all(0..8)));
+    assert_eq!(once, again);
+    let checksums = once.iter().flatten().map(|tally| tally["checksum"]);
+    assert_eq!(BTreeSet::from_iter(checksums).len(), 8, "each seed is another storm");
+}

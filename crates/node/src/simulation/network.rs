@@ -1,0 +1,114 @@
+//! What carries calls and the log's packets between machines.
+//!
+//! Each message has a delay of its own, so any may overtake any other. A cut holds calls back until
+//! it heals, and loses most packets. A call whose caller has given up, or whose connection has broken,
+//! may be dropped at any point, or may still arrive and run to its end.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use trefoil_log::{Lane, Transport};
+use trefoil_model::{MemberId, NodeId};
+
+use super::weather::{ms, up_to};
+use super::world::{World, world};
+use crate::net::call::NoReply;
+
+const STRAGGLE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Traffic {
+    Calls,
+    Packets,
+}
+
+/// One kind of traffic, from one node to another.
+pub type Link = (NodeId, NodeId, Traffic);
+
+impl World {
+    pub fn cut(&self, link: Link, lasting: Duration) {
+        self.cuts.lock().insert(link, Instant::now() + lasting);
+    }
+
+    /// Takes as long as a message does, and says whether it arrives.
+    async fn travel(&self, link @ (.., traffic): Link, bytes: usize) -> bool {
+        let weather = self.weather();
+        let straggles = rand::random_bool(weather.straggling);
+        sleep(up_to(if straggles { STRAGGLE } else { weather.latency })).await;
+        let heals = self.cuts.lock().get(&link).copied().filter(|&heals| heals > Instant::now());
+        let loss = if heals.is_some() { 0.9 } else { weather.loss };
+        if traffic == Traffic::Packets && rand::random_bool(loss) {
+            return false;
+        }
+        if let Some(heals) = heals {
+            sleep_until(heals + up_to(ms(50))).await;
+        }
+        self.note_arrival(bytes);
+        true
+    }
+
+    /// Makes a call of whichever member is at `to`, or only of the one that is `expected`.
+    pub async fn call(
+        &'static self,
+        (from, to): (NodeId, NodeId),
+        expected: Option<MemberId>,
+        name: &str,
+        call: Bytes,
+    ) -> Result<Bytes, NoReply> {
+        let (name, weather) = (name.to_owned(), self.weather());
+        self.checker.count_if(name == "borrow-checkpoint", "checkpoints asked for");
+        let breaks = rand::random_bool(weather.loss);
+        let exchange = async move {
+            if breaks && rand::random() {
+                sleep(up_to(STRAGGLE)).await;
+            }
+            self.travel((from, to, Traffic::Calls), call.len()).await;
+            let node = self.machine(to).node();
+            let reply = match node.filter(|node| expected.is_none_or(|it| it == node.me)) {
+                None => Err(NoReply::unsent("connection refused")),
+                Some(node) => {
+                    let handlers = node.handlers.clone();
+                    let reply = node.run(async move { handlers.answer(&name, call).await }).await;
+                    reply.flatten().ok_or_else(|| NoReply::lost("the connection broke"))
+                }
+            };
+            self.travel((to, from, Traffic::Calls), reply.as_ref().map_or(0, Bytes::len)).await;
+            reply
+        };
+
+        let (mut caller, reply) = oneshot::channel();
+        self.spawn(async move {
+            let hung_up = async {
+                caller.closed().await;
+                sleep(up_to(if rand::random() { 2 * STRAGGLE } else { weather.latency })).await;
+            };
+            tokio::select! {
+                reply = exchange => drop(caller.send(reply)),
+                () = hung_up => {}
+            }
+        });
+        let reply = match breaks {
+            true => timeout(up_to(4 * weather.latency), reply).await.ok().and_then(Result::ok),
+            false => reply.await.ok(),
+        };
+        reply.unwrap_or_else(|| Err(NoReply::lost("the connection broke")))
+    }
+}
+
+/// The way out for one node's packets.
+pub struct Socket(pub NodeId);
+
+impl Transport for Socket {
+    fn send(&self, to: NodeId, _: Lane, packet: Bytes) {
+        let (world, from) = (world(), self.0);
+        world.spawn(async move {
+            if world.travel((from, to, Traffic::Packets), packet.len()).await
+                && let Some(node) = world.machine(to).node()
+            {
+                node.log.receive(packet);
+            }
+        });
+    }
+}
