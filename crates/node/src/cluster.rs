@@ -12,12 +12,13 @@ use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
     ErrorKind, Fence, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId,
 };
-use trefoil_query::{Cluster, Cut, CutLease, NodeReport, Snapshot};
+use trefoil_query::{Class, Cluster, Cut, CutLease, NodeReport, Snapshot};
 use trefoil_store::View;
 
 use crate::catalog::client::CatalogClient;
 use crate::cuts::Cuts;
 use crate::fence::fence_all;
+use crate::net::lane::Lane;
 use crate::net::leaders::Leaders;
 use crate::recover::recover;
 use crate::replica::host::Host;
@@ -79,8 +80,9 @@ impl Cluster for ClusterHandle {
         replica.view(fence, FENCE_PATIENCE).await
     }
 
-    fn channel(&self, node: NodeId) -> Result<Channel> {
-        Ok(self.leaders.peers.query_channel(node)?)
+    fn channel(&self, node: NodeId, class: Class) -> Result<Channel> {
+        let lane = if class == Class::Panel { Lane::Query } else { Lane::Analysis };
+        Ok(self.leaders.peers.query_channel(node, lane)?)
     }
 
     fn is_suspect(&self, node: NodeId) -> bool {

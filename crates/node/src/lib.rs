@@ -164,7 +164,12 @@ async fn assemble(
         let engine = Engine::new(Arc::new(cluster), options)?;
         (engine.clone(), engine.routes())
     };
-    door.serve(peers, log.clone(), handlers.routes(), (queries, &threads.queries));
+    door.serve(
+        peers,
+        log.clone(),
+        handlers.routes(),
+        (queries, &threads.queries, engine.analysts_runtime()),
+    );
 
     let announcing = tokio::spawn(async move { catalog.announce(&applicant).await });
     if known.is_none() {

@@ -1,7 +1,14 @@
 //! Threads for large work, and tasks that end when whoever waits for them goes away.
 //!
+//! Analysts' queries have threads of a low priority, so that the operating system gives them
+//! only the time that panels leave, even those of another node on the same host. Work has the
+//! [`class`] of the thread that it is on, and takes it along to other nodes by using that class's
+//! connections, which are served by that class's threads.
+//!
 //! Cancelling a query is dropping its answer. That reaches every thread and node only because no
 //! task here outlives its handle.
+
+use std::cell::Cell;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -9,48 +16,79 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{ErrorKind, Result};
+use trefoil_router::Class;
 
 use crate::failure::contain;
 
 /// How far a producer may run ahead of its consumer.
 const ITEMS_AHEAD: usize = 2;
+/// At this niceness a thread gets a tenth of a core that another wants: little, but it does end.
+const ANALYST_NICENESS: i32 = 10;
 
-/// A runtime of its own, so that the operating system, and not a queue of tasks, shares the cores
-/// between large queries and everything else.
+thread_local! {
+    static CLASS: Cell<Class> = const { Cell::new(Class::Panel) };
+}
+
+/// The class of the work on this thread.
+pub(crate) fn class() -> Class {
+    CLASS.get()
+}
+
+/// A runtime for each class's large work, so that the operating system, and not a queue of tasks,
+/// shares the cores between that and everything else.
 pub(crate) struct Bulk {
-    handle: Handle,
-    runtime: Option<Runtime>,
+    panels: Handle,
+    analysts: Handle,
+    runtimes: Vec<Runtime>,
 }
 
 impl Bulk {
     pub fn new(threads: usize) -> Result<Self> {
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(threads)
-            .thread_name("bulk")
-            .thread_stack_size(crate::STACK_BYTES)
-            .enable_all()
-            .build()?;
-        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+        let runtime = |name| {
+            let mut builder = Builder::new_multi_thread();
+            builder.enable_all().thread_name(name).worker_threads(threads);
+            builder.thread_stack_size(crate::STACK_BYTES);
+            builder
+        };
+        let panels = runtime("bulk").build()?;
+        let analysts = runtime("analyst").on_thread_start(serve_analysts).build()?;
+        Ok(Self {
+            panels: panels.handle().clone(),
+            analysts: analysts.handle().clone(),
+            runtimes: vec![panels, analysts],
+        })
     }
 
-    pub fn handle(&self) -> &Handle {
-        &self.handle
+    pub fn handle(&self, class: Class) -> &Handle {
+        match class {
+            Class::Panel => &self.panels,
+            Class::Analyst => &self.analysts,
+        }
     }
 
-    /// Runs `work` on a bulk thread, until it ends or the future is dropped.
+    /// Runs `work` on a bulk thread of the caller's class, until it ends or the future is dropped.
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let stopping = |_| Err(ErrorKind::Unavailable.error("the node is stopping"));
-        AbortOnDropHandle::new(self.handle.spawn(contain(work))).await.unwrap_or_else(stopping)
+        let task = self.handle(class()).spawn(contain(work));
+        AbortOnDropHandle::new(task).await.unwrap_or_else(stopping)
+    }
+}
+
+fn serve_analysts() {
+    CLASS.set(Class::Analyst);
+    // Only Linux has a priority for each thread; elsewhere this would lower the whole process.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(ANALYST_NICENESS);
     }
 }
 
 impl Drop for Bulk {
     fn drop(&mut self) {
         // Dropping a runtime waits for its threads, which a task may not do.
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
     }
 }
 

@@ -10,6 +10,7 @@ use trefoil_catalog::{Catalog, Partition};
 use trefoil_model::{
     Fence, NodeId, PartitionId, ReplicaAudit, ReplicaReport, Result, Rows, Stamp, Table, TableId,
 };
+use trefoil_router::Class;
 use trefoil_store::View;
 
 /// One consistent cut across all partitions.
@@ -82,7 +83,10 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// A channel to the [`Engine::routes`](crate::Engine::routes) of a node. It connects when used,
     /// reconnects by itself, and fails its calls if the node stops answering.
-    fn channel(&self, node: NodeId) -> Result<Channel>;
+    ///
+    /// Each class has connections of its own. Both ends of an analyst's are to be driven by
+    /// [`Engine::analysts_runtime`](crate::Engine::analysts_runtime).
+    fn channel(&self, node: NodeId, class: Class) -> Result<Channel>;
 
     /// Whether a node has lately failed to answer, so that others should be tried first.
     fn is_suspect(&self, node: NodeId) -> bool;

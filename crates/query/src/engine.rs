@@ -14,7 +14,9 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::stream::BoxStream;
 use trefoil_model::Result;
+use trefoil_router::{Class, Form};
 
+use crate::admission::Admission;
 use crate::bulk::Bulk;
 use crate::execution::Execution;
 use crate::failure::{contain, from_datafusion};
@@ -47,6 +49,7 @@ pub struct EngineOptions {
 pub struct Engine {
     cluster: Arc<dyn Cluster>,
     states: Arc<States>,
+    admission: Arc<Admission>,
     pub(crate) system: System,
     pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) stages: Stages,
@@ -80,7 +83,8 @@ impl Engine {
         let stages = Stages::new(cluster.clone(), states.clone(), dispatcher.clone());
         let queries = Arc::new(Queries::new(cluster.node()));
         let system = System { cluster: cluster.clone(), queries };
-        Ok(Arc::new(Self { cluster, states, system, dispatcher, stages, bulk }))
+        let admission = Arc::new(Admission::new(states.threads));
+        Ok(Arc::new(Self { cluster, states, admission, system, dispatcher, stages, bulk }))
     }
 
     /// The cluster that it runs on.
@@ -92,6 +96,11 @@ impl Engine {
     pub fn routes(self: &Arc<Self>) -> tonic::service::Routes {
         tonic::service::Routes::new(LeafService(self.dispatcher.clone()))
             .add_service(self.stages.worker.clone().into_worker_server())
+    }
+
+    /// The threads on which to open and serve the connections of [`Class::Analyst`].
+    pub fn analysts_runtime(&self) -> &tokio::runtime::Handle {
+        self.bulk.handle(Class::Analyst)
     }
 
     /// Checks a query (or an `EXPLAIN` of one), and finds the types of its parameters and columns.
@@ -127,13 +136,18 @@ impl Engine {
     ) -> Result<Answer> {
         let (query, wanted) = statement::admit(statement)?;
         let states = self.states.in_zone(&settings.time_zone)?;
-        let running = Arc::new(self.system.queries.begin(statement.to_string()));
+        let sql = statement.to_string();
+        let pass = self.admission.enter(Form::of(&sql));
+        let running = Arc::new(self.system.queries.begin(sql));
         let answer = contain(async {
+            let pass = Arc::new(pass.await?);
             let types = parameters::types_of(&parameters);
             let (plan, snapshot) = self.plan(query, &types, &states, settings).await?;
             let plan = parameters::bind(plan, &parameters).map_err(from_datafusion)?;
             let (engine, settings, running) = (self.clone(), settings.clone(), running.clone());
-            Execution { engine, states, settings, snapshot, wanted, running }.answer(plan).await
+            Execution { engine, states, settings, snapshot, wanted, running, pass }
+                .answer(plan)
+                .await
         });
         answer.await.inspect_err(|error| running.finish(Some(error)))
     }

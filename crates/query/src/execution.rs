@@ -16,7 +16,9 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
+use trefoil_router::Class;
 
+use crate::admission::Pass;
 use crate::explain::{self, Analysis};
 use crate::failure::{contain, from_datafusion};
 use crate::leaf::Route;
@@ -42,12 +44,14 @@ pub(crate) struct Execution {
     pub snapshot: Option<Snapshot>,
     pub wanted: Wanted,
     pub running: Arc<Running>,
+    pub pass: Arc<Pass>,
 }
 
 /// One routing of a query, and the physical plan for it.
 struct Attempt {
     routes: Vec<Arc<Route>>,
     size: Size,
+    class: Class,
     /// The nodes that run its stages, if it has any.
     workers: Vec<NodeId>,
     plan: Arc<dyn ExecutionPlan>,
@@ -70,10 +74,13 @@ impl Execution {
         let schema = cursor.execution.wanted.schema(&cursor.plan);
         let next = |mut cursor: Cursor| async move {
             let batch = contain(cursor.next()).await;
-            let running = &cursor.execution.running;
+            let Execution { running, pass, wanted, .. } = &cursor.execution;
             match &batch {
                 Ok(Some(batch)) => running.note_rows(batch.num_rows()),
-                end => running.finish(end.as_ref().err()),
+                end => {
+                    running.finish(end.as_ref().err());
+                    pass.finish(end.is_ok() && *wanted != Wanted::Plan);
+                }
             }
             Ok(batch?.map(names::unmarked_rows).transpose()?.map(|batch| (batch, cursor)))
         };
@@ -121,6 +128,10 @@ impl Execution {
         let plan = table::with_routes(plan.clone(), scans, &routes).map_err(from_datafusion)?;
 
         let mut size = size::of(&plan, self.settings.distribute);
+        let class = match self.wanted {
+            Wanted::Plan => Class::Panel,
+            _ => self.pass.proceed(&routes, size != Size::Narrow).await?,
+        };
         let workers = if size == Size::Staged { self.engine.stages.workers() } else { Vec::new() };
         if workers.len() == 1 {
             size = Size::Wide;
@@ -136,7 +147,7 @@ impl Execution {
             }
         };
         let plan = state.query_planner().create_physical_plan(&plan, state).await;
-        Ok(Attempt { routes, size, workers, plan: plan.map_err(from_datafusion)?, task })
+        Ok(Attempt { routes, size, class, workers, plan: plan.map_err(from_datafusion)?, task })
     }
 }
 
@@ -257,11 +268,11 @@ fn start(attempt: &Attempt, execution: &Execution) -> Batches {
     let (plan, task) = (attempt.plan.clone(), attempt.task.clone());
     let batches = stream::once(async { execute_stream(plan, task) }).try_flatten();
     let mut batches = batches.map_err(from_datafusion).boxed();
-    if attempt.size == Size::Narrow {
+    if attempt.class == Class::Panel {
         return batches;
     }
     // The end is sent as a message, so that a task which was stopped cannot pass for one that ended.
-    let sent = bulk::produce(execution.engine.bulk.handle(), |output| async move {
+    let sent = bulk::produce(execution.engine.bulk.handle(attempt.class), |output| async move {
         loop {
             let batch = contain(batches.try_next()).await;
             let is_last = !matches!(batch, Ok(Some(_)));

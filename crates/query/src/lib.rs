@@ -3,6 +3,7 @@
 //! A client's statements go to a [`Session`]. It answers settings itself, hands definitions and
 //! writes to the [`Cluster`], and hands queries to the node's one [`Engine`].
 
+mod admission;
 mod bulk;
 mod cluster;
 pub mod dialect;
@@ -25,3 +26,4 @@ pub use plan::statement::STACK_BYTES;
 pub use recency::Recency;
 pub use session::Session;
 pub use settings::{Distribute, Settings};
+pub use trefoil_router::Class;

@@ -8,8 +8,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// About how long one block takes to read. It only weighs lag against blocks.
+/// About how long one block takes to read.
 const BLOCK_TIME: Duration = Duration::from_micros(50);
+/// About what a query costs besides its blocks: once, and for each partition.
+const QUERY_TIME: Duration = Duration::from_micros(500);
+const PARTITION_TIME: Duration = Duration::from_micros(50);
 
 /// A follower is always a round trip or an fsync behind its leader. Only a longer wait is lag.
 pub const NOTABLE_LAG: Duration = Duration::from_millis(20);
@@ -23,6 +26,12 @@ pub struct Load {
     pub blocks: u64,
     /// The threads that they share.
     pub threads: u64,
+}
+
+/// The processor time, on all nodes together, of a query that reads so much.
+pub fn query_cost(partitions: usize, blocks: u64) -> Duration {
+    let times = |each: Duration, count: u64| each * u32::try_from(count).unwrap_or(u32::MAX);
+    QUERY_TIME + times(PARTITION_TIME, partitions as u64) + times(BLOCK_TIME, blocks)
 }
 
 /// The predicted time to read `blocks` on a node with this load, from a replica with this lag.

@@ -2,12 +2,17 @@
 //!
 //! Every replica of a partition gives the same answer, so nothing here can make a query wrong. It
 //! only decides how long the query takes. [`rank()`] orders each partition's replicas, and [`Shape`]
-//! says which filters are alike enough to share their estimates.
+//! says which filters are alike enough to share their estimates. A query's predicted cost gives it
+//! a [`Class`], and that class's [`Gate`] says whether it starts, waits or is refused.
 
+mod class;
 mod cost;
+mod gate;
 mod rank;
 mod shape;
 
-pub use cost::{Load, NOTABLE_LAG};
+pub use class::{Class, Form, revise};
+pub use cost::{Load, NOTABLE_LAG, query_cost};
+pub use gate::{Budget, Gate, Ticket, Verdict};
 pub use rank::{Candidate, Policy, rank};
 pub use shape::Shape;

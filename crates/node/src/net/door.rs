@@ -38,6 +38,7 @@ struct Lanes {
     log: Arc<Log>,
     calls: mpsc::Sender<std::net::TcpStream>,
     queries: mpsc::Sender<std::net::TcpStream>,
+    analyses: mpsc::Sender<std::net::TcpStream>,
 }
 
 impl Door {
@@ -63,17 +64,18 @@ impl Door {
         assert_eq!(*self.cluster.get_or_init(|| cluster), cluster);
     }
 
-    /// Serves `calls` on this runtime, and `queries` on theirs.
+    /// Serves `calls` on this runtime, and `queries` on those of panels and of analysts.
     pub fn serve(
         &self,
         peers: Arc<Peers>,
         log: Arc<Log>,
         calls: Routes,
-        queries: (Routes, &Handle),
+        (queries, panels, analysts): (Routes, &Handle, &Handle),
     ) {
         let calls = serve_on(&Handle::current(), calls);
-        let queries = serve_on(queries.1, queries.0);
-        self.lanes.send_replace(Some(Arc::new(Lanes { peers, log, calls, queries })));
+        peers.drive_analysts_on(analysts);
+        let (queries, analyses) = (serve_on(panels, queries.clone()), serve_on(analysts, queries));
+        self.lanes.send_replace(Some(Arc::new(Lanes { peers, log, calls, queries, analyses })));
     }
 
     async fn keep_accepting(self: Arc<Self>, listener: TcpListener) {
@@ -126,6 +128,7 @@ impl Door {
         let server = match lane {
             Lane::Control | Lane::Bulk => &lanes.calls,
             Lane::Query => &lanes.queries,
+            Lane::Analysis => &lanes.analyses,
             Lane::Log => {
                 tokio::spawn(packets::receive(stream, lanes.log.clone()));
                 return Ok(());

@@ -34,6 +34,8 @@ pub(crate) enum Lane {
     Query,
     /// Raft packets, one way.
     Log,
+    /// The same services as `Query`, for analysts and on their threads.
+    Analysis,
 }
 
 /// The first thing said on a connection.

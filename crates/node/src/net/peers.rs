@@ -59,6 +59,7 @@ pub(crate) struct Peers {
     own_handlers: OnceLock<Arc<Handlers>>,
     control: Handle,
     queries: Handle,
+    analysts: OnceLock<Handle>,
 }
 
 /// Another node, while it is in use.
@@ -83,9 +84,9 @@ impl Peers {
         catalog: watch::Receiver<Arc<Catalog>>,
         queries: Handle,
     ) -> Arc<Self> {
-        let (in_use, own_handlers) = Default::default();
+        let (in_use, own_handlers, analysts) = Default::default();
         let control = Handle::current();
-        Arc::new(Self { me, cluster, catalog, in_use, own_handlers, control, queries })
+        Arc::new(Self { me, cluster, catalog, in_use, own_handlers, control, queries, analysts })
     }
 
     /// Completes this node's handlers, and has calls to itself go straight to them.
@@ -159,9 +160,14 @@ impl Peers {
         call::send_encoded(self.channel_to(peer, lane), name, call).await
     }
 
+    /// Names the threads that drive the lanes of analysts, which exist once the engine does.
+    pub fn drive_analysts_on(&self, runtime: &Handle) {
+        self.analysts.get_or_init(|| runtime.clone());
+    }
+
     /// A channel to a node's query engine.
-    pub fn query_channel(self: &Arc<Self>, node: NodeId) -> Result<Channel, NoReply> {
-        Ok(self.channel_to(&*self.peer(node)?, Lane::Query))
+    pub fn query_channel(self: &Arc<Self>, node: NodeId, lane: Lane) -> Result<Channel, NoReply> {
+        Ok(self.channel_to(&*self.peer(node)?, lane))
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
@@ -217,7 +223,12 @@ impl Peers {
     fn channel_to(&self, peer: &Peer, lane: Lane) -> Channel {
         let open = || {
             // A channel does its I/O on the runtime that created it.
-            let _runtime = if lane == Lane::Query { &self.queries } else { &self.control }.enter();
+            let runtime = match lane {
+                Lane::Query => &self.queries,
+                Lane::Analysis => self.analysts.get().unwrap_or(&self.queries),
+                _ => &self.control,
+            };
+            let _runtime = runtime.enter();
             lane::channel(&peer.address, self.greeting(peer, lane))
         };
         peer.state.lock().channels.entry(lane).or_insert_with(open).clone()

@@ -64,6 +64,8 @@ pub(crate) struct Route {
     pub targets: Vec<Target>,
     /// For each layout, the blocks that it would read in each partition that has an estimate.
     pub blocks: Vec<Vec<u64>>,
+    /// The blocks that the chosen replicas would read, if they had nothing cached.
+    pub chosen_blocks: u64,
     /// About how many rows pass the filter.
     pub rows: u64,
     pub tally: Arc<Tally>,
@@ -144,6 +146,7 @@ impl Dispatcher {
         rank(settings.routing, self.turns.fetch_add(1, Relaxed), &mut candidates);
 
         let mut blocks = vec![Vec::new(); table.layouts.len()];
+        let chosen_blocks = candidates.iter().filter_map(|ranked| ranked.first()?.blocks).sum();
         let mut targets = Vec::with_capacity(partitions.len());
         for ((partition, fence), candidates) in partitions.iter().zip(fences).zip(candidates) {
             for (layout, blocks) in blocks.iter_mut().enumerate() {
@@ -167,6 +170,7 @@ impl Dispatcher {
             filter: filter.clone(),
             targets,
             blocks,
+            chosen_blocks,
             rows: matching_rows(&estimates),
             tally: Arc::default(),
             dispatcher: self.clone(),

@@ -29,8 +29,8 @@ use trefoil_model::{Error, ErrorKind, Filter, NodeId, PartitionId, Result};
 use super::route::Dispatcher;
 use super::scanner::{Estimates, Piece, Read};
 use super::tally::{Reading, TallyId};
-use crate::Cluster;
 use crate::failure::{contain, from_arrow};
+use crate::{Cluster, bulk};
 
 const PATH: &str = "/trefoil.Leaf/Call";
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
@@ -119,7 +119,7 @@ fn failed<Batch>(error: Error) -> Piece<Batch> {
 }
 
 async fn call(cluster: &dyn Cluster, node: NodeId, call: Call) -> Result<Streaming<Reply>> {
-    let mut client = tonic::client::Grpc::new(cluster.channel(node)?)
+    let mut client = tonic::client::Grpc::new(cluster.channel(node, bulk::class())?)
         .max_decoding_message_size(MAX_MESSAGE_BYTES);
     client.ready().await.map_err(|error| unreachable_node(node, error))?;
     let path = http::uri::PathAndQuery::from_static(PATH);

@@ -22,7 +22,7 @@ use trefoil_model::{
     TableId, Term, WriteId,
 };
 use trefoil_query::{
-    Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Settings, Snapshot,
+    Class, Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Settings, Snapshot,
 };
 use trefoil_store::{Options, Replica, View, Write};
 
@@ -129,7 +129,7 @@ impl Cluster for Node {
         }
     }
 
-    fn channel(&self, node: NodeId) -> Result<Channel> {
+    fn channel(&self, node: NodeId, _: Class) -> Result<Channel> {
         Ok(self.world.channels.get().unwrap()[node.0 as usize - 1].clone())
     }
 

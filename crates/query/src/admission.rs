@@ -1,0 +1,175 @@
+//! Holding queries at the [`Gate`] of their class, and learning what they cost.
+//!
+//! A query comes to the gate before it is planned, at the price of the last ones of its [`Form`].
+//! Routing may then show it to be an analyst's after all, and it changes gates.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use trefoil_model::{ErrorKind, Result};
+use trefoil_router::{Budget, Class, Form, Gate, Ticket, Verdict, query_cost, revise};
+
+use crate::leaf::{Route, Tally};
+
+const MAX_FORMS: usize = 1 << 14;
+const TICK: Duration = Duration::from_millis(5);
+
+/// One node's gates, and its predictions.
+pub(crate) struct Admission {
+    panels: Arc<Lobby>,
+    analysts: Arc<Lobby>,
+    costs: Mutex<HashMap<Form, Duration>>,
+}
+
+/// One query's dealings with [`Admission`].
+pub(crate) struct Pass {
+    admission: Arc<Admission>,
+    form: Form,
+    predicted: Option<Duration>,
+    state: Mutex<PassState>,
+}
+
+struct PassState {
+    class: Class,
+    place: Option<Place>,
+    /// The partitions of its scans so far, and what each scan has read.
+    partitions: usize,
+    tallies: Vec<Arc<Tally>>,
+}
+
+impl Admission {
+    pub fn new(threads: usize) -> Self {
+        let lobby = |class| Arc::new(Lobby::new(Budget::of(class, threads)));
+        Self {
+            panels: lobby(Class::Panel),
+            analysts: lobby(Class::Analyst),
+            costs: Mutex::default(),
+        }
+    }
+
+    /// Waits until a statement may be planned, or refuses it.
+    pub async fn enter(self: &Arc<Self>, form: Form) -> Result<Pass> {
+        let predicted = self.costs.lock().get(&form).copied();
+        let cost = predicted.unwrap_or(query_cost(0, 0));
+        let class = Class::of(cost);
+        let place = Some(self.lobby(class).enter(cost).await?);
+        let state = Mutex::new(PassState { class, place, partitions: 0, tallies: Vec::new() });
+        Ok(Pass { admission: self.clone(), form, predicted, state })
+    }
+
+    fn lobby(&self, class: Class) -> &Arc<Lobby> {
+        match class {
+            Class::Panel => &self.panels,
+            Class::Analyst => &self.analysts,
+        }
+    }
+}
+
+impl Pass {
+    /// Waits until these scans may run, and gives their class. A plan that has `much_left` to do
+    /// above its leaves is an analyst's, however little it reads.
+    pub async fn proceed(&self, routes: &[Arc<Route>], much_left: bool) -> Result<Class> {
+        let partitions = routes.iter().map(|route| route.targets.len()).sum();
+        let estimated = || query_cost(partitions, routes.iter().map(|r| r.chosen_blocks).sum());
+        let cost = self.predicted.unwrap_or_else(estimated);
+        {
+            let mut state = self.state.lock();
+            state.partitions += partitions;
+            state.tallies.extend(routes.iter().map(|route| route.tally.clone()));
+            if state.class == Class::Analyst || !much_left && Class::of(cost) == Class::Panel {
+                return Ok(state.class);
+            }
+            (state.class, state.place) = (Class::Analyst, None);
+        }
+        let place = self.admission.analysts.enter(cost).await?;
+        self.state.lock().place = Some(place);
+        Ok(Class::Analyst)
+    }
+
+    /// Gives up its place, and if it ran to its end, has the next of its form priced by it.
+    pub fn finish(&self, is_complete: bool) {
+        let mut state = self.state.lock();
+        state.place = None;
+        if is_complete {
+            let blocks = state.tallies.iter().map(|tally| tally.get().blocks).sum();
+            let cost = query_cost(state.partitions, blocks);
+            let mut costs = self.admission.costs.lock();
+            if costs.len() >= MAX_FORMS {
+                costs.clear();
+            }
+            costs.entry(self.form).and_modify(|old| *old = revise(*old, cost)).or_insert(cost);
+        }
+    }
+}
+
+/// A gate, and those who wait to hear from it.
+struct Lobby(Mutex<LobbyState>);
+
+struct LobbyState {
+    gate: Gate,
+    waiting: HashMap<Ticket, oneshot::Sender<Verdict>>,
+    /// Whether a task is telling the gate the time.
+    is_ticking: bool,
+}
+
+/// A query's place at a gate, waiting or running, until it is dropped.
+struct Place(Arc<Lobby>, Ticket);
+
+impl Lobby {
+    fn new(budget: Budget) -> Self {
+        let (gate, waiting) = (Gate::new(budget), HashMap::new());
+        Self(Mutex::new(LobbyState { gate, waiting, is_ticking: false }))
+    }
+
+    async fn enter(self: &Arc<Self>, cost: Duration) -> Result<Place> {
+        let (tell, verdict) = oneshot::channel();
+        let place = {
+            let mut state = self.0.lock();
+            let ticket = state.gate.arrive(cost, Instant::now());
+            state.waiting.insert(ticket, tell);
+            state.announce();
+            if !state.waiting.is_empty() && !std::mem::replace(&mut state.is_ticking, true) {
+                tokio::spawn(self.clone().keep_ticking());
+            }
+            Place(self.clone(), ticket)
+        };
+        match verdict.await {
+            Ok(Verdict::Admitted) => Ok(place),
+            _ => Err(ErrorKind::Overloaded.error("this node has more queries than it can answer")),
+        }
+    }
+
+    async fn keep_ticking(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(TICK).await;
+            let mut state = self.0.lock();
+            state.gate.tick(Instant::now());
+            state.announce();
+            if state.waiting.is_empty() {
+                state.is_ticking = false;
+                return;
+            }
+        }
+    }
+}
+
+impl LobbyState {
+    fn announce(&mut self) {
+        for (ticket, verdict) in self.gate.verdicts() {
+            // One that has stopped listening is about to leave.
+            self.waiting.remove(&ticket).map(|tell| tell.send(verdict));
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut state = self.0.0.lock();
+        state.waiting.remove(&self.1);
+        state.gate.leave(self.1, Instant::now());
+        state.announce();
+    }
+}

@@ -1,0 +1,214 @@
+//! Admission: which queries start now, which wait, and which are refused.
+//!
+//! A gate lets in queries until their predicted costs add up to its budget. That bounds how long
+//! each of them takes once the processors are saturated, whether they are many and cheap or few
+//! and dear. The rest stand in a short *line*, cheapest first.
+//!
+//! Whoever does not fit in the line, or stands there for too long, is *set aside*. What that means
+//! depends on why the gate is full, which only time can tell:
+//!
+//! - After an election or a burst, there is a backlog that will drain. It waits behind the line,
+//!   so that it does not make new queries late as well, and nothing is refused.
+//! - Under overload the backlog is never reached. Once any of it has run out of patience, all of it
+//!   is refused, and so is whoever is set aside from then on, at once, until calm returns.
+//!
+//! A query that is waiting for a lost leader or a slow client uses no processor. So its place is
+//! only a lease, and lapses. Otherwise one stuck partition would shut out the queries of all others.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::Class;
+
+/// A lease is at least this many times its query's cost.
+const LEASE_PER_COST: u32 = 4;
+/// Overload is over once nothing has been refused for this long.
+const CALM: Duration = Duration::from_secs(1);
+const MAX_BACKLOG: usize = 8192;
+
+/// The limits of one gate.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// What the running queries may cost together, and those in line as much again.
+    pub cost: Duration,
+    /// So many may run, and so many stand in line, whatever they cost.
+    pub at_least: usize,
+    /// How long a running query counts against the budget.
+    pub lease: Duration,
+    /// How long a query stands in line.
+    pub brief: Duration,
+    /// How long it waits in all.
+    pub patience: Duration,
+}
+
+impl Budget {
+    /// The budget for one class on a node with so many threads.
+    pub fn of(class: Class, threads: usize) -> Self {
+        let ms = Duration::from_millis;
+        match class {
+            // A panel should be answered in 100 ms. The patience outlasts an election and its wake.
+            Class::Panel => Self {
+                cost: ms(5) * threads as u32,
+                at_least: threads.max(2),
+                lease: ms(100),
+                brief: ms(40),
+                patience: ms(3_000),
+            },
+            // Each of these can keep every thread busy, and more at once only take more memory.
+            Class::Analyst => Self {
+                cost: ms(100) * threads as u32,
+                at_least: 4,
+                lease: ms(5_000),
+                brief: ms(5_000),
+                patience: ms(30_000),
+            },
+        }
+    }
+}
+
+/// Names a query at its gate. The order is that of the line: by size of cost, and then by arrival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket {
+    magnitude: u32,
+    number: u64,
+}
+
+/// What becomes of a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It may start.
+    Admitted,
+    /// It may not.
+    Refused,
+}
+
+/// Queries, each with its cost and the moment from which its time is counted.
+struct Queries<Key> {
+    each: BTreeMap<Key, (Duration, Instant)>,
+    cost: Duration,
+}
+
+impl<Key: Ord> Queries<Key> {
+    fn new() -> Self {
+        Self { each: BTreeMap::new(), cost: Duration::ZERO }
+    }
+
+    fn insert(&mut self, key: Key, cost: Duration, since: Instant) {
+        self.cost += cost;
+        self.each.insert(key, (cost, since));
+    }
+
+    fn remove(&mut self, key: &Key) -> Option<(Duration, Instant)> {
+        self.each.remove(key).inspect(|&(cost, _)| self.cost -= cost)
+    }
+
+    fn those(&self, test: impl Fn(Duration, Instant) -> bool) -> impl Iterator<Item = &Key> {
+        self.each.iter().filter(move |&(_, &(cost, since))| test(cost, since)).map(|(key, _)| key)
+    }
+}
+
+/// One class's queries on one node. Each method leaves its decisions in [`Gate::verdicts`].
+pub struct Gate {
+    budget: Budget,
+    arrivals: u64,
+    running: Queries<Ticket>,
+    line: Queries<Ticket>,
+    /// By arrival.
+    backlog: BTreeMap<u64, (Ticket, Duration, Instant)>,
+    last_refusal: Option<Instant>,
+    verdicts: Vec<(Ticket, Verdict)>,
+}
+
+impl Gate {
+    /// An empty gate.
+    pub fn new(budget: Budget) -> Self {
+        Self {
+            budget,
+            arrivals: 0,
+            running: Queries::new(),
+            line: Queries::new(),
+            backlog: BTreeMap::new(),
+            last_refusal: None,
+            verdicts: Vec::new(),
+        }
+    }
+
+    /// A query comes, which is predicted to cost so much.
+    pub fn arrive(&mut self, cost: Duration, now: Instant) -> Ticket {
+        self.arrivals += 1;
+        let magnitude = cost.as_micros().checked_ilog2().unwrap_or(0);
+        let ticket = Ticket { magnitude, number: self.arrivals };
+        self.line.insert(ticket, cost, now);
+        self.admit(now);
+        while self.line.each.len() > self.budget.at_least && self.line.cost > self.budget.cost {
+            let dearest = *self.line.each.keys().next_back().expect("it is over its length");
+            self.set_aside(dearest, now);
+        }
+        ticket
+    }
+
+    /// A query has ended, or no longer wants to start.
+    pub fn leave(&mut self, ticket: Ticket, now: Instant) {
+        self.running.remove(&ticket);
+        self.line.remove(&ticket);
+        self.backlog.remove(&ticket.number);
+        self.admit(now);
+    }
+
+    /// Time has passed. This is needed, several times in a [`Budget::brief`], while any query waits.
+    pub fn tick(&mut self, now: Instant) {
+        let Budget { lease, brief, patience, .. } = self.budget;
+        let lapsed = |cost: Duration, since| now - since > lease.max(cost * LEASE_PER_COST);
+        for ticket in Vec::from_iter(self.running.those(lapsed).copied()) {
+            self.running.remove(&ticket);
+        }
+        self.admit(now);
+        for ticket in Vec::from_iter(self.line.those(|_, since| now - since > brief).copied()) {
+            self.set_aside(ticket, now);
+        }
+        if self.backlog.values().next().is_some_and(|&(_, _, since)| now - since > patience) {
+            self.refuse_backlog(now);
+        }
+    }
+
+    /// Takes the decisions that have been made since the last call.
+    pub fn verdicts(&mut self) -> impl Iterator<Item = (Ticket, Verdict)> {
+        self.verdicts.drain(..)
+    }
+
+    fn admit(&mut self, now: Instant) {
+        loop {
+            let in_line = self.line.each.iter().next().map(|(&ticket, &(cost, _))| (ticket, cost));
+            let in_backlog =
+                || self.backlog.values().next().map(|&(ticket, cost, _)| (ticket, cost));
+            let Some((ticket, cost)) = in_line.or_else(in_backlog) else { return };
+            let is_full = self.running.each.len() >= self.budget.at_least
+                && self.running.cost + cost > self.budget.cost;
+            if is_full {
+                return;
+            }
+            self.line.remove(&ticket);
+            self.backlog.remove(&ticket.number);
+            self.running.insert(ticket, cost, now);
+            self.verdicts.push((ticket, Verdict::Admitted));
+        }
+    }
+
+    fn set_aside(&mut self, ticket: Ticket, now: Instant) {
+        let (cost, since) = self.line.remove(&ticket).expect("it is in line");
+        self.backlog.insert(ticket.number, (ticket, cost, since));
+        let is_overloaded = self.last_refusal.is_some_and(|last| now - last < CALM);
+        if is_overloaded || self.backlog.len() > MAX_BACKLOG {
+            self.refuse_backlog(now);
+        }
+    }
+
+    fn refuse_backlog(&mut self, now: Instant) {
+        self.last_refusal = Some(now);
+        let refused = std::mem::take(&mut self.backlog).into_values();
+        self.verdicts.extend(refused.map(|(ticket, ..)| (ticket, Verdict::Refused)));
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,103 @@
+//! The gate in front of a model node, a millisecond at a time.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use super::*;
+
+const THREADS: usize = 4;
+const MS: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy)]
+struct Query {
+    arrived: u32,
+    cost: Duration,
+    /// When it was answered or refused.
+    ended: Option<(u32, Verdict)>,
+}
+
+/// Runs 20 s. `arrivals` gives the costs, in µs, of those that come in each millisecond. The running
+/// queries share the threads evenly, except that nothing moves during `stall`.
+fn run(arrivals: impl Fn(u32) -> Vec<u64>, stall: Range<u32>) -> Vec<Query> {
+    let (start, mut gate) = (Instant::now(), Gate::new(Budget::of(Class::Panel, THREADS)));
+    let (mut queries, mut running) = (HashMap::new(), Vec::<(Ticket, Duration)>::new());
+    for ms in 0..20_000 {
+        let now = start + MS * ms;
+        for cost in arrivals(ms).into_iter().map(Duration::from_micros) {
+            queries.insert(gate.arrive(cost, now), Query { arrived: ms, cost, ended: None });
+        }
+        gate.tick(now);
+        for (ticket, verdict) in gate.verdicts() {
+            let query = queries.get_mut(&ticket).unwrap();
+            match verdict {
+                Verdict::Admitted => running.push((ticket, query.cost)),
+                Verdict::Refused => query.ended = Some((ms, verdict)),
+            }
+        }
+        if !stall.contains(&ms) {
+            let (mut time, mut sharers) = (MS * THREADS as u32, running.len() as u32);
+            running.sort_by_key(|&(_, left)| left);
+            for (_, left) in &mut running {
+                let share = (time / sharers).min(*left);
+                (*left, time, sharers) = (*left - share, time - share, sharers - 1);
+            }
+        }
+        for (ticket, _) in running.extract_if(.., |(_, left)| left.is_zero()) {
+            queries.get_mut(&ticket).unwrap().ended = Some((ms, Verdict::Admitted));
+            gate.leave(ticket, now);
+        }
+    }
+    queries.into_values().collect()
+}
+
+/// The share of the queries from `arrived` that met `verdict` within `ms`.
+fn share(queries: &[Query], arrived: Range<u32>, verdict: Verdict, ms: u32) -> f64 {
+    let all: Vec<_> = queries.iter().filter(|query| arrived.contains(&query.arrived)).collect();
+    let met = |query: &&&Query| {
+        query.ended.is_some_and(|(at, end)| end == verdict && at - query.arrived <= ms)
+    };
+    all.iter().filter(met).count() as f64 / all.len() as f64
+}
+
+#[test]
+fn a_stall_of_two_seconds_refuses_nothing_and_its_backlog_delays_no_later_query() {
+    let queries = run(|_| vec![800; 3], 1_000..3_000);
+    assert_eq!(share(&queries, 0..19_000, Verdict::Admitted, 3_100), 1.0);
+    assert_eq!(share(&queries, 3_200..19_000, Verdict::Admitted, 20), 1.0);
+}
+
+#[test]
+fn three_times_the_capacity_keeps_the_goodput_and_the_excess_is_refused_at_once() {
+    for (cost, every) in [(1_000, 1), (30_000, 30)] {
+        let load = |ms| match ms {
+            _ if ms % every != 0 => vec![],
+            0..10_000 => vec![cost; 3 * THREADS],
+            _ => vec![cost; THREADS / 2],
+        };
+        let queries = run(load, 0..0);
+        assert!(share(&queries, 0..10_000, Verdict::Admitted, 100) > 0.32, "{cost}");
+        assert!(share(&queries, 3_100..10_000, Verdict::Refused, 1) > 0.66, "{cost}");
+        assert_eq!(share(&queries, 10_100..19_000, Verdict::Admitted, 100), 1.0, "{cost}");
+    }
+}
+
+#[test]
+fn the_dearest_are_refused_first() {
+    let queries = run(|_| vec![8_000, 1_000, 1_000], 0..0);
+    let (cheap, dear): (Vec<_>, Vec<_>) = queries.iter().partition(|query| query.cost == MS);
+    assert_eq!(share(&cheap, 0..19_000, Verdict::Admitted, 100), 1.0);
+    assert!(share(&dear, 0..19_000, Verdict::Admitted, u32::MAX) > 0.2);
+}
+
+#[test]
+fn queries_that_are_stuck_or_have_gone_away_keep_nobody_out() {
+    let (start, budget) = (Instant::now(), Budget { at_least: 2, ..Budget::of(Class::Analyst, 1) });
+    let mut gate = Gate::new(budget);
+    let [_, _, gone, next] = [(); 4].map(|()| gate.arrive(budget.cost, start));
+    assert_eq!(gate.verdicts().count(), 2);
+    gate.leave(gone, start);
+    gate.tick(start + budget.lease);
+    assert_eq!(gate.verdicts().count(), 0);
+    gate.tick(start + budget.lease + MS);
+    assert_eq!(Vec::from_iter(gate.verdicts()), [(next, Verdict::Admitted)]);
+}
