@@ -1,17 +1,21 @@
 //! Rows as they travel to a leader and lie in its log.
 //!
 //! The gateway encodes them once and each replica decodes them once; in between they are opaque.
-//! Before LZ4 they are the times, each tag's dictionary and codes, and the values. Times and codes
-//! are [`steps`], and values are an Arrow IPC stream. A hash covers the whole way, network included.
+//! Times and codes are [`steps`], and doubles are [`narrow`] if they can be. Other values are an
+//! Arrow IPC stream. All but the narrow doubles go through LZ4. A hash covers the whole way, network
+//! included.
 
-use arrow::array::{ArrayRef, RecordBatch};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
+use arrow::datatypes::Float64Type;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Rows, TagColumn, arrow_failure, steps};
+use super::{Rows, TagColumn, arrow_failure, narrow, steps};
 use crate::{Error, ErrorKind, Result};
 
 /// Compressed, checksummed [`Rows`].
@@ -24,17 +28,29 @@ pub struct EncodedRows {
 impl Rows {
     /// Encodes the rows for the log.
     pub fn encode(&self) -> Result<EncodedRows> {
-        let values = encode_values(&self.values).map_err(arrow_failure)?;
-        // Two bytes a step, which few columns pass, so that this seldom has to grow.
-        let mut plain = Vec::with_capacity(2 * self.len() * (1 + self.tags.len()) + values.len());
+        let narrow = |array: &ArrayRef| {
+            let doubles = array.as_primitive_opt::<Float64Type>();
+            narrow::put(doubles.filter(|_| array.null_count() == 0)?.values())
+        };
+        let narrow: Vec<Option<Vec<u8>>> = self.values.iter().map(narrow).collect();
+        let others = self.values.iter().zip(&narrow).filter(|(_, narrow)| narrow.is_none());
+        let others = encode_values(others.map(|(array, _)| array).collect());
+
+        let mut plain = Vec::new();
+        put(&mut plain, &(self.len(), self.tags.len()));
         steps::put(&mut plain, &self.times);
-        put(&mut plain, &self.tags.len());
         for tag in &self.tags {
             put(&mut plain, &tag.dictionary);
             steps::put(&mut plain, &tag.codes);
         }
-        put(&mut plain, &Bytes::from(values));
-        let bytes = Bytes::from(lz4_flex::compress_prepend_size(&plain));
+        put(&mut plain, &Bytes::from(others.map_err(arrow_failure)?));
+
+        let packed = Bytes::from(lz4_flex::compress_prepend_size(&plain));
+        let narrow: Vec<Option<Bytes>> = narrow.into_iter().map(|it| it.map(Bytes::from)).collect();
+        let parts = narrow.iter().flatten().chain([&packed]);
+        let mut bytes = Vec::with_capacity(parts.map(|part| part.len() + 16).sum());
+        put(&mut bytes, &(packed, narrow));
+        let bytes = Bytes::from(bytes);
         Ok(EncodedRows { hash: xxh3_64(&bytes), bytes })
     }
 }
@@ -53,8 +69,7 @@ impl EncodedRows {
     /// The rows again, bit for bit.
     pub fn decode(&self) -> Result<Rows> {
         self.check()?;
-        let plain = lz4_flex::decompress_size_prepended(&self.bytes).map_err(damaged)?;
-        take_rows(&mut &plain[..]).ok_or_else(|| damaged("they do not decode"))
+        take_rows(&self.bytes).ok_or_else(|| damaged("they do not decode"))
     }
 }
 
@@ -72,18 +87,29 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     Some(part)
 }
 
-fn take_rows(bytes: &mut &[u8]) -> Option<Rows> {
-    let (times, tags) = (steps::take(bytes)?, take::<usize>(bytes)?);
-    let tag = |_| Some(TagColumn { dictionary: take(bytes)?, codes: steps::take(bytes)? });
+fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
+    let (packed, narrow): (&[u8], Vec<Option<&[u8]>>) = take(&mut bytes)?;
+    let plain = lz4_flex::decompress_size_prepended(packed).ok()?;
+    let bytes = &mut &plain[..];
+    let (len, tags): (u32, usize) = take(bytes)?;
+    let len = len as usize;
+    let times = steps::take(bytes, len)?;
+    let tag = |_| Some(TagColumn { dictionary: take(bytes)?, codes: steps::take(bytes, len)? });
     let tags = (0..tags).map(tag).collect::<Option<_>>()?;
-    Some(Rows { times, tags, values: decode_values(take(bytes)?).ok()? })
+
+    let mut others = decode_values(take(bytes)?).ok()?.into_iter();
+    let array = |narrow: Option<&[u8]>| match narrow {
+        Some(bytes) => Some(Arc::new(Float64Array::from(narrow::take(bytes, len)?)) as ArrayRef),
+        None => others.next(),
+    };
+    Some(Rows { times, tags, values: narrow.into_iter().map(array).collect::<Option<_>>()? })
 }
 
-fn encode_values(values: &[ArrayRef]) -> arrow::error::Result<Vec<u8>> {
+fn encode_values(values: Vec<&ArrayRef>) -> arrow::error::Result<Vec<u8>> {
     if values.is_empty() {
         return Ok(Vec::new());
     }
-    let batch = RecordBatch::try_from_iter(values.iter().map(|array| ("", array.clone())))?;
+    let batch = RecordBatch::try_from_iter(values.into_iter().map(|array| ("", array.clone())))?;
     // Else the stream's last few bytes would double its buffer.
     let room = Vec::with_capacity(batch.get_array_memory_size() + batch.num_rows() + 1024);
     let mut writer = StreamWriter::try_new(room, &batch.schema())?;

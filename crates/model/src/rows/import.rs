@@ -1,14 +1,15 @@
 //! From Arrow batches to [`Rows`].
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_empty_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, RecordBatch, StringViewArray, downcast_dictionary_array,
+    new_empty_array,
+};
 use arrow::compute::{cast, concat};
-use arrow::datatypes::{DataType, Int64Type, TimestampMicrosecondType};
+use arrow::datatypes::{ArrowNativeType, DataType, Int64Type, TimestampMicrosecondType};
 use foldhash::HashMap;
 
 use super::{Rows, Tag, TagColumn, arrow_failure};
 use crate::{ErrorKind, Result, Table};
-
-const KEYS_AT_ONCE: usize = 4096;
 
 impl Rows {
     /// Takes the rows of batches that have the table's columns, in its order and of its Arrow
@@ -102,29 +103,39 @@ impl TagCoder {
         let texts = dictionary.map_or(array, |dictionary| dictionary.values());
         let texts = cast(texts, &DataType::Utf8View).map_err(arrow_failure)?;
         let texts = texts.as_string_view();
-        if dictionary.is_some() {
-            let mut codes = vec![None; texts.len()];
-            // Keys are widened to be read, so only a few at a time.
-            for start in (0..array.len()).step_by(KEYS_AT_ONCE) {
-                let some = array.slice(start, KEYS_AT_ONCE.min(array.len() - start));
-                for key in some.as_any_dictionary().normalized_keys() {
-                    let code = *codes[key].get_or_insert_with(|| self.text(texts.value(key)));
-                    self.column.codes.push(code);
-                }
-            }
-        } else {
-            // Rows come in runs of one tag, and equal views are equal strings.
-            let mut run = None;
-            for (row, &view) in texts.views().iter().enumerate() {
-                let code = match run {
-                    Some((same, code)) if same == view => code,
-                    _ => self.text(texts.value(row)),
-                };
-                run = Some((view, code));
-                self.column.codes.push(code);
-            }
-        }
+        downcast_dictionary_array!(
+            array => self.append_keys(array.keys().values(), texts),
+            _ => self.append_texts(texts),
+        );
         Ok(())
+    }
+
+    /// Codes keep the order of the sender's dictionary, in which it tends to send its rows too.
+    fn append_keys<K: ArrowNativeType>(&mut self, keys: &[K], texts: &StringViewArray) {
+        const UNUSED: u32 = u32::MAX;
+        if texts.len() == 1 {
+            let code = self.text(texts.value(0));
+            return self.column.codes.extend(std::iter::repeat_n(code, keys.len()));
+        }
+        let mut codes = vec![UNUSED; texts.len()];
+        keys.iter().for_each(|key| codes[key.as_usize()] = 0);
+        for (key, code) in codes.iter_mut().enumerate().filter(|(_, code)| **code != UNUSED) {
+            *code = self.text(texts.value(key));
+        }
+        self.column.codes.extend(keys.iter().map(|key| codes[key.as_usize()]));
+    }
+
+    /// Rows come in runs of one tag, and equal views are equal strings.
+    fn append_texts(&mut self, texts: &StringViewArray) {
+        let mut run = None;
+        for (row, &view) in texts.views().iter().enumerate() {
+            let code = match run {
+                Some((same, code)) if same == view => code,
+                _ => self.text(texts.value(row)),
+            };
+            run = Some((view, code));
+            self.column.codes.push(code);
+        }
     }
 
     fn text(&mut self, text: &str) -> u32 {

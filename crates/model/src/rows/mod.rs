@@ -5,6 +5,7 @@
 
 mod encode;
 mod import;
+mod narrow;
 mod split;
 mod steps;
 
@@ -46,6 +47,14 @@ pub struct TagColumn {
     pub dictionary: Vec<Tag>,
     /// Each row's position in the dictionary.
     pub codes: Vec<u32>,
+}
+
+impl TagColumn {
+    /// How many rows, from this one on, have its code.
+    #[inline]
+    pub fn run_at(&self, row: usize) -> usize {
+        steps::repeats(&self.codes[row..])
+    }
 }
 
 /// Rows of one table, in the order in which they were sent. A key may repeat: the last one wins.

@@ -34,14 +34,17 @@ impl Rows {
             .collect();
 
         let mut partitions: BTreeMap<(i64, u32), Vec<Range<u32>>> = BTreeMap::new();
-        let mut start = 0;
+        // Where each tag next changes.
+        let (mut start, mut changes) = (0, vec![0; shard_by.len()]);
         while start < self.len() {
+            for (change, tag) in changes.iter_mut().zip(&shard_by) {
+                if *change == start {
+                    *change += tag.run_at(start);
+                }
+            }
             let window = table.window_of(self.times[start]);
-            let goes_with_start = |&row: &usize| {
-                window.contains(self.times[row])
-                    && shard_by.iter().all(|tag| tag.codes[row] == tag.codes[start])
-            };
-            let end = start + (start..self.len()).take_while(goes_with_start).count();
+            let times = &self.times[start..changes.iter().copied().min().unwrap_or(self.len())];
+            let end = start + times.iter().take_while(|&&time| window.contains(time)).count();
             let key = shard_by.iter().map(|tag| &tag.dictionary[tag.codes[start] as usize]);
             let shard = Table::shard_of(key, shards_of(window.first));
             partitions.entry((window.first, shard)).or_default().push(start as u32..end as u32);

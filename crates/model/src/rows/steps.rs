@@ -1,11 +1,11 @@
-//! A column of integers as the differences between neighbours.
+//! A column of integers as stretches that each go up by one step.
 //!
-//! The differences are nearly all 0 or 1: a byte each, and long runs for LZ4. They are written as
-//! postcard would write a list of them, but no such list is made, since it would be as large as the
-//! column.
+//! Times and broad tags stay the same for many rows, and the narrowest tag counts through its
+//! dictionary. So a stretch (where it begins, its step and its length) holds tens to thousands of
+//! rows, and expanding it is one loop that the compiler vectorises. At worst it holds two.
 
 /// An integer whose differences wrap around, so that every column has some.
-pub(super) trait Stepped: Copy + Default {
+pub(super) trait Stepped: Copy + Default + Eq {
     fn since(self, before: Self) -> i64;
     fn plus(self, step: i64) -> Self;
 }
@@ -30,49 +30,56 @@ impl Stepped for u32 {
     }
 }
 
-/// Steps are taken this many at a time while each of them fits a byte.
+/// Items are compared this many at a time, without a branch between them.
 const STRIDE: usize = 16;
 
+/// How many of `items`, from the first on, are each `step` above the one before.
+#[inline]
+fn stretch<T: Stepped>(items: &[T], step: i64) -> usize {
+    let follows = |(&before, &item): (&T, &T)| before.plus(step) == item;
+    let mut len = items.len().min(1);
+    while let Some(next) = items.get(len..len + STRIDE)
+        && items[len - 1..].iter().zip(next).fold(true, |all, pair| all & follows(pair))
+    {
+        len += STRIDE;
+    }
+    let rest = items[len.saturating_sub(1)..].iter().zip(&items[len..]);
+    len + rest.take_while(|&pair| follows(pair)).count()
+}
+
+/// How many of `codes`, from the first on, are the same.
+#[inline]
+pub(super) fn repeats(codes: &[u32]) -> usize {
+    stretch(codes, 0)
+}
+
 /// Appends a column.
-pub(super) fn put<T: Stepped>(out: &mut Vec<u8>, items: &[T]) {
-    put_varint(out, items.len() as u64);
+pub(super) fn put<T: Stepped>(out: &mut Vec<u8>, mut items: &[T]) {
     let mut before = T::default();
-    for items in items.chunks(STRIDE) {
-        let mut steps = [0; STRIDE];
-        for (step, &item) in steps.iter_mut().zip(items) {
-            *step = zigzag(item.since(std::mem::replace(&mut before, item)));
-        }
-        if items.len() == STRIDE && steps.iter().fold(0, |all, step| all | step) < 0x80 {
-            out.extend(steps.map(|step| step as u8));
-        } else {
-            steps[..items.len()].iter().for_each(|&step| put_varint(out, step));
-        }
+    while let [first, rest @ ..] = items {
+        let step = rest.first().map_or(0, |second| second.since(*first));
+        let len = stretch(items, step);
+        put_varint(out, len as u64);
+        put_varint(out, zigzag(first.since(before)));
+        put_varint(out, zigzag(step));
+        (before, items) = (items[len - 1], &items[len..]);
     }
 }
 
-/// Takes a column off the front of `bytes`, if one is there.
-pub(super) fn take<T: Stepped>(bytes: &mut &[u8]) -> Option<Vec<T>> {
-    let len = usize::try_from(take_varint(bytes)?).ok().filter(|&len| len <= bytes.len())?;
-    let (mut items, mut item) = (Vec::with_capacity(len), T::default());
-    let mut advance = |step: u64| {
-        item = item.plus(unzigzag(step));
-        item
-    };
+/// Takes a column of `len` items off the front of `bytes`, if one is there.
+pub(super) fn take<T: Stepped>(bytes: &mut &[u8], len: usize) -> Option<Vec<T>> {
+    let mut items: Vec<T> = Vec::with_capacity(len);
     while items.len() < len {
-        let count = STRIDE.min(len - items.len());
-        match bytes.split_first_chunk::<STRIDE>() {
-            Some((steps, rest))
-                if count == STRIDE && steps.iter().fold(0, |all, step| all | step) < 0x80 =>
-            {
-                items.extend(steps.iter().map(|&step| advance(step.into())));
-                *bytes = rest;
-            }
-            _ => {
-                for _ in 0..count {
-                    items.push(advance(take_varint(bytes)?));
-                }
-            }
-        }
+        let count = usize::try_from(take_varint(bytes)?).ok()?;
+        (1..=len - items.len()).contains(&count).then_some(())?;
+        let mut next =
+            items.last().copied().unwrap_or_default().plus(unzigzag(take_varint(bytes)?));
+        let step = unzigzag(take_varint(bytes)?);
+        items.extend((0..count).map(move |_| {
+            let item = next;
+            next = item.plus(step);
+            item
+        }));
     }
     Some(items)
 }
@@ -117,24 +124,25 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_column_is_postcards_list_of_its_steps_and_a_cut_one_is_refused(
-            steps in prop::collection::vec(prop_oneof![30 => -64..64i64, 1 => any::<i64>()], 0..99),
+        fn a_column_comes_back_and_a_cut_one_is_refused(
+            stretches in prop::collection::vec((prop_oneof![-1..2i64, any::<i64>()], 1..40usize), 1..9),
         ) {
-            let advance = |item: &mut i64, &step: &i64| {
+            let steps = stretches.iter().flat_map(|&(step, len)| std::iter::repeat_n(step, len));
+            let advance = |item: &mut i64, step: i64| {
                 *item = item.plus(step);
                 Some(*item)
             };
-            let times: Vec<i64> = steps.iter().scan(0, advance).collect();
+            let times: Vec<i64> = steps.scan(0, advance).collect();
             let codes: Vec<u32> = times.iter().map(|&time| time as u32).collect();
-            let code_steps: Vec<i32> = steps.iter().map(|&step| step as i32).collect();
+            let (len, mut written) = (times.len(), Vec::new());
 
-            let mut written = Vec::new();
             put(&mut written, &times);
-            prop_assert_eq!(take::<i64>(&mut &written[..written.len() - 1]), None);
+            prop_assert!(written.len() <= 21 * stretches.len());
+            prop_assert_eq!(take::<i64>(&mut &written[..written.len() - 1], len), None);
             put(&mut written, &codes);
-            prop_assert_eq!(&written, &postcard::to_stdvec(&(steps, code_steps)).unwrap());
             let mut bytes = &written[..];
-            prop_assert_eq!((take(&mut bytes), take(&mut bytes)), (Some(times), Some(codes)));
+            prop_assert_eq!(take(&mut bytes, len), Some(times));
+            prop_assert_eq!(take(&mut bytes, len), Some(codes));
             prop_assert!(bytes.is_empty());
         }
     }
