@@ -1,24 +1,18 @@
 //! Applying a write: finding out which rows are new, which replace others, and which are repeats.
 //!
 //! A row that is later than all others of its series is new, and that settles nearly every row. The
-//! rest are *suspects*. They are looked up together, by an ordinary scan of the chunks and blocks
-//! that could hold one. A suspect that is found bit for bit is dropped; one that is found with
-//! other values leaves a mark on the old row.
+//! rest are *suspects*, and are [looked up](crate::lookup).
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use trefoil_exact::Digest;
-use trefoil_model::{ErrorKind, Result, Rows, Stamp, Table, TimeRange, WriteId};
+use trefoil_model::{ErrorKind, Result, Rows, Stamp, Table, WriteId};
 
 use crate::buffer::Chunk;
 use crate::changes::Touches;
-use crate::marks::{Mark, Marked};
+use crate::lookup::{Findings, look_up};
+use crate::marks::Marked;
 use crate::rowset::{Life, RowSet};
-use crate::scan::Sieve;
-use crate::segment::Reader;
-use crate::series::Selection;
 use crate::version::Version;
 use crate::writers::Writers;
 
@@ -45,14 +39,11 @@ pub struct Applier {
 /// What a write does to a replica.
 #[derive(Default)]
 pub struct Change {
-    /// New marks, by position in the buffer and among the segments.
-    chunk_marks: Vec<(usize, Vec<Mark>)>,
-    segment_marks: Vec<(usize, Vec<Mark>)>,
+    found: Findings,
     chunks: Vec<Chunk>,
     /// Whether the first of `chunks` takes the place of the buffer's last.
     joined: bool,
     added: (u64, Digest),
-    removed: (u64, Digest),
     touches: Touches,
 }
 
@@ -87,15 +78,11 @@ impl Applier {
         }
 
         let suspects = self.suspects(&rows, version.dictionary.len());
-        let dropped = match suspects.is_empty() {
-            true => Vec::new(),
-            false => Lookup::new(version, &rows, &suspects, write.stamp).run(&mut change)?,
-        };
-        for rows in into_blocks(rows, &dropped, block_rows) {
+        change.found = look_up(version, &rows, &suspects, write.stamp)?;
+        for rows in into_blocks(rows, &change.found.dropped, block_rows) {
             change.touches.add(&rows);
-            let chunk =
-                Chunk::new(rows, write.stamp, &version.dictionary, version.table.tags.len());
-            change.added.0 += chunk.rows.len() as u64;
+            let chunk = Chunk::new(rows, write.stamp, &version.dictionary);
+            change.added.0 += chunk.len() as u64;
             change.added.1 += chunk.digest;
             change.chunks.push(chunk);
         }
@@ -104,7 +91,7 @@ impl Applier {
     }
 
     /// The rows that are not the latest of their series so far.
-    fn suspects(&mut self, rows: &RowSet, series: usize) -> Vec<usize> {
+    fn suspects(&mut self, rows: &RowSet, series: usize) -> Vec<u32> {
         self.last_times.resize(series, i64::MIN);
         let mut suspects = Vec::new();
         for (row, (&id, &time)) in rows.series.iter().zip(&rows.times).enumerate() {
@@ -112,7 +99,7 @@ impl Applier {
             if time > *last {
                 *last = time;
             } else {
-                suspects.push(row);
+                suspects.push(row as u32);
             }
         }
         suspects
@@ -121,11 +108,11 @@ impl Applier {
     /// Joins a small write to the small chunk before it, so that a trickle makes few chunks.
     fn join_small(&self, version: &Version, change: &mut Change, block_rows: usize) -> Result<()> {
         if let ([chunk], [.., last]) = (&mut change.chunks[..], &version.buffer[self.frozen..])
-            && last.data.rows.len() + chunk.rows.len() <= block_rows / 4
+            && last.data.len() + chunk.len() <= block_rows / 4
         {
             let mut last = last.clone();
             let at = version.buffer.len() - 1;
-            if let Some((_, marks)) = change.chunk_marks.pop_if(|(marked, _)| *marked == at) {
+            if let Some((_, marks)) = change.found.chunk_marks.pop_if(|(marked, _)| *marked == at) {
                 last.add(marks);
             }
             *chunk = last.joined(chunk)?;
@@ -139,32 +126,32 @@ impl Change {
     /// Makes the change, in the version that it was worked out from.
     pub fn commit(self, version: &mut Version, stamp: Stamp) {
         version.changes.record(version.applied.stamp, stamp, self.touches);
-        for (at, marks) in self.chunk_marks {
+        for (at, marks) in self.found.chunk_marks {
             version.buffer[at].add(marks);
         }
-        for (at, marks) in self.segment_marks {
+        for (at, marks) in self.found.segment_marks {
             Arc::make_mut(&mut version.segments)[at].add(marks);
         }
         if let Some(last) = version.buffer.pop_if(|_| self.joined) {
-            version.buffer_bytes -= last.data.rows.bytes();
+            version.buffer_bytes -= last.data.bytes();
         }
-        version.buffer_bytes += self.chunks.iter().map(|chunk| chunk.rows.bytes()).sum::<usize>();
+        version.buffer_bytes += self.chunks.iter().map(|chunk| chunk.bytes()).sum::<usize>();
         version.buffer.extend(self.chunks.into_iter().map(Marked::new));
 
         let applied = &mut version.applied;
         applied.stamp = stamp;
-        applied.rows = applied.rows + self.added.0 - self.removed.0;
+        applied.rows = applied.rows + self.added.0 - self.found.removed.0;
         applied.digest += self.added.1;
-        applied.digest -= self.removed.1;
+        applied.digest -= self.found.removed.1;
     }
 }
 
-/// Cuts `rows` into blocks, leaving out those at the ascending positions `dropped`.
-fn into_blocks(rows: RowSet, dropped: &[usize], block_rows: usize) -> Vec<RowSet> {
-    if dropped.is_empty() && (1..=block_rows).contains(&rows.len()) {
+/// Cuts `rows` into blocks, leaving out those that are `dropped`, if that says anything.
+fn into_blocks(rows: RowSet, dropped: &[bool], block_rows: usize) -> Vec<RowSet> {
+    let kept = rows.len() - dropped.iter().filter(|&&is_dropped| is_dropped).count();
+    if kept == rows.len() && (1..=block_rows).contains(&kept) {
         return vec![rows];
     }
-    let kept = rows.len() - dropped.len();
     let empty = |start: usize| {
         let mut block = rows.emptied();
         block.reserve(block_rows.min(kept - start));
@@ -172,7 +159,8 @@ fn into_blocks(rows: RowSet, dropped: &[usize], block_rows: usize) -> Vec<RowSet
     };
     let mut blocks: Vec<RowSet> = (0..kept).step_by(block_rows).map(empty).collect();
     let (mut row, mut placed) = (0, 0);
-    for end in dropped.iter().copied().chain([rows.len()]) {
+    let gaps = dropped.iter().enumerate().filter(|(_, is_dropped)| **is_dropped);
+    for end in gaps.map(|(row, _)| row).chain([rows.len()]) {
         while row < end {
             let count = (end - row).min(block_rows - placed % block_rows);
             blocks[placed / block_rows].extend_by_range(&rows, row..row + count);
@@ -181,120 +169,6 @@ fn into_blocks(rows: RowSet, dropped: &[usize], block_rows: usize) -> Vec<RowSet
         row += 1;
     }
     blocks
-}
-
-/// The search for the stored rows that have the keys of a write's suspects.
-struct Lookup<'a> {
-    version: &'a Version,
-    rows: &'a RowSet,
-    stamp: Stamp,
-    /// The last row of the write with each suspect time and series.
-    winners: HashMap<(i64, u32), usize>,
-    /// The same keys, by time.
-    keys: Vec<(i64, u32)>,
-    /// For each row of the write, whether it is there already.
-    repeated: Vec<bool>,
-}
-
-impl<'a> Lookup<'a> {
-    fn new(version: &'a Version, rows: &'a RowSet, suspects: &[usize], stamp: Stamp) -> Self {
-        let key = |row: usize| (rows.times[row], rows.series[row]);
-        let winners = suspects.iter().map(|&row| (key(row), row)).collect();
-        let mut keys: Vec<(i64, u32)> = suspects.iter().map(|&row| key(row)).collect();
-        keys.sort_by_key(|&(time, _)| time);
-        Self { version, rows, stamp, winners, keys, repeated: vec![false; rows.len()] }
-    }
-
-    /// Notes the replaced rows in `change`, and returns the rows of the write that are to be dropped.
-    fn run(mut self, change: &mut Change) -> Result<Vec<usize>> {
-        let (version, mut found) = (self.version, self.rows.emptied());
-
-        let mut sieve = self.sieve(TimeRange::default());
-        for (at, chunk) in version.buffer.iter().enumerate() {
-            if let keys @ [(first, _), ..] = self.keys_in(chunk.data.time) {
-                sieve.time = TimeRange { first: *first, last: keys[keys.len() - 1].0 };
-                chunk.read(&sieve, &mut found);
-                let marks = self.compare(&mut found, change);
-                change.chunk_marks.extend((!marks.is_empty()).then_some((at, marks)));
-            }
-        }
-
-        for (at, segment) in version.segments.iter().enumerate() {
-            let index = &segment.data.index;
-            if self.keys_in(index.time).is_empty() {
-                continue;
-            }
-            let sieve = self.sieve(index.time);
-            let mut blocks = sieve.pruner(version).blocks_of(&segment.data);
-            blocks.retain(|&at| !self.keys_in(index.blocks[at as usize].bounds.time).is_empty());
-            if blocks.is_empty() {
-                continue;
-            }
-            let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
-            let mut marks = Vec::new();
-            while reader.read(segment, &sieve, &mut found)? {
-                marks.extend(self.compare(&mut found, change));
-            }
-            change.segment_marks.extend((!marks.is_empty()).then_some((at, marks)));
-        }
-
-        // Of rows with one key, all but the first are suspects, so the last is among the winners.
-        let rows = self.rows;
-        let loses = |row: usize| {
-            let winner = self.winners.get(&(rows.times[row], rows.series[row]));
-            winner.is_some_and(|&winner| winner != row)
-        };
-        let at_risk = self.at_suspect_times(&rows.times).into_iter().flatten();
-        Ok(at_risk.filter(|&row| self.repeated[row] || loses(row)).collect())
-    }
-
-    /// Where `times` are those of some suspect. Rows come in runs of one time, and most runs have
-    /// no suspect, so this is far cheaper than looking up each row's key.
-    fn at_suspect_times(&self, times: &[i64]) -> Vec<Range<usize>> {
-        let (mut ranges, mut start) = (Vec::new(), 0);
-        for run in times.chunk_by(|a, b| a == b) {
-            if self.keys.binary_search_by_key(&run[0], |&(time, _)| time).is_ok() {
-                ranges.push(start..start + run.len());
-            }
-            start += run.len();
-        }
-        ranges
-    }
-
-    fn keys_in(&self, time: TimeRange) -> &[(i64, u32)] {
-        let later = &self.keys[self.keys.partition_point(|key| key.0 < time.first)..];
-        &later[..later.partition_point(|key| key.0 <= time.last)]
-    }
-
-    /// Passes every live row that has a suspect's key in `time`, which holds at least one.
-    fn sieve(&self, time: TimeRange) -> Sieve {
-        let keys = self.keys_in(time);
-        let series = keys.iter().map(|&(_, series)| series).collect();
-        Sieve {
-            stamp: Life::NEVER,
-            time: TimeRange { first: keys[0].0, last: keys[keys.len() - 1].0 },
-            series: Some(Selection::of(self.version.dictionary.len(), series)),
-        }
-    }
-
-    /// Holds stored rows against the write, clears them, and returns marks for those it replaces.
-    fn compare(&mut self, found: &mut RowSet, change: &mut Change) -> Vec<Mark> {
-        let mut replaced = Vec::new();
-        for old in self.at_suspect_times(&found.times).into_iter().flatten() {
-            match self.winners.get(&(found.times[old], found.series[old])) {
-                Some(&new) if self.rows.same_values(new, found, old) => self.repeated[new] = true,
-                Some(_) => replaced.push(old),
-                None => {}
-            }
-        }
-        change.removed.0 += replaced.len() as u64;
-        change.removed.1 += found.digest_of(&replaced, &self.version.dictionary);
-        let until = self.stamp;
-        let mark = |old: usize| Mark { time: found.times[old], series: found.series[old], until };
-        let marks = replaced.into_iter().map(mark).collect();
-        found.clear();
-        marks
-    }
 }
 
 /// Refuses a write that its node should never have logged, before it can do harm.

@@ -21,7 +21,7 @@ impl BitSet {
 
     /// Whether each of the 64 integers from `first` on is a member, lowest bit first.
     #[inline]
-    fn window(&self, first: u32) -> u64 {
+    pub fn window(&self, first: u32) -> u64 {
         let word = |at: usize| u128::from(self.0.get(at).copied().unwrap_or(0));
         let at = first as usize / 64;
         ((word(at + 1) << 64 | word(at)) >> (first % 64)) as u64
@@ -31,20 +31,6 @@ impl BitSet {
     pub fn any_in(&self, [first, last]: [u32; 2]) -> bool {
         let any_from = |at: u32| self.window(at) & u64::MAX >> (63 - (last - at).min(63)) != 0;
         (first..=last).step_by(64).any(any_from)
-    }
-
-    /// Where the members are in the list that `stretches` was made from.
-    pub fn positions_in(&self, stretches: &Stretches) -> Vec<usize> {
-        let (mut positions, mut start) = (Vec::new(), 0);
-        for &(first, len) in &stretches.0 {
-            let mut found = self.window(first) & u64::MAX >> (u64::BITS - len);
-            while found != 0 {
-                positions.push(start + found.trailing_zeros() as usize);
-                found &= found - 1;
-            }
-            start += len as usize;
-        }
-        positions
     }
 
     pub fn indexed(self) -> IndexedBitSet {
@@ -72,17 +58,6 @@ impl BitSet {
     }
 }
 
-/// A list of integers as stretches of consecutive ones: the first of each, and from 1 to 64 for its
-/// length. A set tests a whole stretch at once.
-pub struct Stretches(Vec<(u32, u32)>);
-
-impl Stretches {
-    pub fn of(list: &[u32]) -> Self {
-        let runs = list.chunk_by(|&a, &b| a.checked_add(1) == Some(b));
-        Self(runs.flat_map(|run| run.chunks(64)).map(|run| (run[0], run.len() as u32)).collect())
-    }
-}
-
 /// A set that finds its next member in constant time: each word has the first one after it.
 pub struct IndexedBitSet(Vec<(u64, u32)>);
 
@@ -101,16 +76,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn members_are_found_in_stretches_of_any_length_and_beyond_the_bound() {
+    fn a_window_shows_the_members_from_anywhere_and_beyond_the_bound() {
         let set = BitSet::of(200, [0, 1, 63, 64, 100, 127, 128, 199]);
-        for list in [
-            vec![],
-            vec![64, 64, 63, 5, u32::MAX, 0],
-            (0..400).collect(),
-            (0..400).filter(|id| id % 7 != 3).chain(37..130).collect(),
-        ] {
-            let expected: Vec<_> = (0..list.len()).filter(|&at| set.contains(list[at])).collect();
-            assert_eq!(set.positions_in(&Stretches::of(&list)), expected);
+        for first in 0..300 {
+            let expected: u64 = (0..64).map(|at| u64::from(set.contains(first + at)) << at).sum();
+            assert_eq!(set.window(first), expected);
         }
     }
 

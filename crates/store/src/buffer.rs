@@ -1,43 +1,87 @@
 //! The rows that are in no segment yet, as they arrived.
+//!
+//! A source sends many series at one time, and in about the order in which they were numbered. So a
+//! chunk keeps its keys as *instants* and *stretches*, at under a byte a row, and a scan tests a
+//! whole stretch against the series that it wants with one mask.
 
-use std::sync::OnceLock;
+use std::ops::Range;
 
 use trefoil_exact::Digest;
 use trefoil_model::{Result, Stamp, TimeRange};
 
-use crate::bitset::Stretches;
+use crate::cells::Cells;
 use crate::marks::{Marked, series_of};
 use crate::rowset::{Life, RowSet, range_of};
 use crate::scan::Sieve;
 use crate::series::Dictionary;
 
+/// The most rows in a stretch: the bits of a mask.
+const MAX_STRETCH: usize = 64;
+/// The series that a stretch writes at a time, however few it has.
+const STRIDE: usize = 16;
+
 /// The buffer's block: at most a block's worth of rows, from one write or a few small ones.
 pub struct Chunk {
-    pub rows: RowSet,
     pub time: TimeRange,
     /// The digest of all the rows, replaced or not.
     pub digest: Digest,
     /// The code of each tag that is the same in every row. A write tends to come from one source,
     /// so this spares most scans most chunks.
     shared_codes: Vec<Option<u32>>,
-    /// The rows' series, for the scans that want only some. A source tends to send its series in
-    /// the order in which they were numbered, so there are far fewer stretches than rows.
-    series: OnceLock<Stretches>,
+    instants: Vec<Instant>,
+    /// Rows of consecutive series within an instant: the first series, and how many.
+    stretches: Vec<(u32, u32)>,
+    values: Vec<Cells>,
+    rows: usize,
+}
+
+/// Consecutive rows of one time and life.
+struct Instant {
+    time: i64,
+    life: Life,
+    /// Where its rows and its stretches end.
+    rows_end: u32,
+    stretches_end: u32,
 }
 
 impl Chunk {
     /// A chunk of at least one row, all written at `stamp`.
-    pub fn new(mut rows: RowSet, stamp: Stamp, dictionary: &Dictionary, tags: usize) -> Self {
-        rows.life = vec![rows.add_life(Life::starting(stamp)); rows.len()];
-        let digest = rows.digest(dictionary);
-        let series = dictionary.read();
-        let shared = |tag: usize| {
-            let code = series.code(rows.series[0], tag);
-            rows.series.iter().all(|&id| series.code(id, tag) == code).then_some(code)
+    pub fn new(rows: RowSet, stamp: Stamp, dictionary: &Dictionary) -> Self {
+        let (digest, shared_codes) =
+            (rows.digest(dictionary), dictionary.read().shared_codes(&rows.series));
+        let runs = rows.times.chunk_by(|a, b| a == b).map(|run| (run.len(), Life::starting(stamp)));
+        let runs = runs.collect();
+        Self::of(rows, runs, digest, shared_codes)
+    }
+
+    /// `runs` are the length and life of each instant.
+    fn of(
+        rows: RowSet,
+        runs: Vec<(usize, Life)>,
+        digest: Digest,
+        shared_codes: Vec<Option<u32>>,
+    ) -> Self {
+        let (mut stretches, mut end) = (Vec::new(), 0);
+        let instant = |(len, life): (usize, Life)| {
+            add_stretches(&rows.series[end..end + len], &mut stretches);
+            let time = rows.times[end];
+            end += len;
+            Instant { time, life, rows_end: end as u32, stretches_end: stretches.len() as u32 }
         };
-        let shared_codes = (0..tags).map(shared).collect();
-        let time = range_of(rows.times.iter().copied());
-        Self { time, digest, shared_codes, series: OnceLock::new(), rows }
+        let instants: Vec<Instant> = runs.into_iter().map(instant).collect();
+        let time = range_of(instants.iter().map(|instant| instant.time));
+        let stretches = stretches.as_slice().into();
+        Self { time, digest, shared_codes, instants, stretches, rows: end, values: rows.values }
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let values = self.values.iter().map(|cells| 8 * self.rows + cells.text_bytes());
+        size_of_val(&*self.instants) + size_of_val(&*self.stretches) + values.sum::<usize>()
     }
 
     /// Whether any row might pass.
@@ -45,53 +89,114 @@ impl Chunk {
         self.time.overlaps(sieve.time)
             && sieve.series.as_ref().is_none_or(|series| series.admits(&self.shared_codes))
     }
+
+    /// Each instant, with its rows and its stretches.
+    fn instants(&self) -> impl Iterator<Item = (&Instant, Range<usize>, &[(u32, u32)])> {
+        self.instants.iter().scan((0, 0), |starts, instant| {
+            let ends = (instant.rows_end as usize, instant.stretches_end as usize);
+            let (row, stretch) = std::mem::replace(starts, ends);
+            Some((instant, row..ends.0, &self.stretches[stretch..ends.1]))
+        })
+    }
+
+    /// Appends one whole instant, without its life.
+    fn copy(&self, time: i64, rows: Range<usize>, stretches: &[(u32, u32)], out: &mut RowSet) {
+        let mut end = out.len();
+        out.series.resize(end + rows.len() + STRIDE, 0);
+        for &(first, len) in stretches {
+            for done in (0..len).step_by(STRIDE) {
+                let ids: [u32; STRIDE] = std::array::from_fn(|at| first + done + at as u32);
+                out.series[end + done as usize..][..STRIDE].copy_from_slice(&ids);
+            }
+            end += len as usize;
+        }
+        out.series.truncate(end);
+        out.times.resize(end, time);
+        for cells in &mut out.values {
+            cells.extend_by_range(&self.values[cells.value], rows.clone());
+        }
+    }
+}
+
+/// Cuts `series` wherever one does not follow the last. The cuts are found a mask at a time, since a
+/// branch for each row would be mispredicted at every one.
+fn add_stretches(series: &[u32], stretches: &mut Vec<(u32, u32)>) {
+    for series in series.chunks(MAX_STRETCH) {
+        let breaks = series.iter().zip(&series[1..]).map(|(&id, &next)| id + 1 != next);
+        let mut ends = (breaks.enumerate())
+            .fold(1 << (series.len() - 1), |ends, (at, breaks)| ends | u64::from(breaks) << at);
+        let mut start = 0;
+        while ends != 0 {
+            let end = ends.trailing_zeros() + 1;
+            stretches.push((series[start as usize], end - start));
+            (start, ends) = (end, ends & (ends - 1));
+        }
+    }
 }
 
 impl Marked<Chunk> {
     /// One chunk with the rows of this one and of the next.
     pub fn joined(&self, next: &Chunk) -> Result<Chunk> {
         let own = &self.data;
-        let mut rows = own.rows.emptied();
-        rows.reserve(own.rows.len() + next.rows.len());
+        let mut rows = RowSet::of(own.values.iter().map(Cells::emptied).collect());
+        rows.reserve(own.rows + next.rows);
         self.read_all(Life::NEVER, &mut rows)?;
-        rows.append(&next.rows);
+        next.read_all(&mut rows);
         let codes = own.shared_codes.iter().zip(&next.shared_codes);
-        Ok(Chunk {
-            rows,
-            time: range_of([own.time.first, own.time.last, next.time.first, next.time.last]),
-            digest: own.digest + next.digest,
-            shared_codes: codes.map(|(&own, &next)| own.filter(|_| own == next)).collect(),
-            series: OnceLock::new(),
-        })
+        let shared_codes = codes.map(|(&own, &next)| own.filter(|_| own == next)).collect();
+        let runs = rows.instants().map(|run| (run.len(), rows.life_of(run.start))).collect();
+        Ok(Chunk::of(rows, runs, own.digest + next.digest, shared_codes))
     }
 
     /// Appends every row, with its life as it was known at `stamp`.
     pub fn read_all(&self, stamp: Stamp, out: &mut RowSet) -> Result<()> {
         let start = out.len();
-        out.append(&self.data.rows);
+        self.data.read_all(out);
         self.marks.absorb(stamp, out, start)
     }
 
     /// Appends the rows that pass.
     pub fn read(&self, sieve: &Sieve, out: &mut RowSet) {
-        let rows = &self.data.rows;
-        let mut passing: Vec<usize> = match &sieve.series {
-            Some(selection) => {
-                selection.positions_in(self.data.series.get_or_init(|| Stretches::of(&rows.series)))
+        let (chunk, marked) = (&*self.data, series_of(self.marks.hiding(sieve)));
+        let mut picks = Vec::new();
+        for (&Instant { time, life, .. }, rows, stretches) in chunk.instants() {
+            if !(sieve.time.contains(time) && life.covers(sieve.stamp)) {
+                continue;
             }
-            None => (0..rows.len()).collect(),
-        };
-        if sieve.time.intersect(self.data.time) != self.data.time {
-            passing.retain(|&row| sieve.time.contains(rows.times[row]));
+            if sieve.series.is_none() && marked.is_none() {
+                chunk.copy(time, rows, stretches, out);
+                continue;
+            }
+            let mut row = rows.start;
+            for &(first, len) in stretches {
+                let wanted = sieve.series.as_ref().map_or(u64::MAX, |series| series.window(first));
+                let mut found = wanted & u64::MAX >> (u64::BITS - len);
+                while found != 0 {
+                    let at = found.trailing_zeros();
+                    let may_be_hidden = marked.as_ref().is_some_and(|ids| ids.contains(first + at));
+                    if !(may_be_hidden && self.marks.hide(time, first + at, sieve.stamp)) {
+                        picks.push(row + at as usize);
+                        out.series.push(first + at);
+                    }
+                    found &= found - 1;
+                }
+                row += len as usize;
+            }
+            out.times.resize(out.len(), time);
         }
-        if !rows.lives.iter().all(|life| life.covers(sieve.stamp)) {
-            passing.retain(|&row| rows.life_of(row).covers(sieve.stamp));
+        for cells in &mut out.values {
+            cells.extend(&chunk.values[cells.value], picks.iter().copied());
         }
-        if let Some(marked) = series_of(self.marks.hiding(sieve)) {
-            let hidden =
-                |row: usize| self.marks.hide(rows.times[row], rows.series[row], sieve.stamp);
-            passing.retain(|&row| !(marked.contains(rows.series[row]) && hidden(row)));
+    }
+}
+
+impl Chunk {
+    /// Appends every row, with the life that it had when the chunk was made.
+    fn read_all(&self, out: &mut RowSet) {
+        for (instant, rows, stretches) in self.instants() {
+            self.copy(instant.time, rows, stretches, out);
+            let life = out.add_life(instant.life);
+            out.life.resize(out.len(), life);
         }
-        out.extend(rows, passing.iter().copied());
     }
 }

@@ -16,7 +16,7 @@ use trefoil_model::{Error, ErrorKind, Result};
 use crate::wire::{Cursor, put_compressed};
 
 /// What every file begins with. The last byte is the version of the format.
-pub const MAGIC: [u8; 8] = *b"trefoil\x01";
+pub const MAGIC: [u8; 8] = *b"trefoil\x02";
 pub const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.next";
 /// What reading a bad sector gives.

@@ -192,7 +192,7 @@ impl Replica {
             applied: version.applied.position.index,
             flushed: version.flushed.position.index,
             rows: version.applied.rows,
-            buffered_rows: version.buffer.iter().map(|chunk| chunk.data.rows.len() as u64).sum(),
+            buffered_rows: version.buffer.iter().map(|chunk| chunk.data.len() as u64).sum(),
             bytes: segments().map(|segment| segment.index_extent.end()).sum::<u64>() + series_bytes,
             series: version.dictionary.len() as u64,
             segments: segments().count() as u64,

@@ -44,7 +44,7 @@ enum Strays {
 
 impl Rewriter<'_> {
     pub fn flush(&self, chunks: &[Marked<Chunk>]) -> Result<Vec<Arc<Segment>>> {
-        let mut rows = self.room_for(chunks.iter().map(|chunk| chunk.data.rows.len()).sum());
+        let mut rows = self.room_for(chunks.iter().map(|chunk| chunk.data.len()).sum());
         for chunk in chunks {
             chunk.read_all(self.stamp, &mut rows)?;
         }

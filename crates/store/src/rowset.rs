@@ -2,14 +2,9 @@
 
 use std::ops::Range;
 
-use trefoil_exact::Digest;
-use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
+use trefoil_model::{Stamp, Table, TimeRange};
 
 use crate::cells::Cells;
-use crate::series::Dictionary;
-
-/// The rows that are laid out for hashing at a time, a column at a time.
-const TILE: usize = 256;
 
 /// When a row was written, and when it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,86 +127,21 @@ impl RowSet {
         }
     }
 
-    /// Appends all of `other`, lives included.
-    pub fn append(&mut self, other: &Self) {
-        self.extend_by_range(other, 0..other.len());
-        let shift = self.lives.len() as u32;
-        self.lives.extend(&other.lives);
-        self.life.extend(other.life.iter().map(|life| life + shift));
+    /// The runs of rows that have one time and life.
+    pub fn instants(&self) -> impl Iterator<Item = Range<usize>> + '_ {
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let keys = || self.times[start..].iter().zip(&self.life[start..]);
+            let first = keys().next()?;
+            let len = keys().take_while(|&key| key == first).count();
+            start += len;
+            Some(start - len..start)
+        })
     }
 
     /// Whether a row's values are bit for bit those of a row of `other`.
     pub fn same_values(&self, row: usize, other: &Self, other_row: usize) -> bool {
         self.values.iter().zip(&other.values).all(|(own, other)| own.same(row, other, other_row))
-    }
-
-    /// The sum of the rows' digests.
-    pub fn digest(&self, dictionary: &Dictionary) -> Digest {
-        let mut sum = Digest::default();
-        self.for_each_digest(dictionary, |_, digest| sum += digest);
-        sum
-    }
-
-    /// The sum of the digests of some of the rows.
-    pub fn digest_of(&self, rows: &[usize], dictionary: &Dictionary) -> Digest {
-        let digest = |rows: &[usize]| {
-            let mut some = self.emptied();
-            some.extend(self, rows.iter().copied());
-            some.digest(dictionary)
-        };
-        rows.chunks(TILE).map(digest).sum()
-    }
-
-    /// Gives `visit` each row and its digest, which depends on its tags, time and values alone.
-    ///
-    /// Replicas compare digests, so what is hashed can never change: the series' hash, the time,
-    /// each value's cell or its text's hash, and then a byte naming each value that is null.
-    pub fn for_each_digest(&self, dictionary: &Dictionary, mut visit: impl FnMut(usize, Digest)) {
-        fn fill<const N: usize>(
-            tile: &mut [u8],
-            width: usize,
-            fields: impl Iterator<Item = [u8; N]>,
-        ) {
-            for (row, field) in tile.chunks_mut(width).zip(fields) {
-                row[..N].copy_from_slice(&field);
-            }
-        }
-
-        let size = |cells: &Cells| if cells.ty == ColumnType::Text { 16 } else { 8 };
-        let width = 24 + self.values.iter().map(size).sum::<usize>();
-        let has_nulls = self.values.iter().any(Cells::has_nulls);
-        let (mut tile, mut with_nulls) = (vec![0; width * TILE.min(self.len())], Vec::new());
-        for start in (0..self.len()).step_by(TILE) {
-            let rows = start..self.len().min(start + TILE);
-            let series = dictionary.read();
-            let hashes = self.series[rows.clone()].iter().map(|&id| series.hash(id).to_le_bytes());
-            fill(&mut tile, width, hashes);
-            drop(series);
-            fill(&mut tile[16..], width, self.times[rows.clone()].iter().map(|t| t.to_le_bytes()));
-            let mut at = 24;
-            for cells in &self.values {
-                if cells.ty == ColumnType::Text {
-                    let hashes =
-                        rows.clone().map(|row| Digest::of(cells.text(row)).0.to_le_bytes());
-                    fill(&mut tile[at..], width, hashes);
-                } else {
-                    let bits = cells.bits[rows.clone()].iter().map(|bits| bits.to_le_bytes());
-                    fill(&mut tile[at..], width, bits);
-                }
-                at += size(cells);
-            }
-
-            for (row, mut bytes) in rows.zip(tile.chunks_exact(width)) {
-                if has_nulls {
-                    let nulls = self.values.iter().filter(|cells| cells.is_null(row));
-                    with_nulls.clear();
-                    with_nulls.extend_from_slice(bytes);
-                    with_nulls.extend(nulls.map(|cells| cells.value as u8));
-                    bytes = &with_nulls;
-                }
-                visit(row, Digest::of(bytes));
-            }
-        }
     }
 }
 

@@ -117,7 +117,7 @@ impl View {
         let mut estimate = Estimate::default();
         for piece in self.pieces(&sieve) {
             let (blocks, rows) = match piece {
-                Piece::Chunk(at) => (1, version.buffer[at].data.rows.len() as u64),
+                Piece::Chunk(at) => (1, version.buffer[at].data.len() as u64),
                 Piece::Segment(at, blocks) => {
                     let all = &version.segments[at].data.index.blocks;
                     let rows = blocks.iter().map(|&block| u64::from(all[block as usize].rows));
@@ -130,8 +130,7 @@ impl View {
 
         // Suppose that rows are spread evenly over the series, and over each segment's time.
         let segments = version.segments.iter().map(|segment| &segment.data.index);
-        let chunks =
-            version.buffer.iter().map(|chunk| (chunk.data.time, chunk.data.rows.len() as u64));
+        let chunks = version.buffer.iter().map(|chunk| (chunk.data.time, chunk.data.len() as u64));
         let in_time: f64 = (segments.clone().map(|index| (index.time, index.rows)).chain(chunks))
             .filter(|(time, _)| time.overlaps(sieve.time))
             .map(|(time, rows)| rows as f64 * length(time.intersect(sieve.time)) / length(time))

@@ -6,8 +6,8 @@
 
 mod ranking;
 mod selection;
+mod stems;
 
-use std::hash::BuildHasher;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -15,8 +15,6 @@ use arrow::array::{ArrayRef, Int64Array, StringViewArray, UInt32Array};
 use arrow::compute::{cast, take};
 use arrow::error::ArrowError;
 use foldhash::HashMap;
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
@@ -25,10 +23,9 @@ use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};
 use crate::directory::{corrupt, seal, unseal};
 pub use ranking::Ranking;
 pub use selection::{SelectedRanks, Selection};
+use stems::{Stems, UNKNOWN};
 
-/// Neither a code nor a series: not in the dictionary yet.
-const UNKNOWN: u32 = u32::MAX;
-/// The rows whose codes are laid side by side at a time, to be looked up.
+/// The rows whose new series are added at a time. Readers wait for that long.
 const TILE: usize = 1024;
 
 /// The series of one replica, shared between its writer and its readers.
@@ -40,15 +37,11 @@ pub struct Dictionary {
 }
 
 /// The dictionary's contents.
-#[derive(Default)]
 pub struct Series {
     tags: Vec<TagValues>,
-    /// The codes of series 0, then of series 1, and so on.
-    codes: Vec<u32>,
+    stems: Stems,
     /// A hash of each series' tags, which is the same on every replica.
     hashes: Vec<u128>,
-    by_codes: HashTable<u32>,
-    hasher: RandomState,
 }
 
 /// The distinct values of one tag, by code.
@@ -67,13 +60,15 @@ struct TagValues {
 struct Stored {
     series: u32,
     values: Vec<Vec<Tag>>,
+    /// The codes of series 0, then of series 1, and so on.
     codes: Vec<u32>,
 }
 
 impl Dictionary {
     pub fn new(table: Arc<Table>) -> Self {
         let tags = table.tags.iter().map(|_| TagValues::default()).collect();
-        let series = RwLock::new(Series { tags, ..Series::default() });
+        let series =
+            RwLock::new(Series { tags, stems: Stems::new(table.tags.len()), hashes: Vec::new() });
         Self { table, series, rankings: Mutex::default() }
     }
 
@@ -96,7 +91,7 @@ impl Dictionary {
             }
         }
         for id in 0..stored.series as usize {
-            series.add(&stored.codes[id * width..][..width]);
+            series.intern(&stored.codes[id * width..][..width]);
         }
         Ok((dictionary, bytes))
     }
@@ -105,7 +100,9 @@ impl Dictionary {
     pub fn to_file(&self) -> (Vec<u8>, usize) {
         let series = self.read();
         let values = series.tags.iter().map(|tag| tag.values.clone()).collect();
-        let stored = Stored { series: series.len() as u32, values, codes: series.codes.clone() };
+        let (count, all) = (series.len() as u32, &*series);
+        let codes = (0..count).flat_map(|id| (0..all.tags.len()).map(move |tag| all.code(id, tag)));
+        let stored = Stored { series: count, values, codes: codes.collect() };
         drop(series);
         (seal(&stored), stored.series as usize)
     }
@@ -121,34 +118,10 @@ impl Dictionary {
 
     /// The series of each row, adding those that are new.
     pub fn intern(&self, rows: &Rows) -> Vec<u32> {
-        let own_codes = |(tag, column): (&TagValues, &TagColumn)| -> Vec<u32> {
-            column.dictionary.iter().map(|value| tag.code(value)).collect()
-        };
-        let codes: Vec<_> = self.read().tags.iter().zip(&rows.tags).map(own_codes).collect();
-        let width = codes.len();
-        let (mut ids, mut keys) = (Vec::with_capacity(rows.len()), vec![0; TILE * width]);
-        let mut guess = 0;
-        for start in (0..rows.len()).step_by(TILE) {
-            for (at, (codes, column)) in codes.iter().zip(&rows.tags).enumerate() {
-                for (key, &sent) in keys[at..].iter_mut().step_by(width).zip(&column.codes[start..])
-                {
-                    *key = codes[sent as usize];
-                }
-            }
-
-            // A source tends to send its series in one order, which is the order they were
-            // numbered in.
-            let series = self.read();
-            ids.extend((0..TILE.min(rows.len() - start)).map(|row| {
-                let key = &keys[row * width..][..width];
-                let id = if series.has_key(guess, key) { guess } else { series.find(key) };
-                guess = id.wrapping_add(1);
-                id
-            }));
-            drop(series);
-
-            if ids[start..].contains(&UNKNOWN) {
-                self.series.write().intern_unknown(rows, start, &mut keys, &mut ids[start..]);
+        let mut ids = self.read().find(rows);
+        for (start, ids) in (0..).step_by(TILE).zip(ids.chunks_mut(TILE)) {
+            if ids.contains(&UNKNOWN) {
+                self.series.write().intern_unknown(rows, start, ids);
             }
         }
         ids
@@ -189,7 +162,7 @@ impl Series {
 
     #[inline]
     pub fn code(&self, id: u32, tag: usize) -> u32 {
-        self.codes[id as usize * self.tags.len() + tag]
+        self.stems.code(id, tag)
     }
 
     /// How many distinct values a tag has.
@@ -201,36 +174,69 @@ impl Series {
         &self.tags[tag].values[self.code(id, tag) as usize]
     }
 
-    #[inline]
-    fn has_key(&self, id: u32, key: &[u32]) -> bool {
-        let codes = || self.codes[id as usize * key.len()..].iter().zip(key);
-        (id as usize) < self.len() && codes().fold(0, |differ, (a, b)| differ | (a ^ b)) == 0
+    /// The code of each tag that is the same in all of these series, of which there is at least one.
+    pub fn shared_codes(&self, ids: &[u32]) -> Vec<Option<u32>> {
+        let stems = self.stems.one_of_each_stem(ids);
+        let shared = |tag: usize| {
+            let (code, is_last) = (self.code(ids[0], tag), tag + 1 == self.tags.len());
+            let telling = if is_last { ids } else { &stems };
+            telling.iter().all(|&id| self.code(id, tag) == code).then_some(code)
+        };
+        (0..self.tags.len()).map(shared).collect()
     }
 
-    fn find(&self, key: &[u32]) -> u32 {
-        let found = self.by_codes.find(self.hasher.hash_one(key), |&id| self.has_key(id, key));
-        found.copied().unwrap_or(UNKNOWN)
-    }
+    /// The series of each row, or [`UNKNOWN`].
+    fn find(&self, rows: &Rows) -> Vec<u32> {
+        let own_codes = |(tag, column): (&TagValues, &TagColumn)| -> Vec<u32> {
+            column.dictionary.iter().map(|value| tag.code(value)).collect()
+        };
+        let own: Vec<Vec<u32>> = self.tags.iter().zip(&rows.tags).map(own_codes).collect();
+        let Some((last, stem_tags)) = rows.tags.split_last() else {
+            return vec![if self.len() == 0 { UNKNOWN } else { 0 }; rows.len()];
+        };
+        let own_last = &own[stem_tags.len()][..];
 
-    /// `keys` and `ids` are those of the rows from `start` on.
-    fn intern_unknown(&mut self, rows: &Rows, start: usize, keys: &mut [u32], ids: &mut [u32]) {
-        let width = self.tags.len();
-        for (row, id) in ids.iter_mut().enumerate().filter(|(_, id)| **id == UNKNOWN) {
-            let key = &mut keys[row * width..][..width];
-            for ((code, tag), column) in key.iter_mut().zip(&mut self.tags).zip(&rows.tags) {
-                if *code == UNKNOWN {
-                    *code = tag.intern(&column.dictionary[column.codes[start + row] as usize]);
+        // The stem of the current run, and the row at which each of its tags next changes.
+        let (mut stem, mut changes) = (vec![0; stem_tags.len()], vec![0; stem_tags.len()]);
+        let mut ids = Vec::with_capacity(rows.len());
+        while let start = ids.len()
+            && start < rows.len()
+        {
+            for (tag, column) in stem_tags.iter().enumerate() {
+                if changes[tag] == start {
+                    stem[tag] = own[tag][column.codes[start] as usize];
+                    changes[tag] += column.run_at(start);
                 }
             }
-            *id = match self.find(key) {
-                UNKNOWN => self.add(key),
-                known => known,
-            };
+            let end = changes.iter().copied().min().unwrap_or(rows.len());
+            match self.stems.members(&stem) {
+                Some(members) => ids.extend(
+                    last.codes[start..end]
+                        .iter()
+                        .map(|&sent| members.find(own_last[sent as usize])),
+                ),
+                None => ids.resize(end, UNKNOWN),
+            }
+        }
+        ids
+    }
+
+    /// `ids` are those of the rows from `start` on.
+    fn intern_unknown(&mut self, rows: &Rows, start: usize, ids: &mut [u32]) {
+        let mut key = vec![0; self.tags.len()];
+        for (row, id) in (start..).zip(ids).filter(|(_, id)| **id == UNKNOWN) {
+            for ((code, tag), column) in key.iter_mut().zip(&mut self.tags).zip(&rows.tags) {
+                *code = tag.intern(&column.dictionary[column.codes[row] as usize]);
+            }
+            *id = self.intern(&key);
         }
     }
 
-    fn add(&mut self, key: &[u32]) -> u32 {
-        let id = self.len() as u32;
+    fn intern(&mut self, key: &[u32]) -> u32 {
+        let id = self.stems.intern(key);
+        if (id as usize) < self.len() {
+            return id;
+        }
         let mut bytes = Vec::new();
         for (tag, &code) in self.tags.iter_mut().zip(key) {
             tag.postings[code as usize].push(id);
@@ -243,10 +249,6 @@ impl Series {
             }
         }
         self.hashes.push(Digest::of(&bytes).0);
-        self.codes.extend(key);
-        let hash_of =
-            |&id: &u32| self.hasher.hash_one(&self.codes[id as usize * key.len()..][..key.len()]);
-        self.by_codes.insert_unique(hash_of(&id), id, hash_of);
         id
     }
 }
@@ -257,11 +259,13 @@ impl TagValues {
     }
 
     fn intern(&mut self, value: &Tag) -> u32 {
-        *self.codes.entry(value.clone()).or_insert_with(|| {
+        self.codes.get(value).copied().unwrap_or_else(|| {
+            let code = self.values.len() as u32;
+            self.codes.insert(value.clone(), code);
             self.values.push(value.clone());
             self.postings.push(Vec::new());
             self.array.take();
-            self.values.len() as u32 - 1
+            code
         })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use trefoil_model::{ColumnRole, Filter, TagSet};
 
 use super::{Dictionary, Ranking, TagValues};
-use crate::bitset::{BitSet, IndexedBitSet, Stretches};
+use crate::bitset::{BitSet, IndexedBitSet};
 
 /// Some series, but in general not all.
 pub struct Selection {
@@ -71,9 +71,10 @@ impl Selection {
         Self { allowed: self.allowed, ..Self::of(bound, self.ids) }
     }
 
-    /// Where in `series` the members are.
-    pub fn positions_in(&self, series: &Stretches) -> Vec<usize> {
-        self.members.positions_in(series)
+    /// Whether each of the 64 series from `first` on is a member, lowest bit first.
+    #[inline]
+    pub fn window(&self, first: u32) -> u64 {
+        self.members.window(first)
     }
 
     /// Whether a member might have these codes, of which only some are given.

@@ -1,0 +1,123 @@
+//! The digest of a row, which depends on its tags, time and values alone.
+//!
+//! A row is hashed when it is applied and again from each file that it is written to, so this has
+//! to cost about a nanosecond. The tags are hashed once for each series, to 128 bits. The time and
+//! then each value are added to those, with a permutation of all 128 after each value. So two rows
+//! of one series and one value never have the same digest, and any others only by chance.
+//!
+//! Replicas compare digests, so none of this can change without the format's version.
+
+use trefoil_exact::Digest;
+use trefoil_model::ColumnType;
+
+use crate::rowset::RowSet;
+use crate::series::Dictionary;
+
+/// The rows that are hashed together, a column at a time.
+const TILE: usize = 256;
+/// Odd, and otherwise arbitrary: the fractions of the square roots of the first primes.
+const KEYS: [u64; 5] = [
+    0x6a09_e667_f3bc_c909,
+    0xbb67_ae85_84ca_a73b,
+    0x3c6e_f372_fe94_f82b,
+    0xa54f_f53a_5f1d_36f1,
+    0x510e_527f_ade6_82d1,
+];
+
+/// Adds two words to a state, and permutes it by four rounds of a Feistel network.
+#[inline(always)]
+fn absorb([mut low, mut high]: [u64; 2], words: [u64; 2]) -> [u64; 2] {
+    let scramble = |half: u64, round: usize| {
+        let product = u128::from(half ^ KEYS[round]) * u128::from(KEYS[round + 1]);
+        product as u64 ^ (product >> 64) as u64
+    };
+    (low, high) = (low ^ words[0], high ^ words[1]);
+    low ^= scramble(high, 0);
+    high ^= scramble(low, 1);
+    low ^= scramble(high, 2);
+    high ^= scramble(low, 3);
+    [low, high]
+}
+
+fn halves(hash: u128) -> [u64; 2] {
+    [hash as u64, (hash >> 64) as u64]
+}
+
+impl RowSet {
+    /// The sum of the rows' digests.
+    pub fn digest(&self, dictionary: &Dictionary) -> Digest {
+        let mut sum = Digest::default();
+        self.for_each_digest(dictionary, |_, digest| sum += digest);
+        sum
+    }
+
+    /// The sum of the digests of some of the rows.
+    pub fn digest_of(&self, rows: &[usize], dictionary: &Dictionary) -> Digest {
+        let digest = |rows: &[usize]| {
+            let mut some = self.emptied();
+            some.extend(self, rows.iter().copied());
+            some.digest(dictionary)
+        };
+        rows.chunks(TILE).map(digest).sum()
+    }
+
+    /// Gives `visit` each row and its digest.
+    pub fn for_each_digest(&self, dictionary: &Dictionary, mut visit: impl FnMut(usize, Digest)) {
+        let mut tile = [[0; 2]; TILE];
+        for start in (0..self.len()).step_by(TILE) {
+            let rows = start..self.len().min(start + TILE);
+            let states = &mut tile[..rows.len()];
+            let series = dictionary.read();
+            let keys = self.series[rows.clone()].iter().zip(&self.times[rows.clone()]);
+            for (state, (&id, &time)) in states.iter_mut().zip(keys) {
+                *state = halves(series.hash(id) ^ u128::from(time as u64));
+            }
+            drop(series);
+
+            if self.values.is_empty() {
+                states.iter_mut().for_each(|state| *state = absorb(*state, [0; 2]));
+            }
+            for cells in &self.values {
+                if cells.ty == ColumnType::Text {
+                    for (state, row) in states.iter_mut().zip(rows.clone()) {
+                        *state = absorb(*state, halves(Digest::of(cells.text(row)).0));
+                    }
+                } else {
+                    for (state, &bits) in states.iter_mut().zip(&cells.bits[rows.clone()]) {
+                        *state = absorb(*state, [0, bits]);
+                    }
+                }
+                // A null's cell is zero, and only this tells them apart.
+                if cells.has_nulls() {
+                    let all = states.iter_mut().zip(rows.clone());
+                    for (state, _) in all.filter(|&(_, row)| cells.is_null(row)) {
+                        *state = absorb(*state, [cells.value as u64 + 1, 0]);
+                    }
+                }
+            }
+            for (row, &[low, high]) in rows.zip(&*states) {
+                visit(row, Digest(u128::from(high) << 64 | u128::from(low)));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_bit_that_goes_in_turns_every_bit_of_a_digest_half_the_time() {
+        const TRIALS: u64 = 2000;
+        let whole = |[low, high]: [u64; 2]| u128::from(high) << 64 | u128::from(low);
+        for bit in 0..128 {
+            let mut turned = [0; 128];
+            for trial in 0..TRIALS {
+                let state = halves(Digest::of(&trial.to_le_bytes()).0);
+                let change = whole(absorb(state, [0; 2])) ^ whole(absorb(state, halves(1 << bit)));
+                (0..128).for_each(|at| turned[at] += (change >> at) as u64 & 1);
+            }
+            assert!(turned.iter().all(|count| count.abs_diff(TRIALS / 2) < TRIALS / 16), "{bit}");
+        }
+    }
+}
