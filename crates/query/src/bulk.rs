@@ -71,8 +71,25 @@ impl Bulk {
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
+        self.run_on(class(), work).await
+    }
+
+    /// Runs a part of a query of this class: a panel's here, and an analyst's on analysts' threads.
+    pub async fn run_as<T: Send + 'static>(
+        &self,
+        class: Class,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        if class == Class::Panel { work.await } else { self.run_on(class, work).await }
+    }
+
+    async fn run_on<T: Send + 'static>(
+        &self,
+        class: Class,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
         let stopping = |_| Err(ErrorKind::Unavailable.error("the node is stopping"));
-        let task = self.handle(class()).spawn(contain(work));
+        let task = self.handle(class).spawn(contain(work));
         AbortOnDropHandle::new(task).await.unwrap_or_else(stopping)
     }
 }

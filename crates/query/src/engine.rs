@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast;
 use futures::stream::BoxStream;
 use trefoil_model::Result;
 use trefoil_router::{Class, Form};
+use trefoil_store::Cache;
 
 use crate::admission::Admission;
 use crate::bulk::Bulk;
@@ -35,7 +36,8 @@ const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
 /// What a node gives its queries.
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
-    /// The memory that all queries together may use on this node.
+    /// The memory that all queries together may use on this node. Half as much again holds
+    /// partial aggregates between queries.
     pub memory_bytes: usize,
     /// The threads that one query may keep busy on this node.
     pub threads: usize,
@@ -77,7 +79,8 @@ impl Engine {
     pub fn new(cluster: Arc<dyn Cluster>, options: EngineOptions) -> Result<Arc<Self>> {
         let states = Arc::new(States::new(&options)?);
         let bulk = Arc::new(Bulk::new(states.threads)?);
-        let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone());
+        let cache = Cache::new(options.memory_bytes as u64 / 2);
+        let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone(), cache);
         let dispatcher =
             Arc::new(Dispatcher::new(cluster.clone(), scanner, options.estimate_grace));
         let stages = Stages::new(cluster.clone(), states.clone(), dispatcher.clone());
@@ -145,7 +148,7 @@ impl Engine {
             let (plan, snapshot) = self.plan(query, &types, &states, settings).await?;
             let plan = parameters::bind(plan, &parameters).map_err(from_datafusion)?;
             let (engine, settings, running) = (self.clone(), settings.clone(), running.clone());
-            Execution { engine, states, settings, snapshot, wanted, running, pass }
+            Execution { engine, states, settings, snapshot, wanted, running, pass, native: true }
                 .answer(plan)
                 .await
         });

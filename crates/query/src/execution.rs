@@ -21,14 +21,14 @@ use trefoil_router::Class;
 use crate::admission::Pass;
 use crate::explain::{self, Analysis};
 use crate::failure::{contain, from_datafusion};
-use crate::leaf::Route;
+use crate::leaf::{FEW_GROUPS, Route, TotalsExec};
 use crate::plan::edge::Edge;
 use crate::plan::logical::Planner;
 use crate::plan::size::{self, Size};
 use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
 use crate::plan::syntax::names;
-use crate::plan::{subqueries, table};
+use crate::plan::{native, subqueries, table};
 use crate::system::Running;
 use crate::{Answer, Distribute, Engine, Settings, Snapshot, bulk};
 
@@ -45,6 +45,8 @@ pub(crate) struct Execution {
     pub wanted: Wanted,
     pub running: Arc<Running>,
     pub pass: Arc<Pass>,
+    /// Whether the store is offered the aggregates that it can work out. It may decline.
+    pub native: bool,
 }
 
 /// One routing of a query, and the physical plan for it.
@@ -127,7 +129,7 @@ impl Execution {
         self.running.note_plan(self.snapshot.as_ref().map(|snapshot| snapshot.stamp), &routes);
         let plan = table::with_routes(plan.clone(), scans, &routes).map_err(from_datafusion)?;
 
-        let mut size = size::of(&plan, self.settings.distribute);
+        let (plan, mut size) = self.size(plan).map_err(from_datafusion)?;
         let class = match self.wanted {
             Wanted::Plan => Class::Panel,
             _ => self.pass.proceed(&routes, size != Size::Narrow).await?,
@@ -148,6 +150,21 @@ impl Execution {
         };
         let plan = state.query_planner().create_physical_plan(&plan, state).await;
         Ok(Attempt { routes, size, class, workers, plan: plan.map_err(from_datafusion)?, task })
+    }
+
+    /// Leaves a routed plan's aggregates to the store, unless it is to run in stages even so.
+    fn size(&self, plan: LogicalPlan) -> datafusion::common::Result<(LogicalPlan, Size)> {
+        let native = native::rewrite(plan.clone(), |table, _, grouping| {
+            let holds = |route: &Route| native::holds_for(grouping, route.times());
+            self.native && table.exact_route().is_some_and(holds)
+        })?;
+        Ok(match size::of(&native.data, self.settings.distribute) {
+            Size::Staged => {
+                let size = size::of(&plan, self.settings.distribute);
+                (plan, size)
+            }
+            size => (native.data, size),
+        })
     }
 }
 
@@ -222,7 +239,10 @@ impl Cursor {
 
     async fn next_rows(&mut self) -> Result<Option<RecordBatch>> {
         loop {
-            let batches = self.batches.get_or_insert_with(|| start(&self.attempt, &self.execution));
+            let Some(batches) = &mut self.batches else {
+                self.start().await?;
+                continue;
+            };
             let (dispatcher, workers) = (&self.execution.engine.dispatcher, &self.attempt.workers);
             let batch = tokio::select! {
                 biased;
@@ -238,6 +258,19 @@ impl Cursor {
                 Err(error) => self.start_again(error).await?,
             }
         }
+    }
+
+    async fn start(&mut self) -> Result<()> {
+        let plan = self.attempt.plan.clone();
+        let fetch = async move { TotalsExec::fetch_all(&plan).await };
+        match self.execution.engine.bulk.run_as(self.attempt.class, fetch).await? {
+            Some(groups) => self.batches = Some(start(&self.attempt, &self.execution, groups)),
+            None => {
+                self.execution.native = false;
+                self.attempt = self.execution.attempt(&self.plan).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn start_again(&mut self, error: Error) -> Result<()> {
@@ -264,11 +297,11 @@ impl Cursor {
     }
 }
 
-fn start(attempt: &Attempt, execution: &Execution) -> Batches {
+fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {
     let (plan, task) = (attempt.plan.clone(), attempt.task.clone());
     let batches = stream::once(async { execute_stream(plan, task) }).try_flatten();
     let mut batches = batches.map_err(from_datafusion).boxed();
-    if attempt.class == Class::Panel {
+    if attempt.class == Class::Panel && groups <= FEW_GROUPS {
         return batches;
     }
     // The end is sent as a message, so that a task which was stopped cannot pass for one that ended.

@@ -18,6 +18,8 @@ use std::sync::Arc;
 use datafusion::execution::SessionStateBuilder;
 
 pub(crate) use rewrite::{standalone, times};
+pub(crate) use scalar::bucket::Bucket;
+pub(crate) use scalar::epoch;
 
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
 ///

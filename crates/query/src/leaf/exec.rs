@@ -16,15 +16,24 @@ use datafusion::physical_plan::{
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use serde::{Deserialize, Serialize};
-use trefoil_model::NodeId;
+use trefoil_model::{Filter, NodeId, Stamp};
 
-use super::fetch::Fetch;
+use super::fetch::{Fetch, Outlet};
 use super::morsels::unordered;
 use super::route::{Dispatcher, Route, Target};
-use super::scanner::Scan;
+use super::scanner::{Fragment, Scan, Work};
 use super::tally::{Tally, TallyId};
 use super::{fragment, wire};
 use crate::failure::into_datafusion;
+
+/// The rows and columns that a fragment reads.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Source {
+    pub stamp: Stamp,
+    pub filter: Filter,
+    pub columns: Vec<usize>,
+    pub zone: Arc<str>,
+}
 
 /// Runs a fragment on one replica of each of some partitions, and yields all that they send.
 ///
@@ -32,7 +41,7 @@ use crate::failure::into_datafusion;
 #[derive(Clone, Debug)]
 pub(crate) struct LeafExec {
     table: String,
-    scan: Arc<Scan>,
+    source: Arc<Source>,
     fragment: Arc<dyn ExecutionPlan>,
     lanes: Vec<Vec<Target>>,
     rows: u64,
@@ -44,7 +53,12 @@ pub(crate) struct LeafExec {
 }
 
 impl LeafExec {
-    pub fn new(scan: Scan, fragment: Arc<dyn ExecutionPlan>, route: &Route, lanes: usize) -> Self {
+    pub fn new(
+        source: Source,
+        fragment: Arc<dyn ExecutionPlan>,
+        route: &Route,
+        lanes: usize,
+    ) -> Self {
         // All that go to one node share a lane, and so one request.
         let mut targets = vec![Vec::new(); lanes];
         for target in &route.targets {
@@ -52,7 +66,7 @@ impl LeafExec {
         }
         Self {
             table: route.entry.table.name.clone(),
-            scan: Arc::new(scan),
+            source: Arc::new(source),
             properties: unordered(fragment.schema(), lanes),
             fragment,
             lanes: targets,
@@ -155,14 +169,18 @@ impl ExecutionPlan for LeafExec {
         if targets.is_empty() {
             return Ok(stream.build());
         }
+        let Source { stamp, filter, columns, zone } = &*self.source;
+        let work = Work::Fragment(Fragment {
+            operators: fragment::encode(&self.fragment)?,
+            columns: columns.clone(),
+            zone: zone.clone(),
+            needs_empty_input: self.needs_empty_input(),
+        });
         let fetch = Fetch {
             dispatcher: self.dispatcher.clone(),
-            scan: self.scan.clone(),
-            fragment: fragment::encode(&self.fragment)?,
-            needs_empty_input: self.needs_empty_input(),
-            schema: self.schema(),
+            scan: Arc::new(Scan { stamp: *stamp, filter: filter.clone(), work }),
             tally: if gateway.is_some() { Arc::default() } else { self.tally.clone() },
-            output: stream.tx(),
+            batches: Some(Outlet { schema: self.schema(), output: stream.tx() }),
         };
         stream.spawn(async move {
             fetch.run(targets).await.map_err(into_datafusion)?;
@@ -183,7 +201,7 @@ pub(crate) struct LeafCodec(pub Arc<Dispatcher>);
 #[derive(Serialize, Deserialize)]
 struct Shipped {
     table: String,
-    scan: Arc<Scan>,
+    source: Arc<Source>,
     fragment: Bytes,
     lanes: Vec<Vec<Target>>,
     rows: u64,
@@ -198,10 +216,10 @@ impl PhysicalExtensionCodec for LeafCodec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
         let not_a_leaf = || internal_datafusion_err!("{} cannot be shipped", plan.name());
-        let LeafExec { table, scan, fragment, lanes, rows, gateway, .. } =
+        let LeafExec { table, source, fragment, lanes, rows, gateway, .. } =
             plan.downcast_ref::<LeafExec>().ok_or_else(not_a_leaf)?.clone();
         let fragment = fragment::encode(&fragment)?;
-        postcard::to_io(&Shipped { table, scan, fragment, lanes, rows, gateway }, bytes)
+        postcard::to_io(&Shipped { table, source, fragment, lanes, rows, gateway }, bytes)
             .map(drop)
             .map_err(|error| internal_datafusion_err!("a leaf does not encode: {error}"))
     }
@@ -213,13 +231,12 @@ impl PhysicalExtensionCodec for LeafCodec {
         task: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let Shipped { table, scan, fragment, lanes, rows, gateway } =
-            postcard::from_bytes(bytes)
-                .map_err(|error| internal_datafusion_err!("a leaf does not decode: {error}"))?;
+        let Shipped { table, source, fragment, lanes, rows, gateway } = postcard::from_bytes(bytes)
+            .map_err(|error| internal_datafusion_err!("a leaf does not decode: {error}"))?;
         let fragment = fragment::decode(&fragment, task, None, 1)?;
         Ok(Arc::new(LeafExec {
             table,
-            scan,
+            source,
             properties: unordered(fragment.schema(), lanes.len()),
             fragment,
             lanes,

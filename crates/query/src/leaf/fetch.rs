@@ -12,11 +12,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 use trefoil_model::{ErrorKind, NodeId, Result};
+use trefoil_store::Totals;
 
 use super::morsels::relabel;
 use super::route::{Choice, Dispatcher, Target};
@@ -32,10 +32,13 @@ const MAX_HELD_BYTES: usize = 8 << 20;
 pub(super) struct Fetch {
     pub dispatcher: Arc<Dispatcher>,
     pub scan: Arc<Scan>,
-    pub fragment: Bytes,
-    pub needs_empty_input: bool,
-    pub schema: SchemaRef,
     pub tally: Arc<Tally>,
+    /// Where a fragment's batches go. A scan for totals has none.
+    pub batches: Option<Outlet>,
+}
+
+pub(super) struct Outlet {
+    pub schema: SchemaRef,
     pub output: mpsc::Sender<datafusion::common::Result<RecordBatch>>,
 }
 
@@ -53,9 +56,11 @@ impl Held {
 }
 
 impl Fetch {
+    /// Returns the totals of each whole reply, if the scan is for those.
+    ///
     /// Ends, since each failed request rules out a replica, or passes one over for the only time.
-    pub async fn run(&self, mut targets: Vec<Target>) -> Result<()> {
-        let mut requests = FuturesUnordered::new();
+    pub async fn run(&self, mut targets: Vec<Target>) -> Result<Vec<Totals>> {
+        let (mut requests, mut totals) = (FuturesUnordered::new(), Vec::new());
         loop {
             let mut by_node = BTreeMap::<NodeId, Vec<Target>>::new();
             for target in targets {
@@ -64,16 +69,22 @@ impl Fetch {
             for (node, targets) in by_node {
                 requests.push(self.request(node, targets));
             }
-            let Some(unread) = requests.next().await else { return Ok(()) };
-            targets = unread?;
+            let Some(reply) = requests.next().await else { return Ok(totals) };
+            let (more, unread) = reply?;
+            totals.extend(more);
+            targets = unread;
         }
     }
 
-    /// Reads `targets` from `node`, and returns those that must be asked for again.
-    async fn request(&self, node: NodeId, targets: Vec<Target>) -> Result<Vec<Target>> {
+    /// Reads `targets` from `node`, and returns their totals, or those to ask for again.
+    async fn request(
+        &self,
+        node: NodeId,
+        targets: Vec<Target>,
+    ) -> Result<(Option<Totals>, Vec<Target>)> {
         let mut held = Held::default();
         match self.receive(node, &targets, &mut held).await {
-            Ok(Summary { blocks, load, lags }) => {
+            Ok(Summary { blocks, load, lags, totals }) => {
                 let weather = &self.dispatcher.weather;
                 weather.note_load(node, load);
                 weather
@@ -81,9 +92,9 @@ impl Fetch {
                 let layouts = targets.iter().map(|target| target.replicas[0].layout).collect();
                 self.tally.add(Reading { blocks, layouts, interrupted: false });
                 self.pass_on(&mut held).await;
-                Ok(Vec::new())
+                Ok((totals, Vec::new()))
             }
-            Err(failure) => self.fall_back(node, targets, failure, &held),
+            Err(failure) => Ok((None, self.fall_back(node, targets, failure, &held)?)),
         }
     }
 
@@ -95,8 +106,6 @@ impl Fetch {
     ) -> Result<Summary, Failure> {
         let read = Read {
             scan: self.scan.clone(),
-            fragment: self.fragment.clone(),
-            needs_empty_input: self.needs_empty_input,
             partitions: targets
                 .iter()
                 .map(|target| (target.partition, target.fence, target.has_rival()))
@@ -121,8 +130,10 @@ impl Fetch {
             };
             match piece {
                 Some(Piece::Batch(batch)) => {
+                    let unasked = || ErrorKind::Internal.error("a batch came unasked");
+                    let Outlet { schema, .. } = self.batches.as_ref().ok_or_else(unasked)?;
                     held.bytes = held.bytes.saturating_add(bytes_of(&batch));
-                    held.batches.push(relabel(&batch, &self.schema).map_err(from_datafusion)?);
+                    held.batches.push(relabel(&batch, schema).map_err(from_datafusion)?);
                     if held.is_streaming() {
                         self.pass_on(held).await;
                     }
@@ -137,9 +148,10 @@ impl Fetch {
     }
 
     async fn pass_on(&self, held: &mut Held) {
+        let Some(Outlet { output, .. }) = &self.batches else { return };
         for batch in held.batches.drain(..) {
             // If nobody listens any more, this task is about to be stopped.
-            let _ = self.output.send(Ok(batch)).await;
+            let _ = output.send(Ok(batch)).await;
         }
     }
 

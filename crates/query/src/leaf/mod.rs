@@ -5,7 +5,11 @@
 //! [`pushdown`] rule moves as much of the plan as it can into the leaf's [`fragment`]. Running the
 //! leaf ([`exec`]) sends that to each chosen node ([`fetch`], over the [`wire`]), whose [`scanner`]
 //! runs it over its replicas' [`morsels`].
+//!
+//! An aggregate that the store can work out by itself needs no fragment. Its leaf ([`totals`]) takes
+//! the same route and the same fetch, and the scanner runs the store's [`aggregations`] for it.
 
+mod aggregations;
 mod estimates;
 mod exec;
 mod fetch;
@@ -15,13 +19,15 @@ mod pushdown;
 mod route;
 mod scanner;
 mod tally;
+mod totals;
 mod weather;
 mod wire;
 
-pub(crate) use exec::{LeafCodec, LeafExec};
+pub(crate) use exec::{LeafCodec, LeafExec, Source};
 pub(crate) use morsels::ScanExec;
 pub(crate) use pushdown::PushIntoLeaves;
 pub(crate) use route::{Dispatcher, Route};
-pub(crate) use scanner::{Scan, Scanner};
+pub(crate) use scanner::Scanner;
 pub(crate) use tally::Tally;
+pub(crate) use totals::{FEW_GROUPS, TotalsExec};
 pub(crate) use wire::LeafService;

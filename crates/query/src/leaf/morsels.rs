@@ -23,7 +23,7 @@ use trefoil_store::Morsel;
 use crate::failure::into_datafusion;
 
 /// How long a scan keeps its thread before it lets the others have a turn.
-const TURN: Duration = Duration::from_micros(500);
+pub(super) const TURN: Duration = Duration::from_micros(500);
 
 /// The scans that a node has begun, and the blocks that they have yet to read.
 #[derive(Debug, Default)]

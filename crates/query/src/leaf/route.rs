@@ -60,7 +60,10 @@ pub(crate) struct Choice {
 #[derive(Debug)]
 pub(crate) struct Route {
     pub entry: Arc<TableEntry>,
+    pub stamp: Stamp,
     pub filter: Filter,
+    /// Whether summaries and caches may stand in for its rows.
+    pub shortcuts: bool,
     pub targets: Vec<Target>,
     /// For each layout, the blocks that it would read in each partition that has an estimate.
     pub blocks: Vec<Vec<u64>>,
@@ -167,7 +170,9 @@ impl Dispatcher {
         }
         Ok(Arc::new(Route {
             entry: entry.clone(),
+            stamp,
             filter: filter.clone(),
+            shortcuts: settings.shortcuts,
             targets,
             blocks,
             chosen_blocks,

@@ -1,4 +1,4 @@
-//! The replicas' side of a leaf: estimates scans, and runs fragments.
+//! The replicas' side of a leaf: estimates scans, and runs them.
 //!
 //! A small scan runs at once, on the thread that received it. A large one moves to the *bulk*
 //! threads, where it takes turns with the other large ones, so that however many of those there are,
@@ -11,17 +11,21 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use trefoil_model::{Error, ErrorKind, Estimate, Fence, Filter, PartitionId, Result, Stamp};
+use trefoil_model::{
+    Error, ErrorKind, Estimate, Fence, Filter, Grouping, PartitionId, Result, Stamp,
+};
 use trefoil_router::{Load, NOTABLE_LAG};
+use trefoil_store::{Cache, Totals, View};
 
-use super::fragment;
 use super::morsels::{Backlog, Morsels};
+use super::{aggregations, fragment};
 use crate::Cluster;
 use crate::bulk::{self, Bulk};
 use crate::failure::{contain, from_datafusion};
@@ -33,23 +37,36 @@ const BLOCKS_PER_LANE: u64 = 128;
 /// from its leader, or have no room for its log.
 const SHORT_WAIT: Duration = Duration::from_millis(300);
 
-/// The rows and columns that a fragment reads.
+/// Which rows to read, and what to make of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Scan {
+pub(super) struct Scan {
     pub stamp: Stamp,
     pub filter: Filter,
-    pub columns: Vec<usize>,
-    /// The session's time zone, which the fragment's functions may depend on.
-    pub zone: Arc<str>,
+    pub work: Work,
 }
 
-/// A request to run a fragment over some of one node's replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Work {
+    /// Run DataFusion's operators over them, and send the batches that come out.
+    Fragment(Fragment),
+    /// Have the store aggregate them, and send the totals with the [`Summary`].
+    Totals { grouping: Arc<Grouping>, shortcuts: bool },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Fragment {
+    pub operators: Bytes,
+    pub columns: Vec<usize>,
+    /// The session's time zone, which its functions may depend on.
+    pub zone: Arc<str>,
+    /// Whether it must run even if there is no block to read.
+    pub needs_empty_input: bool,
+}
+
+/// A request to scan some of one node's replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Read {
     pub scan: Arc<Scan>,
-    pub fragment: Bytes,
-    /// Whether the fragment must run even if there is no block to read.
-    pub needs_empty_input: bool,
     /// Each partition's fence, and whether another replica could be asked if this one is behind it.
     pub partitions: Vec<(PartitionId, Fence, bool)>,
 }
@@ -68,6 +85,8 @@ pub(super) struct Summary {
     pub load: Load,
     /// The replicas that were notably slow to reach their fences.
     pub lags: Vec<(PartitionId, Duration)>,
+    /// Of all its partitions together, if they were asked for.
+    pub totals: Option<Totals>,
 }
 
 /// Says that a reply's batches must not be used.
@@ -99,11 +118,25 @@ pub(crate) struct Scanner {
     states: Arc<States>,
     bulk: Arc<Bulk>,
     backlog: Arc<Backlog>,
+    cache: Cache,
 }
 
 impl Scanner {
-    pub fn new(cluster: Arc<dyn Cluster>, states: Arc<States>, bulk: Arc<Bulk>) -> Self {
-        Self { cluster, states, bulk, backlog: Arc::default() }
+    pub fn new(
+        cluster: Arc<dyn Cluster>,
+        states: Arc<States>,
+        bulk: Arc<Bulk>,
+        cache: Cache,
+    ) -> Self {
+        Self { cluster, states, bulk, backlog: Arc::default(), cache }
+    }
+
+    pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
+        &self.states.runtime.memory_pool
+    }
+
+    pub(super) fn bulk(&self) -> &Bulk {
+        &self.bulk
     }
 
     pub(super) fn load(&self) -> Load {
@@ -120,27 +153,67 @@ impl Scanner {
         Estimates { replicas, load: self.load() }
     }
 
-    /// Runs a fragment, until it ends or the stream is dropped.
+    /// Runs a scan, until it ends or the stream is dropped.
     pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
-        bulk::produce(&tokio::runtime::Handle::current(), |pieces| async move {
-            let end = contain(async { Ok(self.run(read, &pieces).await) }).await;
-            let _ = pieces.send(Piece::End(end.unwrap_or_else(|panic| Err(panic.into())))).await;
-        })
+        async fn end(work: impl Future<Output = Result<Summary, Failure>>) -> Piece {
+            let end = contain(async { Ok(work.await) }).await;
+            Piece::End(end.unwrap_or_else(|panic| Err(panic.into())))
+        }
+        match read.scan.work.clone() {
+            Work::Totals { grouping, shortcuts } => {
+                stream::once(end(async move { self.total(&read, &grouping, shortcuts).await }))
+                    .boxed()
+            }
+            Work::Fragment(fragment) => {
+                bulk::produce(&tokio::runtime::Handle::current(), |pieces| async move {
+                    let _ = pieces.send(end(self.run(&read, &fragment, &pieces)).await).await;
+                })
+            }
+        }
     }
 
-    async fn run(&self, read: Read, pieces: &mpsc::Sender<Piece>) -> Result<Summary, Failure> {
-        let mut lags = Vec::new();
-        let morsels = Arc::new(self.open(&read, &mut lags).await?);
-        if morsels.count == 0 && !read.needs_empty_input {
+    async fn total(
+        &self,
+        read: &Read,
+        grouping: &Grouping,
+        shortcuts: bool,
+    ) -> Result<Summary, Failure> {
+        let Scan { stamp, filter, .. } = &*read.scan;
+        let cache = shortcuts.then_some(&self.cache);
+        let begin = |view: View| {
+            view.aggregate(*stamp, filter, grouping, cache)?.ok_or_else(aggregations::too_many)
+        };
+        let (begun, lags) = self.open(read, begin).await?;
+        let blocks: u64 = begun.iter().map(|(_, aggregation)| aggregation.blocks()).sum();
+        let lanes = (blocks / BLOCKS_PER_LANE) as usize;
+        let bulk = (lanes > 1).then_some((&*self.bulk, lanes.min(self.states.threads)));
+        let (totals, blocks) = aggregations::run(begun, &self.backlog, self.memory(), bulk).await?;
+        Ok(Summary { blocks, load: self.load(), lags, totals: Some(totals) })
+    }
+
+    async fn run(
+        &self,
+        read: &Read,
+        fragment: &Fragment,
+        pieces: &mpsc::Sender<Piece>,
+    ) -> Result<Summary, Failure> {
+        let Scan { stamp, filter, .. } = &*read.scan;
+        let (scans, lags) =
+            self.open(read, |view| view.scan(*stamp, filter, &fragment.columns)).await?;
+        let morsels = scans.into_iter().flat_map(|(partition, morsels)| {
+            morsels.into_iter().map(move |morsel| (partition, morsel))
+        });
+        let morsels = Arc::new(Morsels::new(morsels.collect(), self.backlog.clone()));
+        if morsels.count == 0 && !fragment.needs_empty_input {
             drop(morsels);
-            return Ok(Summary { blocks: 0, load: self.load(), lags });
+            return Ok(Summary { blocks: 0, load: self.load(), lags, totals: None });
         }
         let lanes = (morsels.blocks / BLOCKS_PER_LANE) as usize;
         let is_large = lanes > 1;
         let lanes = lanes.min(morsels.count).clamp(1, self.states.threads);
 
-        let task = self.states.in_zone(&read.scan.zone)?.task.clone();
-        let plan = fragment::decode(&read.fragment, &task, Some(morsels.clone()), lanes)
+        let task = self.states.in_zone(&fragment.zone)?.task.clone();
+        let plan = fragment::decode(&fragment.operators, &task, Some(morsels.clone()), lanes)
             .map_err(from_datafusion)?;
         let lane = |lane| run_lane(plan.clone(), lane, task.clone(), pieces.clone());
         let outcome = if is_large {
@@ -154,23 +227,23 @@ impl Scanner {
         // This scan is over, and must not count in the load that its own reply reports.
         let blocks = morsels.blocks_taken.load(Relaxed);
         drop((plan, morsels));
-        Ok(Summary { blocks, load: self.load(), lags })
+        Ok(Summary { blocks, load: self.load(), lags, totals: None })
     }
 
-    /// Waits for each replica to pass its fence, and plans its scan.
-    async fn open(
+    /// Waits for each replica to pass its fence, and has `begin` plan its part. Also returns the
+    /// notable waits.
+    async fn open<T>(
         &self,
         read: &Read,
-        lags: &mut Vec<(PartitionId, Duration)>,
-    ) -> Result<Morsels, Failure> {
+        begin: impl Fn(View) -> Result<T>,
+    ) -> Result<(Vec<(PartitionId, T)>, Vec<(PartitionId, Duration)>), Failure> {
         let began = Instant::now();
         let views = read.partitions.iter().map(|&(partition, fence, has_rival)| async move {
             let patience = if has_rival { SHORT_WAIT } else { Duration::MAX };
             let view = tokio::time::timeout(patience, self.cluster.view(partition, Some(fence)));
             (partition, view.await, began.elapsed())
         });
-        let Scan { stamp, filter, columns, .. } = &*read.scan;
-        let (mut all, mut failure) = (Vec::new(), None::<Failure>);
+        let (mut all, mut lags, mut failure) = (Vec::new(), Vec::new(), None::<Failure>);
         for (partition, view, waited) in join_all(views).await {
             if waited > NOTABLE_LAG {
                 lags.push((partition, waited));
@@ -182,12 +255,12 @@ impl Scanner {
                 failure.behind.push(partition);
                 continue;
             };
-            match view.and_then(|view| view.scan(*stamp, filter, columns)) {
-                Ok(morsels) => all.extend(morsels.into_iter().map(|morsel| (partition, morsel))),
+            match view.and_then(&begin) {
+                Ok(part) => all.push((partition, part)),
                 Err(error) => failure.get_or_insert(error.into()).partitions.push(partition),
             }
         }
-        failure.map_or_else(|| Ok(Morsels::new(all, self.backlog.clone())), Err)
+        failure.map_or(Ok((all, lags)), Err)
     }
 }
 

@@ -5,14 +5,17 @@
 //!    optimises.
 //! 3. Each scan of a [`table`] turns its predicates into a [`filter`], and is routed. One that is
 //!    wanted only for its [`edge`] in time is cut short.
-//! 4. The replicas' estimates give the plan's [`size`], which picks the [`states`] to plan it with.
+//! 4. Aggregates that the store can work out by itself become [`native`] leaves.
+//! 5. The replicas' estimates give the plan's [`size`], which picks the [`states`] to plan it with.
 
 mod clock;
 pub(crate) mod edge;
 mod filter;
+mod grid;
 mod identity;
 pub(crate) mod logical;
 mod monotone;
+pub(crate) mod native;
 pub(crate) mod parameters;
 pub(crate) mod relay;
 pub mod size;

@@ -7,7 +7,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use trefoil_model::ColumnRole;
 
-use super::table::UserTable;
+use super::table::{GroupedTable, UserTable};
 use crate::Distribute;
 
 /// From this many rows on, more threads repay the cost of repartitioning.
@@ -37,7 +37,9 @@ pub(crate) fn of(plan: &LogicalPlan, distribute: Distribute) -> Size {
         matches!(node, Aggregate(_) | Join(_) | Sort(_) | Window(_))
     });
     let tied_to_gateway = any(|node| match node {
-        LogicalPlan::TableScan(scan) => UserTable::of(scan).is_none(),
+        LogicalPlan::TableScan(scan) => {
+            UserTable::of(scan).is_none() && GroupedTable::of(scan).is_none()
+        }
         other => matches!(other, LogicalPlan::RecursiveQuery(_)),
     });
     decide(if shuffles { rows_from_leaves(plan) } else { 0 }, !tied_to_gateway, distribute)

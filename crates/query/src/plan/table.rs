@@ -17,20 +17,35 @@ use datafusion::logical_expr::{
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExecBuilder;
 use trefoil_catalog::TableEntry;
-use trefoil_model::{Filter, Stamp};
+use trefoil_model::{Filter, Grouping, Stamp};
 
 use super::filter;
-use crate::leaf::{LeafExec, Route, Scan, ScanExec};
+use crate::leaf::{LeafExec, Route, ScanExec, Source, TotalsExec};
 
 /// A table at one stamp. Its time column is in the session's zone, so that days and literals are.
 #[derive(Clone, Debug)]
 pub(crate) struct UserTable {
     pub entry: Arc<TableEntry>,
     pub stamp: Stamp,
-    zone: Arc<str>,
+    pub zone: Arc<str>,
     schema: SchemaRef,
     /// Once the plan is optimised: where this scan goes, and the predicates left after its filter.
     routed: Option<(Arc<Route>, Vec<Expr>)>,
+}
+
+/// The groups that the store makes of a table's rows: a bucket's start, tags, and measures.
+#[derive(Clone, Debug)]
+pub(crate) struct GroupedTable {
+    pub rows: UserTable,
+    pub grouping: Arc<Grouping>,
+    pub schema: SchemaRef,
+}
+
+impl GroupedTable {
+    /// The groups that a scan reads, unless it reads something else.
+    pub fn of(scan: &TableScan) -> Option<&Self> {
+        scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
+    }
 }
 
 /// A scan in an optimised plan, which has yet to be routed.
@@ -56,6 +71,11 @@ impl UserTable {
 
     pub fn route(&self) -> Option<&Route> {
         self.routed.as_ref().map(|(route, _)| &**route)
+    }
+
+    /// Its route, if all of its predicates fit the filter.
+    pub fn exact_route(&self) -> Option<&Route> {
+        self.routed.as_ref().filter(|(_, residual)| residual.is_empty()).map(|(route, _)| &**route)
     }
 }
 
@@ -154,14 +174,14 @@ impl TableProvider for UserTable {
         }
 
         let schema = Arc::new(self.schema.project(&columns)?);
-        let scan = Scan {
+        let source = Source {
             stamp: self.stamp,
             filter: route.filter.clone(),
             columns,
             zone: self.zone.clone(),
         };
         let leaf = LeafExec::new(
-            scan,
+            source,
             Arc::new(ScanExec::placeholder(schema.clone())),
             route,
             state.config().target_partitions(),
@@ -170,5 +190,28 @@ impl TableProvider for UserTable {
         let predicate = state.create_physical_expr(residual, &DFSchema::try_from(schema)?)?;
         let filter = FilterExecBuilder::new(predicate, Arc::new(leaf));
         Ok(Arc::new(filter.apply_projection(Some((0..wanted).collect()))?.build()?))
+    }
+}
+
+#[async_trait]
+impl TableProvider for GroupedTable {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _predicates: &[Expr],
+        _limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        assert!(projection.is_none(), "groups are put into a plan after it has been optimised");
+        let (route, _) = self.rows.routed.as_ref().ok_or_else(unrouted)?;
+        Ok(Arc::new(TotalsExec::new(route.clone(), self.grouping.clone(), self.schema())))
     }
 }

@@ -151,6 +151,11 @@ impl Aggregation {
         self.sweep.blocks_left()
     }
 
+    /// About the memory that its cells take.
+    pub fn bytes(&self) -> usize {
+        self.sweep.sheet().bytes()
+    }
+
     /// The blocks that it has read.
     pub fn blocks_read(&self) -> u64 {
         self.sweep.blocks_read()

@@ -66,14 +66,27 @@ impl Bucket {
         Self { name, origins, signature: Signature::user_defined(Volatility::Immutable) }
     }
 
+    /// The width and origin of the buckets for these arguments, if all are equally wide.
+    pub fn even_grid(
+        &self,
+        width: &ScalarValue,
+        third: Option<&ScalarValue>,
+        times: &DataType,
+    ) -> Option<(i64, i64)> {
+        match self.grid(width, third, times).ok()?? {
+            Grid { width: Width::Micros(width), origin, zone: None } => Some((width, origin)),
+            _ => None,
+        }
+    }
+
     /// The grid that the arguments describe, unless one of them is null.
-    fn grid(&self, args: &ScalarFunctionArgs) -> Result<Option<Grid>> {
-        let constant = |index: usize| match args.args.get(index) {
-            Some(ColumnarValue::Scalar(value)) => Ok(Some(value)),
-            Some(_) => not_impl_err!("argument {} of {} must be a constant", index + 1, self.name),
-            None => Ok(None),
-        };
-        let Some(&ScalarValue::IntervalMonthDayNano(Some(width))) = constant(0)? else {
+    fn grid(
+        &self,
+        width: &ScalarValue,
+        third: Option<&ScalarValue>,
+        times: &DataType,
+    ) -> Result<Option<Grid>> {
+        let &ScalarValue::IntervalMonthDayNano(Some(width)) = width else {
             return Ok(None);
         };
         let (width, origin) = match (width.months, micros(width)) {
@@ -86,7 +99,7 @@ impl Bucket {
                 );
             }
         };
-        let (origin, zone) = match constant(2)? {
+        let (origin, zone) = match third {
             None => (Some(origin), None),
             Some(&ScalarValue::IntervalMonthDayNano(Some(offset))) if offset.months == 0 => {
                 (micros(offset).and_then(|offset| origin.checked_add(offset)), None)
@@ -94,7 +107,7 @@ impl Bucket {
             Some(null) if null.is_null() => return Ok(None),
             Some(other) => match other.try_as_str().flatten().map(str::parse) {
                 Some(Ok(zone)) => (Some(origin), Some(zone)),
-                _ => (origin_of(other, args.return_type())?, None),
+                _ => (origin_of(other, times)?, None),
             },
         };
         Ok(Some(Grid { width, origin: origin.ok_or_else(out_of_range)?, zone }))
@@ -158,7 +171,12 @@ impl ScalarUDFImpl for Bucket {
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let Some(grid) = self.grid(&args)? else {
+        let constant = |index: usize| match &args.args[index] {
+            ColumnarValue::Scalar(value) => Ok(value),
+            _ => not_impl_err!("argument {} of {} must be a constant", index + 1, self.name),
+        };
+        let third = (args.args.len() > 2).then(|| constant(2)).transpose()?;
+        let Some(grid) = self.grid(constant(0)?, third, args.return_type())? else {
             return Ok(ScalarValue::try_from(args.return_type())?.into());
         };
         super::map(&args.args[1], |times| {

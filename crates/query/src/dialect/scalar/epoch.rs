@@ -25,7 +25,7 @@ pub const MAX_SECONDS: i64 = 1 << 30;
 const MICROS: i64 = 1_000_000;
 
 /// With the widest bucket on either side, times within this are still below 2^52.
-const EXACT: u64 = 1 << 51;
+pub const EXACT: u64 = 1 << 51;
 
 pub static EPOCH_BUCKET: LazyLock<Arc<ScalarUDF>> = LazyLock::new(|| {
     Arc::new(EpochBucket { signature: Signature::any(2, Volatility::Immutable) }.into())

@@ -1,0 +1,106 @@
+//! Runs the store's aggregations for one request, and merges their totals.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use futures::{StreamExt, TryStreamExt, stream};
+use trefoil_model::{Error, ErrorKind, PartitionId};
+use trefoil_store::{Aggregation, Totals};
+
+use super::morsels::{Backlog, TURN};
+use super::scanner::Failure;
+use crate::bulk::Bulk;
+use crate::failure::from_datafusion;
+
+/// The error that has a query planned again without the store's help. No client sees it.
+pub(super) fn too_many() -> Error {
+    ErrorKind::TooLarge.error("an aggregate has too many groups for the store")
+}
+
+/// The totals of all, and the blocks that were read. Given `bulk` threads and a number of lanes,
+/// that many run there at once.
+pub(super) async fn run(
+    all: Vec<(PartitionId, Aggregation)>,
+    backlog: &Arc<Backlog>,
+    pool: &Arc<dyn MemoryPool>,
+    bulk: Option<(&Bulk, usize)>,
+) -> Result<(Totals, u64), Failure> {
+    let _scan = Share::new(backlog, 1, 0);
+    let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
+    let job = |(partition, aggregation): (_, Aggregation)| Job {
+        share: Share::new(backlog, 0, aggregation.blocks()),
+        memory: memory.clone(),
+        partition,
+        aggregation,
+    };
+    let jobs: Vec<Job> = all.into_iter().map(job).collect();
+    let mut done = Vec::with_capacity(jobs.len());
+    if let Some((bulk, lanes)) = bulk {
+        let run = |job: Job| async { bulk.run(async { Ok(job.finish().await) }).await? };
+        let runs: Vec<_> = jobs.into_iter().map(run).collect();
+        done = stream::iter(runs).buffer_unordered(lanes).try_collect().await?;
+    } else {
+        for job in jobs {
+            done.push(job.finish().await?);
+        }
+    }
+    let blocks = done.iter().map(|(_, blocks)| blocks).sum();
+    Ok((Totals::merge(done.into_iter().map(|(totals, _)| totals).collect()), blocks))
+}
+
+/// One partition's aggregation.
+struct Job {
+    partition: PartitionId,
+    aggregation: Aggregation,
+    share: Share,
+    memory: Arc<MemoryReservation>,
+}
+
+impl Job {
+    async fn finish(mut self) -> Result<(Totals, u64), Failure> {
+        self.memory.try_grow(self.aggregation.bytes()).map_err(from_datafusion)?;
+        let (expected, mut turn_began) = (self.share.blocks, Instant::now());
+        loop {
+            let blame = |error: Error| Failure { partitions: vec![self.partition], ..error.into() };
+            let totals = self.aggregation.step().map_err(blame)?;
+            let blocks = self.aggregation.blocks_read();
+            if let Some(totals) = totals {
+                return Ok((totals, blocks));
+            }
+            self.share.shrink_to(expected.saturating_sub(blocks));
+            if turn_began.elapsed() > TURN {
+                tokio::task::yield_now().await;
+                turn_began = Instant::now();
+            }
+        }
+    }
+}
+
+/// A part of the node's backlog, until it is dropped.
+struct Share {
+    backlog: Arc<Backlog>,
+    scans: u64,
+    blocks: u64,
+}
+
+impl Share {
+    fn new(backlog: &Arc<Backlog>, scans: u64, blocks: u64) -> Self {
+        backlog.scans.fetch_add(scans, Relaxed);
+        backlog.blocks.fetch_add(blocks, Relaxed);
+        Self { backlog: backlog.clone(), scans, blocks }
+    }
+
+    fn shrink_to(&mut self, blocks: u64) {
+        self.backlog.blocks.fetch_sub(self.blocks - blocks, Relaxed);
+        self.blocks = blocks;
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.backlog.scans.fetch_sub(self.scans, Relaxed);
+        self.shrink_to(0);
+    }
+}
