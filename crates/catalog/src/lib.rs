@@ -6,6 +6,7 @@
 mod change;
 #[cfg(test)]
 mod example;
+mod ledger;
 mod placement;
 mod repair;
 mod retention;
@@ -14,6 +15,7 @@ mod stamps;
 mod state;
 
 pub use change::{Applicant, Change};
+pub use ledger::{Excerpt, Ledger};
 pub use placement::{REPLICAS, ShardPlan, place};
 pub use repair::{Action, Health, Step, plan_repairs};
 pub use retention::{Expired, window_has_expired};

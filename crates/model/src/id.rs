@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Stamp;
+
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
         $(#[$doc])*
@@ -97,6 +99,17 @@ impl Fence {
     pub fn is_passed_by(self, applied: LogPosition) -> bool {
         applied.index >= self.index || applied.term > self.term
     }
+}
+
+/// How far a replica must have applied its log, to hold every write that a query must see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Threshold {
+    /// Past this fence.
+    Fence(Fence),
+    /// Past every write up to this stamp. One at or above it has been stamped, and is expected.
+    Write(Stamp),
+    /// Past every write up to this stamp, if there is any.
+    Stamp(Stamp),
 }
 
 /// Names a write across the retries of its gateway, so that a replica applies it at most once.

@@ -14,7 +14,9 @@ mod table;
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange};
 pub use grouping::{Grid, Grouping, Measure};
-pub use id::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, WriteId};
+pub use id::{
+    Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold, WriteId,
+};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };

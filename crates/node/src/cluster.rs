@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
-    ErrorKind, Fence, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId,
+    ErrorKind, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId, Threshold,
 };
 use trefoil_query::{Class, Cluster, Cut, CutLease, NodeReport, Snapshot};
 use trefoil_store::View;
@@ -29,8 +29,8 @@ use crate::threads::finish;
 use crate::verify::verify;
 use crate::write::Writer;
 
-/// How long a query waits for one replica to pass its fence, before it may try another.
-const FENCE_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a query waits for one replica to reach its threshold, before it may try another.
+const REPLICA_PATIENCE: Duration = Duration::from_secs(3);
 const VERIFIED_AT_ONCE: usize = 16;
 
 pub(crate) struct ClusterHandle {
@@ -52,7 +52,7 @@ impl Cluster for ClusterHandle {
     }
 
     async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot> {
-        let fresh = self.catalog.stamps(1).await?;
+        let fresh = self.catalog.stamp().await?;
         Ok(Snapshot { stamp: stamp_to_read_at(pinned, fresh)?, catalog: self.catalog() })
     }
 
@@ -64,20 +64,25 @@ impl Cluster for ClusterHandle {
         Some(self.cuts.latest()?.cut.clone())
     }
 
-    async fn fence(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Result<Vec<Fence>> {
-        let cut = self.cuts.latest();
-        let remembered = |partition: &Partition| cut.as_ref()?.fence_for(partition, stamp);
-        let fences = fence_all(&self.leaders, partitions, Firmness::Confirmed, remembered);
-        fences.await.into_iter().collect()
+    fn thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold> {
+        let (cut, ledger) = (self.cuts.latest(), self.catalog.ledger.read());
+        let threshold = |partition: &Arc<Partition>| {
+            let fence = partition.seal().or_else(|| cut.as_ref()?.fence_for(partition, stamp));
+            fence.map_or_else(|| ledger.threshold(partition.id, stamp), Threshold::Fence)
+        };
+        partitions.iter().map(threshold).collect()
     }
 
-    async fn view(&self, partition: PartitionId, fence: Option<Fence>) -> Result<View> {
+    async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View> {
         let replica = self.host.replica(partition).await?;
         if !replica.counts_for(self.leaders.peers.me) {
             let unchecked = format!("the replica of partition {partition} is being rebuilt");
             return Err(ErrorKind::Unavailable.error(unchecked));
         }
-        replica.view(fence, FENCE_PATIENCE).await
+        match threshold {
+            Some(threshold) => replica.view_at(threshold, &self.leaders, REPLICA_PATIENCE).await,
+            None => replica.view(None, REPLICA_PATIENCE).await,
+        }
     }
 
     fn channel(&self, node: NodeId, class: Class) -> Result<Channel> {
@@ -112,7 +117,7 @@ impl Cluster for ClusterHandle {
         let partitions: Vec<_> =
             catalog.tables_at(stamp).flat_map(|entry| entry.partitions().cloned()).collect();
         let mut work: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
-        let fences = fence_all(&self.leaders, &partitions, Firmness::Confirmed, |_| None).await;
+        let fences = fence_all(&self.leaders, &partitions, Firmness::Confirmed).await;
         for (partition, fence) in partitions.iter().zip(fences) {
             let Ok(fence) = fence else { continue };
             for node in partition.nodes() {

@@ -1,9 +1,9 @@
 //! Keeping a recent snapshot that can be read without any leader, for `trefoil.max_staleness`.
 //!
-//! A few times a second, one task does what a fresh query of every table would: it takes a stamp and
-//! fences the partitions that are not sealed. It also waits until the fences are committed, since
-//! replicas could otherwise pass them only after an election. While any leader is missing a round
-//! cannot end, and the last cut stays. All this runs only while some connection may want it.
+//! A few times a second, one task takes a stamp and fences the partitions that are not sealed. It
+//! also waits until the fences are committed, since replicas could otherwise pass them only after an
+//! election. While any leader is missing a round cannot end, and the last cut stays. All this runs
+//! only while some connection may want it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -81,13 +81,13 @@ impl Cuts {
 
 async fn cut(client: &CatalogClient, leaders: &Leaders) -> Result<FencedCut> {
     let asked = Instant::now();
-    let stamp = client.stamps(1).await?;
+    let stamp = client.stamp().await?;
     let catalog = client.copy.get();
     let mut partitions = Vec::new();
     for entry in catalog.tables_at(stamp) {
         partitions.extend(entry.as_of(stamp).partitions().cloned());
     }
-    let fences = fence_all(leaders, &partitions, Firmness::Committed, |_| None).await;
+    let fences = fence_all(leaders, &partitions, Firmness::Committed).await;
     let fences = partitions.iter().zip(fences).map(|(partition, fence)| Ok((partition.id, fence?)));
     let cut = Cut { snapshot: Snapshot { stamp, catalog }, asked };
     Ok(FencedCut { cut, fences: fences.collect::<Result<_>>()? })

@@ -1,4 +1,4 @@
-//! Fencing the partitions that a query reads.
+//! Fencing the partitions of a snapshot, all at once.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,18 +10,15 @@ use trefoil_model::{Fence, NodeId, Result};
 use crate::net::leaders::{Electorate, Leaders};
 use crate::replica::lead::{Firmness, PlaceFence, PlaceFences};
 
-/// A fence for each partition of a snapshot's catalog. No leader is asked about one that is sealed,
-/// or whose fence is `remembered`.
+/// A fence for each partition of a snapshot's catalog. No leader is asked about one that is sealed.
 pub(crate) async fn fence_all(
     leaders: &Leaders,
     partitions: &[Arc<Partition>],
     firmness: Firmness,
-    remembered: impl Fn(&Partition) -> Option<Fence>,
 ) -> Vec<Result<Fence>> {
-    let known = |partition: &Partition| partition.seal().or_else(|| remembered(partition));
-    let unknown: Vec<_> = partitions.iter().map(|p| &**p).filter(|p| known(p).is_none()).collect();
+    let unknown: Vec<_> = partitions.iter().map(|p| &**p).filter(|p| p.seal().is_none()).collect();
     let mut placed = place(leaders, &unknown, firmness).await.into_iter();
-    partitions.iter().filter_map(|p| known(p).map(Ok).or_else(|| placed.next())).collect()
+    partitions.iter().filter_map(|p| p.seal().map(Ok).or_else(|| placed.next())).collect()
 }
 
 /// Fences each partition, with one call to each node that is thought to lead some of them. Those

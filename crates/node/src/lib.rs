@@ -4,8 +4,8 @@
 //! of clients' protocols. [`Node::start`] only builds the parts and introduces them to each other.
 //!
 //! A write goes from `write` to `replica::lead` on its partition's leader, through the log, to
-//! `replica::apply` on each replica. A query gets its stamp from `catalog::client`, its fences from
-//! `fence`, and its rows from `replica`.
+//! `replica::apply` on each replica. A query gets its stamp from `catalog::client`, and with it each
+//! partition's threshold, and its rows from `replica`.
 
 mod catalog;
 mod cluster;

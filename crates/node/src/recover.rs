@@ -94,7 +94,7 @@ pub(crate) async fn recover(
     let voters = known.voters.iter().chain(&known.leaving_voters).copied().collect();
     done.extend(recovery.revive(&known, PartitionId::CATALOG, voters, known.version).await?);
 
-    client.stamps(1).await?;
+    client.stamp().await?;
     let catalog = client.copy.get();
     let mut steps = Vec::new();
     for partition in catalog.partitions() {

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Partition};
 use trefoil_model::{
-    Fence, NodeId, PartitionId, ReplicaAudit, ReplicaReport, Result, Rows, Stamp, Table, TableId,
+    NodeId, PartitionId, ReplicaAudit, ReplicaReport, Result, Rows, Stamp, Table, TableId,
+    Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
@@ -74,12 +75,13 @@ pub trait Cluster: Send + Sync + 'static {
     /// The latest snapshot that can be fenced and read without any leader, if there is one.
     fn cut(&self) -> Option<Cut>;
 
-    /// A fence for each of these partitions, which come from the catalog of the snapshot at `stamp`.
-    async fn fence(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Result<Vec<Fence>>;
+    /// How far a replica of each of these partitions must be to answer at `stamp`. They come from
+    /// the catalog of that stamp's snapshot, which this node has taken.
+    fn thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold>;
 
-    /// This node's replica of a partition: once it has passed `fence`, or as it is now.
+    /// This node's replica of a partition: once it has reached `threshold`, or as it is now.
     /// Fails with `Unavailable` if it is missing, or does not get there soon.
-    async fn view(&self, partition: PartitionId, fence: Option<Fence>) -> Result<View>;
+    async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View>;
 
     /// A channel to the [`Engine::routes`](crate::Engine::routes) of a node. It connects when used,
     /// reconnects by itself, and fails its calls if the node stops answering.

@@ -1,6 +1,6 @@
 //! Plans and runs queries.
 //!
-//! A query takes one snapshot and is planned against it (`plan`). Its scans are fenced, routed and
+//! A query takes one snapshot and is planned against it (`plan`). Its scans are routed and
 //! sent to replicas (`leaf`). What is left above them runs here, or in `stages` across nodes.
 
 use std::path::PathBuf;

@@ -1,20 +1,21 @@
 //! Asking the catalog's leader for stamps and changes.
 //!
-//! A node has one request for stamps under way at a time, for everyone who was waiting when it was
-//! sent. Nobody shares a request that left before they arrived: its stamps might be older than a
-//! write that was acknowledged in between.
+//! A node has one request under way at a time for its queries' stamps, and one for its writes', each
+//! for everyone who was waiting when it was sent. Nobody shares a request that left before they
+//! arrived: its stamps might be older than a write that was acknowledged in between.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use trefoil_catalog::{Applicant, Catalog, Change, Partition, Transition};
-use trefoil_model::{ErrorKind, Result, Stamp, TableId};
+use trefoil_catalog::{Applicant, Catalog, Change, Ledger, Partition, Transition};
+use trefoil_model::{ErrorKind, PartitionId, Result, Stamp, TableId};
 
 use super::copy::CatalogCopy;
-use super::oracle::{Petition, Watch, Wish};
+use super::oracle::{Grant, Petition, Watch, Wish};
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
 use crate::renew::Emptied;
@@ -32,13 +33,17 @@ impl Call for Join {
     const NAME: &'static str = "join";
 }
 
-type Waiter = (u32, oneshot::Sender<Result<Stamp>>);
+type Reader = ((), oneshot::Sender<Result<Stamp>>);
+type Writer = ((PartitionId, u32), oneshot::Sender<Result<Stamp>>);
 type Reopener = (Transition, oneshot::Sender<Result<()>>);
 
 pub(crate) struct CatalogClient {
     pub copy: Arc<CatalogCopy>,
+    /// Covers every stamp that [`Self::stamp`] has returned.
+    pub ledger: RwLock<Ledger>,
     leaders: Arc<Leaders>,
-    waiters: mpsc::Sender<Waiter>,
+    readers: mpsc::Sender<Reader>,
+    writers: mpsc::Sender<Writer>,
     reopeners: mpsc::Sender<Reopener>,
 }
 
@@ -49,9 +54,11 @@ impl CatalogClient {
         handlers: &mut Handlers,
         vitals: &Vitals,
     ) -> Arc<Self> {
-        let (waiters, waiting) = mpsc::channel(QUEUE);
+        let (readers, reading) = mpsc::channel(QUEUE);
+        let (writers, writing) = mpsc::channel(QUEUE);
         let (reopeners, reopening) = mpsc::channel(QUEUE);
-        let client = Arc::new(Self { copy, leaders, waiters, reopeners });
+        let ledger = RwLock::default();
+        let client = Arc::new(Self { copy, ledger, leaders, readers, writers, reopeners });
         handlers.serve(&client, |client, Join(applicant)| async move {
             // The catalog takes its first node for the founder of its group. Another node in that
             // place would elect itself, and lead a second catalog.
@@ -67,16 +74,23 @@ impl CatalogClient {
             client.change(Change::Join(applicant)).await?;
             Ok(Catalog::clone(&client.copy.get()))
         });
-        vitals.spawn("fetching stamps", client.clone().keep_fetching_stamps(waiting));
+        vitals.spawn("stamping queries", client.clone().keep_stamping_queries(reading));
+        vitals.spawn("stamping writes", client.clone().keep_stamping_writes(writing));
         vitals.spawn("reopening partitions", client.clone().keep_reopening(reopening));
         vitals.spawn("following the catalog", client.clone().keep_following());
         client
     }
 
-    /// The first of `count` consecutive stamps, all above every stamp issued before this call. By
-    /// the time that it returns, the copy has every change below them.
-    pub async fn stamps(&self, count: u32) -> Result<Stamp> {
-        join_next_batch(&self.waiters, count).await
+    /// A stamp to read at, above every stamp issued before this call. By the time that it returns,
+    /// the copy has every change below it, and the ledger every write.
+    pub async fn stamp(&self) -> Result<Stamp> {
+        join_next_batch(&self.readers, ()).await
+    }
+
+    /// The first of `count` consecutive stamps for a partition's writes, all above every stamp issued
+    /// before this call. By the time that it returns, the copy has every change below them.
+    pub async fn write_stamps(&self, partition: PartitionId, count: u32) -> Result<Stamp> {
+        join_next_batch(&self.writers, (partition, count)).await
     }
 
     /// Has a partition that is closing or sealed take writes again.
@@ -114,30 +128,49 @@ impl CatalogClient {
     /// Waits, however long it takes, until the copy is as new as the leader's was at some moment
     /// after this call.
     pub async fn confirm(&self) -> Arc<Catalog> {
-        while self.stamps(1).await.is_err() {
+        while self.stamp().await.is_err() {
             tokio::time::sleep(RETRY_AFTER).await;
         }
         self.copy.get()
     }
 
-    async fn petition(&self, wish: Wish) -> Result<Stamp, Unconfirmed> {
+    async fn petition(&self, wish: Wish) -> Result<Grant, Unconfirmed> {
         let catalog = self.copy.get();
         let petition = Petition { version: catalog.version, wish };
-        let (stamp, update) = self.leaders.ask(&Electorate::from(&*catalog), &petition).await?;
+        let (grant, update) = self.leaders.ask(&Electorate::from(&*catalog), &petition).await?;
         self.copy.accept(update);
-        Ok(stamp)
+        Ok(grant)
     }
 
-    async fn keep_fetching_stamps(
+    async fn keep_stamping_queries(
         self: Arc<Self>,
-        mut waiting: mpsc::Receiver<Waiter>,
+        mut waiting: mpsc::Receiver<Reader>,
+    ) -> Result<()> {
+        let (mut batch, mut known) = (Vec::new(), Stamp::default());
+        while waiting.recv_many(&mut batch, QUEUE).await > 0 {
+            let outcome = self.petition(Wish::Reads { count: batch.len() as u32, known }).await;
+            let outcome = outcome.map_err(|unconfirmed| unconfirmed.error).map(|grant| {
+                self.ledger.write().absorb(grant.writes);
+                known = grant.stamp;
+                grant.stamp
+            });
+            for (nth, ((), reply)) in (0..).zip(batch.drain(..)) {
+                let _ = reply.send(outcome.clone().map(|first| Stamp(first.0 + nth)));
+            }
+        }
+        Ok(())
+    }
+
+    async fn keep_stamping_writes(
+        self: Arc<Self>,
+        mut waiting: mpsc::Receiver<Writer>,
     ) -> Result<()> {
         let mut batch = Vec::new();
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
-            let total = batch.iter().map(|(count, _)| count).sum();
-            let outcome = self.petition(Wish::Stamps(total)).await;
-            let mut next = outcome.map_err(|unconfirmed| unconfirmed.error);
-            for (count, reply) in batch.drain(..) {
+            let counts = batch.iter().map(|&(count, _)| count).collect();
+            let outcome = self.petition(Wish::Writes(counts)).await;
+            let mut next = outcome.map(|grant| grant.stamp).map_err(|failure| failure.error);
+            for ((_, count), reply) in batch.drain(..) {
                 let _ = reply.send(next.clone());
                 next = next.map(|stamp| Stamp(stamp.0 + i64::from(count)));
             }

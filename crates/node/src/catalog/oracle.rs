@@ -3,7 +3,8 @@
 //! One task does both, a batch of requests at a time. For each batch it first confirms with a
 //! quorum that it still leads, so no other leader can have issued a later stamp before the requests
 //! arrived. A change gets a stamp too, and no further stamp is issued until it has been applied:
-//! whoever is given a stamp is given every change below it.
+//! whoever is given a stamp is given every change below it. Whoever is given one to read at is also
+//! told of the writes below it, from the [`Ledger`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,9 +12,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use trefoil_catalog::{Catalog, Change, NodeEntry, StampIssuer, Step, majority_time, place};
+use trefoil_catalog::{
+    Catalog, Change, Excerpt, Ledger, NodeEntry, StampIssuer, Step, majority_time, place,
+};
 use trefoil_log::{Failure, Group, Roster};
-use trefoil_model::{ErrorKind, Stamp, TableId, Term};
+use trefoil_model::{ErrorKind, PartitionId, Stamp, TableId, Term};
 
 use super::copy::Update;
 use super::voter::{Command, State, Voter};
@@ -21,7 +24,7 @@ use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Rebuff, leading_term};
 use crate::net::peers::Ping;
 
-/// Each node has one request for stamps under way at a time.
+/// Each node has only a few requests under way at a time.
 const QUEUE: usize = 4096;
 const CHORES_EVERY: Duration = Duration::from_millis(100);
 const LONGEST_WATCH: Duration = Duration::from_secs(5);
@@ -35,8 +38,13 @@ pub(super) struct Petition {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Wish {
-    /// This many consecutive stamps.
-    Stamps(u32),
+    /// Consecutive stamps to read at, for a node whose ledger covers those up to `known`.
+    Reads {
+        count: u32,
+        known: Stamp,
+    },
+    /// Consecutive stamps: so many for the writes of each partition in turn.
+    Writes(Vec<(PartitionId, u32)>),
     Change(Change),
     /// The partitions of the window that holds `time`, wherever the leader sees fit.
     Window {
@@ -45,9 +53,17 @@ pub(super) enum Wish {
     },
 }
 
+#[derive(Serialize, Deserialize)]
+pub(super) struct Grant {
+    /// The first, if there are several.
+    pub stamp: Stamp,
+    /// For reads, what brings the ledger up to it.
+    pub writes: Excerpt,
+}
+
 impl Call for Petition {
-    /// The first stamp, and what brings the copy up to it.
-    type Reply = Result<(Stamp, Update), Rebuff>;
+    /// With what brings the copy up to the stamp.
+    type Reply = Result<(Grant, Update), Rebuff>;
     const NAME: &'static str = "petition";
 }
 
@@ -63,9 +79,8 @@ impl Call for Watch {
 }
 
 struct Request {
-    stamps: u32,
-    change: Option<Change>,
-    reply: oneshot::Sender<Result<Stamp, Rebuff>>,
+    wish: Wish,
+    reply: oneshot::Sender<Result<Grant, Rebuff>>,
 }
 
 /// Takes petitions, and turns them away unless this node leads the catalog.
@@ -93,18 +108,16 @@ impl Oracle {
         leading_term(&self.voter.group().ok_or(Rebuff::NotLeader(None))?)
     }
 
-    async fn petition(self: Arc<Self>, petition: Petition) -> Result<(Stamp, Update), Rebuff> {
+    async fn petition(self: Arc<Self>, petition: Petition) -> Result<(Grant, Update), Rebuff> {
         self.check_leading()?;
-        let (stamps, change) = match petition.wish {
-            Wish::Stamps(count) => (count, None),
-            Wish::Change(change) => (1, Some(change)),
-            Wish::Window { table, time } => (1, Some(self.plan_window(table, time).await?)),
+        let wish = match petition.wish {
+            Wish::Window { table, time } => Wish::Change(self.plan_window(table, time).await?),
+            wish => wish,
         };
         let (reply, replied) = oneshot::channel();
-        let request = Request { stamps, change, reply };
-        self.requests.send(request).await.map_err(|_| Rebuff::NotLeader(None))?;
-        let stamp = replied.await.map_err(|_| Rebuff::Deposed)??;
-        Ok((stamp, self.voter.copy.since(petition.version)))
+        self.requests.send(Request { wish, reply }).await.map_err(|_| Rebuff::NotLeader(None))?;
+        let grant = replied.await.map_err(|_| Rebuff::Deposed)??;
+        Ok((grant, self.voter.copy.since(petition.version)))
     }
 
     /// Anyone who is ahead may answer, since the caller may not even have heard of the leader.
@@ -174,7 +187,7 @@ impl OracleTask {
                 group.fence(term).await.map_err(|failure| Rebuff::of(failure, group))?;
                 let time = self.time(group).unwrap_or(time);
                 for request in batch.drain(..) {
-                    let outcome = reign.serve(request.stamps, request.change, time).await;
+                    let outcome = reign.grant(request.wish, time).await;
                     let _ = request.reply.send(outcome);
                 }
                 Ok(())
@@ -198,6 +211,7 @@ struct Reign {
     group: Group,
     term: Term,
     issuer: StampIssuer,
+    ledger: Ledger,
     /// The highest ceiling proposed so far.
     proposed: Stamp,
     /// Set once an entry's fate is unknown. It may be a change that later stamps would have to show.
@@ -214,23 +228,47 @@ impl Reign {
             group: group.clone(),
             term,
             issuer,
+            ledger: Ledger::above(ceiling),
             proposed: ceiling,
             deposed: false,
         })
     }
 
-    async fn serve(
+    async fn grant(&mut self, wish: Wish, time: Stamp) -> Result<Grant, Rebuff> {
+        let (stamp, writes) = match wish {
+            Wish::Reads { count, known } => {
+                (self.issue(count, time).await?, self.ledger.since(known))
+            }
+            Wish::Writes(counts) => {
+                (self.issue_for_writes(counts, time).await?, Excerpt::default())
+            }
+            Wish::Change(change) => (self.change(change, time).await?, Excerpt::default()),
+            Wish::Window { .. } => unreachable!("a window is planned before it is queued"),
+        };
+        Ok(Grant { stamp, writes })
+    }
+
+    async fn issue_for_writes(
         &mut self,
-        stamps: u32,
-        change: Option<Change>,
+        counts: Vec<(PartitionId, u32)>,
         time: Stamp,
     ) -> Result<Stamp, Rebuff> {
-        let stamp = self.issue(stamps, time).await?;
-        if let Some(change) = change {
-            let mut trial = Catalog::clone(&self.voter.state.borrow().catalog);
-            trial.apply(stamp, &change).map_err(Rebuff::Refused)?;
-            self.commit(Command::Change(stamp, change)).await?;
+        let total = counts.iter().try_fold(0, |total: u32, &(_, count)| total.checked_add(count));
+        let too_many = || Rebuff::Refused(ErrorKind::Overloaded.error("too many writes at once"));
+        let first = self.issue(total.ok_or_else(too_many)?, time).await?;
+        let mut last = Stamp(first.0 - 1);
+        for (partition, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
+            last.0 += i64::from(count);
+            self.ledger.note(partition, last);
         }
+        Ok(first)
+    }
+
+    async fn change(&mut self, change: Change, time: Stamp) -> Result<Stamp, Rebuff> {
+        let stamp = self.issue(1, time).await?;
+        let mut trial = Catalog::clone(&self.voter.state.borrow().catalog);
+        trial.apply(stamp, &change).map_err(Rebuff::Refused)?;
+        self.commit(Command::Change(stamp, change)).await?;
         Ok(stamp)
     }
 
@@ -274,10 +312,10 @@ impl Reign {
         let has_left =
             |voter: &&_| !status.voters.contains(voter) && !status.learners.contains(voter);
         if let Some(&voter) = catalog.leaving_voters.iter().find(has_left) {
-            self.serve(1, Some(Change::Repair(vec![Step::VoterLeft(voter)])), time).await?;
+            self.change(Change::Repair(vec![Step::VoterLeft(voter)]), time).await?;
         }
         if catalog.has_anything_to_expire(time) {
-            self.serve(1, Some(Change::Expire), time).await?;
+            self.change(Change::Expire, time).await?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trefoil_log::Entry;
-use trefoil_model::{ErrorKind, LogIndex, Result};
+use trefoil_model::{ErrorKind, LogIndex, Result, Stamp};
 use trefoil_store::Write;
 
 use super::host::Workshop;
@@ -58,22 +58,28 @@ impl Replica {
     fn apply_some(&self) -> Result<()> {
         let next = LogIndex(self.store.applied().index.0 + 1);
         for entry in self.group.read(next, READ_BYTES)? {
-            self.apply(&entry)
+            let written = self
+                .apply(&entry)
                 .map_err(|error| error.context(format!("entry {}", entry.position.index)))?;
-            self.progress.send_modify(|progress| progress.applied = entry.position);
+            self.progress.send_modify(|progress| {
+                progress.applied = entry.position;
+                progress.last_write = written.unwrap_or(progress.last_write);
+            });
         }
         Ok(())
     }
 
-    fn apply(&self, Entry { position, data }: &Entry) -> Result<()> {
+    /// Returns the entry's stamp, if it is a write.
+    fn apply(&self, Entry { position, data }: &Entry) -> Result<Option<Stamp>> {
         if data.is_empty() {
-            return self.store.apply(*position, None);
+            return self.store.apply(*position, None).map(|()| None);
         }
         match postcard::from_bytes(data)
             .map_err(|error| ErrorKind::Corrupt.error(error.to_string()))?
         {
             Command::Write { id, stamp, rows } => {
-                self.store.apply(*position, Some(&Write { id, stamp, rows: rows.decode()? }))
+                self.store.apply(*position, Some(&Write { id, stamp, rows: rows.decode()? }))?;
+                Ok(Some(stamp))
             }
             Command::Verify => {
                 self.store.apply(*position, None)?;
@@ -82,7 +88,7 @@ impl Replica {
                     marked.pop_front();
                 }
                 marked.push_back((self.store.view(), Instant::now()));
-                Ok(())
+                Ok(None)
             }
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! - [lead] stamps writes and appends them, and places fences, while this member leads;
 //! - [apply] feeds committed entries to the store;
+//! - [threshold] has a query wait until the store holds all that it must see;
 //! - [upkeep] flushes and merges, and lets the log go behind what is flushed;
 //! - [strain] holds writers back when that falls behind;
 //! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
@@ -22,6 +23,7 @@ pub(crate) mod roster;
 pub(crate) mod scrub;
 pub(crate) mod seal;
 mod strain;
+mod threshold;
 mod transfer;
 pub(crate) mod upkeep;
 
@@ -71,6 +73,7 @@ pub(crate) struct Replica {
     group: Group,
     progress: watch::Sender<Progress>,
     inbox: lead::Inbox,
+    own_fences: threshold::OwnFences,
     /// Whether it holds all of a sealed partition, and so needs no leader.
     is_resting: AtomicBool,
     /// Raised after each flush, which is what merging and a full buffer wait for.
@@ -93,6 +96,8 @@ pub(crate) struct Replica {
 #[derive(Clone, Default)]
 struct Progress {
     applied: LogPosition,
+    /// The stamp of the last write that this process has applied.
+    last_write: Stamp,
     /// Why the store is not following the log, if it is not: `Copying`, `Repairing` or `Failed`.
     setback: Option<ReplicaState>,
 }
@@ -161,8 +166,16 @@ impl Replica {
         reached: impl Fn(LogPosition) -> bool,
         patience: Duration,
     ) -> Result<()> {
+        self.wait_for_progress(|now| reached(now.applied), patience).await
+    }
+
+    async fn wait_for_progress(
+        &self,
+        reached: impl Fn(&Progress) -> bool,
+        patience: Duration,
+    ) -> Result<()> {
         let mut progress = self.progress.subscribe();
-        let settled = progress.wait_for(|now| now.setback.is_some() || reached(now.applied));
+        let settled = progress.wait_for(|now| now.setback.is_some() || reached(now));
         let Ok(Ok(now)) = tokio::time::timeout(patience, settled).await else {
             return Err(self.unavailable("is too far behind its log"));
         };

@@ -17,8 +17,8 @@ use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_model::{
-    Column, ColumnType, ErrorKind, Fence, Filter, NodeId, PartitionId, Result, Rows, Stamp, Table,
-    TableDefinition, Tag,
+    Column, ColumnType, ErrorKind, Filter, NodeId, PartitionId, Result, Rows, Stamp, Table,
+    TableDefinition, Tag, Threshold,
 };
 use trefoil_query::{Cluster, Snapshot};
 
@@ -212,17 +212,17 @@ impl Clients {
                     }
                 }
             }
-            let fences = node.cluster.fence(&found, stamp).await.ok()?;
-            Some((found, fences, stamp, answer))
+            let thresholds = node.cluster.thresholds(&found, stamp);
+            Some((found, thresholds, stamp, answer))
         };
-        let (found, fences, stamp, answer) = self.on(gateway, prepare).await?;
+        let (found, thresholds, stamp, answer) = self.on(gateway, prepare).await?;
 
         let mut scans = Vec::new();
-        for (partition, fence) in found.iter().zip(fences) {
+        for (partition, threshold) in found.iter().zip(thresholds) {
             let (id, is_sealed) = (partition.id, partition.seal().is_some());
             let cell = Cell::Partition((partition.time.first, partition.shard));
             scans.extend(partition.nodes().map(|node| async move {
-                let content = self.on(node, |node| scan(node, id, fence, stamp)).await?;
+                let content = self.on(node, |node| scan(node, id, threshold, stamp)).await?;
                 checker.answered(answer(cell, node, content));
                 checker.count_if(is_sealed, "answers from sealed partitions");
                 checker.count_if(recency == Recency::Stale, "stale answers");
@@ -234,8 +234,13 @@ impl Clients {
     }
 }
 
-async fn scan(node: Arc<RunningNode>, id: PartitionId, fence: Fence, at: Stamp) -> Option<Content> {
-    let view = node.cluster.view(id, Some(fence)).await.ok()?;
+async fn scan(
+    node: Arc<RunningNode>,
+    id: PartitionId,
+    threshold: Threshold,
+    at: Stamp,
+) -> Option<Content> {
+    let view = node.cluster.view(id, Some(threshold)).await.ok()?;
     let morsels = match view.scan(at, &Filter::default(), &[2, 3]) {
         // Wild clocks can move the horizon by years.
         Err(error) if error.kind == ErrorKind::SnapshotTooOld => return None,

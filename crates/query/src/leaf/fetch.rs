@@ -2,7 +2,7 @@
 //!
 //! A request covers all the partitions that go to one node, and its reply may mix them: a partial
 //! sum cannot be taken apart. So a reply is held back until its end says that it is whole, and is
-//! otherwise thrown away and asked for again, from the next replicas, at the same stamp and fences.
+//! otherwise thrown away and asked for again, from the next replicas, at the same stamp.
 //!
 //! Only so much can be held. A longer reply streams through, and if it then breaks off there is no
 //! resuming it, since another layout sends the rows in another order. That fails the leaf.
@@ -108,7 +108,7 @@ impl Fetch {
             scan: self.scan.clone(),
             partitions: targets
                 .iter()
-                .map(|target| (target.partition, target.fence, target.has_rival()))
+                .map(|target| (target.partition, target.threshold, target.has_rival()))
                 .collect(),
         };
         let Dispatcher { cluster, scanner, .. } = &*self.dispatcher;

@@ -1,7 +1,7 @@
 //! The leaves of a plan: where a query leaves the gateway and reaches the replicas.
 //!
-//! On the gateway, each scan gets a [`route`]: for each partition a fence, and its replicas in the
-//! order in which to ask them, by their [`estimates`] and the [`weather`] on their nodes. The
+//! On the gateway, each scan gets a [`route`]: for each partition a threshold, and its replicas in
+//! the order in which to ask them, by their [`estimates`] and the [`weather`] on their nodes. The
 //! [`pushdown`] rule moves as much of the plan as it can into the leaf's [`fragment`]. Running the
 //! leaf ([`exec`]) sends that to each chosen node ([`fetch`], over the [`wire`]), whose [`scanner`]
 //! runs it over its replicas' [`morsels`].

@@ -1,4 +1,4 @@
-//! Where a scan goes: for each partition a fence, and its replicas in the order to ask them.
+//! Where a scan goes: for each partition a threshold, and its replicas in the order to ask them.
 
 use std::fmt;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Partition, TableEntry};
 use trefoil_model::{
-    Error, ErrorKind, Fence, Filter, NodeId, PartitionId, Result, Stamp, Table, TimeRange,
+    Error, ErrorKind, Filter, NodeId, PartitionId, Result, Stamp, Table, Threshold, TimeRange,
 };
 use trefoil_router::{Candidate, rank};
 
@@ -36,7 +36,7 @@ pub(crate) struct Dispatcher {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Target {
     pub partition: PartitionId,
-    pub fence: Fence,
+    pub threshold: Threshold,
     /// The replicas that may still be asked, best first. Never empty.
     pub replicas: Vec<Choice>,
 }
@@ -123,7 +123,7 @@ impl Dispatcher {
         }
     }
 
-    /// Fences and routes a scan at `stamp`. If `thorough`, no remembered estimate is used.
+    /// Routes a scan at `stamp`. If `thorough`, no remembered estimate is used.
     pub async fn route(
         self: &Arc<Self>,
         entry: &Arc<TableEntry>,
@@ -137,11 +137,9 @@ impl Dispatcher {
             settings.layout.as_deref().map(|name| layout_named(table, name)).transpose()?;
         let hopeless = filter.time.is_empty() || filter.tags.values().any(|set| set.0.is_empty());
         let partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
-        let (fences, estimates) =
-            tokio::try_join!(self.cluster.fence(&partitions, stamp), async {
-                Ok(self.estimates(&partitions, filter, stamp, thorough).await)
-            })?;
-        assert_eq!(fences.len(), partitions.len(), "a partition without a fence would go unread");
+        let thresholds = self.cluster.thresholds(&partitions, stamp);
+        assert_eq!(thresholds.len(), partitions.len(), "a partition would go unread");
+        let estimates = self.estimates(&partitions, filter, stamp, thorough).await;
 
         self.weather.note_load(self.cluster.node(), self.scanner.load());
         let mut candidates: Vec<_> =
@@ -151,7 +149,9 @@ impl Dispatcher {
         let mut blocks = vec![Vec::new(); table.layouts.len()];
         let chosen_blocks = candidates.iter().filter_map(|ranked| ranked.first()?.blocks).sum();
         let mut targets = Vec::with_capacity(partitions.len());
-        for ((partition, fence), candidates) in partitions.iter().zip(fences).zip(candidates) {
+        for ((partition, threshold), candidates) in
+            partitions.iter().zip(thresholds).zip(candidates)
+        {
             for (layout, blocks) in blocks.iter_mut().enumerate() {
                 let of_layout = candidates.iter().filter(|candidate| candidate.layout == layout);
                 blocks.extend(of_layout.filter_map(|candidate| candidate.blocks).min());
@@ -166,7 +166,7 @@ impl Dispatcher {
                     .error(message)
                     .with_hint("RESET trefoil.layout."));
             }
-            targets.push(Target { partition: partition.id, fence, replicas });
+            targets.push(Target { partition: partition.id, threshold, replicas });
         }
         Ok(Arc::new(Route {
             entry: entry.clone(),

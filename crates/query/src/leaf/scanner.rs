@@ -19,7 +19,7 @@ use futures::stream::{self, BoxStream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trefoil_model::{
-    Error, ErrorKind, Estimate, Fence, Filter, Grouping, PartitionId, Result, Stamp,
+    Error, ErrorKind, Estimate, Filter, Grouping, PartitionId, Result, Stamp, Threshold,
 };
 use trefoil_router::{Load, NOTABLE_LAG};
 use trefoil_store::{Cache, Totals, View};
@@ -33,7 +33,7 @@ use crate::plan::states::States;
 
 /// A scan gets a thread for each so many blocks, and is large if it could use two.
 const BLOCKS_PER_LANE: u64 = 128;
-/// How long a replica may take to reach its fence while another could be asked. It may be cut off
+/// How long a replica may take to reach its threshold while another could be asked. It may be cut off
 /// from its leader, or have no room for its log.
 const SHORT_WAIT: Duration = Duration::from_millis(300);
 
@@ -67,8 +67,8 @@ pub(super) struct Fragment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Read {
     pub scan: Arc<Scan>,
-    /// Each partition's fence, and whether another replica could be asked if this one is behind it.
-    pub partitions: Vec<(PartitionId, Fence, bool)>,
+    /// Each partition's threshold, and whether another replica could be asked if this one is behind it.
+    pub partitions: Vec<(PartitionId, Threshold, bool)>,
 }
 
 /// A piece of the reply to a [`Read`]: any number of batches, and then how it ended.
@@ -83,7 +83,7 @@ pub(super) enum Piece<Batch = RecordBatch> {
 pub(super) struct Summary {
     pub blocks: u64,
     pub load: Load,
-    /// The replicas that were notably slow to reach their fences.
+    /// The replicas that were notably slow to reach their thresholds.
     pub lags: Vec<(PartitionId, Duration)>,
     /// Of all its partitions together, if they were asked for.
     pub totals: Option<Totals>,
@@ -230,7 +230,7 @@ impl Scanner {
         Ok(Summary { blocks, load: self.load(), lags, totals: None })
     }
 
-    /// Waits for each replica to pass its fence, and has `begin` plan its part. Also returns the
+    /// Waits for each replica to reach its threshold, and has `begin` plan its part. Also returns the
     /// notable waits.
     async fn open<T>(
         &self,
@@ -238,9 +238,10 @@ impl Scanner {
         begin: impl Fn(View) -> Result<T>,
     ) -> Result<(Vec<(PartitionId, T)>, Vec<(PartitionId, Duration)>), Failure> {
         let began = Instant::now();
-        let views = read.partitions.iter().map(|&(partition, fence, has_rival)| async move {
+        let views = read.partitions.iter().map(|&(partition, threshold, has_rival)| async move {
             let patience = if has_rival { SHORT_WAIT } else { Duration::MAX };
-            let view = tokio::time::timeout(patience, self.cluster.view(partition, Some(fence)));
+            let view =
+                tokio::time::timeout(patience, self.cluster.view(partition, Some(threshold)));
             (partition, view.await, began.elapsed())
         });
         let (mut all, mut lags, mut failure) = (Vec::new(), Vec::new(), None::<Failure>);

@@ -17,9 +17,9 @@ use parking_lot::Mutex;
 use tonic::transport::{Channel, Endpoint};
 use trefoil_catalog::{Addresses, Applicant, Catalog, Change, Partition, place};
 use trefoil_model::{
-    Column, ColumnType, Error, ErrorKind, Fence, LogIndex, LogPosition, NodeId, PartitionId,
-    ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Stamp, Table, TableDefinition,
-    TableId, Term, WriteId,
+    Column, ColumnType, Error, ErrorKind, LogIndex, LogPosition, NodeId, PartitionId, ReplicaAudit,
+    ReplicaReport, ReplicaState, Result, Rows, Stamp, Table, TableDefinition, TableId, Term,
+    Threshold, WriteId,
 };
 use trefoil_query::{
     Class, Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Settings, Snapshot,
@@ -32,7 +32,7 @@ use crate::link::Link;
 pub const NOW: i64 = 1_893_456_600_000_000;
 pub const LAYOUTS: [&str; 3] = ["by_time", "by_region", "by_sensor"];
 
-/// What a replica does when it is asked to pass a fence.
+/// What a replica does when it is asked to reach a threshold.
 #[derive(Clone)]
 pub enum Fault {
     Fail(Error),
@@ -105,11 +105,11 @@ impl Cluster for Node {
         None
     }
 
-    async fn fence(&self, partitions: &[Arc<Partition>], _: Stamp) -> Result<Vec<Fence>> {
-        Ok(vec![Fence { index: LogIndex(0), term: Term(1) }; partitions.len()])
+    fn thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold> {
+        vec![Threshold::Stamp(stamp); partitions.len()]
     }
 
-    async fn view(&self, partition: PartitionId, fence: Option<Fence>) -> Result<View> {
+    async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View> {
         struct Hanging<'a>(&'a AtomicUsize);
         impl Drop for Hanging<'_> {
             fn drop(&mut self) {
@@ -117,7 +117,7 @@ impl Cluster for Node {
             }
         }
         let fault = self.world.faults.lock().get(&(partition, self.id)).cloned();
-        match fault.filter(|_| fence.is_some()) {
+        match fault.filter(|_| threshold.is_some()) {
             None => Ok(self.world.replicas.lock()[&(partition, self.id)].view()),
             Some(Fault::Fail(error)) => Err(error),
             Some(Fault::Panic) => panic!("a replica has a bug"),

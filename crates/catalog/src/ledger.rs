@@ -1,0 +1,121 @@
+//! Which partitions have lately been given stamps for writes.
+//!
+//! Every write gets its stamp from the catalog's leader, which therefore knows the last write that a
+//! query must see in each partition, and says so along with the query's stamp. A log is in stamp
+//! order, so a replica that has applied that write has all the others. Nobody need ask the
+//! partition's leader, which may even be dead.
+//!
+//! A ledger only gives upper bounds. It forgets by raising its *floor*, which stands for every
+//! partition that it does not name, and a new leader starts with its floor at the old ceiling.
+
+use std::collections::{BTreeMap, HashMap};
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{PartitionId, Stamp, Threshold};
+
+/// Bounds what a stamp's reply carries, however many partitions take writes.
+const PARTITIONS: usize = 1024;
+
+/// For each partition, a stamp that none of its writes is above.
+#[derive(Debug, Default)]
+pub struct Ledger {
+    floor: Stamp,
+    by_partition: HashMap<PartitionId, Stamp>,
+    /// The same, oldest first. No two partitions are ever given one stamp.
+    by_stamp: BTreeMap<Stamp, PartitionId>,
+}
+
+/// What a ledger has noted since some stamp.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Excerpt {
+    floor: Stamp,
+    writes: Vec<(PartitionId, Stamp)>,
+}
+
+impl Ledger {
+    /// A ledger that knows only that no write is stamped above `floor`.
+    pub fn above(floor: Stamp) -> Self {
+        Self { floor, ..Self::default() }
+    }
+
+    /// Notes that a partition has been given a stamp for a write.
+    pub fn note(&mut self, partition: PartitionId, stamp: Stamp) {
+        let last = self.by_partition.entry(partition).or_insert(stamp);
+        self.by_stamp.remove(last);
+        *last = stamp.max(*last);
+        self.by_stamp.insert(*last, partition);
+        if self.by_stamp.len() > PARTITIONS
+            && let Some((stamp, partition)) = self.by_stamp.pop_first()
+        {
+            self.by_partition.remove(&partition);
+            self.floor = self.floor.max(stamp);
+        }
+    }
+
+    /// What a ledger that covers the stamps up to `known` lacks of this one.
+    pub fn since(&self, known: Stamp) -> Excerpt {
+        let later = self.by_stamp.iter().rev().take_while(|&(&stamp, _)| stamp > known);
+        Excerpt { floor: self.floor, writes: later.map(|(&stamp, &id)| (id, stamp)).collect() }
+    }
+
+    /// Takes in an excerpt, which must begin no later than this ledger ends.
+    pub fn absorb(&mut self, excerpt: Excerpt) {
+        self.floor = self.floor.max(excerpt.floor);
+        excerpt.writes.into_iter().for_each(|(partition, stamp)| self.note(partition, stamp));
+    }
+
+    /// How far a replica must be to answer at `stamp`, which this ledger must cover.
+    pub fn threshold(&self, partition: PartitionId, stamp: Stamp) -> Threshold {
+        match self.by_partition.get(&partition) {
+            Some(&last) if last > self.floor => Threshold::Write(last.min(stamp)),
+            _ => Threshold::Stamp(self.floor.min(stamp)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_must_reach_the_last_write_or_else_the_floor_and_never_more_than_the_query() {
+        let mut ledger = Ledger::above(Stamp(10));
+        for (partition, stamp) in [(1, 12), (1, 15), (1, 13), (2, 7)] {
+            ledger.note(PartitionId(partition), Stamp(stamp));
+        }
+        for (partition, query, threshold) in [
+            (1, 20, Threshold::Write(Stamp(15))),
+            (1, 14, Threshold::Write(Stamp(14))),
+            (2, 20, Threshold::Stamp(Stamp(10))),
+            (3, 20, Threshold::Stamp(Stamp(10))),
+            (3, 5, Threshold::Stamp(Stamp(5))),
+        ] {
+            assert_eq!(ledger.threshold(PartitionId(partition), Stamp(query)), threshold);
+        }
+    }
+
+    #[test]
+    fn a_copy_bounds_every_write_through_overflows_and_changes_of_leader() {
+        let (mut leader, mut copy, mut known) = (Ledger::default(), Ledger::default(), Stamp(0));
+        let mut last_writes = HashMap::new();
+        for stamp in (1..20_000).map(Stamp) {
+            let partition = PartitionId((stamp.0 as u64).pow(2) % 2999);
+            leader.note(partition, stamp);
+            last_writes.insert(partition, stamp);
+            if stamp.0 % 7000 == 0 {
+                leader = Ledger::above(stamp);
+            }
+            if stamp.0 % 1500 == 0 || stamp.0 % 1500 == 100 {
+                let excerpt = leader.since(std::mem::replace(&mut known, stamp));
+                assert!(excerpt.writes.len() <= PARTITIONS);
+                copy.absorb(excerpt);
+                assert_eq!(copy.threshold(partition, stamp), Threshold::Write(stamp));
+                for (&partition, &last) in &last_writes {
+                    let threshold = copy.threshold(partition, stamp);
+                    let is_bound = matches!(threshold, Threshold::Stamp(floor) if floor >= last);
+                    assert!(is_bound || threshold == Threshold::Write(last), "{threshold:?}");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Waiting until a replica holds every write that a query must see.
+//!
+//! A query usually names the last such write by its stamp, and the replica just waits until it has
+//! applied that or a later one. But a stamp may have been thrown away, or be only a bound. So a
+//! replica that sees no such write has the leader place a fence, and waits for that instead.
+//!
+//! A fence is good for every stamp that was issued before it was placed. The replica remembers its
+//! last one, so a partition that takes no writes is fenced once, however often it is read.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use trefoil_model::{Fence, Result, Stamp, Threshold};
+use trefoil_store::View;
+
+use super::Replica;
+use super::lead::{Firmness, PlaceFence};
+use crate::net::leaders::{Electorate, Leaders};
+
+/// How long a write may take from its stamp to this replica, before a fence is placed as well.
+const WRITE_PATIENCE: Duration = Duration::from_millis(20);
+
+/// The fences that a replica has had placed for its readers.
+#[derive(Default)]
+pub(super) struct OwnFences {
+    /// The highest stamp that a reader has come with, which has therefore been issued.
+    wanted: Mutex<Stamp>,
+    /// The last fence, and the stamp up to which it is good.
+    last: Mutex<Option<(Stamp, Fence)>>,
+    /// Held while one is placed, so that those who come meanwhile share the next.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl OwnFences {
+    fn good_for(&self, stamp: Stamp) -> Option<Fence> {
+        self.last.lock().filter(|&(good_to, _)| stamp <= good_to).map(|(_, fence)| fence)
+    }
+}
+
+impl Replica {
+    /// The replica once it has reached `threshold`.
+    pub async fn view_at(
+        &self,
+        threshold: Threshold,
+        leaders: &Leaders,
+        patience: Duration,
+    ) -> Result<View> {
+        let (stamp, delay) = match threshold {
+            Threshold::Fence(fence) => return self.view(Some(fence), patience).await,
+            Threshold::Write(stamp) => (stamp, Some(WRITE_PATIENCE)),
+            Threshold::Stamp(stamp) => (stamp, None),
+        };
+        let written = self.wait_for_progress(|now| now.last_write >= stamp, patience);
+        let fenced = async {
+            if let Some(delay) = delay.filter(|_| self.own_fences.good_for(stamp).is_none()) {
+                tokio::time::sleep(delay).await;
+            }
+            self.view(Some(self.fence_for(stamp, leaders).await?), patience).await
+        };
+        tokio::select! {
+            biased;
+            outcome = written => outcome.map(|()| self.store.view()),
+            view = fenced => view,
+        }
+    }
+
+    async fn fence_for(&self, stamp: Stamp, leaders: &Leaders) -> Result<Fence> {
+        let fences = &self.own_fences;
+        if let Some(fence) = fences.good_for(stamp) {
+            return Ok(fence);
+        }
+        {
+            let mut wanted = fences.wanted.lock();
+            *wanted = stamp.max(*wanted);
+        }
+        let _turn = fences.turn.lock().await;
+        if let Some(fence) = fences.good_for(stamp) {
+            return Ok(fence);
+        }
+        let good_to = *fences.wanted.lock();
+        let electorate = Electorate::from(&**self.partition.lock());
+        let placed = leaders.ask(&electorate, &PlaceFence(self.id, Firmness::Confirmed)).await;
+        let fence = placed.map_err(|unconfirmed| unconfirmed.error)?;
+        *fences.last.lock() = Some((good_to, fence));
+        Ok(fence)
+    }
+}
