@@ -44,6 +44,17 @@ fn two_sum(a: f64, b: f64) -> (f64, f64) {
 }
 
 impl Sum {
+    /// The sum of two doubles, if both are finite.
+    #[inline]
+    pub fn of_pair(high: f64, low: f64) -> Option<Self> {
+        (high.is_finite() && low.is_finite()).then_some(Self { high, low, rest: None })
+    }
+
+    /// The nearest double and what it lacks, if those two hold it. Equal sums give equal pairs.
+    pub fn pair(&self) -> Option<(f64, f64)> {
+        self.rest.is_none().then(|| two_sum(self.high, self.low))
+    }
+
     /// Adds one value.
     #[inline]
     pub fn add(&mut self, value: f64) {

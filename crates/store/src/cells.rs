@@ -8,7 +8,28 @@ use arrow::array::{
 };
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{Float32Type, Float64Type, Int16Type, Int32Type, Int64Type};
+use trefoil_exact::rank;
 use trefoil_model::{ColumnType, ErrorKind, Result, Table};
+
+#[inline(always)]
+pub fn is_float(ty: ColumnType) -> bool {
+    matches!(ty, ColumnType::Float32 | ColumnType::Float64)
+}
+
+/// The number that a float's cell stands for.
+#[inline(always)]
+pub fn float(ty: ColumnType, bits: u64) -> f64 {
+    match ty {
+        ColumnType::Float32 => f32::from_bits(bits as u32).into(),
+        _ => f64::from_bits(bits),
+    }
+}
+
+/// An integer that sorts as a cell's number does, and gives it back.
+#[inline(always)]
+pub fn key(ty: ColumnType, bits: u64) -> i64 {
+    if is_float(ty) { rank(float(ty, bits)) } else { bits as i64 }
+}
 
 /// A value of each of some rows.
 ///
@@ -57,6 +78,11 @@ impl Cells {
         }
         self.nulls[row] = true;
         self.bits[row] = 0;
+    }
+
+    /// The cell, unless it is null or text.
+    pub fn number(&self, row: usize) -> Option<u64> {
+        (self.ty != ColumnType::Text && !self.is_null(row)).then(|| self.bits[row])
     }
 
     pub fn text(&self, row: usize) -> &[u8] {

@@ -194,7 +194,10 @@ impl Lookup<'_> {
         findings.removed.0 += replaced.len() as u64;
         findings.removed.1 += found.digest_of(&replaced, &self.version.dictionary);
         let until = self.stamp;
-        let mark = |old: usize| Mark { time: found.times[old], series: found.series[old], until };
+        let mark = |old: usize| {
+            let values = found.values.iter().map(|cells| cells.number(old)).collect();
+            Mark { time: found.times[old], series: found.series[old], until, values }
+        };
         let marks = replaced.into_iter().map(mark).collect();
         found.clear();
         marks

@@ -40,7 +40,7 @@ impl Manifest {
             number: segment.data.file.number,
             index: segment.data.index_extent,
             // After a crash the later marks are made again, by the writes that made them.
-            marks: segment.marks.as_of(version.flushed.stamp).collect(),
+            marks: segment.marks.as_of(version.flushed.stamp).cloned().collect(),
         };
         Self {
             table: Arc::clone(&version.table),

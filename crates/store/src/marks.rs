@@ -7,18 +7,20 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, Result, Stamp};
+use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use crate::bitset::BitSet;
 use crate::rowset::{Life, RowSet};
 use crate::scan::Sieve;
 
 /// The row of this time and series was replaced at this stamp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     pub time: i64,
     pub series: u32,
     pub until: Stamp,
+    /// The row's numbers, by which a summary that counts it is corrected. Text is left out.
+    pub values: Arc<[Option<u64>]>,
 }
 
 /// The marks on one chunk or segment, sorted. Cheap to clone.
@@ -34,12 +36,12 @@ impl FromIterator<Mark> for Marks {
 }
 
 impl Marks {
-    pub fn iter(&self) -> impl Iterator<Item = Mark> + '_ {
-        self.0.iter().copied()
+    pub fn iter(&self) -> impl Iterator<Item = &Mark> {
+        self.0.iter()
     }
 
     /// The marks that had been made by `stamp`.
-    pub fn as_of(&self, stamp: Stamp) -> impl Iterator<Item = Mark> + '_ {
+    pub fn as_of(&self, stamp: Stamp) -> impl Iterator<Item = &Mark> {
         self.iter().filter(move |mark| mark.until <= stamp)
     }
 
@@ -56,10 +58,15 @@ impl Marks {
         self.until(time, series).is_some_and(|until| until <= stamp)
     }
 
+    /// The marks on rows in `time`.
+    pub fn within(&self, time: TimeRange) -> &[Mark] {
+        let later = &self.0[self.0.partition_point(|mark| mark.time < time.first)..];
+        &later[..later.partition_point(|mark| mark.time <= time.last)]
+    }
+
     /// The marks that hide a row which `sieve` would otherwise pass.
-    pub fn hiding<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = Mark> + 'a {
-        let later = &self.0[self.0.partition_point(|mark| mark.time < sieve.time.first)..];
-        let in_time = later.iter().copied().take_while(|mark| mark.time <= sieve.time.last);
+    pub fn hiding<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = &'a Mark> {
+        let in_time = self.within(sieve.time).iter();
         in_time.filter(|mark| mark.until <= sieve.stamp && sieve.wants(mark.series))
     }
 
@@ -86,7 +93,7 @@ impl Marks {
 }
 
 /// The series that have any of these marks, unless there are none.
-pub fn series_of(marks: impl Iterator<Item = Mark>) -> Option<BitSet> {
+pub fn series_of<'a>(marks: impl Iterator<Item = &'a Mark>) -> Option<BitSet> {
     let series: Vec<u32> = marks.map(|mark| mark.series).collect();
     Some(BitSet::of(*series.iter().max()? as usize + 1, series))
 }
@@ -103,7 +110,7 @@ impl<T> Marked<T> {
     }
 
     pub fn add(&mut self, marks: impl IntoIterator<Item = Mark>) {
-        self.marks = self.marks.iter().chain(marks).collect();
+        self.marks = self.marks.iter().cloned().chain(marks).collect();
     }
 }
 

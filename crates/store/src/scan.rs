@@ -68,13 +68,15 @@ impl Pruner<'_> {
 
     /// The same for another range of time than the sieve's.
     pub fn blocks_in(&mut self, segment: &Segment, time: TimeRange) -> Vec<u32> {
-        let order = &segment.index.layout.order;
-        if !segment.index.time.overlaps(time) {
-            return Vec::new();
+        match segment.index.time.overlaps(time) {
+            true => segment.blocks_matching(time, self.ranks_in(segment)),
+            false => Vec::new(),
         }
-        let Some(selection) = &self.sieve.series else {
-            return segment.blocks_matching(time, None);
-        };
+    }
+
+    /// The wanted series in a segment's order, unless all are wanted.
+    pub fn ranks_in(&mut self, segment: &Segment) -> Option<&SelectedRanks> {
+        let (selection, order) = (self.sieve.series.as_ref()?, &segment.index.layout.order);
         let at = self.ranks.iter().position(|ranks| ranks.ranking.order == *order);
         let at = at.unwrap_or_else(|| {
             let bounds = self.version.segments.iter().map(|other| other.data.index.series_bound);
@@ -83,7 +85,7 @@ impl Pruner<'_> {
             self.ranks.push(selection.ranks(ranking));
             self.ranks.len() - 1
         });
-        segment.blocks_matching(time, Some(&self.ranks[at]))
+        Some(&self.ranks[at])
     }
 }
 

@@ -93,16 +93,16 @@ impl Version {
 
     /// Adds segments that were made from rows as they were known at `stamp`, and hands them those
     /// of the rows' `marks` that came later. No two of them hold the same time.
-    pub fn add_segments(
+    pub fn add_segments<'a>(
         &mut self,
         segments: &[Arc<Segment>],
         stamp: Stamp,
-        marks: impl Iterator<Item = Mark>,
+        marks: impl Iterator<Item = &'a Mark>,
     ) {
-        let later: Vec<Mark> = marks.filter(|mark| mark.until > stamp).collect();
+        let later: Vec<&Mark> = marks.filter(|mark| mark.until > stamp).collect();
         Arc::make_mut(&mut self.segments).extend(segments.iter().map(|segment| {
             let own = later.iter().filter(|mark| segment.index.time.contains(mark.time));
-            Marked { data: Arc::clone(segment), marks: own.copied().collect() }
+            Marked { data: Arc::clone(segment), marks: own.copied().cloned().collect() }
         }));
     }
 }

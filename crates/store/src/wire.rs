@@ -4,6 +4,7 @@
 //! turns that into an error.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -29,7 +30,55 @@ pub fn put_unsigned(out: &mut Vec<u8>, mut value: u64) {
 
 #[inline]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
-    put_unsigned(out, ((value << 1) ^ (value >> 63)) as u64);
+    put_unsigned(out, zigzag(value));
+}
+
+/// Numbers the integers from zero outwards.
+#[inline]
+pub fn zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
+#[inline]
+pub fn unzigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
+}
+
+/// Appends numbers in one width, so that any can be read without the others.
+pub fn put_numbers(out: &mut Vec<u8>, numbers: &[u32]) {
+    let are_bytes = numbers.iter().all(|&number| number <= u8::MAX.into());
+    out.push(if are_bytes { 1 } else { 4 });
+    match are_bytes {
+        true => out.extend(numbers.iter().map(|&number| number as u8)),
+        false => out.extend(numbers.iter().flat_map(|number| number.to_le_bytes())),
+    }
+}
+
+/// What [`put_numbers`] wrote.
+#[derive(Clone, Copy)]
+pub enum Numbers<'a> {
+    Bytes(&'a [u8]),
+    Words(&'a [[u8; 4]]),
+}
+
+impl Numbers<'_> {
+    #[inline]
+    pub fn get(self, at: usize) -> u32 {
+        match self {
+            Self::Bytes(bytes) => bytes[at].into(),
+            Self::Words(words) => u32::from_le_bytes(words[at]),
+        }
+    }
+
+    #[inline]
+    pub fn sum(self, some: Range<usize>) -> usize {
+        match self {
+            Self::Bytes(bytes) => {
+                bytes[some].iter().map(|&byte| u32::from(byte)).sum::<u32>() as usize
+            }
+            Self::Words(_) => some.map(|at| self.get(at) as usize).sum(),
+        }
+    }
 }
 
 /// Appends bytes that a reader can step over.
@@ -83,7 +132,7 @@ impl<'a> Cursor<'a> {
 
     #[inline(always)]
     pub fn signed(&mut self) -> Option<i64> {
-        self.unsigned().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+        self.unsigned().map(unzigzag)
     }
 
     /// A length or a position. None is anywhere near 2^32.
@@ -95,6 +144,14 @@ impl<'a> Cursor<'a> {
     pub fn section(&mut self) -> Option<&'a [u8]> {
         let len = self.size()?;
         self.bytes(len)
+    }
+
+    pub fn numbers(&mut self, count: usize) -> Option<Numbers<'a>> {
+        match self.byte()? {
+            1 => self.bytes(count).map(Numbers::Bytes),
+            4 => self.bytes(4 * count).map(|bytes| Numbers::Words(bytes.as_chunks().0)),
+            _ => None,
+        }
     }
 
     /// Steps over what [`put_compressed`] wrote, leaving the choice to expand it for later.

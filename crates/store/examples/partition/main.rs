@@ -10,17 +10,20 @@ mod workload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use clap::Parser;
 use cpu_time::ThreadTime;
-use trefoil_model::{Layout, LogIndex, LogPosition, Stamp, Term, WriteId};
-use trefoil_store::{Options, Replica, View, Write};
+use trefoil_model::{Filter, Layout, LogIndex, LogPosition, Stamp, Term, TimeRange, WriteId};
+use trefoil_store::{Cache, Options, Replica, View, Write};
 
 use crate::workload::{Query, Workload};
 
 const RESENT_WRITES: usize = 24;
+const REFRESH: i64 = 10_000_000;
+const REFRESHES: i64 = 30;
+const CACHE_BYTES: u64 = 64 << 20;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -75,8 +78,15 @@ fn main() -> Result<()> {
             continue;
         }
         println!(
-            "  {:<34}{:>10}{:>8}{:>13}{:>10}",
-            "query", "rows", "blocks", "estimate us", "scan ms"
+            "  {:<34}{:>10}{:>8}{:>13}{:>10}{:>12}{:>10}{:>12}",
+            "query",
+            "rows",
+            "blocks",
+            "estimate us",
+            "scan ms",
+            "grouped ms",
+            "cold ms",
+            "refresh ms"
         );
         for query in &workload.queries {
             measure(&replica.view(), query, arguments.repeats)?;
@@ -165,12 +175,33 @@ fn measure(view: &View, query: &Query, repeats: usize) -> Result<()> {
             view.scan(Stamp(i64::MAX), &query.filter, &query.columns)?.into_iter().flatten();
         batches.map(|batch| Ok(batch?.num_rows())).sum::<Result<usize>>()
     })?;
+    // A panel without shortcuts, with an empty cache, and refreshed every ten seconds for a while.
+    let panel = |cache: Option<&Cache>, refreshes_ago: i64| {
+        let TimeRange { first, last } = query.filter.time;
+        let shift = refreshes_ago * REFRESH + REFRESH / 2;
+        let time = TimeRange { first: first - shift, last: last - shift };
+        let filter = Filter { time, ..query.filter.clone() };
+        let planned = view.aggregate(Stamp(i64::MAX), &filter, &query.grouping, cache)?;
+        let mut aggregation = planned.context("a panel has too many cells")?;
+        while aggregation.step()?.is_none() {}
+        Ok(())
+    };
+    let (grouped, ()) = quickest(repeats, || panel(None, 0))?;
+    let (cold, ()) = quickest(repeats, || panel(Some(&Cache::new(CACHE_BYTES)), 0))?;
+    let (cache, mut refreshing) = (Cache::new(CACHE_BYTES), Duration::ZERO);
+    panel(Some(&cache), REFRESHES)?;
+    for ago in (0..REFRESHES).rev() {
+        timed(&mut refreshing, || panel(Some(&cache), ago))?;
+    }
     println!(
-        "  {:<34}{rows:>10}{:>8}{:>13.1}{:>10.3}",
+        "  {:<34}{rows:>10}{:>8}{:>13.1}{:>10.3}{:>12.3}{:>10.3}{:>12.3}",
         query.name,
         estimate.blocks,
         estimating.as_secs_f64() * 1e6,
         scanning.as_secs_f64() * 1e3,
+        grouped.as_secs_f64() * 1e3,
+        cold.as_secs_f64() * 1e3,
+        refreshing.as_secs_f64() * 1e3 / REFRESHES as f64,
     );
     Ok(())
 }

@@ -6,8 +6,8 @@ use anyhow::Result;
 use arrow::array::Float64Array;
 use trefoil_fleet::data::{Fleet, MODELS, Outbox, REGIONS};
 use trefoil_model::{
-    Column, ColumnType, Filter, Rows, Stamp, Table, TableDefinition, Tag, TagColumn, TagSet,
-    TimeRange, WriteId,
+    Column, ColumnType, Filter, Grid, Grouping, Measure, Rows, Stamp, Table, TableDefinition, Tag,
+    TagColumn, TagSet, TimeRange, WriteId,
 };
 use trefoil_store::Write;
 
@@ -22,6 +22,8 @@ pub struct Query {
     pub name: &'static str,
     pub filter: Filter,
     pub columns: Vec<usize>,
+    /// What its panel makes of the rows.
+    pub grouping: Grouping,
 }
 
 pub struct Workload {
@@ -97,7 +99,16 @@ fn queries(fleet: &Fleet, now: i64) -> Vec<Query> {
         let set = |values: &[&str]| TagSet::of(values.iter().map(|&value| value.into()));
         let tags = tags.iter().map(|&(tag, values)| (position(tag), set(values))).collect();
         let filter = Filter { time: TimeRange { first: now - seconds * SECOND, last: now }, tags };
-        Query { name, filter, columns: columns.iter().map(|&name| position(name)).collect() }
+        let (has, value) = (|name| columns.contains(&name), position("value"));
+        let columns: Vec<usize> = columns.iter().map(|&name| position(name)).collect();
+        let width = if has("sensor") { 10 * SECOND } else { 60 * SECOND };
+        let measures = [Measure::Mean(value), Measure::Min(value), Measure::Max(value)];
+        let grouping = Grouping {
+            tags: columns.iter().copied().filter(|column| (1..value).contains(column)).collect(),
+            grid: has("time").then_some(Grid { width, origin: 0 }),
+            measures: measures.into_iter().filter(|_| has("value")).collect(),
+        };
+        Query { name, filter, columns, grouping }
     };
     let one = &fleet.turbines[fleet.turbines.len() / 2];
     let home = &fleet.sites[one.site];

@@ -7,6 +7,8 @@
 //! Sums are exact, so rows can be added in any order and in any portions, and still give the bits of
 //! a plain scan. The shortcuts all rest on that:
 //!
+//! - A segment has a summary of each series in each minute, which [stands in](summaries) for its
+//!   rows wherever the whole minute falls in one cell.
 //! - A window is cut into [tiles](tiles) on a fixed grid, and each tile's cells are
 //!   [cached](cache). When the window has moved on, only its edges are new, and those tiles that a
 //!   write has [touched](crate::changes) since.
@@ -16,6 +18,7 @@
 mod cache;
 mod groups;
 mod sheet;
+mod summaries;
 mod sweep;
 mod tiles;
 mod totals;
@@ -96,7 +99,7 @@ impl View {
         let tiled = tiled.filter(|(.., tiles)| (1..=MAX_CELLS).contains(&cells(tiles.len())));
         let is_empty = time.is_empty() || groups.len() == 0;
 
-        let mut sweep = Sweep::new(version, sieve, groups, parts);
+        let mut sweep = Sweep::new(version, sieve, groups, parts, cache.is_some());
         let strategy = if is_empty {
             Strategy::Whole
         } else if let Some((cache, slabs, key, tiles)) = tiled {

@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use trefoil_exact::{Sum, rank};
+use trefoil_exact::Sum;
 use trefoil_model::{ColumnRole, ColumnType, ErrorKind, Grouping, Measure, Result, Table};
 
-use crate::cells::Cells;
+use crate::cells::{Cells, float, is_float, key};
 use crate::rowset::RowSet;
+use crate::segment::Summary;
 
 /// Rows of one cell are summed together if at least so many lie side by side.
 const LONG_RUN: usize = 48;
@@ -69,24 +70,6 @@ impl Part {
     }
 }
 
-/// The number that a float's cell stands for.
-#[inline(always)]
-pub fn float(ty: ColumnType, bits: u64) -> f64 {
-    match ty {
-        ColumnType::Float32 => f32::from_bits(bits as u32).into(),
-        _ => f64::from_bits(bits),
-    }
-}
-
-/// An integer that sorts as the cell's number does, and gives it back.
-#[inline(always)]
-pub fn key(ty: ColumnType, bits: u64) -> i64 {
-    match ty {
-        ColumnType::Float32 | ColumnType::Float64 => rank(float(ty, bits)),
-        _ => bits as i64,
-    }
-}
-
 /// The latest time, and the greatest [`key`] at that time unless all are null. Later is greater.
 pub type Last = (i64, Option<i64>);
 
@@ -115,7 +98,7 @@ impl Sheet {
     pub fn new(table: &Table, parts: &[Part]) -> Self {
         let column = |part: &Part| match part.kind {
             Kind::Count => Column::Counts(Vec::new()),
-            Kind::Sum if part.ty(table).arrow().is_integer() => Column::IntegerSums(Vec::new()),
+            Kind::Sum if !is_float(part.ty(table)) => Column::IntegerSums(Vec::new()),
             Kind::Sum => Column::Sums(Vec::new()),
             Kind::Least => Column::Least(Vec::new()),
             Kind::Greatest => Column::Greatest(Vec::new()),
@@ -204,11 +187,59 @@ impl Sheet {
         }
     }
 
+    /// Adds so many rows to a cell, by the summary of each part's column. No part is a [`Last`].
+    #[inline]
+    pub fn add_summaries<'a>(
+        &mut self,
+        cell: usize,
+        rows: u32,
+        summaries: impl Iterator<Item = &'a Summary>,
+    ) {
+        self.rows[cell] += u64::from(rows);
+        for (column, summary) in self.columns.iter_mut().zip(summaries) {
+            match column {
+                Column::Counts(counts) => counts[cell] += u64::from(summary.count),
+                Column::Sums(sums) => sums[cell].merge(&summary.sum),
+                Column::IntegerSums(sums) => sums[cell] += summary.integer_sum,
+                Column::Least(keys) => keys[cell] = keys[cell].min(summary.least),
+                Column::Greatest(keys) => keys[cell] = keys[cell].max(summary.greatest),
+                Column::Lasts(_) => unreachable!("no summary has the last value"),
+            }
+        }
+    }
+
+    /// Whether a value with this key would be a new extreme of a cell, in this one of the parts.
+    pub fn would_change(&self, part: usize, cell: usize, key: i64) -> bool {
+        match &self.columns[part] {
+            Column::Least(keys) => key < keys[cell],
+            Column::Greatest(keys) => key > keys[cell],
+            _ => false,
+        }
+    }
+
     /// Adds each of `rows` to its own of `cells`. They have the value of every one of `parts`.
     pub fn add(&mut self, parts: &[Part], cells: &[u32], rows: &RowSet) {
         let stretches = stretches(cells);
         count(&mut self.rows, cells, &stretches);
-        for (part, column) in parts.iter().zip(&mut self.columns) {
+        self.add_parts(parts, cells, rows, &stretches, |_| true);
+    }
+
+    /// The same for the least and the greatest alone, which can take a row any number of times.
+    pub fn add_extremes(&mut self, parts: &[Part], cells: &[u32], rows: &RowSet) {
+        let is_extreme = |kind| matches!(kind, Kind::Least | Kind::Greatest);
+        self.add_parts(parts, cells, rows, &stretches(cells), is_extreme);
+    }
+
+    fn add_parts(
+        &mut self,
+        parts: &[Part],
+        cells: &[u32],
+        rows: &RowSet,
+        stretches: &[Stretch],
+        is_wanted: fn(Kind) -> bool,
+    ) {
+        let columns = parts.iter().zip(&mut self.columns);
+        for (part, column) in columns.filter(|(part, _)| is_wanted(part.kind)) {
             let values = rows.values.iter().find(|values| values.value == part.value);
             let values = values.expect("the values of every part are read");
             match column {
@@ -219,7 +250,7 @@ impl Sheet {
                     let bits: Vec<u64> = present().map(|row| values.bits[row]).collect();
                     column.add(values.ty, &cells, &bits, &self::stretches(&cells));
                 }
-                _ => column.add(values.ty, cells, &values.bits, &stretches),
+                _ => column.add(values.ty, cells, &values.bits, stretches),
             }
         }
     }

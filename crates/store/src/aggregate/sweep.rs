@@ -7,7 +7,8 @@ use trefoil_model::{Grid, Grouping, Result, TimeRange};
 
 use super::cache::Slab;
 use super::groups::Groups;
-use super::sheet::{Part, Sheet};
+use super::sheet::{Kind, Part, Sheet};
+use super::summaries::{Division, Doubt, Skim, divide};
 use super::totals::Totals;
 use crate::cells::Cells;
 use crate::rowset::RowSet;
@@ -16,8 +17,8 @@ use crate::segment::Reader;
 use crate::series::Selection;
 use crate::version::Version;
 
-/// The blocks that one step reads.
-const STEP_BLOCKS: u64 = 64;
+/// The blocks that one step reads. A page of summaries is about as large, and counts as one.
+const STEP_BLOCKS: usize = 64;
 /// Rows are gathered until there are so many, and then added.
 const BATCH_ROWS: usize = 2048;
 
@@ -27,6 +28,7 @@ enum Task {
     Chunk(usize),
     /// Some blocks of the segment at this position.
     Blocks(usize, Vec<u32>),
+    Skim(Skim),
 }
 
 /// A sheet that has a cell for each group in each interval, and the reading that will fill it.
@@ -36,12 +38,15 @@ pub struct Sweep {
     sieve: Sieve,
     groups: Groups,
     parts: Vec<Part>,
+    takes_summaries: bool,
     /// In order, and apart.
     intervals: Vec<TimeRange>,
     sheet: Sheet,
     tasks: VecDeque<(TimeRange, Task)>,
     /// The position of the segment that is being read, and its reader.
     reading: Option<(usize, Reader)>,
+    /// They are looked into last, when the sheet has all else that could make them harmless.
+    doubts: Vec<Doubt>,
     blocks: u64,
     blocks_read: u64,
     /// Rows that have been read but not yet added, and room for their cells.
@@ -50,11 +55,18 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    pub fn new(version: &Arc<Version>, sieve: Sieve, groups: Groups, parts: Vec<Part>) -> Self {
+    pub fn new(
+        version: &Arc<Version>,
+        sieve: Sieve,
+        groups: Groups,
+        parts: Vec<Part>,
+        shortcuts: bool,
+    ) -> Self {
         let values = parts.chunk_by(|a, b| a.value == b.value);
         Self {
             rows: RowSet::of(values.map(|of| Cells::new(&version.table, of[0].value)).collect()),
             sheet: Sheet::new(&version.table, &parts),
+            takes_summaries: shortcuts && parts.iter().all(|part| part.kind != Kind::Last),
             version: Arc::clone(version),
             sieve,
             groups,
@@ -62,6 +74,7 @@ impl Sweep {
             intervals: Vec::new(),
             tasks: VecDeque::new(),
             reading: None,
+            doubts: Vec::new(),
             blocks: 0,
             blocks_read: 0,
             cells: Vec::new(),
@@ -93,7 +106,7 @@ impl Sweep {
     }
 
     pub fn is_done(&self) -> bool {
-        self.tasks.is_empty() && self.reading.is_none()
+        self.tasks.is_empty() && self.reading.is_none() && self.doubts.is_empty()
     }
 
     /// Adds cells for intervals that come after all that it has.
@@ -109,24 +122,49 @@ impl Sweep {
     /// Plans to add the rows of these ranges, which its intervals cover.
     pub fn cover(&mut self, ranges: &[TimeRange]) {
         self.sieve.time = TimeRange::default();
-        let version = &*self.version;
-        let mut pruner = self.sieve.pruner(version);
+        let Self { version, sieve, intervals, rows, .. } = &*self;
+        let (mut pruner, mut tasks) = (sieve.pruner(version), Vec::new());
         for &time in ranges {
-            for (at, segment) in version.segments.iter().enumerate() {
-                let blocks = pruner.blocks_in(&segment.data, time);
-                if !blocks.is_empty() {
+            let segments = version.segments.iter().enumerate();
+            for (at, segment) in segments.filter(|(_, one)| one.data.index.time.overlaps(time)) {
+                let before = tasks.len();
+                let division =
+                    match self.takes_summaries && segment.data.is_summarised_at(sieve.stamp) {
+                        true => divide(segment, time, intervals, sieve, &rows.values),
+                        false => Division { scanned: vec![time], ..Division::default() },
+                    };
+                for time in division.scanned {
+                    let blocks = pruner.blocks_in(&segment.data, time);
+                    tasks.extend((!blocks.is_empty()).then_some((time, Task::Blocks(at, blocks))));
+                }
+                for periods in division.summarised {
+                    let time_of = |period| segment.data.index.periods.time(period);
+                    let (first, last) =
+                        (time_of(periods.start).first, time_of(periods.end - 1).last);
+                    let rosters = segment.data.rosters_matching(pruner.ranks_in(&segment.data));
+                    for some in rosters.chunks(STEP_BLOCKS.div_ceil(periods.len())) {
+                        let skim =
+                            Skim { segment: at, rosters: some.into(), periods: periods.clone() };
+                        tasks.push((TimeRange { first, last }, Task::Skim(skim)));
+                    }
+                }
+                if tasks.len() > before {
                     segment.data.note_demand();
-                    self.blocks += blocks.len() as u64;
-                    self.tasks.push_back((time, Task::Blocks(at, blocks)));
                 }
             }
             for (at, chunk) in version.buffer.iter().enumerate() {
-                if chunk.data.time.overlaps(time) && chunk.data.may_match(&self.sieve) {
-                    self.blocks += 1;
-                    self.tasks.push_back((time, Task::Chunk(at)));
+                if chunk.data.time.overlaps(time) && chunk.data.may_match(sieve) {
+                    tasks.push((time, Task::Chunk(at)));
                 }
             }
         }
+        let blocks = |(_, task): &(TimeRange, Task)| match task {
+            Task::Chunk(_) => 1,
+            Task::Blocks(_, blocks) => blocks.len() as u64,
+            Task::Skim(skim) => skim.pages(),
+        };
+        self.blocks += tasks.iter().map(blocks).sum::<u64>();
+        self.tasks.extend(tasks);
     }
 
     /// Leaves only the series of groups that have no row yet, and says whether there are any.
@@ -144,57 +182,78 @@ impl Sweep {
     }
 
     pub fn step(&mut self) -> Result<()> {
-        self.read_some().inspect_err(|error| self.version.alarm.note(error))?;
+        let until = self.blocks_read + STEP_BLOCKS as u64;
+        while self.blocks_read < until && !self.is_done() {
+            self.read_next().inspect_err(|error| self.version.alarm.note(error))?;
+            if self.rows.len() >= BATCH_ROWS {
+                self.add_rows();
+            }
+        }
         self.add_rows();
         Ok(())
     }
 
-    fn read_some(&mut self) -> Result<()> {
-        let until = self.blocks_read + STEP_BLOCKS;
-        while self.blocks_read < until {
-            let Self { version, sieve, rows, .. } = self;
-            if let Some((at, reader)) = &mut self.reading {
-                match reader.read(&version.segments[*at], sieve, rows)? {
-                    true => self.blocks_read += 1,
-                    false => self.reading = None,
-                }
-            } else if let Some((time, task)) = self.tasks.pop_front() {
-                sieve.time = time;
-                match task {
-                    Task::Chunk(at) => {
-                        version.buffer[at].read(sieve, rows);
-                        self.blocks_read += 1;
-                    }
-                    Task::Blocks(at, blocks) => {
-                        let segment = &version.segments[at].data;
-                        let reader = Reader::open(&segment.index, &segment.file.path, blocks, rows);
-                        self.reading = Some((at, reader?));
-                    }
-                }
-            } else {
-                break;
+    fn read_next(&mut self) -> Result<()> {
+        let Self { version, sieve, rows, .. } = self;
+        if let Some((at, reader)) = &mut self.reading {
+            match reader.read(&version.segments[*at], sieve, rows)? {
+                true => self.blocks_read += 1,
+                false => self.reading = None,
             }
-            if self.rows.len() >= BATCH_ROWS {
-                self.add_rows();
+            return Ok(());
+        }
+        let Some((time, task)) = self.tasks.pop_front() else { return self.settle_a_doubt() };
+        sieve.time = time;
+        match task {
+            Task::Chunk(at) => {
+                version.buffer[at].read(sieve, rows);
+                self.blocks_read += 1;
+            }
+            Task::Blocks(at, blocks) => {
+                let segment = &version.segments[at].data;
+                let reader = Reader::open(&segment.index, &segment.file.path, blocks, rows)?;
+                self.reading = Some((at, reader));
+            }
+            Task::Skim(skim) => {
+                self.blocks_read += skim.pages();
+                let segment = &version.segments[skim.segment];
+                let target = (&mut self.sheet, &self.parts[..], &rows.values[..]);
+                let cell_of = cell_finder(&self.intervals, &self.groups);
+                self.doubts.extend(skim.add(segment, sieve, target, cell_of)?);
             }
         }
         Ok(())
     }
 
-    fn add_rows(&mut self) {
-        let Self { rows, cells, intervals, groups, .. } = self;
-        // Neighbouring rows are nearly always of one interval.
-        let (mut interval, mut first_cell) = (TimeRange { first: 0, last: -1 }, 0);
-        cells.clear();
-        cells.extend(rows.times.iter().zip(&rows.series).map(|(&time, &series)| {
-            if !interval.contains(time) {
-                let at = intervals.partition_point(|interval| interval.last < time);
-                (interval, first_cell) = (intervals[at], (at * groups.len()) as u32);
-            }
-            first_cell + groups.of(series)
-        }));
-        self.sheet.add(&self.parts, cells, rows);
+    /// Drops the doubts that do not matter, and reads the rows of one period for the others there.
+    fn settle_a_doubt(&mut self) -> Result<()> {
+        self.add_rows();
+        let Self { version, sheet, doubts, rows, cells, .. } = self;
+        let matters = |doubt: &Doubt| sheet.would_change(doubt.part, doubt.cell, doubt.bound);
+        while doubts.pop_if(|doubt| !matters(doubt)).is_some() {}
+        let Some(&Doubt { segment, period, .. }) = doubts.last() else { return Ok(()) };
+        let is_alike = |doubt: &mut Doubt| (doubt.segment, doubt.period) == (segment, period);
+        let series = doubts.extract_if(.., is_alike).filter(matters).map(|doubt| doubt.series);
+
+        let segment = &version.segments[segment];
+        let (index, path) = (&segment.data.index, &segment.data.file.path);
+        let series = Some(Selection::of(index.series_bound as usize, series.collect()));
+        let sieve = Sieve { stamp: self.sieve.stamp, time: index.periods.time(period), series };
+        let blocks = sieve.pruner(version).blocks_of(&segment.data);
+        self.blocks += blocks.len() as u64;
+        self.blocks_read += blocks.len() as u64;
+        let mut reader = Reader::open(index, path, blocks, rows)?;
+        while reader.read(segment, &sieve, rows)? {}
+        find_cells(&self.intervals, &self.groups, rows, cells);
+        sheet.add_extremes(&self.parts, cells, rows);
         rows.clear();
+        Ok(())
+    }
+
+    fn add_rows(&mut self) {
+        find_cells(&self.intervals, &self.groups, &self.rows, &mut self.cells);
+        self.sheet.add(&self.parts, &self.cells, &self.rows);
+        self.rows.clear();
     }
 
     /// A copy of the cells of the intervals that make up `time`.
@@ -227,4 +286,23 @@ impl Sweep {
         let tags = self.groups.tags_of(&self.version, &seen);
         Totals::new(grouping.tags.len(), tags, keys, sheet.select(cells.into_iter()))
     }
+}
+
+/// Finds the cell of a time and a series.
+fn cell_finder(intervals: &[TimeRange], groups: &Groups) -> impl FnMut(i64, u32) -> u32 {
+    // Neighbouring rows are nearly always of one interval.
+    let (mut interval, mut first_cell) = (TimeRange { first: 0, last: -1 }, 0);
+    move |time, series| {
+        if !interval.contains(time) {
+            let at = intervals.partition_point(|interval| interval.last < time);
+            (interval, first_cell) = (intervals[at], (at * groups.len()) as u32);
+        }
+        first_cell + groups.of(series)
+    }
+}
+
+fn find_cells(intervals: &[TimeRange], groups: &Groups, rows: &RowSet, cells: &mut Vec<u32>) {
+    let mut cell_of = cell_finder(intervals, groups);
+    cells.clear();
+    cells.extend(rows.times.iter().zip(&rows.series).map(|(&time, &series)| cell_of(time, series)));
 }

@@ -14,6 +14,7 @@ use trefoil_exact::{quotient, unrank};
 use trefoil_model::{ColumnType, ErrorKind, Grouping, Measure, Result, Table, Tag};
 
 use super::sheet::{Column, Part, Sheet};
+use crate::cells::is_float;
 use crate::scan::bug;
 
 /// The state of a [`Grouping`] over some rows. It names groups by their tags, so it means the same
@@ -154,9 +155,9 @@ fn tag_array<'a>(ty: ColumnType, tags: impl Iterator<Item = &'a Tag>) -> Result<
     from_keys(ty, tags.map(|tag| if let Tag::Integer(key) = tag { Some(*key) } else { None }))
 }
 
-/// The numbers that have these [keys](super::sheet::key).
+/// The numbers that have these [keys](crate::cells::key).
 fn from_keys(ty: ColumnType, keys: impl Iterator<Item = Option<i64>>) -> Result<ArrayRef> {
-    let wide: ArrayRef = match ty.arrow().is_floating() {
+    let wide: ArrayRef = match is_float(ty) {
         true => Arc::new(keys.map(|key| key.map(unrank)).collect::<Float64Array>()),
         false => Arc::new(keys.collect::<Int64Array>()),
     };

@@ -7,8 +7,8 @@
 use trefoil_model::ColumnType;
 
 use super::frame::Frame;
-use super::page::Frames;
 use super::picks::Picks;
+use super::slots::Frames;
 use super::spans::Span;
 use crate::cells::Cells;
 use crate::wire::{Cursor, put_compressed, put_unsigned};
@@ -65,14 +65,16 @@ pub fn encode(
 pub struct Wanted<'a> {
     pub spans: &'a [Span],
     pub picks: &'a Picks,
+    /// The slot of each entry.
+    pub slots: &'a [u32],
 }
 
 impl Wanted<'_> {
     /// Their positions in the block.
     fn rows(&self) -> impl Iterator<Item = usize> + '_ {
-        self.picks.iter().map(|(span, slot)| {
+        self.picks.iter().map(|(span, entry)| {
             let span = &self.spans[span];
-            span.row as usize + (slot - span.slot as usize)
+            (span.row + (self.slots[entry] - span.slot)) as usize
         })
     }
 }
@@ -107,23 +109,24 @@ pub fn decode(
 }
 
 fn unpack(packed: &[u8], frames: &Frames, wanted: &Wanted, out: &mut Vec<u64>) -> Option<()> {
-    let (before, frames) = (&frames.bits_before[..], &frames.frames[..]);
+    let (before, entries) = (&frames.bits_before[..], &frames.entries[..]);
     // A row's bits begin at its span's origin plus the bits before its slot.
-    let mut end = 0usize;
+    let mut end = 0u32;
     let origin = |span: &Span| {
         let origin = end.wrapping_sub(before[span.slot as usize]);
         end = origin.wrapping_add(before[(span.slot + span.len) as usize]);
         origin
     };
-    let origins: Vec<usize> = wanted.spans.iter().map(origin).collect();
-    (end / 8 + PADDING <= packed.len()).then_some(())?;
+    let origins: Vec<u32> = wanted.spans.iter().map(origin).collect();
+    (end as usize / 8 + PADDING <= packed.len()).then_some(())?;
 
     let start = out.len();
-    out.resize(start + wanted.picks.slots().len(), 0);
-    for (cell, (span, slot)) in out[start..].iter_mut().zip(wanted.picks.iter()) {
-        let bit = origins[span].wrapping_add(before[slot]);
+    out.resize(start + wanted.picks.entries().len(), 0);
+    for (cell, (span, entry)) in out[start..].iter_mut().zip(wanted.picks.iter()) {
+        let (frame, before) = entries[entry];
+        let bit = origins[span].wrapping_add(before) as usize;
         let word = u128::from_le_bytes(packed.get(bit / 8..bit / 8 + PADDING)?.try_into().ok()?);
-        *cell = frames[slot].cell((word >> (bit % 8)) as u64);
+        *cell = frame.cell((word >> (bit % 8)) as u64);
     }
     Some(())
 }

@@ -1,7 +1,7 @@
 //! Coding a number against its series.
 //!
 //! Neighbouring rows belong to different series in every layout, so they have little in common. But
-//! one series, over the minutes of a segment, keeps to a narrow band and to a fixed number of
+//! one series, over a minute, keeps to a narrow band and to a fixed number of
 //! decimals. Its *frame* says how its values become integers, the least of those integers, and how
 //! many bits hold the rest. A value that its frame cannot bring back bit for bit is stored whole,
 //! so the choice of frame affects size and never correctness.
@@ -10,6 +10,7 @@ use std::hint::select_unpredictable;
 
 use trefoil_model::ColumnType;
 
+use crate::cells::float;
 use crate::wire::{Cursor, put_signed};
 
 const POWERS: [f64; 16] =
@@ -70,8 +71,18 @@ fn ladder(ty: ColumnType) -> &'static [Scale] {
 
 impl Scale {
     #[inline(always)]
+    fn is_decimal(self) -> bool {
+        matches!(self.0, Form::Double | Form::Widened | Form::Single)
+    }
+
+    #[inline(always)]
+    fn power(self) -> f64 {
+        POWERS[usize::from(self.1 % 16)]
+    }
+
+    #[inline(always)]
     fn cell(self, integer: i64) -> u64 {
-        let decimal = || integer as f64 / POWERS[usize::from(self.1 % 16)];
+        let decimal = || integer as f64 / self.power();
         // These two alternate from row to row, in no pattern that a branch predictor could learn.
         if matches!(self.0, Form::Double | Form::Widened) {
             let (double, widened) = (decimal().to_bits(), f64::from(decimal() as f32).to_bits());
@@ -91,7 +102,7 @@ impl Scale {
         // it makes of a larger one does not matter, since the result is checked.
         const ROUNDER: f64 = 6_755_399_441_055_744.0;
         let scaled = |value: f64| {
-            let rounded = value * POWERS[usize::from(self.1 % 16)] + ROUNDER;
+            let rounded = value * self.power() + ROUNDER;
             rounded.to_bits().wrapping_sub(ROUNDER.to_bits()) as i64
         };
         let integer = if matches!(self.0, Form::Double | Form::Widened) {
@@ -109,7 +120,7 @@ impl Scale {
     }
 }
 
-/// How the values of one series are stored in one column of one segment.
+/// How the values of one series are stored in one column for one period.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Frame {
     base: i64,
@@ -137,16 +148,46 @@ impl Frame {
         !u64::MAX.unbounded_shl(self.width.into())
     }
 
-    pub fn encode(self, out: &mut Vec<u8>) {
-        out.extend([(self.scale.0 as u8) << 4 | self.scale.1, self.width]);
+    /// The integer that an offset of zero stands for.
+    #[inline]
+    pub fn base(self) -> i64 {
+        self.base
+    }
+
+    /// The number that any integer stands for if its values are decimals, and otherwise zero.
+    #[inline]
+    pub fn decimal(self, ty: ColumnType, integer: i64) -> f64 {
+        if self.scale.is_decimal() { float(ty, self.scale.cell(integer)) } else { 0.0 }
+    }
+
+    /// The integer whose [`decimal`](Self::decimal) is nearest to `value`, if its values are such.
+    pub fn nearest_decimal(self, value: f64) -> Option<i64> {
+        self.scale.is_decimal().then(|| (value * self.scale.power()).round() as i64)
+    }
+
+    /// A power of two that the floats between these two cells should all be multiples of.
+    #[inline]
+    pub fn last_place(self, ty: ColumnType, ends: [u64; 2]) -> f64 {
+        let [a, b] = ends.map(|cell| float(ty, cell));
+        let nearest_zero = if a * b > 0.0 { a.abs().min(b.abs()) } else { self.decimal(ty, 1) };
+        let is_double =
+            ty == ColumnType::Float64 && matches!(self.scale.0, Form::Double | Form::Bits);
+        let epsilon = if is_double { f64::EPSILON } else { f32::EPSILON.into() };
+        f64::from_bits(nearest_zero.to_bits() & f64::INFINITY.to_bits()) * epsilon
+    }
+
+    /// Appends all but its width. The top bit of the first byte is free for a `flag`.
+    pub fn encode(self, flag: u8, out: &mut Vec<u8>) {
+        out.push(flag | (self.scale.0 as u8) << 4 | self.scale.1);
         put_signed(out, self.base);
     }
 
+    /// No bytes at all are the default frame.
     #[inline]
-    pub fn decode(bytes: &mut Cursor) -> Option<Self> {
-        let (scale, width) = (bytes.byte()?, bytes.byte().filter(|&width| width <= 64)?);
-        let scale = Scale(*FORMS.get(usize::from(scale >> 4))?, scale % 16);
-        Some(Self { base: bytes.signed()?, scale, width })
+    pub fn decode(bytes: &mut Cursor, width: u8) -> Option<Self> {
+        let Some(scale) = bytes.byte() else { return Some(Self::default()) };
+        let scale = Scale(*FORMS.get(usize::from(scale >> 4 & 7))?, scale % 16);
+        (width <= 64).then_some(Self { base: bytes.signed()?, scale, width })
     }
 }
 
@@ -181,10 +222,7 @@ impl Fitter {
     /// Moves to the next scale that fits `cell` and the two extremes so far.
     #[cold]
     fn climb(&mut self, cell: u64) {
-        let value = match self.ty {
-            ColumnType::Float32 => f32::from_bits(cell as u32).into(),
-            _ => f64::from_bits(cell),
-        };
+        let value = float(self.ty, cell);
         // No decimal is NaN, infinite or -0, and one of those should not cost a series its frame.
         if !value.is_finite() || value == 0.0 {
             return;
@@ -202,11 +240,16 @@ impl Fitter {
         }
     }
 
+    /// The greatest offset that it has seen.
+    pub fn spread(self) -> u64 {
+        if self.least > self.greatest { 0 } else { self.greatest.abs_diff(self.least) }
+    }
+
     pub fn frame(self) -> Frame {
         if self.least > self.greatest {
             return Frame::default();
         }
-        let width = 64 - self.greatest.abs_diff(self.least).leading_zeros();
+        let width = 64 - self.spread().leading_zeros();
         Frame { base: self.least, scale: self.scale, width: width as u8 }
     }
 }

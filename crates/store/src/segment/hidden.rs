@@ -1,6 +1,7 @@
 //! Finding the rows of a block that marks hide, without looking at any other row.
 
-use super::page::Pages;
+use super::periods::Periods;
+use super::slots::Slots;
 use super::spans::Span;
 use crate::bitset::BitSet;
 use crate::marks::Marks;
@@ -11,9 +12,9 @@ pub struct Hidden {
     /// Their series and times, sorted.
     keys: Vec<(u32, i64)>,
     series: BitSet,
-    /// The times and slots of those that are in the first `slots` slots, sorted.
+    /// The times and entries of those that are in the first `pages` pages to be read, sorted.
     placed: Vec<(i64, u32)>,
-    slots: usize,
+    pages: usize,
 }
 
 impl Hidden {
@@ -23,44 +24,55 @@ impl Hidden {
         keys.sort_unstable();
         let bound = keys.last().map_or(0, |&(series, _)| series as usize + 1);
         let series = BitSet::of(bound, keys.iter().map(|&(series, _)| series));
-        Self { keys, series, placed: Vec::new(), slots: 0 }
+        Self { keys, series, placed: Vec::new(), pages: 0 }
     }
 
-    /// The span and slot of each hidden row of a block, in order.
-    pub fn among(&mut self, pages: &Pages, spans: &[Span]) -> Vec<(u32, u32)> {
-        if !self.keys.is_empty() && self.slots < pages.series.len() {
-            self.place(pages);
+    /// To be called when the slots start afresh.
+    pub fn forget(&mut self) {
+        self.placed.clear();
+        self.pages = 0;
+    }
+
+    /// The span and entry of each hidden row of a block, in order.
+    pub fn among(&mut self, slots: &Slots, periods: Periods, spans: &[Span]) -> Vec<(u32, u32)> {
+        if !self.keys.is_empty() && self.pages < slots.pages.len() {
+            self.place(slots, periods);
         }
         let mut found = Vec::new();
         if self.placed.is_empty() {
             return found;
         }
-        // The marks of one time, which often serve many spans in a row.
-        let (mut time, mut of_time) = (None, &self.placed[..0]);
+        // The marks from the last span's time on. Time goes back only where a new group begins.
+        let (mut time, mut ahead) = (i64::MAX, &self.placed[..0]);
         for (at, span) in (0..).zip(spans) {
-            if time.replace(span.time) != Some(span.time) {
-                let later = &self.placed[self.placed.partition_point(|key| key.0 < span.time)..];
-                let any = later.first().is_some_and(|key| key.0 == span.time);
-                of_time =
-                    &later[..if any { later.partition_point(|key| key.0 == span.time) } else { 0 }];
+            if span.time < time || ahead.first().is_some_and(|key| key.0 < span.time) {
+                ahead = &self.placed[self.placed.partition_point(|key| key.0 < span.time)..];
             }
-            let slots =
-                of_time[of_time.partition_point(|key| key.1 < span.slot)..].iter().map(|key| key.1);
-            slots
-                .take_while(|&slot| slot < span.slot + span.len)
-                .for_each(|slot| found.push((at, slot)));
+            time = span.time;
+            if ahead.first().is_some_and(|key| key.0 == time) {
+                let entries = slots.entries_of(span);
+                let from = &ahead[ahead.partition_point(|&key| key < (time, entries.start))..];
+                let hidden = from.iter().take_while(|&&key| key < (time, entries.end));
+                found.extend(hidden.map(|&(_, entry)| (at, entry)));
+            }
         }
         found
     }
 
-    fn place(&mut self, pages: &Pages) {
-        for (slot, &series) in (self.slots as u32..).zip(&pages.series[self.slots..]) {
-            if self.series.contains(series) {
-                let keys = self.keys[self.keys.partition_point(|key| key.0 < series)..].iter();
-                self.placed.extend(keys.take_while(|key| key.0 == series).map(|key| (key.1, slot)));
+    fn place(&mut self, slots: &Slots, periods: Periods) {
+        for (at, &(first, period)) in slots.pages.iter().enumerate().skip(self.pages) {
+            let end = slots.pages.get(at + 1).map_or(slots.series.len(), |next| next.0);
+            let time = periods.time(period);
+            for (entry, &series) in (first as u32..).zip(&slots.series[first..end]) {
+                if self.series.contains(series) {
+                    let from = self.keys.partition_point(|&key| key < (series, time.first));
+                    let keys =
+                        self.keys[from..].iter().take_while(|&&key| key <= (series, time.last));
+                    self.placed.extend(keys.map(|key| (key.1, entry)));
+                }
             }
         }
-        self.slots = pages.series.len();
+        self.pages = slots.pages.len();
         self.placed.sort();
     }
 }

@@ -1,7 +1,7 @@
 //! Segments: immutable files of rows in one layout's order.
 //!
 //! ```text
-//! magic | block ... | page ... | stamps | index
+//! magic | block ... | roster ... | page ... | stamps | index
 //!
 //! block = spans' keys | spans' stamps | one section for each value column
 //! ```
@@ -15,10 +15,14 @@ mod column;
 mod frame;
 mod hidden;
 mod page;
+mod periods;
 mod picks;
 mod read;
+mod skim;
+mod slots;
 mod sort;
 mod spans;
+mod summary;
 mod write;
 
 use std::fs::File;
@@ -28,12 +32,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
-use trefoil_model::{Layout, Result, Stamp, TimeRange};
+use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
 
 use crate::directory::{MAGIC, StoredFile, check_magic, corrupt, unreadable};
 use crate::series::SelectedRanks;
 use bounds::Bounds;
+use page::PAGE_RANKS;
+pub use periods::Periods;
 pub use read::Reader;
+pub use skim::Skimmed;
+pub use summary::Summary;
 pub use write::Draft;
 
 /// The blocks that the index can rule out at a stroke.
@@ -103,8 +111,20 @@ pub struct Index {
     pub blocks: Vec<Block>,
     /// The bounds of each [`STRIPE_BLOCKS`] blocks.
     stripes: Vec<Bounds>,
+    pub periods: Periods,
+    rosters: Vec<Extent>,
+    /// The first and last series of each roster.
+    roster_ends: Vec<[u32; 2]>,
+    /// The page of each roster in the first period, then in the next, and so on.
     pages: Vec<Extent>,
     stamps: Extent,
+}
+
+impl Index {
+    /// The ranks in the roster at this position.
+    fn ranks_in(&self, roster: usize) -> usize {
+        PAGE_RANKS.min(self.ranks as usize - roster * PAGE_RANKS)
+    }
 }
 
 /// A segment file and its index.
@@ -153,10 +173,15 @@ impl Segment {
 
 /// Checks every byte of a file against the checksum of its index, without decoding a row.
 pub fn check_bytes(path: &Path, index_extent: Extent) -> Result<()> {
-    let Index { blocks, pages, stamps, .. } = read_index(path, index_extent)?;
+    let Index { blocks, rosters, pages, stamps, .. } = read_index(path, index_extent)?;
     let file = File::open(path).map_err(unreadable(path))?;
-    let mut extents = blocks.iter().map(|block| block.extent).chain(pages).chain([stamps]);
+    let mut extents =
+        blocks.iter().map(|block| block.extent).chain(rosters).chain(pages).chain([stamps]);
     extents.try_for_each(|extent| extent.read(&file, path).map(drop))
+}
+
+fn malformed(path: &Path) -> Error {
+    corrupt(path, "has bytes that pass their checksum but do not decode")
 }
 
 fn read_index(path: &Path, extent: Extent) -> Result<Index> {

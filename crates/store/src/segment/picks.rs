@@ -4,22 +4,18 @@
 //! mispredicted branches. Here each span instead writes a fixed number of picks and keeps as many as
 //! it has. Everything afterwards is one flat loop over the picks.
 
-use super::page::Pages;
+use super::slots::Slots;
 use super::spans::Span;
 
 /// The picks that a span writes at a time.
 const STRIDE: usize = 16;
 
-/// Some rows of a block, in order, each as its span and its slot.
+/// Some rows of a block, in order, each as its span and its [entry](Slots).
 #[derive(Default)]
 pub struct Picks {
-    /// The slots of the wanted series, then a stride of padding.
-    wanted: Vec<u32>,
-    /// How many of the slots before each are wanted, and of all.
-    wanted_before: Vec<u32>,
     /// The first `len` of each are the picks.
     spans: Vec<u32>,
-    slots: Vec<u32>,
+    entries: Vec<u32>,
     len: usize,
 }
 
@@ -28,49 +24,36 @@ impl Picks {
         &self.spans[..self.len]
     }
 
-    pub fn slots(&self) -> &[u32] {
-        &self.slots[..self.len]
+    pub fn entries(&self) -> &[u32] {
+        &self.entries[..self.len]
     }
 
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
 
-    /// The span and slot of each pick.
+    /// The span and entry of each pick.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (usize, usize)> + '_ {
-        self.spans().iter().zip(self.slots()).map(|(&span, &slot)| (span as usize, slot as usize))
-    }
-
-    /// Judges the series that `pages` has gained since the last call.
-    pub fn learn(&mut self, pages: &Pages, is_wanted: impl Fn(u32) -> bool) {
-        let mut count = self.wanted_before.pop().unwrap_or(0);
-        let known = self.wanted_before.len();
-        self.wanted.resize(count as usize + pages.series.len() - known + STRIDE, 0);
-        for (slot, &series) in (known as u32..).zip(&pages.series[known..]) {
-            self.wanted_before.push(count);
-            self.wanted[count as usize] = slot;
-            count += u32::from(is_wanted(series));
-        }
-        self.wanted_before.push(count);
+        self.spans().iter().zip(self.entries()).map(|(&span, &at)| (span as usize, at as usize))
     }
 
     /// Picks the rows of wanted series in those of a block's spans that pass.
-    pub fn pick(&mut self, spans: &[Span], passes: impl Fn(&Span) -> bool) {
+    pub fn pick(&mut self, spans: &[Span], slots: &Slots, passes: impl Fn(&Span) -> bool) {
         let room = spans.last().map_or(0, |last| (last.row + last.len) as usize) + STRIDE;
-        if self.slots.len() < room {
-            self.slots.resize(room, 0);
+        if self.entries.len() < room {
+            self.entries.resize(room, 0);
             self.spans.resize(room, 0);
         }
         let mut len = 0;
         for (at, span) in (0..).zip(spans) {
-            let first = self.wanted_before[span.slot as usize] as usize;
-            let end = self.wanted_before[(span.slot + span.len) as usize] as usize;
-            let count = (end - first) * usize::from(passes(span));
+            let entries = slots.entries_of(span);
+            let count = entries.len() * usize::from(passes(span));
             let mut done = 0;
             loop {
-                self.slots[len + done..][..STRIDE]
-                    .copy_from_slice(&self.wanted[first + done..][..STRIDE]);
+                let first = entries.start + done as u32;
+                let stride: [u32; STRIDE] = std::array::from_fn(|step| first + step as u32);
+                self.entries[len + done..][..STRIDE].copy_from_slice(&stride);
                 self.spans[len + done..][..STRIDE].fill(at);
                 done += STRIDE;
                 if done >= count {
@@ -82,19 +65,19 @@ impl Picks {
         self.len = len;
     }
 
-    /// Removes those of these rows, given in order by span and slot, that were picked.
+    /// Removes those of these rows, given in order by span and entry, that were picked.
     pub fn remove(&mut self, rows: &[(u32, u32)]) {
-        let position = |&(span, slot): &(u32, u32)| {
+        let position = |&(span, entry): &(u32, u32)| {
             let start = self.spans().partition_point(|&other| other < span);
             let end = self.spans().partition_point(|&other| other <= span);
-            Some(start + self.slots[start..end].binary_search(&slot).ok()?)
+            Some(start + self.entries[start..end].binary_search(&entry).ok()?)
         };
         let mut holes: Vec<usize> = rows.iter().filter_map(position).collect();
         let removed = holes.len();
         holes.push(self.len);
         for (closed, pair) in holes.windows(2).enumerate() {
             self.spans.copy_within(pair[0] + 1..pair[1], pair[0] - closed);
-            self.slots.copy_within(pair[0] + 1..pair[1], pair[0] - closed);
+            self.entries.copy_within(pair[0] + 1..pair[1], pair[0] - closed);
         }
         self.len -= removed;
     }

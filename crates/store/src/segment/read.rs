@@ -8,11 +8,11 @@ use trefoil_model::{Error, Result, Stamp};
 
 use super::column::{self, PADDING, Wanted};
 use super::hidden::Hidden;
-use super::page::{PAGE_RANKS, Pages};
 use super::picks::Picks;
+use super::slots::Slots;
 use super::spans::{self, Span};
-use super::{Extent, Index, Segment};
-use crate::directory::{corrupt, unreadable};
+use super::{Extent, Index, Segment, malformed};
+use crate::directory::unreadable;
 use crate::marks::Marked;
 use crate::rowset::{Life, RowSet};
 use crate::scan::Sieve;
@@ -30,7 +30,7 @@ pub struct Reader {
     /// Bytes read ahead, and where in the file they begin.
     window: Vec<u8>,
     window_offset: u64,
-    pages: Pages,
+    slots: Slots,
     /// Found at the first block.
     hidden: Option<Hidden>,
     /// The segment's stamps, if they are needed.
@@ -51,7 +51,7 @@ impl Reader {
             blocks: blocks.into_iter(),
             window: Vec::new(),
             window_offset: 0,
-            pages: Pages::new(index.pages.len(), like.values.iter().map(|cells| cells.value)),
+            slots: Slots::new(index, like.values.iter().map(|cells| cells.value)),
             hidden: None,
             stamps: Vec::new(),
             spans: Vec::new(),
@@ -67,19 +67,18 @@ impl Reader {
         if sieve.stamp < index.last_written && self.stamps.is_empty() {
             self.read_stamps(index)?;
         }
-        if !self.next_block(index)? {
+        if !self.next_block(index, |series| sieve.wants(series))? {
             return Ok(false);
         }
 
-        let Self { pages, stamps, spans, picks, .. } = self;
-        picks.learn(pages, |series| sieve.wants(series));
-        picks.pick(spans, |span| {
+        let Self { slots, stamps, spans, picks, .. } = self;
+        picks.pick(spans, slots, |span| {
             let from = stamps.get(span.stamp as usize).copied().unwrap_or(Life::ALWAYS);
             sieve.time.contains(span.time) & Life { from, until: span.until }.covers(sieve.stamp)
         });
         if !picks.is_empty() {
             let hidden = self.hidden.get_or_insert_with(|| Hidden::new(&of.marks, sieve));
-            picks.remove(&hidden.among(pages, spans));
+            picks.remove(&hidden.among(slots, index.periods, spans));
         }
         self.decode(out).ok_or_else(|| self.malformed())?;
         Ok(true)
@@ -87,21 +86,20 @@ impl Reader {
 
     /// Appends every row of the next block, without its life, or says that there is none left.
     pub fn read_all(&mut self, index: &Index, out: &mut RowSet) -> Result<bool> {
-        if !self.next_block(index)? {
+        if !self.next_block(index, |_| true)? {
             return Ok(false);
         }
-        self.picks.learn(&self.pages, |_| true);
-        self.picks.pick(&self.spans, |_| true);
+        self.picks.pick(&self.spans, &self.slots, |_| true);
         self.decode(out).ok_or_else(|| self.malformed())?;
         Ok(true)
     }
 
     fn malformed(&self) -> Error {
-        corrupt(&self.path, "has bytes that pass their checksum but do not decode")
+        malformed(&self.path)
     }
 
     /// Reads the next block, decodes its spans, and reads the pages that they refer to.
-    fn next_block(&mut self, index: &Index) -> Result<bool> {
+    fn next_block(&mut self, index: &Index, is_wanted: impl Fn(u32) -> bool) -> Result<bool> {
         let Some(at) = self.blocks.next() else { return Ok(false) };
         let extent = index.blocks[at as usize].extent;
         let start = self.fetch(index, extent)?;
@@ -123,8 +121,10 @@ impl Reader {
             Some(end - bytes.0.len())
         };
         self.values_at = decode().ok_or_else(|| self.malformed())?;
-        self.read_pages(index)?;
-        self.spans.iter_mut().for_each(|span| span.slot = self.pages.slot(span.rank));
+        if self.slots.forget_if_full(index) {
+            self.hidden.iter_mut().for_each(Hidden::forget);
+        }
+        self.slots.place(index, (&self.file, &self.path), &mut self.spans, is_wanted)?;
         Ok(true)
     }
 
@@ -159,43 +159,22 @@ impl Reader {
         Ok(())
     }
 
-    fn read_pages(&mut self, index: &Index) -> Result<()> {
-        let pages = self.spans.iter().map(Span::page);
-        let mut missing: Vec<usize> = pages.filter(|&page| !self.pages.has(page)).collect();
-        missing.dedup();
-        missing.sort_unstable();
-        missing.dedup();
-        for run in missing.chunk_by(|&a, &b| a + 1 == b) {
-            let offset = index.pages[run[0]].offset;
-            let mut bytes = vec![0; (index.pages[run[run.len() - 1]].end() - offset) as usize];
-            self.file.read_exact_at(&mut bytes, offset).map_err(unreadable(&self.path))?;
-            for &at in run {
-                let extent = index.pages[at];
-                let bytes = &bytes[(extent.offset - offset) as usize..][..extent.len as usize];
-                extent.check(bytes, &self.path)?;
-                let ranks = PAGE_RANKS.min(index.ranks as usize - at * PAGE_RANKS);
-                let decoded = self.pages.decode(at, bytes, ranks, index.series_bound);
-                decoded.ok_or_else(|| self.malformed())?;
-            }
-        }
-        Ok(())
-    }
-
     /// Appends the picked rows.
     fn decode(&mut self, out: &mut RowSet) -> Option<()> {
-        let (spans, picks, series) = (&self.spans[..], &self.picks, &self.pages.series[..]);
+        let (spans, picks, series) = (&self.spans[..], &self.picks, &self.slots.series[..]);
         if picks.is_empty() {
             return Some(());
         }
-        out.series.extend(picks.slots().iter().map(|&slot| series[slot as usize]));
+        out.series.extend(picks.entries().iter().map(|&entry| series[entry as usize]));
         out.times.extend(picks.spans().iter().map(|&span| spans[span as usize].time));
-        for (frames, cells) in self.pages.columns.iter().zip(&mut out.values) {
+        for (frames, cells) in self.slots.columns.iter().zip(&mut out.values) {
             let mut bytes = Cursor(&self.window[self.values_at..]);
             for _ in 0..cells.value {
                 bytes.section()?;
             }
             let len = bytes.size()?;
-            let (bytes, wanted) = (bytes.bytes(len + PADDING)?, Wanted { spans, picks });
+            let bytes = bytes.bytes(len + PADDING)?;
+            let wanted = Wanted { spans, picks, slots: &self.slots.slots };
             column::decode(bytes, frames, &wanted, &mut self.scratch, cells)?;
         }
         Some(())

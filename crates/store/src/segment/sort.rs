@@ -29,7 +29,7 @@ pub struct Ranks {
     /// The rank of each series that has one.
     pub of: Vec<u32>,
     /// The group of each rank, counting only the groups that the segment has.
-    groups: Vec<u32>,
+    pub groups: Vec<u32>,
     /// Whether a run may go on into each rank.
     joins: Vec<bool>,
 }

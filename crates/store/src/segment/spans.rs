@@ -17,7 +17,7 @@ const NEW_STEP: u8 = u8::MAX;
 /// Every scan of a block expands its keys, so compressing them must save half a bit a row.
 const ROWS_PER_BYTE_SAVED: usize = 16;
 
-/// Rows of one time and life, and of consecutive ranks within one page.
+/// Rows of one time and life, and of consecutive ranks within one roster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Span {
     pub time: i64,
@@ -33,7 +33,7 @@ pub struct Span {
 
 impl Span {
     #[inline]
-    pub fn page(&self) -> usize {
+    pub fn roster(&self) -> usize {
         self.rank as usize / PAGE_RANKS
     }
 
@@ -42,7 +42,7 @@ impl Span {
     pub fn try_extend(&mut self, next: &Self) -> bool {
         let continues = next.rank == self.rank + self.len
             && (next.time, next.stamp, next.until) == (self.time, self.stamp, self.until)
-            && next.page() == self.page();
+            && next.roster() == self.roster();
         self.len += next.len * u32::from(continues);
         continues
     }

@@ -9,11 +9,12 @@ use std::path::Path;
 use trefoil_exact::Digest;
 use trefoil_model::{ColumnType, Layout, Result, Stamp};
 
-use super::frame::{Fitter, Frame};
+use super::frame::Frame;
 use super::page::{self, PAGE_RANKS};
 use super::sort::{Ranks, Run};
 use super::spans::{self, Span};
-use super::{Block, Bounds, Extent, Index, Reader, STRIPE_BLOCKS, Segment, column};
+use super::summary::Survey;
+use super::{Block, Bounds, Extent, Index, Periods, Reader, STRIPE_BLOCKS, Segment, column};
 use crate::cells::Cells;
 use crate::directory::{Directory, Kind, MAGIC, failed};
 use crate::rowset::{Life, RowSet, range_of};
@@ -31,11 +32,17 @@ pub struct Draft<'a> {
     pub block_rows: usize,
 }
 
+/// The live rows of each rank in the first period, then in the next, and their surveys by column.
+struct Census {
+    rows: Vec<u32>,
+    surveys: Vec<Vec<Survey>>,
+}
+
 /// The block that is being filled.
 #[derive(Default)]
 struct Filling {
     spans: Vec<Span>,
-    /// Each row's position in the input, and its rank.
+    /// Each row's position in the input, and that of its frame.
     rows: Vec<(u32, u32)>,
 }
 
@@ -45,17 +52,18 @@ impl Draft<'_> {
     pub fn write(self, directory: &Directory) -> Result<Segment> {
         let ranking = self.dictionary.ranking(&self.layout.order, self.dictionary.len());
         let ranks = Ranks::new(self.rows, &self.members, &ranking);
-        let frames: Vec<Vec<Frame>> =
-            self.rows.values.iter().map(|cells| self.frames(cells, &ranks)).collect();
         let (stamps, stamp_of_life) = self.stamps();
-        let mut index = self.summary(&ranks, &stamps);
+        let mut index = self.outline(&ranks, &stamps);
+        let census = self.census(&ranks, index.periods);
+        let frames = |surveys: &Vec<Survey>| surveys.iter().map(Survey::frame).collect();
+        let frames: Vec<Vec<Frame>> = census.surveys.iter().map(frames).collect();
         let mut runs = ranks.sort(self.rows, &self.members).into_iter().peekable();
 
         let file = directory.claim(Kind::Segment);
         let mut out = Output::create(&file.path)?;
         let mut block = Filling::default();
         while runs.peek().is_some() {
-            self.fill(&mut block, &mut runs, &stamp_of_life);
+            self.fill(&index, &mut block, &mut runs, &stamp_of_life);
             let spans = &block.spans;
             for span in spans.iter().filter(|span| span.until != Life::NEVER) {
                 index.replaced_rows += u64::from(span.len);
@@ -72,10 +80,7 @@ impl Draft<'_> {
             });
         }
         drop(runs);
-        for (at, series) in ranks.series.chunks(PAGE_RANKS).enumerate() {
-            let columns = frames.iter().map(|frames| &frames[at * PAGE_RANKS..][..series.len()]);
-            index.pages.push(out.put(|bytes| page::encode(series, columns, bytes))?);
-        }
+        self.write_pages(&mut index, &ranks, &census, &mut out)?;
         index.stamps = out.put(|bytes| {
             let mut previous = 0;
             for stamp in &stamps {
@@ -91,7 +96,6 @@ impl Draft<'_> {
             Bounds::new(times, stretches, &ranks.series)
         };
         index.stripes = index.blocks.chunks(STRIPE_BLOCKS).map(stripe).collect();
-        index.time = range_of(index.stripes.iter().flat_map(|s| [s.time.first, s.time.last]));
 
         out.file.flush().map_err(failed(&file.path))?;
         index.digest = self.read_back(&index, &file.path)?;
@@ -106,15 +110,62 @@ impl Draft<'_> {
         self.members.iter().cloned().flatten()
     }
 
-    /// The frame of each rank.
-    fn frames(&self, cells: &Cells, ranks: &Ranks) -> Vec<Frame> {
-        let mut fitters = vec![Fitter::new(cells.ty); ranks.series.len()];
-        if cells.ty != ColumnType::Text {
-            self.members().filter(|&row| !cells.is_null(row)).for_each(|row| {
-                fitters[ranks.of[self.rows.series[row] as usize] as usize].add(cells.bits[row]);
-            });
+    /// Surveys the rows that are live. One that was replaced is stored whole unless it happens to fit.
+    fn census(&self, ranks: &Ranks, periods: Periods) -> Census {
+        let (rows, count) = (self.rows, ranks.series.len());
+        let mut census = Census { rows: vec![0; periods.len() * count], surveys: Vec::new() };
+        let (mut period_of, mut live) = (periods.finder(), Vec::new());
+        let blank = |cells: &Cells| vec![Survey::new(cells.ty); census.rows.len()];
+        census.surveys = rows.values.iter().map(blank).collect();
+        for range in &self.members {
+            for start in range.clone().step_by(self.block_rows) {
+                let some = start..range.end.min(start + self.block_rows);
+                live.clear();
+                live.extend(some.filter(|&row| !rows.life_of(row).is_replaced()).map(|row| {
+                    let rank = ranks.of[rows.series[row] as usize] as usize;
+                    (row, period_of(rows.times[row]) * count + rank)
+                }));
+                live.iter().for_each(|&(_, at)| census.rows[at] += 1);
+                for (cells, surveys) in rows.values.iter().zip(&mut census.surveys) {
+                    let present = live.iter().filter(|&&(row, _)| !cells.is_null(row));
+                    match cells.ty {
+                        ColumnType::Text => {}
+                        ty @ ColumnType::Float64 => {
+                            present.for_each(|&(row, at)| surveys[at].add(ty, cells.bits[row]));
+                        }
+                        ty => present.for_each(|&(row, at)| surveys[at].add(ty, cells.bits[row])),
+                    }
+                }
+            }
         }
-        fitters.into_iter().map(Fitter::frame).collect()
+        census
+    }
+
+    /// Pages lie in the order of the rows, so that what a layout keeps together is read in one go.
+    fn write_pages(
+        &self,
+        index: &mut Index,
+        ranks: &Ranks,
+        census: &Census,
+        out: &mut Output,
+    ) -> Result<()> {
+        for series in ranks.series.chunks(PAGE_RANKS) {
+            index.rosters.push(out.put(|bytes| page::encode_roster(series, bytes))?);
+            index.roster_ends.push([series[0], series[series.len() - 1]]);
+        }
+        let rosters = index.rosters.len();
+        index.pages = vec![Extent::default(); index.periods.len() * rosters];
+        let mut order: Vec<usize> = (0..index.pages.len()).collect();
+        order.sort_by_key(|page| ranks.groups[page % rosters * PAGE_RANKS]);
+        for at in order {
+            let first = at / rosters * ranks.series.len() + at % rosters * PAGE_RANKS;
+            let own = first..first + index.ranks_in(at % rosters);
+            let columns = self.rows.values.iter().zip(&census.surveys);
+            let columns = columns.map(|(cells, surveys)| (cells.ty, &surveys[own.clone()]));
+            index.pages[at] =
+                out.put(|bytes| page::encode(&census.rows[own.clone()], columns, bytes))?;
+        }
+        Ok(())
     }
 
     /// The distinct stamps of the rows in ascending order, and where among them each life begins.
@@ -132,14 +183,15 @@ impl Draft<'_> {
     }
 
     /// The index, before any block is in it.
-    fn summary(&self, ranks: &Ranks, stamps: &[Stamp]) -> Index {
+    fn outline(&self, ranks: &Ranks, stamps: &[Stamp]) -> Index {
         let rows: usize = self.members.iter().map(Range::len).sum();
         let texts = self.rows.values.iter().filter(|cells| cells.ty == ColumnType::Text);
         let text_bytes: usize =
             texts.flat_map(|cells| self.members().map(|row| cells.text(row).len())).sum();
+        let time = range_of(self.members().map(|row| self.rows.times[row]));
         Index {
             layout: self.layout.clone(),
-            time: range_of([]),
+            time,
             stray: self.stray,
             rows: rows as u64,
             digest: Digest::default(),
@@ -151,6 +203,9 @@ impl Draft<'_> {
             series_bound: ranks.series.iter().max().map_or(0, |id| id + 1),
             blocks: Vec::with_capacity(rows.div_ceil(self.block_rows)),
             stripes: Vec::new(),
+            periods: Periods::choose(time, rows as u64, ranks.series.len()),
+            rosters: Vec::new(),
+            roster_ends: Vec::new(),
             pages: Vec::new(),
             stamps: Extent::default(),
         }
@@ -159,12 +214,14 @@ impl Draft<'_> {
     /// Takes the next block's worth of rows from `runs`.
     fn fill(
         &self,
+        index: &Index,
         block: &mut Filling,
         runs: &mut Peekable<impl Iterator<Item = Run>>,
         stamp_of_life: &[u32],
     ) {
         block.spans.clear();
         block.rows.clear();
+        let mut period_of = index.periods.finder();
         while block.rows.len() < self.block_rows
             && let Some(run) = runs.peek_mut()
         {
@@ -173,7 +230,8 @@ impl Draft<'_> {
             *run = Run { rank: rank + len, row: row + len, len: run.len - len, ..*run };
             runs.next_if(|rest| rest.len == 0);
 
-            block.rows.extend((0..len).map(|at| (row + at, rank + at)));
+            let frame = period_of(time) as u32 * index.ranks + rank;
+            block.rows.extend((0..len).map(|at| (row + at, frame + at)));
             let (stamp, until) =
                 (stamp_of_life[life as usize], self.rows.lives[life as usize].until);
             let span = Span { time, until, rank, len, stamp, ..Span::default() };
@@ -188,7 +246,7 @@ impl Draft<'_> {
         let mut section = Vec::new();
         for (cells, frames) in self.rows.values.iter().zip(frames) {
             section.clear();
-            let rows = block.rows.iter().map(|&(row, rank)| (row as usize, frames[rank as usize]));
+            let rows = block.rows.iter().map(|&(row, at)| (row as usize, frames[at as usize]));
             column::encode(cells, rows, &mut section);
             put_section(out, &section);
         }

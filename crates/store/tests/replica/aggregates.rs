@@ -264,6 +264,35 @@ fn a_refresh_reads_only_what_is_new_or_was_corrected() {
 }
 
 #[test]
+fn summaries_stand_in_for_whole_minutes_even_with_a_replaced_row() {
+    let (mut model, replica, _dir) = ten_minutes();
+    let grouping =
+        Grouping { measures: vec![Measure::Sum(2), Measure::Max(2)], ..Default::default() };
+    let blocks = |model: &Model| {
+        model.catch_up(&replica);
+        let (stamp, filter, cache) = (Stamp(i64::MAX), Filter::default(), Cache::new(1 << 20));
+        let found = aggregate(&replica.view(), stamp, &filter, &grouping, Some(&cache)).unwrap();
+        assert_eq!(
+            rows(found.0, &model.table, &grouping),
+            expected(model, stamp, &filter, &grouping)
+        );
+        found.1
+    };
+    assert_eq!(blocks(&model), 11);
+    model.write(1, &[reading(130, 1, 7.0)]);
+    assert_eq!(blocks(&model), 12);
+
+    // Once the greatest value of a minute has gone, only that minute's rows can say what is next.
+    model.catch_up(&replica);
+    replica.flush().unwrap();
+    model.write(1, &[reading(700, 0, 1.0), reading(701, 0, 9.0), reading(702, 0, 2.0)]);
+    model.catch_up(&replica);
+    replica.flush().unwrap();
+    model.write(1, &[reading(701, 0, 0.5)]);
+    assert_eq!(blocks(&model), 16);
+}
+
+#[test]
 fn the_last_values_are_found_without_reading_the_past() {
     let (model, replica, _dir) = ten_minutes();
     let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Last(2)] };

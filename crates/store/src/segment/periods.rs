@@ -1,0 +1,80 @@
+//! The stretches of time over which a segment frames and summarises each series.
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{Grid, TimeRange};
+
+/// The lengths to choose from, in microseconds. Queries' buckets and tiles are multiples of them.
+const LENGTHS: [i64; 4] = [60_000_000, 300_000_000, 3_600_000_000, 86_400_000_000];
+/// A frame and a summary take about as much room as this many rows, so must stand for no fewer.
+const MIN_ROWS: u64 = 12;
+
+/// Periods of one length, end to end, that cover a segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Periods {
+    start: i64,
+    length: i64,
+    count: u32,
+}
+
+impl Periods {
+    /// The shortest that are worth having, for so many rows of so many series in `time`.
+    pub fn choose(time: TimeRange, rows: u64, series: usize) -> Self {
+        let on_grid = |length: i64| {
+            let start = Grid { width: length, origin: 0 }.bucket(time.first).first;
+            let count = u32::try_from(time.last.abs_diff(start) / length as u64 + 1).ok()?;
+            let is_worthwhile = rows >= MIN_ROWS * series as u64 * u64::from(count);
+            is_worthwhile.then_some(Self { start, length, count })
+        };
+        let whole = Self { start: time.first, length: time.last - time.first + 1, count: 1 };
+        LENGTHS.into_iter().find_map(on_grid).unwrap_or(whole)
+    }
+
+    pub fn len(self) -> usize {
+        self.count as usize
+    }
+
+    /// The period that holds `time`, or else the nearest.
+    #[inline]
+    pub fn of(self, time: i64) -> usize {
+        (time.saturating_sub(self.start) / self.length).clamp(0, i64::from(self.count) - 1) as usize
+    }
+
+    pub fn time(self, period: usize) -> TimeRange {
+        let first = self.start + period as i64 * self.length;
+        TimeRange { first, last: first + (self.length - 1) }
+    }
+
+    /// [`of`](Self::of), for times that are mostly in the same period as the one before.
+    pub fn finder(self) -> impl FnMut(i64) -> usize {
+        let (mut period, mut range) = (0, self.time(0));
+        move |time| {
+            if time.wrapping_sub(range.first) as u64 >= self.length as u64 {
+                period = self.of(time);
+                range = self.time(period);
+            }
+            period
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn series_that_report_seldom_get_longer_periods() {
+        const SECOND: i64 = 1_000_000;
+        let time = TimeRange { first: 3_610 * SECOND, last: 7_199 * SECOND };
+        for (rows, start, seconds, count) in [
+            (3_590, 3_600, 60, 60),
+            (240, 3_600, 300, 12),
+            (60, 3_600, 3_600, 1),
+            (6, 3_610, 3_589, 1),
+        ] {
+            let periods = Periods::choose(time, 10 * rows, 10);
+            let found = (periods.start / SECOND, periods.length / SECOND, periods.len());
+            assert_eq!(found, (start, seconds, count));
+            assert_eq!(periods.of(time.last), count - 1);
+        }
+    }
+}

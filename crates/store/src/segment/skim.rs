@@ -1,0 +1,84 @@
+//! Reading summaries instead of rows.
+
+use std::fs::File;
+use std::ops::Range;
+
+use trefoil_model::{Result, Stamp};
+
+use super::Segment;
+use super::page::{self, Page};
+use super::slots::{Roster, roster};
+use super::summary::Summary;
+use crate::cells::Cells;
+use crate::directory::unreadable;
+use crate::scan::Sieve;
+use crate::series::SelectedRanks;
+
+/// The rows that one series has in one period, and their summary in each wanted column.
+pub struct Skimmed<'a> {
+    pub series: u32,
+    pub period: usize,
+    pub rows: u32,
+    pub summaries: &'a mut [Summary],
+}
+
+impl Segment {
+    /// Whether its summaries are of the rows that were live at `stamp`, but for its marks.
+    pub fn is_summarised_at(&self, stamp: Stamp) -> bool {
+        stamp >= self.index.last_written.max(self.index.last_replaced)
+    }
+
+    /// The rosters that may have one of some ranks, or all.
+    pub fn rosters_matching(&self, ranks: Option<&SelectedRanks>) -> Vec<usize> {
+        let ends = self.index.roster_ends.iter().enumerate();
+        ends.filter(|(_, ends)| ranks.is_none_or(|ranks| ranks.any_in(**ends)))
+            .map(|(at, _)| at)
+            .collect()
+    }
+
+    /// Gives `visit` each series that passes and is in one of `rosters`, for each of `periods` in
+    /// which it has rows, with a summary for each of `columns`.
+    pub fn skim(
+        &self,
+        rosters: &mut [usize],
+        periods: Range<usize>,
+        sieve: &Sieve,
+        columns: &[Cells],
+        mut visit: impl FnMut(Skimmed),
+    ) -> Result<()> {
+        let (index, path) = (&self.index, &*self.file.path);
+        let file = (&File::open(path).map_err(unreadable(path))?, path);
+        let mut wanted: Vec<(usize, Roster)> = Vec::new();
+        page::read_each(file, &index.rosters, rosters, |at, bytes| {
+            wanted.push((at, roster(index, at, bytes, |series| sieve.wants(series))?));
+            Some(())
+        })?;
+        wanted.retain(|(_, roster)| !roster.is_empty());
+        wanted.sort_unstable_by_key(|&(at, _)| at);
+
+        let count = index.rosters.len();
+        let pages =
+            periods.flat_map(|period| wanted.iter().map(move |(at, _)| period * count + at));
+        let mut summaries = vec![Summary::default(); columns.len()];
+        page::read_each(file, &index.pages, &mut pages.collect::<Vec<_>>(), |at, bytes| {
+            let (number, roster) =
+                &wanted[wanted.partition_point(|(other, _)| *other < at % count)];
+            let page = Page::parse(bytes, index.ranks_in(*number))?;
+            let stored = columns.iter().map(|cells| page.column(cells.value));
+            let mut stored = stored.collect::<Option<Vec<_>>>()?;
+            for &(place, series) in roster {
+                let (place, rows) = (usize::from(place), page.rows.get(place.into()));
+                if rows == 0 {
+                    continue;
+                }
+                for ((summary, column), cells) in summaries.iter_mut().zip(&mut stored).zip(columns)
+                {
+                    let width = column.widths[place];
+                    *summary = Summary::decode(column.record(place)?, width, cells.ty, rows)?;
+                }
+                visit(Skimmed { series, period: at / count, rows, summaries: &mut summaries });
+            }
+            Some(())
+        })
+    }
+}
