@@ -15,6 +15,7 @@ const USAGE: &str = "\
 usage: cargo xtask test             run every test
        cargo xtask test ARGS...     run only tests/, with these arguments for pytest (-k verify)
        cargo xtask faults ARGS...   run the fault test (--help lists its arguments)
+       cargo xtask stalls [ROUNDS]  measure the stalls after losing a leader, on 3 and 6 nodes
        cargo xtask differential --queries 100000
                                     try random queries with new seeds (--help lists the rest)
 
@@ -31,6 +32,7 @@ fn main() -> ExitCode {
     let outcome = match arguments.split_first() {
         Some((task, rest)) if task == "test" => test(rest),
         Some((task, rest)) if task == "faults" => faults(rest),
+        Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),
         Some((task, rest)) if task == "differential" => differential(rest),
         _ => {
             eprintln!("{USAGE}");
@@ -73,6 +75,11 @@ fn faults(arguments: &[String]) -> Result<()> {
         command.env("TREFOIL_BIN", server()?);
     }
     run(command.args(arguments))
+}
+
+fn stalls(rounds: &str) -> Result<()> {
+    let on = |nodes| faults(&["--stalls", rounds, "--nodes", nodes].map(String::from));
+    on("3").and_then(|()| on("6"))
 }
 
 /// The server that was given, or else one that is built now.

@@ -37,6 +37,21 @@ pub async fn until_whole(workload: &Workload, patience: Duration, damaged: bool)
     Ok(whole)
 }
 
+/// The catalog's leader, and those of the busier half of the partitions, if every replica is ready.
+pub async fn leaders(workload: &Workload) -> Option<(usize, Vec<usize>)> {
+    let nodes = async |sql| {
+        let rows = ask(workload, 1, sql).await.ok()?;
+        rows.iter().map(|row| row.get(0)?.parse().ok()).collect::<Option<Vec<usize>>>()
+    };
+    let unready = nodes("SELECT node FROM system.replicas WHERE state <> 'ready'").await?;
+    let catalog = nodes("SELECT node FROM system.nodes WHERE catalog_leader").await?;
+    let sql = "SELECT node FROM system.replicas WHERE leader AND rows > 0 \
+               ORDER BY applied_index DESC";
+    let mut busy = nodes(sql).await?;
+    busy.truncate(busy.len() / 2);
+    (unready.is_empty() && catalog.len() == 1).then(|| (catalog[0], busy))
+}
+
 enum Flaw {
     Missing(String),
     Wrong(String),

@@ -47,6 +47,10 @@ struct Options {
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     duration: Duration,
 
+    /// Measure stalls instead: kill, pause and cut off each kind of leader, this many times each
+    #[arg(long, value_name = "ROUNDS", conflicts_with_all = ["faults", "all_faults", "duration", "url"])]
+    stalls: Option<usize>,
+
     /// Fixes the faults and the clients' choices
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -134,7 +138,12 @@ async fn run(options: &Options) -> Result<bool> {
         let workload = Workload::new(urls, &history, options.seed, options.bulk_rows)?;
         let mut cluster = Cluster::found(plan, workload.clone()).await?;
         let nemesis = Nemesis::new(&mut cluster, workload.clone(), options.patience, options.seed);
-        load(&workload, options, nemesis.run(&options.faults, options.duration)).await?;
+        match options.stalls {
+            Some(rounds) => load(&workload, options, nemesis.drill(rounds)).await?,
+            None => {
+                load(&workload, options, nemesis.run(&options.faults, options.duration)).await?
+            }
+        }
         cluster.dissolve().await?;
     } else {
         let workload =

@@ -100,6 +100,7 @@ impl fmt::Display for Report {
         for stall in &self.stalls {
             writeln!(f, "{stall}")?;
         }
+        write!(f, "{}", stalls::Spread(&self.stalls))?;
         for (violation, (count, examples)) in &self.violations {
             writeln!(f, "\nVIOLATION {violation:?}, {count} times")?;
             examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;

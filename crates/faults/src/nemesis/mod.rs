@@ -10,6 +10,7 @@
 
 mod cluster;
 mod disk;
+mod drill;
 mod network;
 
 use std::ops::Range;
