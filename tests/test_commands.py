@@ -20,7 +20,7 @@ def test_up_gives_each_node_its_folder_and_four_ports(cluster):
         (number, "up", True) for number in (1, 2, 3)
     ]
     for node, seen in zip(cluster.nodes, nodes):
-        assert {file.name for file in node.dir.iterdir()} == {"config.toml", "pid", "log", "data"}
+        assert {file.name for file in node.dir.iterdir()} == {"config.toml", "pid", "log", "peers", "data"}
         for offset, name in enumerate(["postgres_address", "http_address", "flight_address", "address"]):
             assert seen[name] == f"127.0.0.1:{cluster.base_port + 4 * (node.number - 1) + offset}"
             socket.create_connection(("127.0.0.1", node.port + offset)).close()

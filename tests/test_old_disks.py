@@ -1,5 +1,6 @@
 """A disk comes back empty, or as it was some time ago. Its node catches up before it counts."""
 
+import re
 import shutil
 
 import psycopg
@@ -111,6 +112,40 @@ def test_an_emptied_node_with_no_live_seed_finds_its_cluster_and_founds_no_rival
     founder.start()
     assert eventually(lambda: readings.read(founder)) == sorted(grid(10))
     assert_all_there(cluster, grid(10))
+
+
+@pytest.mark.parametrize("made_by", ["up", "hand"])
+def test_an_emptied_founder_waits_for_its_peers_even_if_none_of_them_calls(up, made_by):
+    cluster = up(nodes=1)
+    founder = cluster.node(1)
+    if made_by == "hand":
+        founder.kill()
+        config = founder.dir / "config.toml"
+        config.write_text(re.sub("peers_file.*", "", config.read_text()) + 'mark_dir = "marks"')
+        founder.start()
+    others = [cluster.add_node(), cluster.add_node()]
+    wait_until(lambda: len(cluster.sql("SELECT * FROM system.nodes WHERE catalog_voter")) == 3, "all vote")
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(10))
+
+    founder.kill()
+    with others[0].paused(), others[1].paused():
+        wipe(founder)()
+        if made_by == "up":
+            founder.forget_mark()
+        earlier = len(founder.log())
+        founder.start()
+        decided = lambda: re.search("founding a new|waiting for a cluster", founder.log()[earlier:])
+        assert wait_until(decided, "it has decided")[0] == "waiting for a cluster"
+    assert_all_there(cluster, grid(10))
+
+
+def test_when_every_disk_is_emptied_a_new_cluster_is_founded(cluster):
+    cluster.sql(readings.create())
+    cluster.stop()
+    for node in cluster.nodes:
+        wipe(node)()
+    cluster.start().sql(readings.create())
 
 
 @pytest.mark.parametrize("rebooted", [False, True], ids=["restarted", "rebooted"])

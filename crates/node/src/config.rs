@@ -20,6 +20,9 @@ pub struct Config {
     /// If the list is empty, or starts with the node's own address and no other node on it has a
     /// cluster, the node founds one.
     pub join: Vec<String>,
+    /// A file off the data disk in which it notes its peers, so that it founds no second cluster if
+    /// it loses that disk. By default, a node with no others to join keeps one in `mark_dir`.
+    pub peers_file: Option<PathBuf>,
     /// The rows in each block that its replicas write.
     pub block_rows: Option<usize>,
     /// The size at which a replica's buffer is flushed.

@@ -4,9 +4,11 @@
 //! first seed may found a cluster, and only once every other seed has said that it has none: if the
 //! founder later loses its disk, it finds the old cluster instead of starting a rival.
 //!
-//! The seeds may all have been replaced since they were written down. But a cluster keeps calling on a
-//! node that it is missing, so whoever calls counts as a seed too.
+//! The seeds may all have been replaced since they were written down, and the founder may have had
+//! none. So it must also hear from the peers that it [knew](crate::acquaintances) before. And a cluster
+//! keeps calling on a node that it is missing, so whoever calls counts as a seed too.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -14,17 +16,19 @@ use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Applicant, Catalog, REPLICAS};
 use trefoil_model::{ErrorKind, MemberId, NodeId, Result};
 
-use crate::Config;
+use crate::acquaintances::Acquaintances;
 use crate::catalog::client::Join;
 use crate::catalog::copy;
 use crate::disk::Disk;
 use crate::net::call::{self, Call};
 use crate::net::door::Door;
 use crate::net::lane::{self, ClusterId, Greeting};
+use crate::{Config, renew};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-/// A node with nobody to ask gives a cluster that is missing it time to ping it again.
-const LISTEN_BEFORE_FOUNDING: Duration = Duration::from_millis(600);
+/// A node with nobody to ask, and whose list of peers a reboot may have taken, gives a cluster that is
+/// missing it time to ping it again, even after a ping that timed out.
+const LISTEN_BEFORE_FOUNDING: Duration = Duration::from_secs(2);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
 
@@ -85,12 +89,34 @@ pub(crate) async fn enter(
     door: &Door,
     applicant: &Applicant,
 ) -> Result<Identity> {
-    if config.join.iter().all(|seed| *seed == config.advertise.peer) {
-        tokio::time::sleep(LISTEN_BEFORE_FOUNDING).await;
+    let file = peers_file(config)?;
+    let known = file.as_deref().map(Acquaintances::load).transpose()?.flatten();
+    match file.filter(|_| known.is_some()) {
+        Some(file) if may_found(config) => tracing::warn!(
+            "the disk is empty, but this node had peers, and founds no cluster while one of them may \
+             still have theirs; if that cluster is gone for good, remove {} and start again",
+            file.display()
+        ),
+        None if has_no_seeds(config) && config.peers_file.is_none() => {
+            tokio::time::sleep(LISTEN_BEFORE_FOUNDING).await
+        }
+        _ => {}
     }
     let seeds = || [config.join.clone(), door.callers()].concat();
-    let (identity, catalog) = find_cluster(seeds, may_found(config), applicant).await?;
+    let (identity, catalog) = find_cluster(seeds, known, may_found(config), applicant).await?;
     identity.save(disk, &catalog)
+}
+
+/// Where the node notes its peers. Unless it is told where, only one that has no seeds does.
+pub(crate) fn peers_file(config: &Config) -> Result<Option<PathBuf>> {
+    match &config.peers_file {
+        None if has_no_seeds(config) => renew::beside_mark(config, "peers"),
+        given => Ok(given.clone()),
+    }
+}
+
+fn has_no_seeds(config: &Config) -> bool {
+    config.join.iter().all(|seed| *seed == config.advertise.peer)
 }
 
 fn may_found(config: &Config) -> bool {
@@ -99,14 +125,19 @@ fn may_found(config: &Config) -> bool {
 
 pub(crate) async fn find_cluster(
     seeds: impl Fn() -> Vec<String>,
+    known: Option<Acquaintances>,
     may_found: bool,
     applicant: &Applicant,
 ) -> Result<(Identity, Catalog)> {
     let mut quiet_since = Instant::now();
     loop {
-        let mut seeds = seeds();
-        seeds.retain(|seed| *seed != applicant.addresses.peer);
-        let answers = join_all(seeds.iter().map(|seed| which_cluster(seed))).await;
+        // The address of an earlier peer may belong to a stranger by now, who is not to be joined.
+        let mut seeds: Vec<_> = seeds().into_iter().map(|seed| (seed, None)).collect();
+        for Acquaintances { cluster, addresses } in known.iter().cloned() {
+            seeds.extend(addresses.into_iter().map(|address| (address, Some(cluster))));
+        }
+        seeds.retain(|(seed, _)| *seed != applicant.addresses.peer);
+        let answers = join_all(seeds.iter().map(|(seed, only)| which_cluster(seed, *only))).await;
         if may_found && answers.iter().all(|answer| matches!(answer, Ok(None))) {
             tracing::info!("founding a new cluster");
             let member = MemberId { node: applicant.node.unwrap_or(NodeId(1)), incarnation: 0 };
@@ -115,7 +146,7 @@ pub(crate) async fn find_cluster(
         }
 
         let mut obstacles = Vec::new();
-        for (seed, answer) in seeds.iter().zip(answers) {
+        for ((seed, _), answer) in seeds.iter().zip(answers) {
             let outcome = match answer {
                 Ok(Some(cluster)) => apply(seed, cluster, applicant).await,
                 Ok(None) => Err(ErrorKind::Unavailable.error("it has no cluster yet")),
@@ -139,9 +170,11 @@ pub(crate) async fn find_cluster(
     }
 }
 
-async fn which_cluster(seed: &str) -> std::io::Result<Option<ClusterId>> {
+/// The seed's cluster, if it has one, and if that is the `only` one of interest.
+async fn which_cluster(seed: &str, only: Option<ClusterId>) -> std::io::Result<Option<ClusterId>> {
     let ask = async { lane::hear(&mut lane::dial(seed, Greeting::WhichCluster).await?).await };
-    tokio::time::timeout(ASK_TIMEOUT, ask).await?
+    let cluster: Option<ClusterId> = tokio::time::timeout(ASK_TIMEOUT, ask).await??;
+    Ok(cluster.filter(|&cluster| only.is_none_or(|only| only == cluster)))
 }
 
 async fn apply(

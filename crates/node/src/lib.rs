@@ -7,6 +7,7 @@
 //! `replica::apply` on each replica. A query gets its stamp from `catalog::client`, and with it each
 //! partition's threshold, and its rows from `replica`.
 
+mod acquaintances;
 mod catalog;
 mod cluster;
 mod config;
@@ -140,6 +141,9 @@ async fn assemble(
     let me = identity.member;
 
     let copy = CatalogCopy::load(&disk)?;
+    if let Some(file) = join::peers_file(&config)? {
+        vitals.spawn("noting peers", acquaintances::keep_noting(file, identity, copy.clone()));
+    }
     let peers = Peers::new(me, identity.cluster, copy.watch(), threads.queries.clone());
     let mark = renew::mark(&config, applicant.disk)?;
     let mut log_options = trefoil_log::Options { mark, new_disk, ..Default::default() };

@@ -58,7 +58,7 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     );
     let seeds = || [&config.join[..], &peers].concat();
     let applicant = join::applicant(config, next_disk_id);
-    let (identity, catalog) = join::find_cluster(seeds, false, &applicant).await?;
+    let (identity, catalog) = join::find_cluster(seeds, None, false, &applicant).await?;
 
     let former = disk.root().join(format!("{FORMER}{next_disk_id:032x}"));
     fs::create_dir_all(&former)?;
@@ -140,6 +140,12 @@ pub(crate) fn mark(config: &Config, disk_id: u128) -> Result<Option<PathBuf>> {
         fs::remove_file(earlier)?;
     }
     Ok(Some(mark))
+}
+
+/// A file of this data directory's, in the place that its mark is kept in, if there is one.
+pub(crate) fn beside_mark(config: &Config, name: &str) -> Result<Option<PathBuf>> {
+    Ok(marks(config)?
+        .map(|(dir, prefix)| dir.join(prefix.trim_end_matches('-')).with_extension(name)))
 }
 
 /// Has a stopped node take its disk as it is, although it is known to be old.

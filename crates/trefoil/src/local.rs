@@ -232,6 +232,7 @@ impl Plan {
             base_port: Some(postgres.port()),
             join: (1..=count.min(SEEDS)).map(peer).collect::<Result<_>>()?,
             threads: NonZeroUsize::new(share_of_threads(cores, count)),
+            peers_file: Some("peers".into()),
             pid_file: Some("pid".into()),
             log_file: Some("log".into()),
             ..Settings::default()

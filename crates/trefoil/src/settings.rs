@@ -50,6 +50,11 @@ pub struct Settings {
     #[arg(long, env = "TREFOIL_JOIN", value_name = "HOST:PORT", value_delimiter = ',')]
     pub join: Vec<String>,
 
+    /// A file off the data disk in which the node notes its peers, so that it founds no second
+    /// cluster if it loses that disk [default: none with --join, and otherwise one in --mark-dir]
+    #[arg(long, env = "TREFOIL_PEERS_FILE", value_name = "FILE")]
+    pub peers_file: Option<PathBuf>,
+
     /// Threads for queries [default: one for each core]
     #[arg(long, env = "TREFOIL_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
@@ -109,13 +114,14 @@ pub struct Settings {
 
 impl Settings {
     /// The variables that say which node this is. They cannot be meant for several nodes at once.
-    pub const IDENTITY_VARIABLES: [&str; 8] = [
+    pub const IDENTITY_VARIABLES: [&str; 9] = [
         "TREFOIL_ID",
         "TREFOIL_DATA_DIR",
         "TREFOIL_LISTEN",
         "TREFOIL_BASE_PORT",
         "TREFOIL_ADVERTISE",
         "TREFOIL_JOIN",
+        "TREFOIL_PEERS_FILE",
         "TREFOIL_PID_FILE",
         "TREFOIL_LOG_FILE",
     ];
@@ -129,6 +135,7 @@ impl Settings {
         settings.data_dir.get_or_insert_with(|| DEFAULT_DIR.into());
         let paths = [
             &mut settings.data_dir,
+            &mut settings.peers_file,
             &mut settings.mark_dir,
             &mut settings.pid_file,
             &mut settings.log_file,
@@ -146,6 +153,7 @@ impl Settings {
             base_port: self.base_port.or(fallback.base_port),
             advertise: self.advertise.or(fallback.advertise),
             join: if self.join.is_empty() { fallback.join } else { self.join },
+            peers_file: self.peers_file.or(fallback.peers_file),
             threads: self.threads.or(fallback.threads),
             block_rows: self.block_rows.or(fallback.block_rows),
             buffer: self.buffer.or(fallback.buffer),
@@ -203,6 +211,7 @@ impl Settings {
                 peer: advertised(Service::Peer),
             },
             join,
+            peers_file: self.peers_file.clone(),
             block_rows: self.block_rows.map(|rows| rows.get().into()),
             buffer_bytes: self.buffer.map(|size| size.0.try_into()).transpose()?,
             query_memory_bytes: self.query_memory.map(|size| size.0.try_into()).transpose()?,

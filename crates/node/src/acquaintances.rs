@@ -1,0 +1,107 @@
+//! A few of a node's peers, written down off its data disk.
+//!
+//! An emptied disk looks like a new one, and the node that founded a cluster would found another. So
+//! it must first ask the peers on this list, and may found only once each has said that it is no longer
+//! in that cluster. The file is text: the cluster's id, and then an address on each line.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_catalog::Catalog;
+use trefoil_model::{Error, ErrorKind, NodeId, Result};
+
+use crate::catalog::copy::CatalogCopy;
+use crate::join::Identity;
+use crate::net::lane::ClusterId;
+use crate::threads::blocking;
+
+/// More than the catalog has voters. Any one of them is enough to prevent a rival.
+const MOST: usize = 8;
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Acquaintances {
+    pub cluster: ClusterId,
+    pub addresses: Vec<String>,
+}
+
+impl Acquaintances {
+    /// A file that is there and cannot be read still says that there was a cluster, so that is an error.
+    pub fn load(file: &Path) -> Result<Option<Self>> {
+        let text = match fs::read_to_string(file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            outcome => outcome.map_err(|error| Error::from(error).context(file.display()))?,
+        };
+        let mut lines = text.lines();
+        let cluster = lines.next().and_then(|id| u128::from_str_radix(id, 16).ok());
+        let cluster = cluster.map(ClusterId).ok_or_else(|| {
+            ErrorKind::Io
+                .error(format!("{} is not a list of peers", file.display()))
+                .with_hint("Remove it, and name the cluster's other nodes with --join.")
+        })?;
+        Ok(Some(Self { cluster, addresses: lines.map(str::to_owned).collect() }))
+    }
+
+    /// The catalog's voters come first, since a cluster that works has most of them running.
+    fn of(me: NodeId, cluster: ClusterId, catalog: &Catalog) -> Self {
+        let mut others: Vec<_> = catalog.nodes.values().filter(|it| it.member.node != me).collect();
+        others.sort_by_key(|other| !catalog.voters.contains(&other.member));
+        let addresses = others.iter().take(MOST).map(|other| other.addresses.peer.clone());
+        Self { cluster, addresses: addresses.collect() }
+    }
+
+    fn save(&self, file: &Path) -> io::Result<()> {
+        // Nodes that share a configuration share the file.
+        let draft = file.with_added_extension(std::process::id().to_string());
+        let mut out = File::create(&draft)?;
+        writeln!(out, "{:032x}\n{}", self.cluster.0, self.addresses.join("\n"))?;
+        out.sync_all()?;
+        fs::rename(draft, file)?;
+        File::open(std::path::absolute(file)?.with_file_name(""))?.sync_all()
+    }
+}
+
+/// Keeps `file` close behind the catalog. A node that is alone leaves none.
+pub(crate) async fn keep_noting(
+    file: PathBuf,
+    Identity { cluster, member }: Identity,
+    copy: Arc<CatalogCopy>,
+) -> Result<()> {
+    let (mut changes, mut noted) = (copy.watch(), Vec::new());
+    loop {
+        let known = Acquaintances::of(member.node, cluster, &changes.borrow_and_update());
+        if known.addresses != noted {
+            let to = file.clone();
+            match blocking(move || known.save(&to).map(|()| known.addresses)).await {
+                Ok(addresses) => noted = addresses,
+                Err(error) => {
+                    tracing::warn!("cannot write {}: {error}", file.display());
+                    tokio::time::sleep(RETRY_AFTER).await;
+                    continue;
+                }
+            }
+        }
+        changes.changed().await.expect("the copy is held here");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_list_is_an_error_and_not_a_missing_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = dir.path().join("peers");
+        assert_eq!(Acquaintances::load(&file), Ok(None));
+        let addresses = vec!["a:1".into(), "b:2".into()];
+        let known = Acquaintances { cluster: ClusterId(7), addresses };
+        known.save(&file).unwrap();
+        assert_eq!(Acquaintances::load(&file), Ok(Some(known)));
+        fs::write(&file, "").unwrap();
+        assert!(Acquaintances::load(&file).is_err());
+    }
+}
