@@ -31,6 +31,12 @@ impl Patience {
         }
     }
 
+    /// How long a follower counts as having waited once its leader has resigned. What is left keeps
+    /// the followers from all standing at once.
+    pub fn nearly_out(&self) -> usize {
+        self.for_leader - self.for_pre_votes
+    }
+
     pub fn has_run_out(&self, role: StateRole, waited: usize) -> bool {
         match role {
             StateRole::Leader => false,

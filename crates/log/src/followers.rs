@@ -134,7 +134,9 @@ impl Followers {
     /// Forgets all that `peer` has said before its doubt.
     pub fn doubt(&mut self, raft: &mut Raft<Storage>, peer: u64, floor: Floor) {
         let condition = Condition { is_in_doubt: true, ..Condition::default() };
-        self.known.insert(peer, Follower { condition, floor: Some(floor), ..Follower::default() });
+        let heard = Some(self.ticks);
+        self.known
+            .insert(peer, Follower { heard, condition, floor: Some(floor), probing_until: 0 });
         if let Some(progress) = raft.mut_prs().get_mut(peer) {
             start_over(progress, floor.index);
         }

@@ -223,6 +223,20 @@ impl Lead {
         self.handover.tick(self.heir(raft).map(|(_, urge)| urge));
     }
 
+    /// Whether no majority has been heard from for an election timeout.
+    pub fn is_deserted(&self, raft: &Raft<Storage>) -> bool {
+        let present = |voter: &u64| self.followers.presence(raft, *voter) != Presence::Silent;
+        voters(raft).filter(present).count() <= voters(raft).count() / 2
+    }
+
+    /// Spares the followers a timeout of their own. If only this member is deaf, they have had its
+    /// heartbeats until now.
+    pub fn resign(&self, raft: &Raft<Storage>, outbox: &mut Outbox) {
+        if raft.term == self.term {
+            peers(raft).for_each(|peer| outbox.note(self.group, peer, Note::Resigned(self.term)));
+        }
+    }
+
     /// Whether nobody waits for anything: no caller, no roster, and no follower that answers.
     pub fn is_idle(&self, raft: &Raft<Storage>) -> bool {
         let followers = &self.followers;

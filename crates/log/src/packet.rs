@@ -58,6 +58,8 @@ pub(crate) enum Note {
     Sleep(LogPosition),
     /// The sender needs a leader.
     Wake,
+    /// The sender has given up the lead of this term, since it hears from no majority.
+    Resigned(u64),
 }
 
 impl Message {

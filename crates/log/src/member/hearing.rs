@@ -1,7 +1,7 @@
 //! What a member does with each message from a peer.
 
-use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
+use raft::{INVALID_ID, StateRole};
 use trefoil_model::{ErrorKind, Result};
 
 use super::{Context, Member, internal};
@@ -116,6 +116,10 @@ impl Member {
             Note::Vouch { nonce, floor } => self.vouched(nonce, floor),
             Note::Survey { nonce, term } => self.surveyed(from, nonce, term),
             Note::Report { nonce, report } => self.reported(from, nonce, report),
+            Note::Resigned(term) if (term, from) == (self.raft.term, self.raft.leader_id) => {
+                self.raft.become_follower(term, INVALID_ID);
+                self.raft.election_elapsed = self.patience.nearly_out();
+            }
             Note::Sleep(last) => self.told_to_sleep(last),
             Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
             Note::Started => self.raft.ping(),

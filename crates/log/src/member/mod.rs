@@ -240,6 +240,10 @@ impl Member {
         }
         if let Some((lead, raft)) = self.lead_in(self.raft.term) {
             lead.tick(raft);
+            // raft-rs looks only once in each timeout, and so can take two.
+            if lead.is_deserted(raft) {
+                raft.become_follower(raft.term, INVALID_ID);
+            }
         }
         self.truncate(context);
     }
@@ -409,6 +413,7 @@ impl Member {
         // Before anyone is answered, so that the status already agrees with the answer.
         self.publish(context);
         if let Some(lead) = ended {
+            lead.resign(&self.raft, &mut context.outbox);
             lead.end(&self.raft);
         }
         if let Some(lead) = &mut self.lead {

@@ -122,6 +122,14 @@ fn a_node_that_abdicates_leads_nothing_and_leaves_no_proposal_in_doubt() {
 }
 
 #[test]
+fn a_leader_that_goes_deaf_is_replaced_as_soon_as_a_dead_one() {
+    tell(|world| {
+        (1..NODES).for_each(|node| world.cut_until[node][0] = FOR_EVER);
+        world.expect_within(ms(1500), |world| world.leader(THREE).is_some_and(|node| node != 0));
+    });
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_gives_way() {
     tell(|world| {
         world.nodes[0].is_hung = true;

@@ -52,7 +52,7 @@ pub struct World {
     scheduled: u64,
     pub nodes: Vec<Node>,
     /// Until when packets from one node to another are lost.
-    cut_until: [[Duration; NODES]; NODES],
+    pub cut_until: [[Duration; NODES]; NODES],
     pub calls: Vec<Call>,
     pub next_proposal: ProposalId,
 }

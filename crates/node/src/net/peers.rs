@@ -1,10 +1,11 @@
 //! The other nodes: connections to them, and whether they answer.
 //!
 //! A node connects only to the peers that it uses, and pings them for as long as it does. A peer
-//! that misses a ping is *suspect* until it answers one: calls to it end at once, so that their
+//! that is late with a ping is *suspect* until it answers one: calls to it end at once, so that their
 //! callers can turn elsewhere. Suspicion only ever costs a retry; no promise rests on it.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tonic::transport::Channel;
 use trefoil_catalog::Catalog;
 use trefoil_model::{MemberId, NodeId, Stamp};
@@ -21,6 +22,10 @@ use super::call::{self, Call, Handlers, NoReply};
 use super::lane::{self, ClusterId, Greeting, Lane};
 
 const PING_EVERY: Duration = Duration::from_millis(200);
+/// The least silence after which a group replaces its leader, so that callers are free by the time that
+/// there is another, and a peer is not suspected for less than would depose it.
+const SUSPECT_AFTER: Duration = Duration::from_millis(600);
+/// After this long the ping's connections are given up too.
 const PING_TIMEOUT: Duration = Duration::from_millis(1000);
 /// A peer that has not been used for this long is forgotten, and its connections are closed.
 const IDLE_AFTER: Duration = Duration::from_secs(30);
@@ -67,6 +72,8 @@ pub(super) struct Peer {
     member: MemberId,
     pub address: String,
     pub suspect: watch::Sender<bool>,
+    /// Has the next ping sent at once.
+    called: Notify,
     state: Mutex<PeerState>,
 }
 
@@ -174,10 +181,11 @@ impl Peers {
         self.in_use.lock().get(&node).is_some_and(|peer| *peer.suspect.borrow())
     }
 
-    /// Notes that a node has just connected, as one does that has been restarted.
+    /// Notes that a node has just connected, as one does that has been restarted. That does not
+    /// clear it: one that can send and not receive does so again and again.
     pub fn heard_from(&self, node: NodeId) {
-        if let Some(peer) = self.in_use.lock().get(&node) {
-            peer.suspect.send_if_modified(std::mem::take);
+        if let Some(peer) = self.in_use.lock().get(&node).filter(|peer| *peer.suspect.borrow()) {
+            peer.called.notify_one();
         }
     }
 
@@ -213,6 +221,7 @@ impl Peers {
             member: entry.member,
             address: entry.addresses.peer.clone(),
             suspect: watch::Sender::new(false),
+            called: Notify::new(),
             state: Mutex::new(state),
         });
         in_use.insert(node, peer.clone());
@@ -236,12 +245,23 @@ impl Peers {
 
     async fn keep_pinging(self: Arc<Self>, peer: Weak<Peer>) {
         while let Some(peer) = peer.upgrade() {
-            let ping = self.carry(&peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
-            let reply = tokio::time::timeout(PING_TIMEOUT, ping).await.ok().and_then(Result::ok);
-            peer.note_ping(reply.and_then(|reply| call::decode::<Ping>(&reply).ok()));
+            peer.note_ping(self.ping(&peer).await);
+            let _ = tokio::time::timeout(PING_EVERY, peer.called.notified()).await;
             self.forget_if_idle(peer);
-            tokio::time::sleep(PING_EVERY).await;
         }
+    }
+
+    async fn ping(&self, peer: &Peer) -> Option<Stamp> {
+        let ping = self.carry(peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
+        let mut ping = pin!(tokio::time::timeout(PING_TIMEOUT, ping));
+        let reply = match tokio::time::timeout(SUSPECT_AFTER, &mut ping).await {
+            Ok(prompt) => prompt,
+            Err(_) => {
+                peer.set_suspect(true);
+                ping.await
+            }
+        };
+        call::decode::<Ping>(&reply.ok()?.ok()?).ok()
     }
 
     fn forget_if_idle(&self, peer: Arc<Peer>) {
@@ -258,11 +278,14 @@ impl Peer {
     fn note_ping(&self, reading: Option<Stamp>) {
         let mut state = self.state.lock();
         state.clock = reading.map(|reading| (reading, Instant::now()));
-        let silent = reading.is_none();
-        if silent {
+        if reading.is_none() {
             // TCP backs off for a long time on a link that was cut. New connections do not.
             state.channels.clear();
         }
+        self.set_suspect(reading.is_none());
+    }
+
+    fn set_suspect(&self, silent: bool) {
         if self.suspect.send_if_modified(|suspect| std::mem::replace(suspect, silent) != silent) {
             let news = if silent { "does not answer" } else { "answers again" };
             tracing::info!("node {} {news}", self.member.node);

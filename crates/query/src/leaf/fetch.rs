@@ -63,7 +63,9 @@ impl Fetch {
         let (mut requests, mut totals) = (FuturesUnordered::new(), Vec::new());
         loop {
             let mut by_node = BTreeMap::<NodeId, Vec<Target>>::new();
-            for target in targets {
+            for mut target in targets {
+                // The route may be older than the suspicion.
+                target.replicas.sort_by_key(|replica| self.dispatcher.is_suspect(replica.node));
                 by_node.entry(target.replicas[0].node).or_default().push(target);
             }
             for (node, targets) in by_node {
@@ -112,8 +114,9 @@ impl Fetch {
                 .collect(),
         };
         let Dispatcher { cluster, scanner, .. } = &*self.dispatcher;
-        let can_go_elsewhere = targets.iter().all(|target| target.replicas.len() > 1)
-            && !self.dispatcher.is_suspect(node);
+        let is_trusted = |replica: &Choice| !self.dispatcher.is_suspect(replica.node);
+        let can_go_elsewhere =
+            targets.iter().all(|target| target.replicas[1..].iter().any(is_trusted));
         let mut pieces = match node == cluster.node() {
             true => scanner.clone().read(read),
             false => wire::read(cluster.clone(), node, read),
