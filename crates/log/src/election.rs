@@ -21,6 +21,7 @@ pub(crate) const NEVER: usize = usize::MAX / 2;
 pub(crate) struct Patience {
     for_leader: usize,
     for_pre_votes: usize,
+    has_lesser_rival: bool,
 }
 
 impl Patience {
@@ -28,7 +29,14 @@ impl Patience {
         Self {
             for_leader: rng.random_range(ELECTION_TICKS + 1..=LONGEST_TICKS),
             for_pre_votes: rng.random_range(HEARTBEAT_TICKS..=2 * HEARTBEAT_TICKS),
+            has_lesser_rival: false,
         }
+    }
+
+    /// Two candidates of one term have most likely split the vote, since a voter is missing. They
+    /// agree on which is the greater, and that one stands again soon while the other waits.
+    pub fn note_lesser_rival(&mut self) {
+        self.has_lesser_rival = true;
     }
 
     /// How long a follower counts as having waited once its leader has resigned. What is left keeps
@@ -42,6 +50,7 @@ impl Patience {
             StateRole::Leader => false,
             // A pre-vote disturbs nobody, and the others may only now be giving up on the leader.
             StateRole::PreCandidate => waited >= self.for_pre_votes,
+            StateRole::Candidate if self.has_lesser_rival => waited >= self.for_pre_votes,
             StateRole::Follower | StateRole::Candidate => waited >= self.for_leader,
         }
     }

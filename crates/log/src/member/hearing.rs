@@ -34,7 +34,7 @@ impl Member {
     }
 
     fn receive_raft(&mut self, mut message: eraftpb::Message, context: &mut Context) -> Result<()> {
-        use MessageType::{MsgAppend, MsgHeartbeat, MsgRequestPreVote, MsgSnapshot, MsgTimeoutNow};
+        use MessageType::*;
         let is_current = message.term >= self.raft.term;
         let (record, last) = (self.raft.store().record(), self.raft.raft_log.last_index());
         // A leader names no commit beyond what it was told that this member has. But a newcomer may
@@ -64,6 +64,13 @@ impl Member {
             }
             // So a campaign is never more than one term ahead of a majority. Surveys rely on that.
             MsgRequestPreVote if !self.has_leader() => self.raise_term(message.term - 1),
+            MsgRequestVote
+                if (self.raft.state, self.raft.term) == (StateRole::Candidate, message.term)
+                    && (message.log_term, message.index, message.from)
+                        < (self.raft.raft_log.last_term(), last, self.raft.id) =>
+            {
+                self.patience.note_lesser_rival();
+            }
             MsgHeartbeat if is_current => self.everyone_has = message.index,
             MsgTimeoutNow => {
                 // It may have been told only now that it is a voter.

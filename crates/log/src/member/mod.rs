@@ -225,6 +225,14 @@ impl Member {
         if self.doze(context) {
             return;
         }
+        if let Some((lead, raft)) = self.lead_in(self.raft.term) {
+            lead.tick(raft);
+            // raft-rs looks only once in each timeout, and so can take two. This comes before its tick,
+            // or a last heartbeat would follow the resignation.
+            if lead.is_deserted(raft) {
+                raft.become_follower(raft.term, INVALID_ID);
+            }
+        }
         self.raft.tick();
         let has_leader = self.has_leader();
         if self.doubt.as_mut().is_some_and(|doubt| doubt.tick(has_leader)) {
@@ -237,13 +245,6 @@ impl Member {
                 self.call_out(context);
             }
             self.stand(context);
-        }
-        if let Some((lead, raft)) = self.lead_in(self.raft.term) {
-            lead.tick(raft);
-            // raft-rs looks only once in each timeout, and so can take two.
-            if lead.is_deserted(raft) {
-                raft.become_follower(raft.term, INVALID_ID);
-            }
         }
         self.truncate(context);
     }
