@@ -76,8 +76,9 @@ impl Nemesis<'_> {
             Loss::Deaf => links(&rest, &[node]),
             Loss::CutFromOne => both_ways(&[node], &[*rest.choose(&mut self.rng).expect("two")]),
         };
-        // So that the loss falls anywhere between two heartbeats or pings.
-        self.wait(0..200).await;
+        // Long enough that no call from the time of the last loss meets this one, and uneven, so
+        // that it falls anywhere between two heartbeats or pings.
+        self.wait(400..600).await;
         let start = self.workload.recorder.now();
         match loss {
             Loss::Killed => self.cluster.end(&[node], Signal::KILL).await?,
