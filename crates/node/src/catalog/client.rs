@@ -67,9 +67,11 @@ impl CatalogClient {
             }
             let catalog = client.copy.get();
             if let Some(old) = catalog.predecessor_of(&applicant) {
-                // After a power cut, the other voters may be waiting for that very disk.
+                // After a power cut, the other voters may be waiting for that very disk. One that is
+                // leaving still votes until its group has let it go.
                 let (peers, news) = (&client.leaders.peers, Emptied(old));
-                join_all(catalog.voters.iter().map(|voter| peers.call(voter.node, &news))).await;
+                let voters = catalog.voters.iter().chain(&catalog.leaving_voters);
+                join_all(voters.map(|voter| peers.call(voter.node, &news))).await;
             }
             client.change(Change::Join(applicant)).await?;
             Ok(Catalog::clone(&client.copy.get()))
