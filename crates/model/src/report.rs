@@ -11,7 +11,9 @@ use crate::{LogIndex, NodeId, PartitionId, Result};
 pub struct Estimate {
     /// The blocks that it would read, the buffer's included.
     pub blocks: u64,
-    /// The rows in those blocks.
+    /// Those of them that are still in the order of the replica that they were copied from.
+    pub unsorted_blocks: u64,
+    /// The rows in the blocks.
     pub rows: u64,
     /// About how many of those rows pass the filter.
     pub matching_rows: u64,

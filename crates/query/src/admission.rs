@@ -69,6 +69,11 @@ impl Admission {
 }
 
 impl Pass {
+    /// Its class so far.
+    pub fn class(&self) -> Class {
+        self.state.lock().class
+    }
+
     /// Waits until these scans may run, and gives their class. A plan that has `much_left` to do
     /// above its leaves is an analyst's, however little it reads.
     pub async fn proceed(&self, routes: &[Arc<Route>], much_left: bool) -> Result<Class> {

@@ -45,6 +45,8 @@ pub struct EngineOptions {
     pub spill_dir: PathBuf,
     /// How long routing waits for the other replicas' estimates, once every partition has one.
     pub estimate_grace: Duration,
+    /// How long a replica may always keep a panel waiting, before it is hedged or counts as late.
+    pub tolerated_wait: Duration,
 }
 
 /// A node's query engine.
@@ -81,8 +83,7 @@ impl Engine {
         let bulk = Arc::new(Bulk::new(states.threads)?);
         let cache = Cache::new(options.memory_bytes as u64 / 2);
         let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone(), cache);
-        let dispatcher =
-            Arc::new(Dispatcher::new(cluster.clone(), scanner, options.estimate_grace));
+        let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
         let stages = Stages::new(cluster.clone(), states.clone(), dispatcher.clone());
         let queries = Arc::new(Queries::new(cluster.node()));
         let system = System { cluster: cluster.clone(), queries };

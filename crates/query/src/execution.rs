@@ -21,7 +21,7 @@ use trefoil_router::Class;
 use crate::admission::Pass;
 use crate::explain::{self, Analysis};
 use crate::failure::{contain, from_datafusion};
-use crate::leaf::{FEW_GROUPS, Route, TotalsExec};
+use crate::leaf::{FEW_GROUPS, Purpose, Route, TotalsExec};
 use crate::plan::edge::Edge;
 use crate::plan::logical::Planner;
 use crate::plan::size::{self, Size};
@@ -113,7 +113,8 @@ impl Execution {
     /// Routes the scans of an optimised plan, and plans for the sizes that this reveals.
     async fn attempt(&self, plan: &LogicalPlan) -> Result<Attempt> {
         let scans = table::scans(plan).map_err(from_datafusion)?;
-        let thorough = self.wanted != Wanted::Rows;
+        let is_explained = self.wanted != Wanted::Rows;
+        let purpose = if is_explained { Purpose::Explain } else { Purpose::Run(self.pass.class()) };
         let mut routes = Vec::new();
         for table::PlannedScan { table, filter, .. } in &scans {
             let dispatcher = &self.engine.dispatcher;
@@ -122,7 +123,7 @@ impl Execution {
                 filter,
                 table.stamp,
                 &self.settings,
-                thorough,
+                purpose,
             ));
         }
         let routes = try_join_all(routes).await?;

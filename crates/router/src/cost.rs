@@ -1,4 +1,4 @@
-//! When a replica would finish a scan, counted in the time that it takes to read one block.
+//! What a scan costs, and when a replica would finish it.
 //!
 //! A node's scans take turns on its threads, so a new scan does not wait for all the work that is
 //! queued: while it reads `n` blocks, each of the others reads at most `n` too. A small panel is
@@ -8,16 +8,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Class;
+
 /// About how long one block takes to read.
 const BLOCK_TIME: Duration = Duration::from_micros(50);
 /// About what a query costs besides its blocks: once, and for each partition.
 const QUERY_TIME: Duration = Duration::from_micros(500);
 const PARTITION_TIME: Duration = Duration::from_micros(50);
+/// With so many scans for each thread, no large one would end in time to be of use to a panel.
+const SWAMPED_AT: u64 = 32;
 
-/// A follower is always a round trip or an fsync behind its leader. Only a longer wait is lag.
-pub const NOTABLE_LAG: Duration = Duration::from_millis(20);
-
-/// The scans that a node is working on. The default is an idle node.
+/// The scans of one class that a node is working on. The default is an idle node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// How many there are.
@@ -28,17 +29,52 @@ pub struct Load {
     pub threads: u64,
 }
 
-/// The processor time, on all nodes together, of a query that reads so much.
-pub fn query_cost(partitions: usize, blocks: u64) -> Duration {
-    let times = |each: Duration, count: u64| each * u32::try_from(count).unwrap_or(u32::MAX);
-    QUERY_TIME + times(PARTITION_TIME, partitions as u64) + times(BLOCK_TIME, blocks)
+impl Load {
+    /// Whether to refuse a panel's large scan. Each gateway bounds only what it sends itself, and
+    /// a thousand of them may all want one node.
+    pub fn is_swamped(self) -> bool {
+        self.scans >= SWAMPED_AT * self.threads.max(1)
+    }
 }
 
-/// The predicted time to read `blocks` on a node with this load, from a replica with this lag.
-pub(crate) fn finish_time(blocks: u64, load: Load, lag: Duration) -> u64 {
+/// All that a node is working on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loads {
+    /// For panels.
+    pub panels: Load,
+    /// For analysts.
+    pub analysts: Load,
+}
+
+impl Loads {
+    /// What a new scan would share the processors with. Analysts give way to panels.
+    pub fn met_by(self, class: Class) -> Load {
+        let Self { panels, analysts } = self;
+        match class {
+            Class::Panel => panels,
+            Class::Analyst => Load {
+                scans: panels.scans + analysts.scans,
+                blocks: panels.blocks + analysts.blocks,
+                ..analysts
+            },
+        }
+    }
+}
+
+/// How long one thread takes to read so many blocks.
+pub fn read_time(blocks: u64) -> Duration {
+    BLOCK_TIME * u32::try_from(blocks).unwrap_or(u32::MAX)
+}
+
+/// The processor time, on all nodes together, of a query that reads so much.
+pub fn query_cost(partitions: usize, blocks: u64) -> Duration {
+    QUERY_TIME + PARTITION_TIME * partitions as u32 + read_time(blocks)
+}
+
+/// The predicted time to read `blocks` on a node with this load, from a replica that is so late.
+pub(crate) fn finish_time(blocks: u64, load: Load, lateness: Duration) -> Duration {
     let shared = load.blocks.min(blocks.saturating_mul(load.scans)) / load.threads.max(1);
-    let lag = lag.saturating_sub(NOTABLE_LAG).div_duration_f64(BLOCK_TIME) as u64;
-    blocks.saturating_add(shared).saturating_add(lag)
+    read_time(blocks.saturating_add(shared)) + lateness
 }
 
 #[cfg(test)]
@@ -46,19 +82,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_scan_pays_for_its_blocks_its_share_of_the_queue_and_the_lag() {
+    fn a_scan_pays_for_its_blocks_its_share_of_the_queue_and_the_lateness() {
         let load = |scans, blocks| Load { scans, blocks, threads: 4 };
-        for (case, blocks, load, lag_ms, expected) in [
+        for (case, blocks, load, late_ms, expected_blocks) in [
             ("idle", 100, Load::default(), 0, 100),
             ("one huge scan takes only its turns", 100, load(1, 1_000_000), 0, 125),
             ("scans that end first cost what is left of them", 100, load(8, 40), 0, 110),
             ("a crowd", 100, load(40, 1_000_000), 0, 1100),
-            ("a follower's usual wait", 100, Load::default(), 5, 100),
-            ("lag", 100, Load::default(), 120, 2100),
-            ("no overflow", u64::MAX, load(9, u64::MAX), 120, u64::MAX),
+            ("late", 100, Load::default(), 100, 2100),
+            ("no overflow", u64::MAX, load(9, u64::MAX), 0, u64::MAX),
         ] {
-            let lag = Duration::from_millis(lag_ms);
-            assert_eq!(finish_time(blocks, load, lag), expected, "{case}");
+            let found = finish_time(blocks, load, Duration::from_millis(late_ms));
+            assert_eq!(found, read_time(expected_blocks), "{case}");
         }
     }
 }

@@ -8,11 +8,15 @@
 mod class;
 mod cost;
 mod gate;
+mod hedge;
+mod lateness;
 mod rank;
 mod shape;
 
 pub use class::{Class, Form, revise};
-pub use cost::{Load, NOTABLE_LAG, query_cost};
+pub use cost::{Load, Loads, query_cost, read_time};
 pub use gate::{Budget, Gate, Ticket, Verdict};
+pub use hedge::{Allowance, hedge_delay};
+pub use lateness::{RecentWait, UsualWait, wait_in};
 pub use rank::{Candidate, Policy, rank};
 pub use shape::Shape;

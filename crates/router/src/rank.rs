@@ -1,4 +1,8 @@
 //! The order in which to ask each partition's replicas: the first is chosen, the rest are fallbacks.
+//!
+//! A replica caches the parts of the panels that it serves, so the same panel should go to the same
+//! replica from every node. No node knows what another has sent. Instead each scan has a *home* that
+//! all of them agree on, the replica with the fewest blocks, and leaves it only for a clear gain.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,7 +10,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::NodeId;
 
-use crate::cost::{Load, finish_time};
+use crate::cost::{Load, finish_time, read_time};
+
+/// Estimates that differ by less than one part in so many are a tie, which the layouts' order breaks.
+const TIE: u64 = 16;
+/// To leave home, a scan must gain this much, and one part in so many of its reading.
+const LEAST_GAIN: (Duration, u64) = (Duration::from_millis(1), 4);
+/// A block that a new replica has yet to sort counts so many times. Else the replica would draw
+/// panels from a warm one as soon as it was a little better, and they would all start cold on it.
+const UNSORTED_WEIGHT: u64 = 8;
 
 /// How to choose among a partition's replicas: the setting `trefoil.routing`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,43 +41,80 @@ pub struct Candidate {
     pub layout: usize,
     /// The blocks that it would read, if it has said.
     pub blocks: Option<u64>,
+    /// Those of them that are not yet in its own order.
+    pub unsorted_blocks: u64,
     /// What its node is busy with.
     pub load: Load,
-    /// How long it lately kept a query waiting for its fence.
-    pub lag: Duration,
+    /// How much later than the others it has been answering.
+    pub lateness: Duration,
     /// Whether it, or its node, has lately failed to answer.
     pub suspect: bool,
 }
 
+impl Candidate {
+    /// The blocks that it would read as a hedge, if it is fit to be one.
+    pub fn hedge_blocks(&self) -> Option<u64> {
+        self.blocks.filter(|_| !self.suspect && self.lateness.is_zero())
+    }
+
+    fn is_doubtful(&self) -> (bool, bool) {
+        (self.suspect, self.blocks.is_none())
+    }
+
+    fn weight(&self) -> u64 {
+        let surcharge = self.unsorted_blocks.saturating_mul(UNSORTED_WEIGHT - 1);
+        self.blocks.unwrap_or(0).saturating_add(surcharge)
+    }
+}
+
 /// Sorts the candidates of each partition of one scan, best first. `turn` counts the scans so far.
 ///
-/// Under every policy suspects come last, behind those that gave no estimate. A tie goes to the
-/// layout that is best for the scan as a whole, so that an empty partition follows the others.
+/// Under every policy suspects come last, behind those that gave no estimate. An estimate may have
+/// been made for other constants, so a partition that had nothing to read is given the blocks of one
+/// that had.
 pub fn rank(policy: Policy, turn: u64, partitions: &mut [Vec<Candidate>]) {
-    let mut totals = BTreeMap::<usize, u64>::new();
+    fill_in_empty(partitions);
+    for candidates in partitions.iter_mut().filter(|candidates| !candidates.is_empty()) {
+        // Each sort is stable, so the order so far settles whatever its key leaves open.
+        candidates.sort_by_key(|candidate| (candidate.layout, candidate.node));
+        match policy {
+            Policy::Adaptive => {
+                let home = home(candidates);
+                candidates.sort_by_key(|candidate| {
+                    let blocks = candidate.weight();
+                    let toll = LEAST_GAIN.0 + read_time(blocks / LEAST_GAIN.1);
+                    let toll = if Some(candidate.node) == home { Duration::ZERO } else { toll };
+                    finish_time(blocks, candidate.load, candidate.lateness) + toll
+                });
+            }
+            Policy::FewestBlocks => candidates.sort_by_key(|candidate| candidate.blocks),
+            Policy::RoundRobin => {
+                let first = turn % candidates.len() as u64;
+                candidates.rotate_left(first as usize);
+            }
+        }
+        candidates.sort_by_key(Candidate::is_doubtful);
+    }
+}
+
+fn home(candidates: &[Candidate]) -> Option<NodeId> {
+    let mut sound = candidates.iter().filter(|candidate| candidate.is_doubtful() == (false, false));
+    let fewest = sound.clone().map(Candidate::weight).min()?;
+    sound.find(|candidate| candidate.weight() - fewest <= fewest / TIE).map(|home| home.node)
+}
+
+fn fill_in_empty(partitions: &mut [Vec<Candidate>]) {
+    let is_empty = |all: &[Candidate]| all.iter().all(|one| one.blocks.unwrap_or(0) == 0);
+    let mut most = BTreeMap::<usize, u64>::new();
     for candidates in partitions.iter() {
         let worst = candidates.iter().filter_map(|candidate| candidate.blocks).max();
         for candidate in candidates {
-            let total = totals.entry(candidate.layout).or_default();
-            *total = total.saturating_add(candidate.blocks.or(worst).unwrap_or(0));
+            let most = most.entry(candidate.layout).or_default();
+            *most = candidate.blocks.or(worst).unwrap_or(0).max(*most);
         }
     }
-    for candidates in partitions.iter_mut().filter(|candidates| !candidates.is_empty()) {
-        candidates.sort_by_key(|candidate| (candidate.layout, candidate.node));
-        if policy == Policy::RoundRobin {
-            let first = turn % candidates.len() as u64;
-            candidates.rotate_left(first as usize);
-        }
-        // The sort is stable, so the order so far settles whatever the key leaves open.
-        candidates.sort_by_key(|candidate| {
-            let (blocks, total) = (candidate.blocks.unwrap_or(0), totals[&candidate.layout]);
-            let cost = match policy {
-                Policy::Adaptive => (finish_time(blocks, candidate.load, candidate.lag), total),
-                Policy::FewestBlocks => (blocks, total),
-                Policy::RoundRobin => (0, 0),
-            };
-            (candidate.suspect, candidate.blocks.is_none(), cost)
-        });
+    for candidate in partitions.iter_mut().filter(|all| is_empty(all)).flatten() {
+        candidate.blocks = candidate.blocks.map(|_| most[&candidate.layout]);
     }
 }
 
@@ -93,19 +142,27 @@ mod tests {
         type Change = fn(&mut Candidate);
         let idle: Change = |_| {};
         let busy: Change = |best| best.load = Load { scans: 2, blocks: 9000, threads: 4 };
-        let swamped: Change = |best| best.load = Load { scans: 40, blocks: 9000, threads: 4 };
-        let lagging: Change = |best| best.lag = Duration::from_secs(2);
+        let swamped: Change = |best| best.load = Load { scans: 80, blocks: 9000, threads: 4 };
+        let lagging: Change = |best| best.lateness = Duration::from_secs(2);
+        let crowded: Change = |best| best.load = Load { scans: 20, blocks: 9000, threads: 4 };
+        let half_sorted: Change = |best| (best.blocks, best.unsorted_blocks) = (Some(30), 25);
+        let nearly_sorted: Change = |best| (best.blocks, best.unsorted_blocks) = (Some(12), 3);
+        let nearly_tied: Change = |best| best.blocks = Some(48);
         let silent: Change = |best| best.blocks = None;
         let suspect: Change = |best| best.suspect = true;
         for (case, policy, turn, change, expected) in [
             ("idle", Adaptive, 0, idle, [2, 1, 0]),
             ("a little busy", Adaptive, 0, busy, [2, 1, 0]),
+            ("a small gain is not worth a cold cache", Adaptive, 0, crowded, [2, 1, 0]),
+            ("half sorted", Adaptive, 0, half_sorted, [1, 0, 2]),
+            ("nearly sorted", Adaptive, 0, nearly_sorted, [2, 1, 0]),
+            ("nearly tied", Adaptive, 0, nearly_tied, [1, 2, 0]),
             ("swamped", Adaptive, 0, swamped, [1, 2, 0]),
             ("lagging", Adaptive, 0, lagging, [1, 0, 2]),
             ("silent", Adaptive, 0, silent, [1, 0, 2]),
             ("suspect", Adaptive, 0, suspect, [1, 0, 2]),
             ("load is ignored", FewestBlocks, 0, swamped, [2, 1, 0]),
-            ("lag is ignored", FewestBlocks, 0, lagging, [2, 1, 0]),
+            ("lateness is ignored", FewestBlocks, 0, lagging, [2, 1, 0]),
             ("suspect", FewestBlocks, 0, suspect, [1, 0, 2]),
             ("first turn", RoundRobin, 0, idle, [0, 1, 2]),
             ("second turn", RoundRobin, 1, idle, [1, 2, 0]),

@@ -106,6 +106,7 @@ impl Replica {
         version: Version,
         saved: Saved,
     ) -> Self {
+        let version = Version { order: layout.order[..].into(), ..version };
         let replica = Self {
             directory,
             layout,
@@ -310,6 +311,7 @@ impl Replica {
         self.directory.establish()?;
         self.ensure_manifest(&mut self.saved.lock())?;
         let (new, writers) = checkpoint::adopt(&self.directory, staging, &self.version().table)?;
+        let new = Version { order: Arc::clone(&self.version().order), ..new };
 
         let (_merging, _flushing) = (self.merging.lock(), self.flushing.lock());
         let old_alarm = Arc::clone(&self.version().alarm);

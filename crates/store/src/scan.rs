@@ -121,7 +121,11 @@ impl View {
             let (blocks, rows) = match piece {
                 Piece::Chunk(at) => (1, version.buffer[at].data.len() as u64),
                 Piece::Segment(at, blocks) => {
-                    let all = &version.segments[at].data.index.blocks;
+                    let index = &version.segments[at].data.index;
+                    if *index.layout.order != *version.order {
+                        estimate.unsorted_blocks += blocks.len() as u64;
+                    }
+                    let all = &index.blocks;
                     let rows = blocks.iter().map(|&block| u64::from(all[block as usize].rows));
                     (blocks.len() as u64, rows.sum())
                 }

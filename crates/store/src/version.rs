@@ -45,6 +45,8 @@ pub struct SeriesFile {
 #[derive(Clone)]
 pub struct Version {
     pub table: Arc<Table>,
+    /// That of the replica's layout. A segment in any other is foreign.
+    pub order: Arc<[usize]>,
     pub dictionary: Arc<Dictionary>,
     /// Covers every series in `segments`.
     pub series_file: Option<Arc<SeriesFile>>,
@@ -64,6 +66,7 @@ impl Version {
         Self {
             dictionary: Arc::new(Dictionary::new(Arc::clone(&table))),
             table,
+            order: Arc::default(),
             series_file: None,
             segments: Arc::default(),
             buffer: Vec::new(),

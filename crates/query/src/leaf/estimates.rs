@@ -1,7 +1,9 @@
 //! Asking replicas what a scan would cost, and remembering it for scans of the same shape.
 //!
 //! Only a replica knows the orders that its segments really have. Asking costs a round trip to
-//! every node, though, and no answer is worth waiting long for: a poor choice is only slower.
+//! every node, though, and no answer is worth waiting long for: a poor choice is only slower. So a
+//! panel waits only for the first estimates of its shape. After that, one that finds them ageing
+//! goes ahead with them, and has them renewed on the side.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -12,16 +14,18 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use trefoil_catalog::Partition;
 use trefoil_model::{Estimate, Filter, NodeId, PartitionId, Stamp};
-use trefoil_router::Shape;
+use trefoil_router::{Class, Shape};
 
-use super::route::Dispatcher;
+use super::route::{Dispatcher, Purpose};
 use super::wire;
 
 /// The longest wait for any estimate, and the one that `EXPLAIN` allows them all.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long estimates are used: those of all a partition's replicas, and those of some.
+/// When estimates are renewed: those of all a partition's replicas, and those of some.
 const LONG_LIFE: Duration = Duration::from_secs(10);
-const SHORT_LIFE: Duration = Duration::from_secs(1);
+const SHORT_LIFE: Duration = Duration::from_secs(2);
+/// How long they may be used meanwhile, if nobody has wanted them renewed.
+const LONGEST_LIFE: Duration = Duration::from_secs(120);
 const MAX_REMEMBERED: usize = 1 << 16;
 
 /// The estimates of those of a partition's replicas that gave one.
@@ -29,70 +33,102 @@ pub(super) type ByNode = BTreeMap<NodeId, Estimate>;
 
 type Key = (PartitionId, Arc<Shape>);
 
-/// Estimates, and when they expire.
+struct Memory {
+    estimates: ByNode,
+    learnt: Instant,
+    renew_at: Instant,
+}
+
 #[derive(Default)]
-pub(super) struct Remembered(Mutex<HashMap<Key, (ByNode, Instant)>>);
+pub(super) struct Remembered(Mutex<HashMap<Key, Memory>>);
 
 impl Remembered {
-    fn recall(&self, partition: PartitionId, shape: &Arc<Shape>, now: Instant) -> Option<ByNode> {
-        let remembered = self.0.lock();
-        let (estimates, expires) = remembered.get(&(partition, shape.clone()))?;
-        (now < *expires).then(|| estimates.clone())
+    /// What is remembered, and whether the caller is to renew it.
+    fn recall(&self, key: &Key, now: Instant) -> Option<(ByNode, bool)> {
+        let mut remembered = self.0.lock();
+        let memory = remembered.get_mut(key).filter(|memory| now - memory.learnt < LONGEST_LIFE)?;
+        let is_due = now > memory.renew_at;
+        if is_due {
+            memory.renew_at = now + SHORT_LIFE;
+        }
+        Some((memory.estimates.clone(), is_due))
     }
 
     /// Remembers `fresh`, after filling its gaps from older estimates: a replica that was late to
     /// answer once should not lose its queries to one that reads twenty times as much.
     fn learn(&self, partition: &Partition, shape: &Arc<Shape>, fresh: &mut ByNode, now: Instant) {
         let is_complete = fresh.len() == partition.replicas.len();
-        let expires = now + if is_complete { LONG_LIFE } else { SHORT_LIFE };
+        let renew_at = now + if is_complete { LONG_LIFE } else { SHORT_LIFE };
 
         let mut remembered = self.0.lock();
         if remembered.len() >= MAX_REMEMBERED {
             remembered.clear();
         }
         let key = (partition.id, shape.clone());
-        for (&node, &old) in remembered.get(&key).iter().flat_map(|(old, _)| old) {
+        for (&node, &old) in remembered.get(&key).iter().flat_map(|old| &old.estimates) {
             // An old figure for no rows would look better than it is.
             if old.matching_rows > 0 {
                 fresh.entry(node).or_insert(old);
             }
         }
-        remembered.insert(key, (fresh.clone(), expires));
+        remembered.insert(key, Memory { estimates: fresh.clone(), learnt: now, renew_at });
     }
 }
 
 impl Dispatcher {
-    /// Estimates for each partition. If `thorough`, all are asked for afresh, and waited for.
+    /// Estimates for each partition.
     pub(super) async fn estimates(
-        &self,
+        self: &Arc<Self>,
         partitions: &[Arc<Partition>],
         filter: &Filter,
         stamp: Stamp,
-        thorough: bool,
+        purpose: Purpose,
     ) -> Vec<ByNode> {
-        if thorough {
-            return self.ask(&partitions.iter().collect::<Vec<_>>(), filter, PATIENCE).await;
-        }
         let (shape, now) = (Arc::new(Shape::of(filter, stamp)), Instant::now());
-        let mut recalled: Vec<_> =
-            partitions.iter().map(|p| self.remembered.recall(p.id, &shape, now)).collect();
+        match purpose {
+            Purpose::Explain => return self.ask(partitions, filter, PATIENCE).await,
+            Purpose::Run(Class::Analyst) => return self.learn(partitions, filter, &shape).await,
+            Purpose::Run(Class::Panel) => {}
+        }
+        let mut due = Vec::new();
+        let recall = |partition: &Arc<Partition>| {
+            let (estimates, is_due) =
+                self.remembered.recall(&(partition.id, shape.clone()), now)?;
+            due.extend(is_due.then(|| partition.clone()));
+            Some(estimates)
+        };
+        let mut recalled: Vec<_> = partitions.iter().map(recall).collect();
         // A partition that lacked the last value cost nothing in any layout, which says nothing of
         // the next value. The router has it follow the others, so one of those must have had rows.
         if recalled.iter().flatten().flat_map(ByNode::values).all(|e| e.matching_rows == 0) {
             recalled.fill(None);
+        } else if !due.is_empty() {
+            let (dispatcher, filter, shape) = (self.clone(), filter.clone(), shape.clone());
+            tokio::spawn(async move { dispatcher.learn(&due, &filter, &shape).await });
         }
         let unknown = partitions.iter().zip(&recalled).filter(|(_, known)| known.is_none());
-        let unknown: Vec<_> = unknown.map(|(partition, _)| partition).collect();
-
-        let mut fresh = self.ask(&unknown, filter, self.estimate_grace).await;
-        for (partition, estimates) in unknown.iter().zip(&mut fresh) {
-            self.remembered.learn(partition, &shape, estimates, now);
-        }
-        let mut fresh = fresh.into_iter();
+        let unknown: Vec<_> = unknown.map(|(partition, _)| partition.clone()).collect();
+        let mut fresh = self.learn(&unknown, filter, &shape).await.into_iter();
         recalled
             .into_iter()
             .map(|known| known.or_else(|| fresh.next()).unwrap_or_default())
             .collect()
+    }
+
+    async fn learn(
+        &self,
+        partitions: &[Arc<Partition>],
+        filter: &Filter,
+        shape: &Arc<Shape>,
+    ) -> Vec<ByNode> {
+        if partitions.is_empty() {
+            return Vec::new();
+        }
+        let mut fresh = self.ask(partitions, filter, self.estimate_grace).await;
+        for (partition, estimates) in partitions.iter().zip(&mut fresh) {
+            self.remembered.learn(partition, shape, estimates, Instant::now());
+        }
+        fresh
     }
 
     /// Fresh estimates, from each partition's quickest replicas, that are not worth remembering.
@@ -101,13 +137,13 @@ impl Dispatcher {
         partitions: &[Arc<Partition>],
         filter: &Filter,
     ) -> Vec<ByNode> {
-        self.ask(&partitions.iter().collect::<Vec<_>>(), filter, Duration::ZERO).await
+        self.ask(partitions, filter, Duration::ZERO).await
     }
 
     /// One call to each node that is not suspect, for all its replicas among `partitions`.
     async fn ask(
         &self,
-        partitions: &[&Arc<Partition>],
+        partitions: &[Arc<Partition>],
         filter: &Filter,
         grace: Duration,
     ) -> Vec<ByNode> {
@@ -137,7 +173,7 @@ impl Dispatcher {
             tokio::time::timeout_at(deadline, calls.next()).await
         {
             let Ok(reply) = reply else { continue };
-            self.weather.note_load(node, reply.load);
+            self.weather.note_loads(node, reply.loads);
             for (index, estimate) in indexes.into_iter().zip(reply.replicas) {
                 found[index].extend(estimate.map(|estimate| (node, estimate)));
             }

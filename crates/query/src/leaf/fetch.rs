@@ -6,24 +6,29 @@
 //!
 //! Only so much can be held. A longer reply streams through, and if it then breaks off there is no
 //! resuming it, since another layout sends the rows in another order. That fails the leaf.
+//!
+//! A reply that is merely slow may be overtaken by a [hedge](super::hedge).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::mpsc;
 use trefoil_model::{ErrorKind, NodeId, Result};
+use trefoil_router::{Class, wait_in};
 use trefoil_store::Totals;
 
 use super::morsels::relabel;
 use super::route::{Choice, Dispatcher, Target};
 use super::scanner::{Failure, Piece, Read, Scan, Summary};
 use super::tally::{Reading, Tally};
-use super::weather::Trouble;
 use super::wire;
+use crate::bulk;
 use crate::failure::from_datafusion;
 
 const MAX_HELD_BYTES: usize = 8 << 20;
@@ -44,15 +49,41 @@ pub(super) struct Outlet {
 
 /// The part of a reply that has come so far.
 #[derive(Default)]
-struct Held {
+pub(super) struct Held {
     batches: Vec<RecordBatch>,
     bytes: usize,
 }
 
 impl Held {
-    fn is_streaming(&self) -> bool {
+    pub fn is_streaming(&self) -> bool {
         self.bytes > MAX_HELD_BYTES
     }
+}
+
+/// A whole reply, and what is still held of it.
+pub(super) struct Reply {
+    node: NodeId,
+    layouts: BTreeSet<usize>,
+    summary: Summary,
+    held: Held,
+}
+
+impl Reply {
+    pub fn new(node: NodeId, targets: &[Target], summary: Summary, held: Held) -> Self {
+        let layouts = targets.iter().map(|target| target.replicas[0].layout).collect();
+        Self { node, layouts, summary, held }
+    }
+}
+
+/// The targets for each node that has the first replica of some.
+pub(super) fn by_node(
+    targets: impl IntoIterator<Item = Target>,
+) -> impl Iterator<Item = (NodeId, Vec<Target>)> {
+    let mut by_node = BTreeMap::<NodeId, Vec<Target>>::new();
+    for target in targets {
+        by_node.entry(target.replicas[0].node).or_default().push(target);
+    }
+    by_node.into_iter()
 }
 
 impl Fetch {
@@ -62,13 +93,11 @@ impl Fetch {
     pub async fn run(&self, mut targets: Vec<Target>) -> Result<Vec<Totals>> {
         let (mut requests, mut totals) = (FuturesUnordered::new(), Vec::new());
         loop {
-            let mut by_node = BTreeMap::<NodeId, Vec<Target>>::new();
-            for mut target in targets {
+            for target in &mut targets {
                 // The route may be older than the suspicion.
                 target.replicas.sort_by_key(|replica| self.dispatcher.is_suspect(replica.node));
-                by_node.entry(target.replicas[0].node).or_default().push(target);
             }
-            for (node, targets) in by_node {
+            for (node, targets) in by_node(targets) {
                 requests.push(self.request(node, targets));
             }
             let Some(reply) = requests.next().await else { return Ok(totals) };
@@ -83,71 +112,93 @@ impl Fetch {
         &self,
         node: NodeId,
         targets: Vec<Target>,
-    ) -> Result<(Option<Totals>, Vec<Target>)> {
+    ) -> Result<(Vec<Totals>, Vec<Target>)> {
         let mut held = Held::default();
-        match self.receive(node, &targets, &mut held).await {
-            Ok(Summary { blocks, load, lags, totals }) => {
-                let weather = &self.dispatcher.weather;
-                weather.note_load(node, load);
-                weather
-                    .note_troubles(node, lags.into_iter().map(|(p, lag)| (p, Trouble::Lag(lag))));
-                let layouts = targets.iter().map(|target| target.replicas[0].layout).collect();
-                self.tally.add(Reading { blocks, layouts, interrupted: false });
-                self.pass_on(&mut held).await;
-                Ok((totals, Vec::new()))
+        let replies = match self.receive(node, &targets, &mut held).await {
+            Ok(replies) => replies,
+            Err(failure) => {
+                return Ok((Vec::new(), self.fall_back(node, targets, failure, &held)?));
             }
-            Err(failure) => Ok((None, self.fall_back(node, targets, failure, &held)?)),
+        };
+        let mut totals = Vec::new();
+        for Reply { node, layouts, summary, mut held } in replies {
+            self.dispatcher.weather.note_loads(node, summary.loads);
+            self.tally.add(Reading { blocks: summary.blocks, layouts, interrupted: false });
+            self.pass_on(&mut held).await;
+            totals.extend(summary.totals);
         }
+        Ok((totals, Vec::new()))
     }
 
+    /// The node's reply, or those of a hedge.
     async fn receive(
         &self,
         node: NodeId,
         targets: &[Target],
         held: &mut Held,
-    ) -> Result<Summary, Failure> {
-        let read = Read {
-            scan: self.scan.clone(),
-            partitions: targets
-                .iter()
-                .map(|target| (target.partition, target.threshold, target.has_rival()))
-                .collect(),
-        };
-        let Dispatcher { cluster, scanner, .. } = &*self.dispatcher;
+    ) -> Result<Vec<Reply>, Failure> {
         let is_trusted = |replica: &Choice| !self.dispatcher.is_suspect(replica.node);
         let can_go_elsewhere =
             targets.iter().all(|target| target.replicas[1..].iter().any(is_trusted));
-        let mut pieces = match node == cluster.node() {
-            true => scanner.clone().read(read),
-            false => wire::read(cluster.clone(), node, read),
+        let note_wait = |elapsed, blocks| {
+            let partitions = targets.iter().map(|target| target.partition);
+            // An analyst's request waits for the processor by design.
+            if bulk::class() == Class::Panel {
+                self.dispatcher.weather.note_wait(node, partitions, wait_in(elapsed, blocks));
+            }
         };
-        let asked = [node];
+        let (asked, began) = ([node], Instant::now());
+        let (mut pieces, mut hedge) = (self.ask(node, targets), pin!(self.hedge(targets)));
         loop {
             let can_give_up = can_go_elsewhere && !held.is_streaming();
             let piece = tokio::select! {
                 biased;
                 piece = pieces.next() => piece,
+                replies = &mut hedge, if !held.is_streaming() => {
+                    // What has been outwaited for so long will, on average, take as long again.
+                    note_wait(2 * began.elapsed(), 0);
+                    return Ok(replies);
+                }
                 silent = self.dispatcher.suspicion(&asked), if can_give_up => {
                     return Err(silent.into());
                 }
             };
             match piece {
                 Some(Piece::Batch(batch)) => {
-                    let unasked = || ErrorKind::Internal.error("a batch came unasked");
-                    let Outlet { schema, .. } = self.batches.as_ref().ok_or_else(unasked)?;
-                    held.bytes = held.bytes.saturating_add(bytes_of(&batch));
-                    held.batches.push(relabel(&batch, schema).map_err(from_datafusion)?);
+                    self.hold(&batch, held)?;
                     if held.is_streaming() {
                         self.pass_on(held).await;
                     }
                 }
                 Some(Piece::End(end)) => {
+                    match &end {
+                        Ok(summary) if !held.is_streaming() => {
+                            note_wait(began.elapsed(), summary.blocks)
+                        }
+                        Err(failure) if !failure.behind.is_empty() => note_wait(began.elapsed(), 0),
+                        _ => {}
+                    }
                     wire::close(pieces).await;
-                    return end;
+                    return Ok(vec![Reply::new(node, targets, end?, std::mem::take(held))]);
                 }
                 None => return Err(wire::unreachable_node(node, "its reply broke off").into()),
             }
         }
+    }
+
+    /// Sends the scan to a node that has the first replica of each target.
+    pub(super) fn ask(&self, node: NodeId, targets: &[Target]) -> BoxStream<'static, Piece> {
+        let each =
+            targets.iter().map(|target| (target.partition, target.threshold, target.has_rival()));
+        self.dispatcher.read(node, Read { scan: self.scan.clone(), partitions: each.collect() })
+    }
+
+    pub(super) fn hold(&self, batch: &RecordBatch, held: &mut Held) -> Result<()> {
+        let unasked = || ErrorKind::Internal.error("a batch came unasked");
+        let Outlet { schema, .. } = self.batches.as_ref().ok_or_else(unasked)?;
+        held.bytes = held.bytes.saturating_add(bytes_of(batch));
+        held.batches.push(relabel(batch, schema).map_err(from_datafusion)?);
+        Ok(())
     }
 
     async fn pass_on(&self, held: &mut Held) {
@@ -165,14 +216,14 @@ impl Fetch {
         Failure { error, mut partitions, behind }: Failure,
         held: &Held,
     ) -> Result<Vec<Target>> {
-        if !error.kind.is_local_to_a_replica() {
+        // Routing has weighed the load already, and another replica would have more to read.
+        if !error.kind.is_local_to_a_replica() || error.kind == ErrorKind::Overloaded {
             return Err(error);
         }
         if !targets.iter().any(|target| partitions.contains(&target.partition)) {
             partitions = targets.iter().map(|target| target.partition).collect();
         }
-        let failures = partitions.iter().map(|&partition| (partition, Trouble::Failure));
-        self.dispatcher.weather.note_troubles(node, failures);
+        self.dispatcher.weather.note_failure(node, partitions.iter().copied());
         tracing::debug!(%node, ?partitions, %error, "a replica failed a scan");
 
         if held.is_streaming() {
@@ -188,11 +239,9 @@ impl Fetch {
             if target.replicas.is_empty() {
                 let partition = target.partition;
                 // Whatever is wrong with a replica, the client's remedy is to wait for another.
-                let overloaded = error.kind == ErrorKind::Overloaded;
-                let kind = if overloaded { error.kind } else { ErrorKind::Unavailable };
                 let message =
                     format!("no replica of partition {partition} is left to ask: {error}");
-                return Err(kind.error(message));
+                return Err(ErrorKind::Unavailable.error(message));
             }
         }
         Ok(targets)

@@ -5,21 +5,24 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Partition, TableEntry};
+use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_model::{
     Error, ErrorKind, Filter, NodeId, PartitionId, Result, Stamp, Table, Threshold, TimeRange,
 };
-use trefoil_router::{Candidate, rank};
+use trefoil_router::{Candidate, Class, Policy, rank, wait_in};
 
 use super::estimates::{ByNode, Remembered};
-use super::scanner::Scanner;
+use super::scanner::{Piece, Read, Scan, Scanner, Work};
 use super::tally::{Tallies, Tally};
 use super::weather::Weather;
 use super::wire;
-use crate::{Cluster, Settings};
+use crate::{Cluster, EngineOptions, Settings};
 
 const SUSPICION_CHECK: Duration = Duration::from_millis(50);
+const PROBE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One node's means of sending scans to replicas, its own included.
 pub(crate) struct Dispatcher {
@@ -46,6 +49,11 @@ impl Target {
     pub(super) fn has_rival(&self) -> bool {
         self.replicas.len() > 1 && !self.replicas[0].passed_over
     }
+
+    /// The replica that a hedge would go to.
+    pub(super) fn stand_in(&self) -> Option<Choice> {
+        self.replicas[1..].iter().copied().find(|c| c.hedge_blocks.is_some() && !c.passed_over)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -54,6 +62,17 @@ pub(crate) struct Choice {
     pub layout: usize,
     /// Whether it has already been passed over once for being behind.
     pub passed_over: bool,
+    /// The blocks that it would read as a hedge, if it may be one.
+    pub hedge_blocks: Option<u64>,
+}
+
+/// What a scan is routed for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// A query of this class. An analyst's is dear enough to be worth estimates of its own.
+    Run(Class),
+    /// `EXPLAIN`, which waits for every replica's estimate.
+    Explain,
 }
 
 /// One scan, ready to be sent.
@@ -97,14 +116,14 @@ fn matching_rows(estimates: &[ByNode]) -> u64 {
 }
 
 impl Dispatcher {
-    pub fn new(cluster: Arc<dyn Cluster>, scanner: Scanner, estimate_grace: Duration) -> Self {
+    pub fn new(cluster: Arc<dyn Cluster>, scanner: Scanner, options: &EngineOptions) -> Self {
         Self {
             cluster,
-            scanner: Arc::new(scanner),
             remembered: Remembered::default(),
-            weather: Weather::default(),
+            weather: Weather::new(options),
+            scanner: Arc::new(scanner),
             tallies: Tallies::default(),
-            estimate_grace,
+            estimate_grace: options.estimate_grace,
             turns: AtomicU64::new(0),
         }
     }
@@ -123,14 +142,14 @@ impl Dispatcher {
         }
     }
 
-    /// Routes a scan at `stamp`. If `thorough`, no remembered estimate is used.
+    /// Routes a scan at `stamp`.
     pub async fn route(
         self: &Arc<Self>,
         entry: &Arc<TableEntry>,
         filter: &Filter,
         stamp: Stamp,
         settings: &Settings,
-        thorough: bool,
+        purpose: Purpose,
     ) -> Result<Arc<Route>> {
         let table = &entry.table;
         let forced =
@@ -139,27 +158,36 @@ impl Dispatcher {
         let partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
         let thresholds = self.cluster.thresholds(&partitions, stamp);
         assert_eq!(thresholds.len(), partitions.len(), "a partition would go unread");
-        let estimates = self.estimates(&partitions, filter, stamp, thorough).await;
-
-        self.weather.note_load(self.cluster.node(), self.scanner.load());
-        let mut candidates: Vec<_> =
-            partitions.iter().zip(&estimates).map(|(p, known)| self.candidates(p, known)).collect();
-        rank(settings.routing, self.turns.fetch_add(1, Relaxed), &mut candidates);
+        let estimates = self.estimates(&partitions, filter, stamp, purpose).await;
 
         let mut blocks = vec![Vec::new(); table.layouts.len()];
-        let chosen_blocks = candidates.iter().filter_map(|ranked| ranked.first()?.blocks).sum();
+        self.weather.note_loads(self.cluster.node(), self.scanner.loads());
+        let class = if let Purpose::Run(class) = purpose { class } else { Class::Panel };
+        let mut candidates = Vec::with_capacity(partitions.len());
+        for ((partition, known), &threshold) in partitions.iter().zip(&estimates).zip(&thresholds) {
+            let all = self.candidates(partition, known, class, |node| {
+                self.probe(node, (partition.id, threshold), stamp);
+            });
+            for (layout, blocks) in blocks.iter_mut().enumerate() {
+                let of_layout = all.iter().filter(|candidate| candidate.layout == layout);
+                blocks.extend(of_layout.filter_map(|candidate| candidate.blocks).min());
+            }
+            candidates.push(all);
+        }
+        rank(settings.routing, self.turns.fetch_add(1, Relaxed), &mut candidates);
+
+        let choice = |candidate: &Candidate| Choice {
+            node: candidate.node,
+            layout: candidate.layout,
+            passed_over: false,
+            hedge_blocks: candidate.hedge_blocks().filter(|_| settings.routing == Policy::Adaptive),
+        };
         let mut targets = Vec::with_capacity(partitions.len());
         for ((partition, threshold), candidates) in
             partitions.iter().zip(thresholds).zip(candidates)
         {
-            for (layout, blocks) in blocks.iter_mut().enumerate() {
-                let of_layout = candidates.iter().filter(|candidate| candidate.layout == layout);
-                blocks.extend(of_layout.filter_map(|candidate| candidate.blocks).min());
-            }
             let allowed = candidates.iter().filter(|c| forced.is_none_or(|only| c.layout == only));
-            let replicas: Vec<_> = allowed
-                .map(|c| Choice { node: c.node, layout: c.layout, passed_over: false })
-                .collect();
+            let replicas: Vec<_> = allowed.map(choice).collect();
             if replicas.is_empty() {
                 let message = format!("partition {} has no replica in that layout", partition.id);
                 return Err(ErrorKind::Unavailable
@@ -168,6 +196,9 @@ impl Dispatcher {
             }
             targets.push(Target { partition: partition.id, threshold, replicas });
         }
+        let chosen = targets.iter().zip(&estimates);
+        let chosen = chosen.filter_map(|(target, known)| known.get(&target.replicas[0].node));
+        let chosen_blocks = chosen.map(|estimate| estimate.blocks).sum();
         Ok(Arc::new(Route {
             entry: entry.clone(),
             stamp,
@@ -182,20 +213,54 @@ impl Dispatcher {
         }))
     }
 
-    fn candidates(&self, partition: &Partition, estimates: &ByNode) -> Vec<Candidate> {
+    fn candidates(
+        &self,
+        partition: &Partition,
+        estimates: &ByNode,
+        class: Class,
+        probe: impl Fn(NodeId),
+    ) -> Vec<Candidate> {
         let now = Instant::now();
-        let mut candidates = Vec::with_capacity(partition.replicas.len());
-        for replica in &partition.replicas {
+        let candidate = |replica: &Placement| {
             let node = replica.member.node;
-            let known = self.weather.candidate(node, partition.id, now);
-            candidates.push(Candidate {
+            let (known, needs_probe) = self.weather.candidate((node, partition.id), class, now);
+            let (estimate, is_silent) = (estimates.get(&node), self.is_suspect(node));
+            if needs_probe && !is_silent {
+                probe(node);
+            }
+            Candidate {
                 layout: replica.layout,
-                blocks: estimates.get(&node).map(|estimate| estimate.blocks),
-                suspect: known.suspect || self.is_suspect(node),
+                blocks: estimate.map(|estimate| estimate.blocks),
+                unsorted_blocks: estimate.map_or(0, |estimate| estimate.unsorted_blocks),
+                suspect: known.suspect || is_silent,
                 ..known
-            });
+            }
+        };
+        partition.replicas.iter().map(candidate).collect()
+    }
+
+    /// Sends a request to a node, which may be this one.
+    pub(super) fn read(&self, node: NodeId, read: Read) -> BoxStream<'static, Piece> {
+        match node == self.cluster.node() {
+            true => self.scanner.clone().read(read),
+            false => wire::read(self.cluster.clone(), node, read),
         }
-        candidates
+    }
+
+    /// Finds out, on the side, how long a replica would keep a query at `stamp` waiting.
+    fn probe(
+        self: &Arc<Self>,
+        node: NodeId,
+        (partition, threshold): (PartitionId, Threshold),
+        stamp: Stamp,
+    ) {
+        let scan = Arc::new(Scan { stamp, filter: Filter::default(), work: Work::Probe });
+        let (dispatcher, began) = (self.clone(), Instant::now());
+        let pieces = self.read(node, Read { scan, partitions: vec![(partition, threshold, true)] });
+        tokio::spawn(async move {
+            let _ = tokio::time::timeout(PROBE_PATIENCE, pieces.count()).await;
+            dispatcher.weather.note_probe(node, partition, wait_in(began.elapsed(), 0));
+        });
     }
 }
 

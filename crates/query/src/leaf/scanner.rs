@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use trefoil_model::{
     Error, ErrorKind, Estimate, Filter, Grouping, PartitionId, Result, Stamp, Threshold,
 };
-use trefoil_router::{Load, NOTABLE_LAG};
+use trefoil_router::{Class, Load, Loads};
 use trefoil_store::{Cache, Totals, View};
 
 use super::morsels::{Backlog, Morsels};
@@ -51,6 +51,8 @@ pub(super) enum Work {
     Fragment(Fragment),
     /// Have the store aggregate them, and send the totals with the [`Summary`].
     Totals { grouping: Arc<Grouping>, shortcuts: bool },
+    /// Nothing: only how soon they could be read is of interest.
+    Probe,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,9 +84,7 @@ pub(super) enum Piece<Batch = RecordBatch> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Summary {
     pub blocks: u64,
-    pub load: Load,
-    /// The replicas that were notably slow to reach their thresholds.
-    pub lags: Vec<(PartitionId, Duration)>,
+    pub loads: Loads,
     /// Of all its partitions together, if they were asked for.
     pub totals: Option<Totals>,
 }
@@ -109,7 +109,7 @@ impl From<Error> for Failure {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Estimates {
     pub replicas: Vec<Option<Estimate>>,
-    pub load: Load,
+    pub loads: Loads,
 }
 
 /// Reads one node's replicas, for any node's queries.
@@ -117,7 +117,8 @@ pub(crate) struct Scanner {
     cluster: Arc<dyn Cluster>,
     states: Arc<States>,
     bulk: Arc<Bulk>,
-    backlog: Arc<Backlog>,
+    /// That of panels, and that of analysts.
+    backlogs: [Arc<Backlog>; 2],
     cache: Cache,
 }
 
@@ -128,7 +129,7 @@ impl Scanner {
         bulk: Arc<Bulk>,
         cache: Cache,
     ) -> Self {
-        Self { cluster, states, bulk, backlog: Arc::default(), cache }
+        Self { cluster, states, bulk, backlogs: Default::default(), cache }
     }
 
     pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
@@ -139,18 +140,33 @@ impl Scanner {
         &self.bulk
     }
 
-    pub(super) fn load(&self) -> Load {
-        Load {
-            scans: self.backlog.scans.load(Relaxed),
-            blocks: self.backlog.blocks.load(Relaxed),
+    pub(super) fn loads(&self) -> Loads {
+        let [panels, analysts] = self.backlogs.each_ref().map(|backlog| Load {
+            scans: backlog.scans.load(Relaxed),
+            blocks: backlog.blocks.load(Relaxed),
             threads: self.states.threads as u64,
+        });
+        Loads { panels, analysts }
+    }
+
+    fn backlog(&self) -> &Arc<Backlog> {
+        &self.backlogs[bulk::class() as usize]
+    }
+
+    /// The threads that a scan of so many blocks could use, unless it is refused.
+    fn lanes_for(&self, blocks: u64) -> Result<usize> {
+        let lanes = (blocks / BLOCKS_PER_LANE) as usize;
+        if lanes > 1 && bulk::class() == Class::Panel && self.loads().panels.is_swamped() {
+            let message = format!("node {} has more scans than it can run", self.cluster.node());
+            return Err(ErrorKind::Overloaded.error(message));
         }
+        Ok(lanes)
     }
 
     pub(super) async fn estimate(&self, partitions: &[PartitionId], filter: &Filter) -> Estimates {
         let views = join_all(partitions.iter().map(|&id| self.cluster.view(id, None))).await;
         let replicas = views.into_iter().map(|view| Some(view.ok()?.estimate(filter))).collect();
-        Estimates { replicas, load: self.load() }
+        Estimates { replicas, loads: self.loads() }
     }
 
     /// Runs a scan, until it ends or the stream is dropped.
@@ -164,6 +180,11 @@ impl Scanner {
                 stream::once(end(async move { self.total(&read, &grouping, shortcuts).await }))
                     .boxed()
             }
+            Work::Probe => stream::once(end(async move {
+                self.open(&read, |_| Ok(())).await?;
+                Ok(Summary { blocks: 0, loads: self.loads(), totals: None })
+            }))
+            .boxed(),
             Work::Fragment(fragment) => {
                 bulk::produce(&tokio::runtime::Handle::current(), |pieces| async move {
                     let _ = pieces.send(end(self.run(&read, &fragment, &pieces)).await).await;
@@ -183,12 +204,13 @@ impl Scanner {
         let begin = |view: View| {
             view.aggregate(*stamp, filter, grouping, cache)?.ok_or_else(aggregations::too_many)
         };
-        let (begun, lags) = self.open(read, begin).await?;
+        let begun = self.open(read, begin).await?;
         let blocks: u64 = begun.iter().map(|(_, aggregation)| aggregation.blocks()).sum();
-        let lanes = (blocks / BLOCKS_PER_LANE) as usize;
+        let lanes = self.lanes_for(blocks)?;
         let bulk = (lanes > 1).then_some((&*self.bulk, lanes.min(self.states.threads)));
-        let (totals, blocks) = aggregations::run(begun, &self.backlog, self.memory(), bulk).await?;
-        Ok(Summary { blocks, load: self.load(), lags, totals: Some(totals) })
+        let (totals, blocks) =
+            aggregations::run(begun, self.backlog(), self.memory(), bulk).await?;
+        Ok(Summary { blocks, loads: self.loads(), totals: Some(totals) })
     }
 
     async fn run(
@@ -198,17 +220,16 @@ impl Scanner {
         pieces: &mpsc::Sender<Piece>,
     ) -> Result<Summary, Failure> {
         let Scan { stamp, filter, .. } = &*read.scan;
-        let (scans, lags) =
-            self.open(read, |view| view.scan(*stamp, filter, &fragment.columns)).await?;
+        let scans = self.open(read, |view| view.scan(*stamp, filter, &fragment.columns)).await?;
         let morsels = scans.into_iter().flat_map(|(partition, morsels)| {
             morsels.into_iter().map(move |morsel| (partition, morsel))
         });
-        let morsels = Arc::new(Morsels::new(morsels.collect(), self.backlog.clone()));
+        let morsels = Arc::new(Morsels::new(morsels.collect(), self.backlog().clone()));
         if morsels.count == 0 && !fragment.needs_empty_input {
             drop(morsels);
-            return Ok(Summary { blocks: 0, load: self.load(), lags, totals: None });
+            return Ok(Summary { blocks: 0, loads: self.loads(), totals: None });
         }
-        let lanes = (morsels.blocks / BLOCKS_PER_LANE) as usize;
+        let lanes = self.lanes_for(morsels.blocks)?;
         let is_large = lanes > 1;
         let lanes = lanes.min(morsels.count).clamp(1, self.states.threads);
 
@@ -227,28 +248,23 @@ impl Scanner {
         // This scan is over, and must not count in the load that its own reply reports.
         let blocks = morsels.blocks_taken.load(Relaxed);
         drop((plan, morsels));
-        Ok(Summary { blocks, load: self.load(), lags, totals: None })
+        Ok(Summary { blocks, loads: self.loads(), totals: None })
     }
 
-    /// Waits for each replica to reach its threshold, and has `begin` plan its part. Also returns the
-    /// notable waits.
+    /// Waits for each replica to reach its threshold, and has `begin` plan its part.
     async fn open<T>(
         &self,
         read: &Read,
         begin: impl Fn(View) -> Result<T>,
-    ) -> Result<(Vec<(PartitionId, T)>, Vec<(PartitionId, Duration)>), Failure> {
-        let began = Instant::now();
+    ) -> Result<Vec<(PartitionId, T)>, Failure> {
         let views = read.partitions.iter().map(|&(partition, threshold, has_rival)| async move {
             let patience = if has_rival { SHORT_WAIT } else { Duration::MAX };
             let view =
                 tokio::time::timeout(patience, self.cluster.view(partition, Some(threshold)));
-            (partition, view.await, began.elapsed())
+            (partition, view.await)
         });
-        let (mut all, mut lags, mut failure) = (Vec::new(), Vec::new(), None::<Failure>);
-        for (partition, view, waited) in join_all(views).await {
-            if waited > NOTABLE_LAG {
-                lags.push((partition, waited));
-            }
+        let (mut all, mut failure) = (Vec::new(), None::<Failure>);
+        for (partition, view) in join_all(views).await {
             let Ok(view) = view else {
                 let error = ErrorKind::Unavailable.error("a replica is behind its log");
                 let failure = failure.get_or_insert(error.into());
@@ -261,7 +277,7 @@ impl Scanner {
                 Err(error) => failure.get_or_insert(error.into()).partitions.push(partition),
             }
         }
-        failure.map_or(Ok((all, lags)), Err)
+        failure.map_or(Ok(all), Err)
     }
 }
 

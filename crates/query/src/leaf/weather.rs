@@ -1,73 +1,112 @@
-//! What replies have lately said of nodes' load and replicas' lag and failures.
+//! What replies have lately shown of nodes' load, and of replicas' waits and failures.
 //!
-//! Figures ride on replies, so a node that is being avoided sends none. They are therefore soon
-//! forgotten, which sends it a query again and so finds out whether it has recovered.
+//! Figures ride on replies, so a node that is being avoided sends none. Its load and its failures
+//! are therefore soon forgotten, which sends it a query again. Finding out that way whether a replica
+//! is still late would make that query late, so such a replica is *probed* instead, on the side.
 
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use trefoil_model::{NodeId, PartitionId};
-use trefoil_router::{Candidate, Load};
+use trefoil_router::{Allowance, Candidate, Class, Loads, RecentWait, UsualWait, hedge_delay};
+
+use crate::EngineOptions;
 
 const LOAD_LIFE: Duration = Duration::from_millis(250);
 const FAILURE_LIFE: Duration = Duration::from_secs(2);
-const MAX_LAG_LIFE: Duration = Duration::from_secs(10);
+const WAIT_LIFE: Duration = Duration::from_secs(30);
+const PROBE_EVERY: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy)]
-pub(super) enum Trouble {
-    Lag(Duration),
-    Failure,
+pub(super) struct Weather(Mutex<State>);
+
+struct State {
+    loads: HashMap<NodeId, (Loads, Instant)>,
+    replicas: HashMap<(NodeId, PartitionId), Record>,
+    swept: Instant,
+    usual: UsualWait,
+    hedges: Allowance,
 }
 
-impl Trouble {
-    /// A hiccup must not send queries to a worse layout for long, and finding out that a replica is
-    /// still seconds behind costs a query those seconds. So lag is remembered in proportion.
-    fn life(self) -> Duration {
-        match self {
-            Self::Lag(lag) => lag.saturating_mul(4).min(MAX_LAG_LIFE),
-            Self::Failure => FAILURE_LIFE,
+struct Record {
+    wait: RecentWait,
+    /// When it was last heard of, or probed.
+    noted: Instant,
+    failed: Option<Instant>,
+}
+
+impl State {
+    fn record(&mut self, node: NodeId, partition: PartitionId, now: Instant) -> &mut Record {
+        if now - self.swept > WAIT_LIFE {
+            self.swept = now;
+            self.replicas.retain(|_, record| now - record.noted < WAIT_LIFE);
         }
+        let new = Record { wait: RecentWait::default(), noted: now, failed: None };
+        self.replicas.entry((node, partition)).and_modify(|old| old.noted = now).or_insert(new)
     }
-}
-
-#[derive(Default)]
-pub(super) struct Weather {
-    loads: Mutex<HashMap<NodeId, (Load, Instant)>>,
-    troubles: Mutex<HashMap<(NodeId, PartitionId), (Trouble, Instant)>>,
 }
 
 impl Weather {
-    pub fn note_load(&self, node: NodeId, load: Load) {
-        self.loads.lock().insert(node, (load, Instant::now()));
+    pub fn new(options: &EngineOptions) -> Self {
+        let (loads, replicas) = Default::default();
+        let usual = UsualWait::new(options.tolerated_wait);
+        let hedges = Allowance::new(options.threads);
+        Self(Mutex::new(State { loads, replicas, swept: Instant::now(), usual, hedges }))
     }
 
-    pub fn note_troubles(&self, node: NodeId, new: impl Iterator<Item = (PartitionId, Trouble)>) {
-        let mut new = new.peekable();
-        if new.peek().is_some() {
-            let now = Instant::now();
-            let mut troubles = self.troubles.lock();
-            troubles.retain(|_, (trouble, noted)| now - *noted < trouble.life());
-            troubles.extend(new.map(|(partition, trouble)| ((node, partition), (trouble, now))));
-        }
+    pub fn note_loads(&self, node: NodeId, loads: Loads) {
+        self.0.lock().loads.insert(node, (loads, Instant::now()));
     }
 
-    /// A candidate with what is known of this replica at `now`.
-    pub fn candidate(&self, node: NodeId, partition: PartitionId, now: Instant) -> Candidate {
+    /// Notes the wait of one request to these replicas of a node.
+    pub fn note_wait(&self, node: NodeId, of: impl Iterator<Item = PartitionId>, wait: Duration) {
+        let (mut state, now) = (self.0.lock(), Instant::now());
+        state.usual.note(wait);
+        of.for_each(|partition| state.record(node, partition, now).wait.note(wait));
+    }
+
+    /// Probes go only to the late, and say nothing of what is usual.
+    pub fn note_probe(&self, node: NodeId, partition: PartitionId, wait: Duration) {
+        self.0.lock().record(node, partition, Instant::now()).wait.note(wait);
+    }
+
+    pub fn note_failure(&self, node: NodeId, of: impl Iterator<Item = PartitionId>) {
+        let (mut state, now) = (self.0.lock(), Instant::now());
+        of.for_each(|partition| state.record(node, partition, now).failed = Some(now));
+    }
+
+    /// What is known of a replica at `now`, as it concerns a query of this class, and whether the
+    /// caller is to probe it.
+    pub fn candidate(
+        &self,
+        (node, partition): (NodeId, PartitionId),
+        class: Class,
+        now: Instant,
+    ) -> (Candidate, bool) {
+        let State { loads, replicas, usual, .. } = &mut *self.0.lock();
         let mut candidate = Candidate { node, ..Candidate::default() };
-        if let Some(&(load, noted)) = self.loads.lock().get(&node)
+        if let Some(&(loads, noted)) = loads.get(&node)
             && now - noted < LOAD_LIFE
         {
-            candidate.load = load;
+            candidate.load = loads.met_by(class);
         }
-        if let Some(&(trouble, noted)) = self.troubles.lock().get(&(node, partition))
-            && now - noted < trouble.life()
-        {
-            match trouble {
-                Trouble::Lag(lag) => candidate.lag = lag,
-                Trouble::Failure => candidate.suspect = true,
-            }
+        let Some(record) = replicas.get_mut(&(node, partition)) else { return (candidate, false) };
+        candidate.suspect = record.failed.is_some_and(|failed| now - failed < FAILURE_LIFE);
+        candidate.lateness = record.wait.lateness(*usual);
+        let probe = !candidate.lateness.is_zero() && now - record.noted > PROBE_EVERY;
+        if probe {
+            record.noted = now;
         }
-        candidate
+        (candidate, probe)
+    }
+
+    /// How long to wait before a hedge that would read so many blocks.
+    pub fn hedge_delay(&self, blocks: u64) -> Duration {
+        hedge_delay(self.0.lock().usual, blocks)
+    }
+
+    /// Pays for that hedge, if this node can afford it.
+    pub fn pay_for_hedge(&self, blocks: u64) -> bool {
+        self.0.lock().hedges.spend(blocks, Instant::now())
     }
 }

@@ -242,6 +242,11 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub async fn start(memory_bytes: usize) -> Self {
+        // As with estimates: a hedge would go round a fault that a test wants met.
+        Self::hedging_after(Duration::from_secs(60), memory_bytes).await
+    }
+
+    pub async fn hedging_after(tolerated_wait: Duration, memory_bytes: usize) -> Self {
         let (world, dir) = (Arc::new(World::default()), Arc::new(tempfile::tempdir().unwrap()));
         let (mut engines, mut links) = (Vec::new(), Vec::new());
         for id in (1..=4).map(NodeId) {
@@ -254,7 +259,13 @@ impl TestCluster {
             let node = Arc::new(Node { id, world: world.clone(), dir: dir.clone() });
             // Routes must not depend on how busy the machine is, or a fault may never be met.
             let estimate_grace = std::time::Duration::from_secs(60);
-            let options = EngineOptions { memory_bytes, threads: 3, spill_dir, estimate_grace };
+            let options = EngineOptions {
+                memory_bytes,
+                threads: 3,
+                spill_dir,
+                estimate_grace,
+                tolerated_wait,
+            };
             let engine = Engine::new(node, options);
             let engine = engine.unwrap();
             links.push(Link::open(engine.routes()).await);

@@ -1,0 +1,71 @@
+//! When to ask a second replica, without giving up on the first.
+//!
+//! Replicas do not cost the same, so there is no one delay. A request is hedged once it is overdue
+//! by as long as the second replica would take. One of similar cost is then asked almost at once,
+//! and one that would read a hundred times as much only when the first is really stuck. Either way
+//! the query takes at most about twice what it would have with hindsight.
+//!
+//! Hedges add work just when things are slow, so they have an allowance: a small share of the time
+//! of the node's threads.
+
+use std::time::{Duration, Instant};
+
+use crate::{UsualWait, read_time};
+
+/// Hedges may have one part in so many of the threads' time...
+const SHARE: u32 = 20;
+/// ...and save up for this long.
+const SAVING: Duration = Duration::from_secs(1);
+/// What a hedge costs even if it reads nothing.
+const REQUEST_TIME: Duration = Duration::from_micros(500);
+
+/// How long to wait before asking a replica that would read so many blocks.
+pub fn hedge_delay(usual: UsualWait, blocks: u64) -> Duration {
+    usual.tolerated() + read_time(blocks)
+}
+
+/// What one node may still spend on hedges.
+#[derive(Debug)]
+pub struct Allowance {
+    threads: u32,
+    /// When all that has been spent will have been earned.
+    even_at: Option<Instant>,
+}
+
+impl Allowance {
+    /// That of a node with so many threads.
+    pub fn new(threads: usize) -> Self {
+        Self { threads: threads.max(1) as u32, even_at: None }
+    }
+
+    /// Pays for a hedge that would read so many blocks, if it can.
+    pub fn spend(&mut self, blocks: u64, now: Instant) -> bool {
+        let to_earn = (REQUEST_TIME + read_time(blocks)) * SHARE / self.threads;
+        let even_at = self.even_at.map_or(now, |at| at.max(now)) + to_earn;
+        let can = even_at <= now + SAVING;
+        if can {
+            self.even_at = Some(even_at);
+        }
+        can
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedges_take_a_twentieth_of_the_threads_however_many_are_wanted() {
+        for (case, blocks, expected) in
+            [("cheap", 10, 2_199), ("dear", 990, 43), ("too dear ever", 5_000, 0)]
+        {
+            let (mut allowance, start) = (Allowance::new(4), Instant::now());
+            let wanted = (0..10_000).map(|ms| start + Duration::from_millis(ms));
+            assert_eq!(
+                wanted.filter(|&now| allowance.spend(blocks, now)).count(),
+                expected,
+                "{case}"
+            );
+        }
+    }
+}

@@ -1,0 +1,48 @@
+"""A query that is cancelled, times out or loses its client stops using every node's processors."""
+
+import time
+
+import psycopg
+import pytest
+
+from harness import readings, wait_until
+
+# Milliseconds for each row, on the replicas: far more in all than any test would wait for.
+SLOW = "levenshtein(repeat(turbine, 500), repeat(site, 500) || value)"
+QUERIES = {
+    "off": f"SELECT sum({SLOW}) FROM readings",
+    "on": f"SELECT turbine, max({SLOW}) FROM readings GROUP BY 1",
+}
+
+
+def busy_nodes(cluster):
+    """How many nodes use over a tenth of a core for the next moment."""
+    read = lambda: cluster.sql("SELECT cpu_seconds, uptime_seconds FROM system.nodes ORDER BY node")
+    before = read()
+    time.sleep(0.3)
+    return sum((b[0] - a[0]) / (b[1] - a[1]) > 0.1 for a, b in zip(before, read()))
+
+
+def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up):
+    cluster = up(threads=2, block_rows=64)
+    cluster.sql(readings.create())
+    cluster.sql(f"""
+        INSERT INTO readings
+        SELECT '{readings.START}'::timestamptz + (n / 1000 || ' seconds')::interval,
+               'r', 's' || n % 50, 'm', 't' || n % 1000, 'x', n
+        FROM generate_series(1, 300000) AS numbers(n)""")
+    cluster.sql("CHECKPOINT")
+
+    for distribute, ending in [("off", "cancel"), ("on", "hang up"), ("off", "time out")]:
+        with cluster.connect() as connection:
+            connection.execute(f"SET trefoil.distribute = {distribute}")
+            if ending == "time out":
+                connection.execute("SET statement_timeout = '500ms'")
+                with pytest.raises(psycopg.errors.QueryCanceled):
+                    connection.execute(QUERIES[distribute])
+            else:
+                connection.pgconn.send_query(QUERIES[distribute].encode())
+                wait_until(lambda: busy_nodes(cluster) == 3, "every node is at work")
+                connection.cancel_safe() if ending == "cancel" else connection.close()
+            wait_until(lambda: busy_nodes(cluster) == 0, f"all are idle after a {ending}")
+            connection.close()
