@@ -2,6 +2,7 @@
 //!
 //! None of this overlaps the measured phase, so it may take every core.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -9,41 +10,48 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chance::Chance;
-use crate::check::{Answer, Exchange, Ledger, Verdict, check};
+use crate::check::{Answer, Exchange, Ledger, Span, Verdict, check};
 use crate::client::Pool;
 use crate::clock::{self, Micros};
+use crate::conductor::Trial;
 use crate::data::Fleet;
-use crate::traffic::{Class, Key, Measure, Query, Scope};
-use crate::viewers::Refresh;
+use crate::load::{Evidence, Kept};
+use crate::traffic::{Key, Measure, Query, Scope};
 
 const TABLE_QUERIES_IN_FLIGHT: usize = 4;
 
-/// The verdict on one answer.
-pub struct Finding {
-    /// None for the checks of the whole table.
-    pub class: Option<Class>,
-    /// What is wrong ends with the query's SQL.
-    pub verdict: Verdict,
-}
-
-/// Checks the panels' answers in a random order, until there are none left or the time is up.
-pub fn check_panels(
+/// Gives the kept answers their verdicts, until there are none left or the time is up. Returns what
+/// is wrong with those that are.
+///
+/// The classes of all the stages take turns, each with a random answer, so that a short check leaves none out.
+pub fn check_answers(
     fleet: &Fleet,
     ledger: &Ledger,
-    refreshes: &[Refresh],
+    trials: &[Trial],
     allowed: Duration,
-) -> Vec<Finding> {
-    let panels = refreshes.iter().flat_map(|refresh| &refresh.panels);
-    let mut answers: Vec<_> =
-        panels.filter_map(|panel| Some((Some(panel.class), panel.exchange.as_ref()?))).collect();
-    Chance::new(0).dice().shuffle(&mut answers);
-    // One of each class goes first, so that a short check leaves none out.
-    for (place, (class, _)) in Class::MIX.into_iter().enumerate().take(answers.len()) {
-        if let Some(found) = answers[place..].iter().position(|answer| answer.0 == Some(class)) {
-            answers.swap(place, place + found);
-        }
+) -> Vec<String> {
+    let stages = trials.iter().flat_map(|trial| &trial.stages);
+    let stages: Vec<_> = stages.map(|played| played.outcomes.kept.lock()).collect();
+    let mut answers: Vec<(usize, &Kept)> = vec![];
+    for (stage, kept) in stages.iter().enumerate() {
+        answers.extend(kept.iter().map(|kept| (stage, kept)));
     }
-    check_all(fleet, ledger, &answers, clock::now() + clock::micros(allowed))
+    Chance::new(0).dice().shuffle(&mut answers);
+    let mut turns = BTreeMap::<_, usize>::new();
+    answers.sort_by_cached_key(|(stage, kept)| {
+        *turns.entry((*stage, kept.subject)).and_modify(|turn| *turn += 1).or_default()
+    });
+    on_all_cores(&answers, clock::now() + clock::micros(allowed), |(_, kept)| {
+        let (verdict, span, sql) = match &kept.evidence {
+            Evidence::Panel(panel) => {
+                (check(fleet, ledger, panel), panel.span, panel.query.sql(fleet, panel.due))
+            }
+            Evidence::Study(study) => {
+                (study.check(fleet, ledger), study.span, study.study.sql(fleet))
+            }
+        };
+        complaint(kept.verdict.get_or_init(|| verdict), span, &sql)
+    })
 }
 
 /// The whole table, asked for once all writes are saved.
@@ -64,8 +72,9 @@ pub async fn take_census(fleet: &Fleet, pool: &Pool) -> Result<Census> {
         };
         let due = clock::now();
         let reply = pool.ask(&query.sql(fleet, due)).await?;
+        let span = Span { sent: due, done: clock::now() };
         let answer = Answer::parse(fleet, &query, reply.rows());
-        anyhow::Ok(Exchange { query, due, span: reply.span, answer })
+        anyhow::Ok(Exchange { query, due, span, answer })
     };
     let sites = stream::iter(0..fleet.sites.len()).map(ask).buffered(TABLE_QUERIES_IN_FLIGHT);
     let sites = sites.try_collect().await?;
@@ -75,40 +84,41 @@ pub async fn take_census(fleet: &Fleet, pool: &Pool) -> Result<Census> {
     Ok(Census { sites, rows })
 }
 
-pub fn check_census(fleet: &Fleet, ledger: &Ledger, census: &Census) -> Vec<Finding> {
-    let answers: Vec<_> = census.sites.iter().map(|exchange| (None, exchange)).collect();
-    let mut findings = check_all(fleet, ledger, &answers, Micros::MAX);
+/// Returns what is wrong.
+pub fn check_census(fleet: &Fleet, ledger: &Ledger, census: &Census) -> Vec<String> {
+    let mut wrong = on_all_cores(&census.sites, Micros::MAX, |site| {
+        complaint(&check(fleet, ledger, site), site.span, &site.query.sql(fleet, site.due))
+    });
     let answers =
         census.sites.iter().filter_map(|site| Some((&site.query, site.answer.as_ref().ok()?)));
     let of_sites: u64 =
         answers.flat_map(|(query, answer)| answer.rows(query)).map(|row| row[1]).sum();
     if of_sites != census.rows {
-        let wrong = format!("the table has {} rows, and its sites have {of_sites}", census.rows);
-        findings.push(Finding { class: None, verdict: Verdict::Wrong(wrong) });
+        wrong.push(format!("the table has {} rows, and its sites have {of_sites}", census.rows));
     }
-    findings
+    wrong
 }
 
-fn check_all(
-    fleet: &Fleet,
-    ledger: &Ledger,
-    answers: &[(Option<Class>, &Exchange)],
+fn complaint(verdict: &Verdict, span: Span, sql: &str) -> Option<String> {
+    let Verdict::Wrong(why) = verdict else { return None };
+    Some(format!("{why}; sent at {}: {sql}", clock::iso(span.sent)))
+}
+
+/// Takes the items in order until the deadline, and returns what `look` finds.
+fn on_all_cores<T: Sync>(
+    items: &[T],
     deadline: Micros,
-) -> Vec<Finding> {
+    look: impl Fn(&T) -> Option<String> + Sync,
+) -> Vec<String> {
     let next = AtomicUsize::new(0);
     let work = || {
-        let mut findings = vec![];
+        let mut found = vec![];
         while clock::now() < deadline
-            && let Some(&(class, exchange)) = answers.get(next.fetch_add(1, Ordering::Relaxed))
+            && let Some(item) = items.get(next.fetch_add(1, Ordering::Relaxed))
         {
-            let mut verdict = check(fleet, ledger, exchange);
-            if let Verdict::Wrong(why) = &mut verdict {
-                let sql = exchange.query.sql(fleet, exchange.due);
-                *why = format!("{why}; sent at {}: {sql}", clock::iso(exchange.span.sent));
-            }
-            findings.push(Finding { class, verdict });
+            found.extend(look(item));
         }
-        findings
+        found
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     std::thread::scope(|scope| {

@@ -9,9 +9,11 @@ use anyhow::Result;
 use tokio::sync::Mutex;
 
 use crate::client::{self, Cluster, Ingester, Pool};
-use crate::clock::{self, Micros, SECOND};
+use crate::clock::{self, SECOND};
 use crate::data::{Fleet, MODELS, REGIONS};
 use crate::options::Ingest;
+use crate::pace::Pace;
+use crate::traffic::Layout;
 use crate::writers::{self, Writers};
 
 /// Fixed, so that a demo that is started again continues the same fleet.
@@ -56,7 +58,7 @@ impl Demo {
         let pool = Pool::new(cluster.clone(), 1);
 
         let mut start = (clock::now() - clock::micros(options.history)).max(0);
-        if !client::create_readings(&pool, SHARDS, options.history).await? {
+        if !client::create_readings(&pool, SHARDS, &Layout::ALL, options.history).await? {
             let sql =
                 format!("SELECT max(time) FROM readings WHERE time >= '{}'", clock::iso(start));
             if let Some(newest) = pool.ask(&sql).await?.scalar().and_then(clock::parse) {
@@ -64,7 +66,7 @@ impl Demo {
                 start = start.max(newest - writers::stride(&fleet));
             }
         }
-        let ingester = Ingester::new(cluster, fleet.clone(), Ingest::Flight)?;
+        let ingester = Arc::new(Ingester::new(cluster, fleet.clone(), Ingest::Flight)?);
         let writers = Mutex::new(Writers::new(fleet.clone(), ingester, start / SECOND));
         Ok(Self { fleet, writers })
     }
@@ -83,7 +85,7 @@ impl Demo {
     /// Writes every site's batch each second, until this future is dropped. It outlasts a lost node,
     /// and ends only on an error that ten minutes of sending again do not cure.
     pub async fn keep_writing(&self) -> Result<Infallible> {
-        self.writers.lock().await.run(Micros::MAX, drop).await?;
+        self.writers.lock().await.run(&Pace::new(self.fleet.sites.len()), drop).await?;
         unreachable!("deliveries fall due for ever")
     }
 

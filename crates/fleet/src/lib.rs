@@ -6,31 +6,41 @@
 //! | module | its job |
 //! | --- | --- |
 //! | `data` | the fleet, its readings and when they are sent, as functions of a seed |
-//! | `traffic` | the dashboards and their queries, likewise |
+//! | `traffic` | the dashboards' and the analysts' queries, likewise |
 //! | `client` | connections, fail-over and the two ways to send rows |
-//! | `writers`, `viewers` | the load: sites writing, dashboards refreshing |
+//! | `writers`, `pace` | the sites writing, and what holds them back |
+//! | `load` | the rest of the load: dashboards, analysts, a backfill and faults |
+//! | `scenario`, `capacity` | the stages of each scenario, and the search for a rate, as pure plans |
+//! | `conductor`, `monitor`, `routing` | playing those, and asking the cluster how it is doing |
 //! | `check`, `audit` | whether one answer is right; checking all those of a run |
 //! | `report` | what was measured |
 //! | `bench`, `demo` | the two commands |
 
 mod audit;
 mod bench;
+mod capacity;
 mod chance;
 mod check;
 mod client;
 mod clock;
+mod conductor;
 // For benchmarks of single crates, so that they too run on these rows.
 #[doc(hidden)]
 pub mod data;
 mod demo;
+mod load;
+mod monitor;
 mod options;
+mod pace;
 mod report;
+mod routing;
+mod scenario;
 #[doc(hidden)]
 pub mod traffic;
-mod viewers;
 mod writers;
 
 pub use bench::bench;
 pub use demo::{Demo, DemoOptions, Example};
-pub use options::{BenchOptions, Ingest, Profile, Scenario};
+pub use options::{BenchOptions, Ingest, Profile};
 pub use report::Report;
+pub use scenario::Scenario;

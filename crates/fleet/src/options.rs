@@ -1,9 +1,14 @@
 //! What `trefoil bench` can be told, and the sizes that its profiles stand for.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::{Serialize, Serializer};
+
+use crate::capacity::HIGHEST;
+use crate::scenario::{ANALYST_RATE, Scenario};
+use crate::traffic::Layout;
 
 /// The options of `trefoil bench`. A profile sets every size; the other flags override it.
 #[derive(Clone, Debug, clap::Args)]
@@ -14,16 +19,19 @@ pub struct BenchOptions {
     /// Print the report as JSON
     #[arg(long)]
     pub json: bool,
+    /// Write the report to this file as JSON, whatever is printed
+    #[arg(long, value_name = "FILE")]
+    pub save: Option<PathBuf>,
     /// The size of the fleet, its history and its traffic
     #[arg(long, value_enum, default_value_t = Profile::Shard)]
     pub profile: Profile,
-    /// What happens during the run
-    #[arg(long, value_enum, default_value_t = Scenario::Steady)]
-    pub scenario: Scenario,
+    /// What happens during the run: one scenario, or several in a row on the same table
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "steady")]
+    pub scenario: Vec<Scenario>,
     /// Decides the fleet, its readings and the panels [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// How long to measure
+    /// How long to measure each stage
     #[arg(long, value_parser = humantime::parse_duration, default_value = "2m")]
     pub duration: Duration,
     /// How long to run the same load, unmeasured, first
@@ -44,10 +52,37 @@ pub struct BenchOptions {
     /// Panels a second [default: the profile's]
     #[arg(long)]
     pub panel_rate: Option<f64>,
+    /// Analysts' queries a second [default: the profile's]
+    #[arg(long)]
+    pub analyst_rate: Option<f64>,
+    /// The cluster's capacity in panels a second, if an earlier run has found it
+    #[arg(long)]
+    pub capacity: Option<f64>,
+    /// How long a search for the capacity measures each rate, after as long a warm-up
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "10s")]
+    pub step: Duration,
+    /// The layout that 80% of the panels favour in `skew`
+    #[arg(long, value_enum, default_value_t = Layout::BySensor)]
+    pub favour: Layout,
+    /// Give the table three copies of this layout, instead of one of each
+    #[arg(long, value_enum)]
+    pub only_layout: Option<Layout>,
+    /// A setting for every panel and study, such as trefoil.shortcuts=off
+    #[arg(long, value_name = "NAME=VALUE")]
+    pub set: Vec<String>,
+    /// Play each scenario once more with this setting, such as trefoil.routing=round_robin
+    #[arg(long, value_name = "NAME=VALUE")]
+    pub versus: Vec<String>,
+    /// A command that causes faults, given `lose`, `lag` or `slow` and a node: see scripts/fault.sh
+    #[arg(long, value_name = "COMMAND")]
+    pub fault_command: Option<String>,
+    /// Connections for panels. More panels than this wait in the driver, on the clock
+    #[arg(long, default_value_t = 2_048)]
+    pub connections: usize,
     /// How rows are sent
     #[arg(long, value_enum, default_value_t = Ingest::Flight)]
     pub ingest: Ingest,
-    /// A panel that has waited this long is a miss
+    /// A query that has waited this long is a miss
     #[arg(long, value_parser = humantime::parse_duration, default_value = "30s")]
     pub timeout: Duration,
     /// How long to spend checking answers after the run
@@ -64,18 +99,10 @@ pub struct BenchOptions {
 pub enum Profile {
     /// 1,000 turbines, an hour of history, 300 panels a second
     Shard,
-    /// 40,000 turbines, an hour of history, 1,200 panels a second
+    /// 40,000 turbines, an hour of history, 1,200 panels and 5 analysts' queries a second
     Wide,
     /// 40 turbines, 90 days of history, 300 panels a second
     Deep,
-}
-
-/// What happens during a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Scenario {
-    /// The fleet writes and the dashboards refresh, at even rates
-    Steady,
 }
 
 /// How rows are sent.
@@ -92,12 +119,21 @@ pub enum Ingest {
 #[derive(Clone, Debug, Serialize)]
 pub struct Setup {
     pub profile: Profile,
-    pub scenario: Scenario,
+    pub scenarios: Vec<Scenario>,
     pub seed: u64,
     pub turbines: usize,
     pub sites: usize,
     pub shards: usize,
+    pub layouts: Vec<Layout>,
     pub panel_rate: f64,
+    pub analyst_rate: f64,
+    pub capacity: Option<f64>,
+    pub favour: Layout,
+    pub settings: Vec<String>,
+    pub versus: Vec<String>,
+    #[serde(skip)]
+    pub fault_command: Option<String>,
+    pub connections: usize,
     pub ingest: Ingest,
     #[serde(rename = "history_seconds", serialize_with = "as_seconds")]
     pub history: Duration,
@@ -105,36 +141,95 @@ pub struct Setup {
     pub warmup: Duration,
     #[serde(rename = "duration_seconds", serialize_with = "as_seconds")]
     pub duration: Duration,
+    #[serde(rename = "step_seconds", serialize_with = "as_seconds")]
+    pub step: Duration,
+    #[serde(rename = "timeout_seconds", serialize_with = "as_seconds")]
+    pub timeout: Duration,
 }
 
 impl Setup {
     pub fn new(options: &BenchOptions) -> Result<Self> {
-        let (turbines, sites, shards, panel_rate, hours) = match options.profile {
-            Profile::Shard => (1_000, 72, 12, 300.0, 1),
-            Profile::Wide => (40_000, 400, 64, 1_200.0, 1),
-            Profile::Deep => (40, 24, 4, 300.0, 90 * 24),
+        let (turbines, sites, shards, panel_rate, analyst_rate, hours) = match options.profile {
+            Profile::Shard => (1_000, 72, 12, 300.0, 0.0, 1),
+            Profile::Wide => (40_000, 400, 64, 1_200.0, ANALYST_RATE, 1),
+            Profile::Deep => (40, 24, 4, 300.0, 0.0, 90 * 24),
         };
         let turbines = options.turbines.unwrap_or(turbines);
         let setup = Self {
             profile: options.profile,
-            scenario: options.scenario,
+            scenarios: options.scenario.clone(),
             // Short enough to type, and for any reader of JSON to hold.
             seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             turbines,
             sites: options.sites.unwrap_or(sites.min(turbines)),
             shards: options.shards.unwrap_or(shards),
             panel_rate: options.panel_rate.unwrap_or(panel_rate),
+            analyst_rate: options.analyst_rate.unwrap_or(analyst_rate),
+            layouts: options.only_layout.map_or(Layout::ALL.to_vec(), |layout| vec![layout]),
+            capacity: options.capacity,
+            favour: options.favour,
+            settings: options.set.clone(),
+            versus: options.versus.clone(),
+            fault_command: options.fault_command.clone(),
+            connections: options.connections,
+            step: options.step,
+            timeout: options.timeout,
             ingest: options.ingest,
             history: options.history.unwrap_or(Duration::from_secs(hours * 3_600)),
             warmup: options.warmup,
             duration: options.duration,
         };
-        ensure!((0.0..=1e5).contains(&setup.panel_rate), "--panel-rate is from 0 to 100,000");
-        ensure!(setup.duration >= Duration::from_secs(1), "--duration is at least a second");
+        setup.check()?;
         Ok(setup)
+    }
+
+    fn check(&self) -> Result<()> {
+        let is_a_rate = |rate| (0.0..=HIGHEST).contains(&rate);
+        ensure!(is_a_rate(self.panel_rate), "--panel-rate is from 0 to {HIGHEST}");
+        ensure!(self.capacity.is_none_or(is_a_rate), "--capacity is from 0 to {HIGHEST}");
+        ensure!((0.0..=1e3).contains(&self.analyst_rate), "--analyst-rate is from 0 to 1000");
+        ensure!(self.connections > 0, "--connections is at least 1");
+        ensure!(self.duration.min(self.step).as_secs() > 0, "--duration and --step are 1s or more");
+        if let Some(scenario) = self.scenarios.iter().find(|scenario| scenario.needs_faults()) {
+            ensure!(self.fault_command.is_some(), "{} needs --fault-command", scenario.name());
+        }
+        if let Some(loss) = self.scenarios.iter().position(|&scenario| scenario == Scenario::Loss) {
+            ensure!(
+                loss + 1 == self.scenarios.len() && self.versus.is_empty(),
+                "a node is lost for good, so loss comes last, and only once: without --versus"
+            );
+        }
+        Ok(())
+    }
+
+    #[cfg(test)]
+    pub fn parse(arguments: &[&str]) -> Result<Self> {
+        use clap::{Args, Command, FromArgMatches};
+        let command = BenchOptions::augment_args(Command::new("bench").no_binary_name(true));
+        Self::new(&BenchOptions::from_arg_matches(&command.try_get_matches_from(arguments)?)?)
     }
 }
 
 fn as_seconds<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_f64(duration.as_secs_f64())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_that_could_not_finish_is_refused_before_it_starts() {
+        let faults = "--fault-command=true";
+        assert!(Setup::parse(&["--scenario=capacity,loss", faults]).is_ok());
+        for arguments in [
+            &["--scenario=lag"][..],
+            &["--scenario=loss,steady", faults],
+            &["--scenario=loss", faults, "--versus=trefoil.shortcuts=off"],
+            &["--panel-rate=NaN"],
+            &["--step=0s"],
+        ] {
+            assert!(Setup::parse(arguments).is_err(), "{arguments:?}");
+        }
+    }
 }

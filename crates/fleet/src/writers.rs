@@ -14,6 +14,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::client::{Ingester, Saved};
 use crate::clock::{self, Micros, SECOND};
 use crate::data::{Delivery, Fleet, Outbox};
+use crate::pace::Pace;
 
 /// About the most rows in one write. As a `COPY` that is under 64 MiB, and so saved as a whole.
 const ROWS_PER_WRITE: usize = 500_000;
@@ -27,7 +28,7 @@ const MOST_FUTILE_ROUNDS: usize = 10;
 
 pub struct Writers {
     fleet: Arc<Fleet>,
-    ingester: Ingester,
+    ingester: Arc<Ingester>,
     outboxes: Vec<Outbox>,
     /// Every site has delivered what was due by this time.
     reached: Micros,
@@ -49,7 +50,7 @@ pub fn stride(fleet: &Fleet) -> Micros {
 }
 
 impl Writers {
-    pub fn new(fleet: Arc<Fleet>, ingester: Ingester, first_second: i64) -> Self {
+    pub fn new(fleet: Arc<Fleet>, ingester: Arc<Ingester>, first_second: i64) -> Self {
         let outboxes = fleet.sites.iter().map(|_| Outbox::new(first_second)).collect();
         Self { fleet, ingester, outboxes, reached: first_second * SECOND }
     }
@@ -57,7 +58,7 @@ impl Writers {
     /// Sends the past as fast as the cluster takes it, up to the present. All sites go through it
     /// together, a stride at a time, so that rows arrive in about the order that they would have.
     pub async fn load_history(&mut self, observe: impl Fn(Receipt)) -> Result<()> {
-        let (fleet, ingester, observe) = (&*self.fleet, &self.ingester, &observe);
+        let (fleet, ingester, observe) = (&*self.fleet, &*self.ingester, &observe);
         let start = self.reached;
         let bar = progress_bar();
         let (mut least_behind, mut futile_rounds) = (Micros::MAX, 0);
@@ -96,18 +97,18 @@ impl Writers {
         Ok(())
     }
 
-    /// Makes each delivery when it falls due. Returns once all that are due by `end` are saved.
-    pub async fn run(&mut self, end: Micros, observe: impl Fn(Receipt)) -> Result<()> {
-        let (fleet, ingester, observe) = (&*self.fleet, &self.ingester, &observe);
+    /// Makes each delivery when `pace` releases it. Returns once all that were due by its end are
+    /// saved.
+    pub async fn run(&mut self, pace: &Pace, observe: impl Fn(Receipt)) -> Result<()> {
+        let (fleet, ingester, observe) = (&*self.fleet, &*self.ingester, &observe);
         let stride = stride(fleet);
         let sites = stream::iter(self.outboxes.iter_mut().enumerate().map(anyhow::Ok));
         sites
             .try_for_each_concurrent(None, |(site, outbox)| async move {
                 while let due = outbox.peek(&fleet.sites[site]).due
-                    && due <= end
+                    && let Some(released) = pace.wait(site, due).await
                 {
-                    tokio::time::sleep(clock::until(due)).await;
-                    let until = clock::now().clamp(due, end.min(due + stride));
+                    let until = released.min(due + stride);
                     observe(write(fleet, ingester, site, outbox, until).await?);
                 }
                 Ok(())

@@ -1,5 +1,6 @@
-//! An answer as the cluster gave it, read from text and kept at eight bytes a cell.
+//! An answer as the cluster gave it, kept at eight bytes a cell.
 
+use super::Cell;
 use crate::clock::{self, Micros, SECOND};
 use crate::data::Fleet;
 use crate::traffic::{Bucket, Key, Query};
@@ -18,7 +19,7 @@ impl Answer {
     pub fn parse<'a>(
         fleet: &Fleet,
         query: &Query,
-        rows: impl Iterator<Item = Vec<Option<&'a str>>>,
+        rows: impl Iterator<Item = Vec<Cell<'a>>>,
     ) -> Result<Self, String> {
         let mut answer = Self::default();
         for row in rows {
@@ -28,26 +29,26 @@ impl Answer {
         Ok(answer)
     }
 
-    fn push(&mut self, fleet: &Fleet, query: &Query, row: &[Option<&str>]) -> Option<()> {
-        let mut texts = row.iter().copied();
+    fn push(&mut self, fleet: &Fleet, query: &Query, row: &[Cell]) -> Option<()> {
+        let mut cells = row.iter().copied();
         for &key in &query.keys {
-            self.cells.push(parse_key(fleet, key, texts.next()??)?);
+            self.cells.push(parse_key(fleet, key, cells.next()?)?);
         }
         for measure in &query.measures {
-            let text = texts.next()??;
-            let cell = match measure.is_integer() {
-                true => text.parse().ok()?,
-                false => text.parse::<f64>().ok()?.to_bits(),
-            };
-            self.cells.push(cell);
+            let cell = cells.next()?;
+            self.cells.push(if measure.is_integer() {
+                cell.count()?
+            } else {
+                cell.float()?.to_bits()
+            });
         }
         if query.returns_now() {
-            let now = clock::parse(texts.next()??)?;
+            let now = cells.next()?.time()?;
             if *self.now.get_or_insert(now) != now {
                 return None;
             }
         }
-        texts.next().is_none().then_some(())
+        cells.next().is_none().then_some(())
     }
 
     pub fn rows(&self, query: &Query) -> std::slice::ChunksExact<'_, u64> {
@@ -55,18 +56,17 @@ impl Answer {
     }
 }
 
-fn parse_key(fleet: &Fleet, key: Key, text: &str) -> Option<u64> {
-    let found = match key {
-        Key::Time(_, Bucket::DateBin) => return clock::parse(text)?.try_into().ok(),
+fn parse_key(fleet: &Fleet, key: Key, cell: Cell) -> Option<u64> {
+    match key {
+        Key::Time(_, Bucket::DateBin) => cell.time()?.try_into().ok(),
         Key::Time(_, Bucket::FloorOfEpoch) => {
-            let seconds = text.parse::<f64>().ok().filter(|seconds| seconds.fract() == 0.0)?;
-            return (seconds as u64).checked_mul(SECOND as u64);
+            let seconds = cell.float().filter(|seconds| seconds.fract() == 0.0)?;
+            (seconds as u64).checked_mul(SECOND as u64)
         }
-        Key::Site => fleet.sites.binary_search_by(|site| site.name.as_str().cmp(text)),
-        Key::Turbine => fleet.turbines.binary_search_by(|turbine| turbine.name.as_str().cmp(text)),
-        Key::Sensor => fleet.sensors.binary_search_by(|sensor| sensor.name.as_str().cmp(text)),
-    };
-    found.ok().map(|index| index as u64)
+        Key::Site => cell.site(fleet),
+        Key::Turbine => cell.turbine(fleet),
+        Key::Sensor => cell.sensor(fleet),
+    }
 }
 
 /// A row, for a person to read.

@@ -5,16 +5,20 @@
 //! without an earlier one. An answer is right if some such choice explains every cell of it.
 //!
 //! `ledger` is the record of writes, `reference` works out what each choice would give, `claim`
-//! holds one group against the answer, and `search` looks for the choice.
+//! holds one group against the answer, and `search` looks for the choice. `studies` checks the
+//! analysts' answers, from the same `scan` of what was sent.
 //!
 //! Not checked here: that two answers at one stamp are equal, and whether a write that was refused
 //! stays invisible, since the driver sends every write until it is saved.
 
 mod answer;
+mod cell;
 mod claim;
 mod ledger;
 mod reference;
+mod scan;
 mod search;
+mod studies;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -22,7 +26,9 @@ mod tests;
 use std::ops::RangeInclusive;
 
 pub use self::answer::Answer;
+pub use self::cell::Cell;
 pub use self::ledger::{Ledger, Span};
+pub use self::studies::Inquiry;
 use crate::clock::{self, Micros, SECOND};
 use crate::data::Fleet;
 use crate::traffic::{Edges, Query};
@@ -50,6 +56,8 @@ pub enum Verdict {
     /// Right in every group that no write in flight touches. For the others there were too many
     /// choices to try.
     Undecided,
+    /// Of a study: too many writes in flight touched it for anything to be said.
+    Skipped,
     Wrong(String),
 }
 

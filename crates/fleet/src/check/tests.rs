@@ -11,23 +11,23 @@ use crate::traffic::{Bucket, Key, Measure, Scope, Window, dashboards};
 
 /// A minute before midnight, so that writes are cut at a time window.
 const FIRST_SECOND: i64 = 20_833 * TIME_WINDOW - 60;
-const NOW: Micros = (FIRST_SECOND + 90) * SECOND;
-const QUICK: Span = Span { sent: NOW, done: NOW + MILLISECOND };
+pub const NOW: Micros = (FIRST_SECOND + 90) * SECOND;
+pub const QUICK: Span = Span { sent: NOW, done: NOW + MILLISECOND };
 const SLOW: Span = Span { sent: NOW, done: NOW + 3 * SECOND };
 
 /// Time, turbine, sensor and value.
 type Row = (Micros, usize, usize, f64);
 
-struct Write {
-    site: usize,
+pub struct Write {
+    pub site: usize,
     span: Span,
     deliveries: Vec<Delivery>,
-    rows: Vec<Row>,
+    pub rows: Vec<Row>,
 }
 
-struct World {
-    fleet: Fleet,
-    ledger: Ledger,
+pub struct World {
+    pub fleet: Fleet,
+    pub ledger: Ledger,
     /// In the order in which they were sent.
     writes: Vec<Write>,
 }
@@ -58,7 +58,7 @@ impl World {
         Self { fleet, ledger, writes }
     }
 
-    fn small() -> Self {
+    pub fn small() -> Self {
         Self::new(12, 4, 600 * MILLISECOND)
     }
 
@@ -69,12 +69,12 @@ impl World {
         rows.into_values().collect()
     }
 
-    fn acknowledged(&self) -> Vec<Row> {
+    pub fn acknowledged(&self) -> Vec<Row> {
         self.table(|write| write.span.done < NOW)
     }
 
     /// A full batch that fits the test, and is never repeated or corrected.
-    fn batch(&self, fits: impl Fn(Span) -> bool) -> &Write {
+    pub fn batch(&self, fits: impl Fn(Span) -> bool) -> &Write {
         let is_alone = |write: &Write| {
             let plan = self.fleet.sites[write.site].plan(write.deliveries[0].second);
             write.deliveries == [plan.batch] && plan.repeat.or(plan.correction).is_none()
@@ -83,16 +83,21 @@ impl World {
         writes.rfind(|write| fits(write.span) && write.rows.len() > 100 && is_alone(write)).unwrap()
     }
 
+    pub fn covers(&self, scope: &Scope, index: usize, sensor: usize) -> bool {
+        let (Scope { region, site, model, turbine: only, sensors }, turbine) =
+            (scope, &self.fleet.turbines[index]);
+        sensors.as_ref().is_none_or(|sensors| sensors.contains(&sensor))
+            && only.is_none_or(|only| only == index)
+            && site.is_none_or(|site| site == turbine.site)
+            && model.is_none_or(|model| model == turbine.model)
+            && region.is_none_or(|region| region == self.fleet.sites[turbine.site].region)
+    }
+
     fn answer(&self, query: &Query, table: &[Row]) -> Answer {
-        let Scope { region, site, model, turbine: only, sensors } = &query.scope;
         let mut groups = BTreeMap::<Vec<u64>, Tally>::new();
         for &(time, index, sensor, value) in table {
             let turbine = &self.fleet.turbines[index];
-            let is_covered = sensors.as_ref().is_none_or(|sensors| sensors.contains(&sensor))
-                && only.is_none_or(|only| only == index)
-                && site.is_none_or(|site| site == turbine.site)
-                && model.is_none_or(|model| model == turbine.model)
-                && region.is_none_or(|region| region == self.fleet.sites[turbine.site].region)
+            let is_covered = self.covers(&query.scope, index, sensor)
                 && query.window.is_none_or(|Window { seconds, edges }| match edges {
                     Edges::Literal => (NOW - seconds * SECOND..=NOW).contains(&time),
                     Edges::Relative => time > NOW - seconds * SECOND,
@@ -298,7 +303,8 @@ fn text_is_read_exactly_and_anything_unexpected_is_refused() {
     let parse = |bucket, row: &[Option<&str>]| {
         let keys = vec![Key::Time(60, bucket), Key::Turbine];
         let query = Query { keys, measures: vec![Measure::Last], ..overview() };
-        Answer::parse(&fleet, &query, [row.to_vec()].into_iter()).map(|a| (a.cells, a.now))
+        Answer::parse(&fleet, &query, [row.iter().map(|&text| text.into()).collect()].into_iter())
+            .map(|a| (a.cells, a.now))
     };
     let now = "2027-01-15 09:00:00.25+01";
     let mut row = ["2027-01-15 08:00:00+00", "wt-000001", "161.1999969482422", now].map(Some);

@@ -30,6 +30,7 @@ pub struct Ingester {
 }
 
 /// How a write went.
+#[derive(Clone, Copy)]
 pub struct Saved {
     pub rows: usize,
     /// From the first attempt to the acknowledgement.

@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use chrono::DateTime;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
-use tokio_postgres::{Client, Error, NoTls, SimpleQueryMessage};
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Error, NoTls};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{CONNECT_TIMEOUT, Cluster};
-use crate::check::Span;
-use crate::clock;
+use super::{CONNECT_TIMEOUT, Cluster, Reply};
+use crate::clock::{self, Micros};
 
 /// For statements that are not measured, some of which read the whole table.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -20,6 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 pub struct Pool {
     cluster: Arc<Cluster>,
     nodes: Vec<NodePool>,
+    options: Option<String>,
 }
 
 struct NodePool {
@@ -39,10 +41,21 @@ pub(super) struct Lease<'a> {
     _slot: SemaphorePermit<'a>,
 }
 
-/// The rows of one statement, as text.
-pub struct Reply {
-    pub span: Span,
-    messages: Vec<SimpleQueryMessage>,
+/// A statement, and the protocol that carries it.
+#[derive(Clone, Copy)]
+pub enum Request<'a> {
+    Simple(&'a str),
+    /// With these times as its parameters.
+    Extended(&'a str, &'a [Micros]),
+}
+
+/// What became of a request on its way, however it ended.
+#[derive(Clone, Copy, Default)]
+pub struct Trip {
+    /// When it last left, which it can do only once it has a connection.
+    pub sent: Option<Micros>,
+    /// Whether a node could not be reached, or hung up, so that it went to another.
+    pub rerouted: bool,
 }
 
 impl Pool {
@@ -50,35 +63,61 @@ impl Pool {
     pub fn new(cluster: Arc<Cluster>, connections: usize) -> Self {
         let each = connections.div_ceil(cluster.size());
         let node = |_| NodePool { slots: Semaphore::new(each), idle: Mutex::default() };
-        Self { nodes: (0..cluster.size()).map(node).collect(), cluster }
+        Self { nodes: (0..cluster.size()).map(node).collect(), cluster, options: None }
     }
 
-    /// Sends a statement as plain text, to another node if this client's own cannot be reached. An
-    /// error from the server is final.
-    pub async fn query(&self, client: usize, sql: &str) -> Result<Reply, Error> {
+    /// The same, with connections that start with these settings, each written `name=value`.
+    pub fn with_settings(self, settings: &[String]) -> Self {
+        let option = |setting: &String| format!("-c {}", setting.replace(' ', "\\ "));
+        let options: Vec<String> = settings.iter().map(option).collect();
+        Self { options: (!options.is_empty()).then(|| options.join(" ")), ..self }
+    }
+
+    /// Sends a statement, to another node if this client's own cannot be reached. An error from the
+    /// server is final.
+    pub async fn query(
+        &self,
+        client: usize,
+        request: Request<'_>,
+        trip: &mut Trip,
+    ) -> Result<Reply, Error> {
         let mut tries_left = self.nodes.len();
         loop {
             let node = self.cluster.route(client);
-            match self.query_node(node, sql).await {
+            match self.query_node(node, request, trip).await {
                 Err(error) if error.code().is_none() && tries_left > 0 => self.cluster.shun(node),
                 outcome => return outcome,
             }
-            tries_left -= 1;
+            (tries_left, trip.rerouted) = (tries_left - 1, true);
         }
     }
 
     /// Sends a statement that the run cannot do without.
     pub async fn ask(&self, sql: &str) -> Result<Reply> {
-        let reply = timeout(PATIENCE, self.query(0, sql)).await;
+        let mut trip = Trip::default();
+        let reply = timeout(PATIENCE, self.query(0, Request::Simple(sql), &mut trip)).await;
         reply.with_context(|| format!("no answer to {sql}"))?.with_context(|| sql.to_owned())
     }
 
-    async fn query_node(&self, node: usize, sql: &str) -> Result<Reply, Error> {
+    async fn query_node(
+        &self,
+        node: usize,
+        request: Request<'_>,
+        trip: &mut Trip,
+    ) -> Result<Reply, Error> {
         let lease = self.lease(node).await?;
-        let sent = clock::now();
-        let outcome = lease.client().simple_query(sql).await;
-        let span = Span { sent, done: clock::now() };
-        Ok(Reply { span, messages: lease.finish(outcome)? })
+        trip.sent = Some(clock::now());
+        let outcome = match request {
+            Request::Simple(sql) => lease.client().simple_query(sql).await.map(Reply::Text),
+            Request::Extended(sql, times) => {
+                let times = times.iter().map(|&time| DateTime::from_timestamp_micros(time));
+                let times: Vec<_> = times.collect();
+                let parameters = times.iter().map(|time| (time as _, Type::TIMESTAMPTZ));
+                let parameters: Vec<(&(dyn ToSql + Sync), _)> = parameters.collect();
+                lease.client().query_typed(sql, &parameters).await.map(Reply::Binary)
+            }
+        };
+        lease.finish(outcome)
     }
 
     pub(super) async fn lease(&self, node: usize) -> Result<Lease<'_>, Error> {
@@ -88,7 +127,12 @@ impl Pool {
         let connection = match idle {
             Some(connection) => connection,
             None => {
-                let (client, socket) = self.cluster.nodes[node].postgres.connect(NoTls).await?;
+                let mut config = self.cluster.nodes[node].postgres.clone();
+                if let Some(options) = &self.options {
+                    config.options(options);
+                }
+                // Boxed, or every waiting request would have room for all the states of connecting.
+                let (client, socket) = Box::pin(async move { config.connect(NoTls).await }).await?;
                 Connection { client, _socket: AbortOnDropHandle::new(tokio::spawn(socket)) }
             }
         };
@@ -118,19 +162,5 @@ impl Drop for Lease<'_> {
             let token = connection.client.cancel_token();
             runtime.spawn(async move { timeout(CONNECT_TIMEOUT, token.cancel_query(NoTls)).await });
         }
-    }
-}
-
-impl Reply {
-    pub fn rows(&self) -> impl Iterator<Item = Vec<Option<&str>>> {
-        self.messages.iter().filter_map(|message| match message {
-            SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|n| row.get(n)).collect()),
-            _ => None,
-        })
-    }
-
-    /// The first cell, unless it is null or there is none.
-    pub fn scalar(&self) -> Option<&str> {
-        *self.rows().next()?.first()?
     }
 }

@@ -1,30 +1,41 @@
 //! The table that the fleet writes to, and what the `system` tables say that it costs.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
+use tokio_postgres::SimpleQueryRow;
 use tokio_postgres::error::SqlState;
 
 use super::Pool;
 use crate::data::TIME_WINDOW;
+use crate::traffic::Layout;
 
 const RETENTION_DAYS: u64 = 90;
 
 /// Returns false if the table was there already.
-pub async fn create_readings(pool: &Pool, shards: usize, history: Duration) -> Result<bool> {
+pub async fn create_readings(
+    pool: &Pool,
+    shards: usize,
+    layouts: &[Layout],
+    history: Duration,
+) -> Result<bool> {
     // The checker expects every row that was sent, so none may expire during a run.
     let retention = RETENTION_DAYS.max(history.as_secs() / 86_400 + 2);
     let hours = TIME_WINDOW / 3_600;
+    let layout = |layout: &Layout| match layout {
+        Layout::ByTime => "by_time (time, site)",
+        Layout::ByRegion => "by_region (region, model, time)",
+        Layout::BySensor => "by_sensor (sensor, model, time)",
+    };
+    let layouts = layouts.iter().map(layout).collect::<Vec<_>>().join(", ");
     let sql = format!(
         "CREATE TABLE readings (
            time timestamptz, region text, site text, model text, turbine text, sensor text,
            value double precision,
            PRIMARY KEY (time, region, site, model, turbine, sensor)
          ) WITH (
-           layouts = 'by_time (time, site), by_region (region, model, time), \
-                      by_sensor (sensor, model, time)',
+           layouts = '{layouts}',
            shard_by = 'site', shards = {shards}, time_window = '{hours} hours',
            retention = '{retention} days'
          )"
@@ -52,42 +63,56 @@ pub struct NodeUsage {
 pub async fn node_usage(pool: &Pool) -> Result<Vec<NodeUsage>> {
     let sql = "SELECT node, state, cpu_seconds, memory_bytes, peak_memory_bytes \
                FROM system.nodes ORDER BY node";
-    let usage = |row: Vec<Option<&str>>| {
-        let [node, state, cpu, memory, peak] = row[..] else { return None };
+    let usage = |row| {
         Some(NodeUsage {
-            node: node?.to_owned(),
-            state: state?.to_owned(),
-            cpu_seconds: number(cpu),
-            memory_bytes: number(memory),
-            peak_memory_bytes: number(peak),
+            node: field(row, "node")?,
+            state: field(row, "state")?,
+            cpu_seconds: field(row, "cpu_seconds"),
+            memory_bytes: field(row, "memory_bytes"),
+            peak_memory_bytes: field(row, "peak_memory_bytes"),
         })
     };
-    Ok(pool.ask(sql).await?.rows().filter_map(usage).collect())
+    Ok(pool.ask(sql).await?.records().filter_map(usage).collect())
 }
 
-/// All the replicas of one layout.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct LayoutSize {
-    /// Rows in files. Those still in a buffer have no bytes yet, and would flatter the ratio.
+/// One replica of the table. One that cannot be reached has only zeros.
+#[derive(Clone, Debug, Default)]
+pub struct Replica {
+    pub partition: String,
+    pub node: String,
+    pub layout: String,
+    pub state: String,
     pub rows: u64,
+    pub buffered_rows: u64,
     pub bytes: u64,
-    pub bytes_per_row: f64,
+    pub segments: u64,
+    /// Segments that are waiting to be merged. Older versions do not say.
+    pub merge_backlog: Option<u64>,
+    /// Entries of its log that are committed, and that it has yet to apply.
+    pub entries_behind: u64,
 }
 
-pub async fn layout_sizes(pool: &Pool) -> Result<BTreeMap<String, LayoutSize>> {
-    let sql = "SELECT layout, rows - buffered_rows, bytes FROM system.replicas \
-               WHERE table_name = 'readings'";
-    let mut sizes = BTreeMap::<String, LayoutSize>::new();
-    for row in pool.ask(sql).await?.rows() {
-        let [Some(layout), rows, bytes] = row[..] else { continue };
-        let size = sizes.entry(layout.to_owned()).or_default();
-        size.rows += number(rows).unwrap_or(0);
-        size.bytes += number(bytes).unwrap_or(0);
-        size.bytes_per_row = size.bytes as f64 / size.rows.max(1) as f64;
-    }
-    Ok(sizes)
+pub async fn replicas(pool: &Pool) -> Result<Vec<Replica>> {
+    let replica = |row| {
+        let number = |name| field::<u64>(row, name).unwrap_or(0);
+        Some(Replica {
+            partition: field(row, "partition")?,
+            node: field(row, "node")?,
+            layout: field(row, "layout")?,
+            state: field(row, "state")?,
+            rows: number("rows"),
+            buffered_rows: number("buffered_rows"),
+            bytes: number("bytes"),
+            segments: number("segments"),
+            merge_backlog: field(row, "merge_backlog"),
+            entries_behind: number("committed_index").saturating_sub(number("applied_index")),
+        })
+    };
+    let reply = pool.ask("SELECT * FROM system.replicas WHERE table_name = 'readings'").await?;
+    Ok(reply.records().filter_map(replica).collect())
 }
 
-fn number<T: std::str::FromStr>(text: Option<&str>) -> Option<T> {
-    text?.parse().ok()
+/// None if it is null, or this version has no such column.
+fn field<T: std::str::FromStr>(row: &SimpleQueryRow, name: &str) -> Option<T> {
+    row.try_get(name).ok()??.parse().ok()
 }

@@ -1,109 +1,103 @@
-//! The report, for a person. Its last line is the headline, or says that there is none.
+//! The report, for a person: the details of each stage, and then a summary.
 
 use std::fmt::{Display, Formatter, Result};
 
-use humantime::format_duration;
-use indicatif::{HumanBytes, HumanCount};
+use indicatif::HumanCount;
 
-use super::{Panels, Phase, Report, Waits};
+use super::stage::{ClassReport, Queries, WRITE_TARGET};
+use super::waits::{Waits, milliseconds};
+use super::{Phase, Report, StageReport, TrialReport};
+use crate::scenario::Role;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
-        self.write_setup(f)?;
-        self.write_panels(f)?;
-        self.write_costs(f)?;
-        self.write_verdict(f)
+        writeln!(f, "history: {}\n", self.history)?;
+        self.trials.iter().try_for_each(|trial| trial.fmt(f))?;
+        for example in &self.wrong_examples {
+            writeln!(f, "wrong: {example}\n")?;
+        }
+        f.write_str(&self.summary())
     }
 }
 
-impl Report {
-    fn write_setup(&self, f: &mut Formatter<'_>) -> Result {
-        let setup = &self.setup;
-        let names = format!("{:?}, {:?}, {:?}", setup.profile, setup.scenario, setup.ingest);
-        writeln!(f, "{}, seed {}", names.to_lowercase(), setup.seed)?;
-        writeln!(
-            f,
-            "{} turbines on {} sites, {} shards, {} of history; {} panels/s for {}, after {}\n",
-            setup.turbines,
-            setup.sites,
-            setup.shards,
-            format_duration(setup.history),
-            setup.panel_rate,
-            format_duration(setup.duration),
-            format_duration(setup.warmup),
-        )
-    }
-
-    fn write_panels(&self, f: &mut Formatter<'_>) -> Result {
-        let heads = ["count", "p50", "p99", "max", "worst 10s", "misses", "checked", "target"];
-        writeln!(f, "{:<15}{}", "wait, in ms", heads.map(|head| format!("{head:>10}")).concat())?;
-        for class in &self.classes {
-            let name =
-                format!("{}{}", class.class.name(), if class.window_filled { "" } else { "*" });
-            let over = if class.panels.waits.p99_ms > class.target_ms { " over" } else { "" };
-            writeln!(f, "{name:<15}{}{:>10}{over}", class.panels, class.target_ms)?;
+impl Display for TrialReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        for stage in &self.stages {
+            write!(f, "== {}: {}, {:.0} panels/s", self.name(), stage.stage, stage.panel_rate)?;
+            match stage.role {
+                Role::Probe => writeln!(
+                    f,
+                    ": p99 {:.1} ms, writes {:.1}, driver's lag {:.1}; {}",
+                    stage.panels.waits.p99_ms,
+                    stage.writes.p99_ms,
+                    stage.driver_lag.p99_ms,
+                    if stage.holds_targets { "holds" } else { "does not hold" },
+                )?,
+                _ => writeln!(f, "\n{stage}")?,
+            }
         }
-        writeln!(f, "{:<15}{}", "all panels", self.panels)?;
-        writeln!(f, "{:<15}{}", "dashboards", self.dashboards)?;
-        writeln!(f, "{:<15}{}", "writes", self.writes)?;
-        writeln!(f, "{:<15}{}", "driver's lag", self.driver_lag)?;
+        for class in &self.choices {
+            let (name, near, all) = (class.class, class.near_fewest, class.queries);
+            write!(
+                f,
+                "{name:<15}{near:>4} of {all:<4} near the fewest; blocks: chosen {}",
+                class.chosen
+            )?;
+            class
+                .forced
+                .iter()
+                .try_for_each(|(layout, blocks)| write!(f, ", {layout} {blocks}"))?;
+            writeln!(f)?;
+        }
+        writeln!(f)
+    }
+}
+
+impl Display for StageReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let heads =
+            ["count", "p50", "p95", "p99", "max", "worst 10s", "misses", "checked", "target"];
+        writeln!(f, "{:<15}{}", "wait, in ms", heads.map(|head| format!("{head:>10}")).concat())?;
+        if self.panels.waits.count > 0 {
+            self.classes.iter().try_for_each(|class| row(f, class, class.queries.waits.p99_ms))?;
+            writeln!(f, "{:<15}{}", "all panels", self.panels)?;
+            writeln!(f, "{:<15}{}", "dashboards", self.dashboards)?;
+            writeln!(f, "{:<15}{}", "driver's lag", self.driver_lag)?;
+            writeln!(f, "{:<15}{}", "for connection", self.connection_waits)?;
+        }
+        if self.studies.waits.count > 0 {
+            self.kinds.iter().try_for_each(|kind| row(f, kind, kind.queries.waits.p95_ms))?;
+            writeln!(f, "{:<15}{}", "all studies", self.studies)?;
+        }
+        writeln!(f, "{:<15}{}{:>40}", "writes", self.writes, milliseconds(WRITE_TARGET))?;
         if self.classes.iter().any(|class| !class.window_filled) {
             writeln!(f, "* the history does not fill the window of some or all of these")?;
         }
         for (reason, count) in &self.misses {
             writeln!(f, "{count} missed, and count as time-outs: {reason}")?;
         }
-        writeln!(f)
+        let p99s = self.windows.iter().map(|window| format!(" {:.0}", window.panels.p99_ms));
+        writeln!(f, "panel p99 of each 10 s:{}", p99s.collect::<String>())?;
+        writeln!(f, "{}", self.live)
     }
+}
 
-    fn write_costs(&self, f: &mut Formatter<'_>) -> Result {
-        writeln!(f, "history   {}", self.history)?;
-        writeln!(f, "measured  {}", self.live)?;
-        if let Some(rate) = self.panels_per_cpu_second {
-            writeln!(f, "          {rate:.1} panels per CPU-second of the nodes, ingest included")?;
-        }
-        let peaks = self.nodes.iter().map(|node| match node.peak_memory_bytes {
-            Some(bytes) => HumanBytes(bytes).to_string(),
-            None => node.state.clone(),
-        });
-        writeln!(f, "memory    peak of each node: {}", peaks.collect::<Vec<_>>().join(", "))?;
-        write!(f, "disk      {:.2} bytes a row", self.bytes_per_row)?;
-        for (layout, size) in &self.layouts {
-            write!(f, ", {layout} {:.2}", size.bytes_per_row)?;
-        }
-        writeln!(f)
-    }
-
-    fn write_verdict(&self, f: &mut Formatter<'_>) -> Result {
-        writeln!(
-            f,
-            "checked   {} answers, {} more in part, and the table's {} rows: {} wrong\n",
-            HumanCount(self.panels.checked as u64),
-            self.panels.partly_checked,
-            HumanCount(self.table_rows),
-            self.wrong_answers,
-        )?;
-        if self.valid {
-            return write!(f, "panel p99: {:.1} ms", self.panel_p99_ms);
-        }
-        for example in &self.wrong_examples {
-            writeln!(f, "wrong: {example}\n")?;
-        }
-        write!(f, "VOID: a wrong answer voids the run")
-    }
+/// `judged_by` is the percentile that the target is for.
+fn row(f: &mut Formatter<'_>, class: &ClassReport, judged_by: f64) -> Result {
+    let name = format!("{}{}", class.class, if class.window_filled { "" } else { "*" });
+    let over = if judged_by > class.target_ms { " over" } else { "" };
+    writeln!(f, "{name:<15}{}{:>10}{over}", class.queries, class.target_ms)
 }
 
 impl Display for Waits {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
-        write!(
-            f,
-            "{:>10}{:>10.1}{:>10.1}{:>10.1}",
-            self.count, self.p50_ms, self.p99_ms, self.max_ms
-        )
+        write!(f, "{:>10}", self.count)?;
+        let waits = [self.p50_ms, self.p95_ms, self.p99_ms, self.max_ms];
+        waits.iter().try_for_each(|wait| write!(f, "{wait:>10.1}"))
     }
 }
 
-impl Display for Panels {
+impl Display for Queries {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         // Rounded down, so that 100% means all.
         let checked = (self.share_checked * 1_000.0).floor() / 10.0;
@@ -125,6 +119,6 @@ impl Display for Phase {
             self.unknown_attempts,
         )?;
         let nodes = self.node_cpu_seconds.map_or("unknown".to_owned(), |cpu| format!("{cpu:.1}"));
-        write!(f, "          CPU-seconds: nodes {nodes}, driver {:.1}", self.driver_cpu_seconds)
+        write!(f, "CPU-seconds: nodes {nodes}, driver {:.1}", self.driver_cpu_seconds)
     }
 }

@@ -8,6 +8,7 @@ use crate::clock::{MILLISECOND, Micros};
 pub struct Waits {
     pub count: usize,
     pub p50_ms: f64,
+    pub p95_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
 }
@@ -21,8 +22,8 @@ impl FromIterator<Micros> for Waits {
             let rank = (waits.len() * percent).div_ceil(100);
             waits[..rank].last().copied().map_or(0.0, milliseconds)
         };
-        let [p50_ms, p99_ms, max_ms] = [50, 99, 100].map(percentile);
-        Self { count: waits.len(), p50_ms, p99_ms, max_ms }
+        let [p50_ms, p95_ms, p99_ms, max_ms] = [50, 95, 99, 100].map(percentile);
+        Self { count: waits.len(), p50_ms, p95_ms, p99_ms, max_ms }
     }
 }
 

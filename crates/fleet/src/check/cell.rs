@@ -1,0 +1,65 @@
+//! One value of an answer, as it came.
+
+use crate::clock::{self, Micros};
+use crate::data::Fleet;
+
+/// In an answer that came as text, every value is `Text`.
+#[derive(Clone, Copy, Debug)]
+pub enum Cell<'a> {
+    Null,
+    Text(&'a str),
+    Integer(i64),
+    Float(f64),
+    Time(Micros),
+    /// Malformed, or of a type that no query of ours returns.
+    Unreadable,
+}
+
+impl<'a> From<Option<&'a str>> for Cell<'a> {
+    fn from(text: Option<&'a str>) -> Self {
+        text.map_or(Self::Null, Self::Text)
+    }
+}
+
+impl Cell<'_> {
+    pub fn count(self) -> Option<u64> {
+        match self {
+            Self::Text(text) => text.parse().ok(),
+            Self::Integer(integer) => integer.try_into().ok(),
+            _ => None,
+        }
+    }
+
+    pub fn float(self) -> Option<f64> {
+        match self {
+            Self::Text(text) => text.parse().ok(),
+            Self::Float(float) => Some(float),
+            _ => None,
+        }
+    }
+
+    pub fn time(self) -> Option<Micros> {
+        match self {
+            Self::Text(text) => clock::parse(text),
+            Self::Time(time) => Some(time),
+            _ => None,
+        }
+    }
+
+    pub fn site(self, fleet: &Fleet) -> Option<u64> {
+        self.among(&fleet.sites, |site| &site.name)
+    }
+
+    pub fn turbine(self, fleet: &Fleet) -> Option<u64> {
+        self.among(&fleet.turbines, |turbine| &turbine.name)
+    }
+
+    pub fn sensor(self, fleet: &Fleet) -> Option<u64> {
+        self.among(&fleet.sensors, |sensor| &sensor.name)
+    }
+
+    fn among<T>(self, sorted: &[T], name: impl Fn(&T) -> &str) -> Option<u64> {
+        let Self::Text(text) = self else { return None };
+        sorted.binary_search_by(|item| name(item).cmp(text)).ok().map(|index| index as u64)
+    }
+}

@@ -1,0 +1,83 @@
+//! The rows of one site that a query covers, generated again.
+
+use std::ops::RangeInclusive;
+
+use super::ledger::{Ledger, SiteLedger};
+use crate::clock::{Micros, SECOND};
+use crate::data::{Fleet, SENSORS, Version};
+use crate::traffic::Scope;
+
+pub struct SiteScan<'a> {
+    fleet: &'a Fleet,
+    pub site: usize,
+    pub written: &'a SiteLedger,
+    first_second: i64,
+    turbines: Vec<usize>,
+    sensors: Vec<usize>,
+}
+
+impl<'a> SiteScan<'a> {
+    /// One for each site that has a turbine in the scope.
+    pub fn all(fleet: &'a Fleet, ledger: &'a Ledger, scope: &Scope) -> Vec<Self> {
+        let allows = |wanted: Option<usize>, found| wanted.is_none_or(|wanted| wanted == found);
+        let scan = |(site, written): (usize, &'a SiteLedger)| {
+            if !allows(scope.site, site) || !allows(scope.region, fleet.sites[site].region) {
+                return None;
+            }
+            let turbines = fleet.sites[site].turbines.clone().filter(|&turbine| {
+                allows(scope.model, fleet.turbines[turbine].model) && allows(scope.turbine, turbine)
+            });
+            let (turbines, first_second) = (turbines.collect::<Vec<_>>(), ledger.first_second);
+            let sensors = scope.sensors.clone().unwrap_or_else(|| (0..SENSORS).collect());
+            let scan = Self { fleet, site, written, first_second, turbines, sensors };
+            (!scan.turbines.is_empty()).then_some(scan)
+        };
+        ledger.sites.iter().enumerate().filter_map(scan).collect()
+    }
+
+    /// The seconds within these times that so many of the site's writes may have delivered.
+    pub fn seconds(&self, times: &RangeInclusive<Micros>, writes: usize) -> RangeInclusive<i64> {
+        let newest = self.written.last_delivery(writes).map_or(0, |delivery| delivery.due);
+        let offset = self.fleet.sites[self.site].clock_offset;
+        let first = (times.start() - offset + SECOND - 1).div_euclid(SECOND);
+        first.max(self.first_second)..=(newest.min(*times.end()) - offset).div_euclid(SECOND)
+    }
+
+    /// What the table holds of this second after so many of the site's writes.
+    pub fn version(&self, second: i64, writes: usize) -> Option<Version> {
+        let plan = self.fleet.sites[self.site].plan(second);
+        if plan.correction.is_some_and(|correction| self.written.has(writes, correction)) {
+            return Some(Version::Corrected);
+        }
+        self.written.has(writes, plan.batch).then_some(Version::Original)
+    }
+
+    /// Shows `visit` the time, turbine, sensor and value of each row, a turbine at a time.
+    pub fn rows(
+        &self,
+        second: i64,
+        version: Option<Version>,
+        mut visit: impl FnMut(Micros, usize, usize, f64),
+    ) {
+        let site = &self.fleet.sites[self.site];
+        let corrected = match version {
+            None => return,
+            Some(Version::Original) => 0..0,
+            Some(Version::Corrected) => site.plan(second).corrected,
+        };
+        let (time, moment) = (site.time(second), self.fleet.moment(self.site, second));
+        for &turbine in &self.turbines {
+            let Some(moment) = moment.turbine(turbine) else { continue };
+            for &sensor in &self.sensors {
+                let series = (turbine - site.turbines.start) * SENSORS + sensor;
+                let version = match corrected.contains(&series) {
+                    true => Version::Corrected,
+                    false => Version::Original,
+                };
+                if let Some(value) = moment.reading(sensor, version) {
+                    visit(time, turbine, sensor, value);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! The figures of one stage.
+
+use std::cmp::Reverse;
+
+use serde::Serialize;
+
+use super::waits::{Waits, milliseconds};
+use crate::check::Verdict;
+use crate::client::Saved;
+use crate::client::system::NodeUsage;
+use crate::clock::{self, MILLISECOND, Micros, SECOND};
+use crate::conductor::Played;
+use crate::load::{Ending, Subject, Timed};
+use crate::monitor::Usage;
+use crate::scenario::Role;
+use crate::traffic::{Class, Kind, STUDY_TARGET};
+
+const WINDOW: Micros = 10 * SECOND;
+
+/// The p99 that writes should keep within.
+pub const WRITE_TARGET: Micros = 100 * MILLISECOND;
+
+/// How many reasons for a miss are spelled out.
+const REASONS: usize = 5;
+
+/// One write of a site.
+pub struct Write {
+    pub saved: Saved,
+    /// When each of its batches was due. Those of history are not timed.
+    pub due: Vec<Micros>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StageReport {
+    pub stage: &'static str,
+    pub role: Role,
+    /// In seconds since 1970, as are the windows' starts.
+    pub start: f64,
+    pub panel_rate: f64,
+    pub analyst_rate: f64,
+    /// Whether the panels of each target, the studies and the writes all kept within theirs.
+    pub holds_targets: bool,
+    pub panels: Queries,
+    pub classes: Vec<ClassReport>,
+    /// Until the last of a dashboard's six panels.
+    pub dashboards: Waits,
+    pub studies: Queries,
+    pub kinds: Vec<ClassReport>,
+    /// Panels a second that were answered within their targets.
+    pub goodput: f64,
+    /// How long refused panels waited to be told so.
+    pub refusals: Waits,
+    /// The commonest reasons, each with its count.
+    pub misses: Vec<(String, usize)>,
+    pub live: Phase,
+    /// From when each batch was due until it was acknowledged.
+    pub writes: Waits,
+    /// Answered panels over all of the nodes' CPU time, whatever else that went on.
+    pub panels_per_cpu_second: Option<f64>,
+    pub driver_lag: Waits,
+    /// How long panels then waited in the driver for a connection.
+    pub connection_waits: Waits,
+    pub windows: Vec<Window>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ClassReport {
+    pub class: &'static str,
+    pub target_ms: f64,
+    pub window_filled: bool,
+    #[serde(flatten)]
+    pub queries: Queries,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Queries {
+    #[serde(flatten)]
+    pub waits: Waits,
+    pub misses: usize,
+    /// The greatest p99 of those due in any one 10 s of the stage.
+    pub worst_window_p99_ms: f64,
+    /// Answers found right or wrong.
+    pub checked: usize,
+    /// Answers that could be checked only where no write in flight touched them.
+    pub partly_checked: usize,
+    /// `checked`, of those answered.
+    pub share_checked: f64,
+}
+
+/// What was due in 10 s of a stage.
+#[derive(Clone, Debug, Serialize)]
+pub struct Window {
+    pub start: f64,
+    #[serde(flatten)]
+    pub panels: Waits,
+    pub misses: usize,
+    pub write_p99_ms: f64,
+}
+
+/// The writes that were saved between two readings of the CPU time.
+#[derive(Clone, Debug, Serialize)]
+pub struct Phase {
+    pub seconds: f64,
+    pub rows: u64,
+    pub rows_per_second: f64,
+    pub statements: u64,
+    pub refused_attempts: u64,
+    pub unknown_attempts: u64,
+    /// Of the nodes that were up at the end. None unless all of those said, both before and after.
+    pub node_cpu_seconds: Option<f64>,
+    pub driver_cpu_seconds: f64,
+}
+
+impl StageReport {
+    pub fn new(played: &Played, writes: &[Write]) -> Self {
+        let Played { stage, start, end, outcomes, .. } = played;
+        let queries = outcomes.queries.lock();
+        let panels = || queries.iter().filter(|query| query.subject.is_panel());
+        let of = |includes: &dyn Fn(Subject) -> bool| Queries::new(played, &queries, includes);
+        let class = |subject: Subject| ClassReport {
+            class: subject.name(),
+            target_ms: milliseconds(subject.target()),
+            window_filled: !played.unfilled.iter().any(|&class| subject == Subject::Panel(class)),
+            queries: of(&|other| other == subject),
+        };
+
+        // Rows count where they were saved, and waits where they began. So a cluster that falls
+        // behind shows it in both.
+        let batches =
+            writes.iter().flat_map(|w| w.due.iter().map(|&due| (due, w.saved.span.done - due)));
+        let batches: Vec<_> = batches.filter(|(due, _)| (*start..*end).contains(due)).collect();
+        let write_waits: Waits = batches.iter().map(|&(_, wait)| wait).collect();
+        let live = Phase::new(writes, &played.usage);
+        let windows = by_window(*start..*end, panels().map(|panel| (panel.due, panel)));
+        let windows = windows.into_iter().zip(by_window(*start..*end, batches.into_iter()));
+        let window = |(number, (panels, writes)): (usize, (Vec<&Timed>, Vec<Micros>))| Window {
+            start: clock::seconds(start + number as Micros * WINDOW),
+            panels: panels.iter().map(|panel| outcomes.wait(panel)).collect(),
+            misses: panels.iter().filter(|panel| panel.ending != Ending::Answered).count(),
+            write_p99_ms: writes.into_iter().collect::<Waits>().p99_ms,
+        };
+
+        let (all, studies) = (of(&Subject::is_panel), of(&|subject| !subject.is_panel()));
+        let holds = |class: Class| {
+            let alike = panels().filter(|panel| panel.subject.target() == class.target());
+            alike.map(|panel| outcomes.wait(panel)).collect::<Waits>().p99_ms
+                <= milliseconds(class.target())
+        };
+        let refused = panels().filter(|panel| panel.ending == Ending::Refused);
+        let mut misses: Vec<_> = outcomes.reasons.lock().clone().into_iter().collect();
+        misses.sort_by_key(|&(_, count)| Reverse(count));
+        misses.truncate(REASONS);
+        Self {
+            stage: stage.name,
+            role: stage.role,
+            start: clock::seconds(*start),
+            panel_rate: stage.panel_rate,
+            analyst_rate: stage.analyst_rate,
+            holds_targets: [Class::SiteSensor, Class::FleetSensor].into_iter().all(holds)
+                && studies.waits.p95_ms <= milliseconds(STUDY_TARGET)
+                && write_waits.p99_ms <= milliseconds(WRITE_TARGET),
+            classes: Class::MIX.map(|(own, _)| class(Subject::Panel(own))).to_vec(),
+            dashboards: outcomes.dashboards.lock().iter().copied().collect(),
+            kinds: Kind::ALL.map(|kind| class(Subject::Study(kind))).to_vec(),
+            goodput: panels().filter(|panel| panel.is_on_target()).count() as f64
+                / clock::seconds(end - start),
+            refusals: refused.map(|panel| panel.done - panel.due).collect(),
+            misses,
+            writes: write_waits,
+            panels_per_cpu_second: live.node_cpu_seconds.map(|cpu| all.answered() as f64 / cpu),
+            driver_lag: panels().map(|panel| panel.begun - panel.due).collect(),
+            connection_waits: panels().map(|panel| panel.sent - panel.begun).collect(),
+            windows: windows.enumerate().map(window).collect(),
+            panels: all,
+            studies,
+            live,
+        }
+    }
+}
+
+impl Queries {
+    fn new(played: &Played, all: &[Timed], includes: &dyn Fn(Subject) -> bool) -> Self {
+        let queries = || all.iter().filter(|query| includes(query.subject));
+        let waits = || queries().map(|query| (query.due, played.outcomes.wait(query)));
+        let kept = played.outcomes.kept.lock();
+        let verdicts =
+            || kept.iter().filter(|k| includes(k.subject)).filter_map(|k| k.verdict.get());
+        let checked =
+            verdicts().filter(|v| matches!(v, Verdict::Right | Verdict::Wrong(_))).count();
+        let answered = queries().filter(|query| query.ending == Ending::Answered).count();
+        Self {
+            waits: waits().map(|(_, wait)| wait).collect(),
+            misses: queries().count() - answered,
+            worst_window_p99_ms: worst_window(played.start..played.end, waits()),
+            checked,
+            partly_checked: verdicts().filter(|&verdict| *verdict == Verdict::Undecided).count(),
+            share_checked: checked as f64 / answered.max(1) as f64,
+        }
+    }
+
+    pub fn answered(&self) -> usize {
+        self.waits.count - self.misses
+    }
+}
+
+/// The greatest p99, in milliseconds, of the waits that began in any 10 s of these times.
+pub fn worst_window(
+    times: std::ops::Range<Micros>,
+    waits: impl Iterator<Item = (Micros, Micros)>,
+) -> f64 {
+    let windows = by_window(times, waits).into_iter();
+    windows.map(|waits| waits.into_iter().collect::<Waits>().p99_ms).fold(0.0, f64::max)
+}
+
+/// What is left over at the end joins the last window, unless it is half as long.
+fn by_window<T>(
+    times: std::ops::Range<Micros>,
+    items: impl Iterator<Item = (Micros, T)>,
+) -> Vec<Vec<T>> {
+    let count = ((times.end - times.start + WINDOW / 2) / WINDOW).max(1);
+    let mut windows: Vec<Vec<T>> = (0..count).map(|_| vec![]).collect();
+    for (time, item) in items.filter(|(time, _)| times.contains(time)) {
+        windows[((time - times.start) / WINDOW).min(count - 1) as usize].push(item);
+    }
+    windows
+}
+
+impl Phase {
+    pub fn new(writes: &[Write], [before, after]: &[Usage; 2]) -> Self {
+        let seconds = clock::seconds(after.time - before.time);
+        let saved = writes.iter().map(|write| &write.saved);
+        let saved = saved.filter(|saved| (before.time..=after.time).contains(&saved.span.done));
+        let sum = |of: fn(&Saved) -> u64| saved.clone().map(of).sum::<u64>();
+        let used = |node: &NodeUsage| {
+            let earlier = before.nodes.iter().find(|earlier| earlier.node == node.node)?;
+            // A node that restarted has begun to count again.
+            Some(node.cpu_seconds? - earlier.cpu_seconds?).filter(|&used| used >= 0.0)
+        };
+        let up = after.nodes.iter().filter(|node| node.state != "down");
+        let rows = sum(|saved| saved.rows as u64);
+        Self {
+            seconds,
+            rows,
+            rows_per_second: rows as f64 / seconds,
+            statements: sum(|saved| (saved.rows > 0).into()),
+            refused_attempts: sum(|saved| saved.refused),
+            unknown_attempts: sum(|saved| saved.unknown),
+            node_cpu_seconds: up.map(used).sum::<Option<f64>>().filter(|&used| used > 0.0),
+            driver_cpu_seconds: (after.driver_cpu - before.driver_cpu).as_secs_f64(),
+        }
+    }
+
+    /// How many cores the nodes kept busy.
+    pub fn cores(&self) -> Option<f64> {
+        Some(self.node_cpu_seconds? / self.seconds)
+    }
+
+    pub fn rows_per_cpu_second(&self) -> Option<f64> {
+        Some(self.rows as f64 / self.node_cpu_seconds?)
+    }
+}

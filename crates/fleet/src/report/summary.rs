@@ -1,0 +1,166 @@
+//! The end of the report: the whole run on one screen. Its last line is the headline, or says that
+//! there is none.
+
+use humantime::format_duration;
+use indicatif::{HumanBytes, HumanCount};
+
+use super::figures::{Bar, Figure};
+use super::stage::Queries;
+use super::{Report, StageReport, TrialReport};
+use crate::monitor::Sample;
+use crate::scenario::Role;
+
+/// A summary that would be longer leaves out the stages that are only there to compare with, and
+/// then all of them.
+const MOST_CHARACTERS: usize = 1_900;
+
+const HEADS: &str =
+    "waits in ms  panels/s    p50     p99 worst10s missed study95 write99  lag99 cores driver";
+
+impl Report {
+    pub(super) fn summary(&self) -> String {
+        let with = |roles: &[Role]| {
+            let trials = self.trials.iter().flat_map(|trial| trial.summary(roles));
+            let heads = (!roles.is_empty()).then(|| HEADS.to_owned());
+            let lines = [self.describe_setup()].into_iter().chain(heads).chain(trials);
+            lines.chain(self.costs()).chain(self.verdict()).collect::<Vec<_>>().join("\n")
+        };
+        let summaries = [with(&[Role::Measured, Role::Headline]), with(&[Role::Headline])];
+        summaries
+            .into_iter()
+            .find(|text| text.len() <= MOST_CHARACTERS)
+            .unwrap_or_else(|| with(&[]))
+    }
+
+    fn describe_setup(&self) -> String {
+        let setup = &self.setup;
+        let mut text = format!(
+            "{}, seed {}: {} turbines, {} of history, {} studies/s, stages of {}",
+            format!("{:?}", setup.profile).to_lowercase(),
+            setup.seed,
+            setup.turbines,
+            format_duration(setup.history),
+            setup.analyst_rate,
+            format_duration(setup.duration),
+        );
+        if let [only] = setup.layouts[..] {
+            text += &format!(", only {}", only.name());
+        }
+        setup.settings.iter().fold(text, |text, setting| format!("{text}, {setting}"))
+    }
+
+    fn costs(&self) -> [String; 3] {
+        let StageReport { stage, live, classes, panels_per_cpu_second, .. } = &self.headline;
+        let mut work = format!(
+            "{stage}: {} rows/s, {} panels per CPU-second with ingest",
+            HumanCount(live.rows_per_second as u64),
+            number(*panels_per_cpu_second),
+        );
+        let unfilled = classes.iter().filter(|class| !class.window_filled).count();
+        if unfilled > 0 {
+            work += &format!("; history is too short for {unfilled} of {} classes", classes.len());
+        }
+        let peak = self.nodes.iter().filter_map(|node| node.peak_memory_bytes).max();
+        let room = format!(
+            "{:.2} bytes a row; fullest node's peak {}",
+            self.bytes_per_row,
+            HumanBytes(peak.unwrap_or(0))
+        );
+        let by_third = |of: fn(&Sample) -> Option<f64>| {
+            let thirds = self.samples.chunks(self.samples.len().div_ceil(3).max(1));
+            let mean = |third: &[Sample]| {
+                number(
+                    third
+                        .iter()
+                        .map(of)
+                        .sum::<Option<f64>>()
+                        .map(|sum| (sum / third.len() as f64).round()),
+                )
+            };
+            thirds.map(mean).collect::<Vec<_>>().join(" ")
+        };
+        let debts = format!(
+            "by thirds of the run: merge backlog {}; segments {}; MiB {}",
+            by_third(|sample| sample.merge_backlog.map(|segments| segments as f64)),
+            by_third(|sample| Some(sample.segments as f64)),
+            by_third(|sample| Some((sample.memory_bytes >> 20) as f64)),
+        );
+        [work, room, debts]
+    }
+
+    fn verdict(&self) -> [String; 2] {
+        let stages = || self.trials.iter().flat_map(|trial| &trial.stages);
+        let checked = |of: fn(&StageReport) -> &Queries| {
+            let sum = |count: fn(&Queries) -> usize| stages().map(of).map(count).sum::<usize>();
+            (sum(|queries| queries.checked), sum(Queries::answered))
+        };
+        let (panels, studies) = (checked(|stage| &stage.panels), checked(|stage| &stage.studies));
+        let partly: usize = stages().map(|stage| stage.panels.partly_checked).sum();
+        let checked = format!(
+            "checked {} of {} panels ({partly} more in part), {} of {} studies, all {} rows: {} wrong",
+            panels.0,
+            panels.1,
+            studies.0,
+            studies.1,
+            HumanCount(self.table_rows),
+            self.wrong_answers,
+        );
+        let headline = match self.valid {
+            true => format!("panel p99: {:.1} ms", self.panel_p99_ms),
+            false => "VOID: a wrong answer voids the run".to_owned(),
+        };
+        [checked, headline]
+    }
+}
+
+impl TrialReport {
+    fn summary(&self, roles: &[Role]) -> Vec<String> {
+        let stages = self.stages.iter().filter(|stage| roles.contains(&stage.role));
+        let mut lines: Vec<String> = stages.map(StageReport::summary).collect();
+        if !self.figures.is_empty() || self.versus.is_some() {
+            let figures: Vec<String> = self.figures.iter().map(Figure::summary).collect();
+            lines.push(format!("> {}: {}", self.name(), figures.join("; ")));
+        }
+        lines
+    }
+}
+
+impl StageReport {
+    fn summary(&self) -> String {
+        let Self { stage, panel_rate, panels, live, .. } = self;
+        format!(
+            "{stage:<11}{} {panel_rate:>8.0} {:>6.1} {:>7.1} {:>8.1} {:>6} {:>7.0} {:>7.1} {:>6.1} {:>5.1} {:>6.2}",
+            if self.holds_targets { ' ' } else { '!' },
+            panels.waits.p50_ms,
+            panels.waits.p99_ms,
+            panels.worst_window_p99_ms,
+            panels.misses,
+            self.studies.waits.p95_ms,
+            self.writes.p99_ms,
+            self.driver_lag.p99_ms,
+            live.cores().unwrap_or(f64::NAN),
+            live.driver_cpu_seconds / live.seconds,
+        )
+    }
+}
+
+impl Figure {
+    fn summary(&self) -> String {
+        let bar = match self.bar.filter(|_| self.misses_its_bar()) {
+            Some(Bar::AtMost(most)) => format!(" (MISSES <={most})"),
+            Some(Bar::AtLeast(least)) => format!(" (MISSES >={least})"),
+            None => String::new(),
+        };
+        format!("{} {}{bar}", self.name, number(self.value))
+    }
+}
+
+fn number(value: Option<f64>) -> String {
+    match value {
+        None => "-".to_owned(),
+        Some(value) if value >= 100.0 || value.fract() == 0.0 => {
+            HumanCount(value as u64).to_string()
+        }
+        Some(value) => format!("{value:.2}"),
+    }
+}
