@@ -38,6 +38,8 @@ pub struct ReplicaStats {
     pub series: u64,
     /// Segments.
     pub segments: u64,
+    /// How many fewer there would be if merging were not behind.
+    pub merge_backlog: u64,
     /// Segments that are still in another replica's order.
     pub foreign_segments: u64,
     /// Their bytes on disk.

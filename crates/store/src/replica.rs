@@ -197,6 +197,7 @@ impl Replica {
             bytes: segments().map(|segment| segment.index_extent.end()).sum::<u64>() + series_bytes,
             series: version.dictionary.len() as u64,
             segments: segments().count() as u64,
+            merge_backlog: self.merge_backlog(),
             foreign_segments: foreign().count() as u64,
             foreign_bytes: foreign().map(|segment| segment.index_extent.end()).sum(),
             digest: version.applied.digest.0,

@@ -7,6 +7,7 @@ use trefoil_log::Entry;
 use trefoil_model::{ErrorKind, LogIndex, Result, Stamp};
 use trefoil_store::Write;
 
+use super::delay::Delay;
 use super::host::Workshop;
 use super::retry::Backoff;
 use super::{Command, Replica};
@@ -24,6 +25,7 @@ impl Replica {
         let mut status = self.group.status();
         let mut flushes = self.flushes.subscribe();
         let mut backoff = Backoff::default();
+        let mut delay = Delay::default();
         loop {
             let now = status.borrow_and_update().clone();
             flushes.mark_unchanged();
@@ -42,8 +44,9 @@ impl Replica {
             } else if let Some(at_least) = now.needs_checkpoint {
                 self.copy_checkpoint(at_least, workshop).await
             } else if applied < now.committed && !self.store.is_full() {
+                let last = delay.wait(workshop, applied, now.committed).await;
                 let replica = self.clone();
-                blocking(move || replica.apply_some()).await
+                blocking(move || replica.apply_some(last)).await
             } else {
                 tokio::select! {
                     changed = status.changed() => changed.map_err(|_| why_stopped(&self.group)),
@@ -55,9 +58,10 @@ impl Replica {
         }
     }
 
-    fn apply_some(&self) -> Result<()> {
+    fn apply_some(&self, last: LogIndex) -> Result<()> {
         let next = LogIndex(self.store.applied().index.0 + 1);
-        for entry in self.group.read(next, READ_BYTES)? {
+        let entries = self.group.read(next, READ_BYTES)?;
+        for entry in entries.into_iter().take_while(|entry| entry.position.index <= last) {
             let written = self
                 .apply(&entry)
                 .map_err(|error| error.context(format!("entry {}", entry.position.index)))?;

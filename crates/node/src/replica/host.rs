@@ -18,7 +18,7 @@ use trefoil_model::{
 use super::damage::{self, Finding};
 use super::lead::{self, Inbox};
 use super::pace::{Meter, Throttle};
-use super::{Progress, Replica, lend, roster, strain, upkeep};
+use super::{Progress, Replica, delay, lend, roster, strain, upkeep};
 use crate::Config;
 use crate::catalog::client::CatalogClient;
 use crate::disk::{Disk, remove_dir_if_present};
@@ -48,6 +48,7 @@ pub(crate) struct Workshop {
     /// Checking copies, which must not wait for a long `verify`.
     pub(super) installs: Pool,
     pub audits: Pool,
+    pub(super) apply_delay: Mutex<Duration>,
 }
 
 impl Workshop {
@@ -69,6 +70,7 @@ impl Workshop {
             merges: Pool::new(&threads.background, slots),
             copies: Semaphore::new(COPIES_AT_ONCE),
             sources: Mutex::default(),
+            apply_delay: Mutex::default(),
             sending: Throttle::new(copy_rate),
             receiving: Throttle::new(copy_rate),
             installs: Pool::new(&threads.background, slots.min(2)),
@@ -135,6 +137,7 @@ impl Host {
         lend::serve(&host, handlers);
         damage::serve(&host, handlers);
         strain::serve(&host, handlers);
+        vitals.spawn("reading the delay", delay::keep_reading(host.clone()));
         vitals.spawn("hosting replicas", host.clone().keep_hosting());
         host
     }

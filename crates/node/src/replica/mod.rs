@@ -14,6 +14,7 @@
 
 mod apply;
 pub(crate) mod damage;
+mod delay;
 pub(crate) mod host;
 pub(crate) mod lead;
 mod lend;

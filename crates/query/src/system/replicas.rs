@@ -129,6 +129,7 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     columns.integer("flushed_index", |row| Some(stats(row)?.flushed.0));
     columns.integer("buffered_rows", |row| Some(stats(row)?.buffered_rows));
     columns.integer("segments", |row| Some(stats(row)?.segments));
+    columns.integer("merge_backlog", |row| Some(stats(row)?.merge_backlog));
     columns.integer("series", |row| Some(stats(row)?.series));
     columns.text("digest", |row| Some(format!("{:032x}", stats(row)?.digest)));
     columns.text("detail", |row| match &row.report {
