@@ -6,7 +6,7 @@ of three runs, 64.1 to 70.4), at **28.5 panels per CPU-second** (27.1 to 28.8). 
 
 ```sh
 cargo build --release
-scripts/bench-shard.sh                      # add --seed 741122592 for the fleet of run 1
+scripts/bench-shard.sh      # at that commit; add --seed 741122592 for the fleet of run 1
 ```
 
 The profile is `shard` and the scenario `steady`, with default settings: 1,000 turbines, an hour of history,

@@ -322,10 +322,15 @@ mod tests {
     fn a_right_study_is_accepted_and_one_with_a_cell_or_a_row_amiss_is_not() {
         let world = World::small();
         let (table, analysts) = (world.acknowledged(), Analysts::new(&world.fleet, 1));
-        for number in 0..12 {
+        let mut kinds = std::collections::BTreeSet::new();
+        for number in 0..18 {
             let study = analysts.study(number, NOW - 90 * SECOND..NOW - 10 * SECOND);
             let right = answer(&world, &study, &table);
             assert_eq!(verdict(&world, &study, right.clone()), Verdict::Right);
+            if right.is_empty() {
+                continue;
+            }
+            kinds.insert(study.kind());
             let width = columns(study.question).len();
             let mut wrong = vec![right[width..].to_vec()];
             wrong.extend((0..width).map(|cell| {
@@ -337,6 +342,7 @@ mod tests {
                 assert!(matches!(verdict(&world, &study, cells), Verdict::Wrong(_)), "{study:?}");
             }
         }
+        assert_eq!(kinds.len(), 6);
     }
 
     #[test]

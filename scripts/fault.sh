@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Does harm to one node of a cluster that `trefoil up` runs, for `trefoil bench --fault-command`.
+#
+#     scripts/fault.sh DIR lose|lag|slow NODE
+#
+# `lag` and `slow` last until standard input ends.
+set -euo pipefail
+
+node=$1/node-$3
+pid=$(cat "$node/pid")
+
+# Waits that many seconds, and fails if the input ends first.
+lasts() { read -r -t "$1" || (($? > 128)); }
+
+case $2 in
+lose)
+    kill -KILL "$pid"
+    ;;
+lag)
+    trap 'rm -f "$node/data/apply-delay"' EXIT
+    echo 2000 >"$node/data/apply-delay"
+    cat >/dev/null
+    ;;
+slow)
+    # It runs for a quarter of the time, in turns far too short for its peers to give it up.
+    trap 'kill -CONT "$pid"' EXIT
+    while kill -STOP "$pid" && lasts 0.03 && kill -CONT "$pid" && lasts 0.01; do :; done
+    ;;
+*)
+    echo "no such fault: $2" >&2
+    exit 2
+    ;;
+esac
