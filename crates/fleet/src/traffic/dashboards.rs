@@ -61,11 +61,11 @@ impl Class {
         }
     }
 
-    /// The layout whose leading columns it restricts the most.
+    /// The layout in which it reads the fewest blocks, as the `routing` scenario shows.
     pub fn favours(self) -> Layout {
         match self {
-            Self::SiteOverview | Self::Reporting => Layout::ByTime,
-            Self::RegionModel | Self::DropDown => Layout::ByRegion,
+            Self::Reporting => Layout::ByTime,
+            Self::SiteOverview | Self::RegionModel | Self::DropDown => Layout::ByRegion,
             _ => Layout::BySensor,
         }
     }

@@ -77,7 +77,7 @@ mod tests {
     #[test]
     fn each_mix_gives_the_layouts_their_shares() {
         for (mix, shares) in [
-            (Mix::Usual, [33, 33, 234]),
+            (Mix::Usual, [3, 63, 234]),
             (Mix::Even, [100, 100, 100]),
             (Mix::Favouring(Layout::ByRegion), [30, 240, 30]),
         ] {
