@@ -10,6 +10,7 @@ use crate::directory::{MANIFEST, corrupt};
 use crate::manifest::Manifest;
 use crate::marks::Marked;
 use crate::rowset::{Life, RowSet};
+use crate::scan::Sieve;
 use crate::segment::Segment;
 use crate::series::Dictionary;
 use crate::version::{SeriesFile, Version};
@@ -33,7 +34,7 @@ pub fn audit(version: &Version) -> Result<Audit> {
         }
     }
     for chunk in &version.buffer {
-        chunk.read_all(Life::NEVER, &mut rows)?;
+        chunk.read_stored(&Sieve::ALL, &mut rows)?;
         tally.add(&rows, &version.dictionary);
         rows.clear();
     }
@@ -105,11 +106,14 @@ impl Tally {
         rows: &mut RowSet,
     ) -> Result<()> {
         segment.data.check_index()?;
-        segment.read_all(Life::NEVER, rows)?;
-        if self.add(rows, dictionary) != segment.data.index.digest {
+        let mut digest = Digest::default();
+        segment.for_each_block(rows, |rows| {
+            digest += self.add(rows, dictionary);
+            Ok(())
+        })?;
+        if digest != segment.data.index.digest {
             return Err(corrupt(&segment.data.file.path, "does not match its digest"));
         }
-        rows.clear();
         Ok(())
     }
 

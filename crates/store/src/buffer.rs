@@ -10,10 +10,10 @@ use trefoil_exact::Digest;
 use trefoil_model::{Result, Stamp, TimeRange};
 
 use crate::cells::Cells;
-use crate::marks::{Marked, series_of};
+use crate::marks::{Absorber, Marked, series_of};
 use crate::rowset::{Life, RowSet, range_of};
 use crate::scan::Sieve;
-use crate::series::Dictionary;
+use crate::series::{Dictionary, Selection};
 
 /// The most rows in a stretch: the bits of a mask.
 const MAX_STRETCH: usize = 64;
@@ -80,8 +80,24 @@ impl Chunk {
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        let values = self.values.iter().map(|cells| 8 * self.rows + cells.text_bytes());
-        size_of_val(&*self.instants) + size_of_val(&*self.stretches) + values.sum::<usize>()
+        let keys = size_of_val(&*self.instants) + size_of_val(&*self.stretches);
+        keys + 8 * self.rows * self.values.len() + self.text_bytes()
+    }
+
+    pub fn text_bytes(&self) -> usize {
+        self.values.iter().map(Cells::text_bytes).sum()
+    }
+
+    /// The time of each instant, and how many rows it has.
+    pub fn counts(&self) -> impl Iterator<Item = (i64, usize)> {
+        self.instants().map(|(instant, rows, _)| (instant.time, rows.len()))
+    }
+
+    /// The series that have rows in `time`, some of them many times over.
+    pub fn series_in(&self, time: TimeRange) -> impl Iterator<Item = Range<usize>> {
+        let in_time = self.instants().filter(move |(instant, ..)| time.contains(instant.time));
+        let stretches = in_time.flat_map(|(.., stretches)| stretches);
+        stretches.map(|&(first, len)| first as usize..(first + len) as usize)
     }
 
     /// Whether any row might pass.
@@ -97,6 +113,49 @@ impl Chunk {
             let (row, stretch) = std::mem::replace(starts, ends);
             Some((instant, row..ends.0, &self.stretches[stretch..ends.1]))
         })
+    }
+
+    /// Appends the rows of these series in those instants that pass, and calls `after` with each.
+    fn select(
+        &self,
+        series: Option<&Selection>,
+        passes: impl Fn(&Instant) -> bool,
+        out: &mut RowSet,
+        mut after: impl FnMut(&Instant, &mut RowSet),
+    ) {
+        let mut picks = Vec::new();
+        for (instant, rows, stretches) in self.instants().filter(|(instant, ..)| passes(instant)) {
+            let Some(series) = series else {
+                self.copy(instant.time, rows, stretches, out);
+                after(instant, out);
+                continue;
+            };
+            let mut row = rows.start;
+            for &(first, len) in stretches {
+                let mut found = series.window(first) & u64::MAX >> (u64::BITS - len);
+                while found != 0 {
+                    picks.push(row + found.trailing_zeros() as usize);
+                    out.series.push(first + found.trailing_zeros());
+                    found &= found - 1;
+                }
+                row += len as usize;
+            }
+            out.times.resize(out.len(), instant.time);
+            after(instant, out);
+        }
+        for cells in &mut out.values {
+            cells.extend(&self.values[cells.value], picks.iter().copied());
+        }
+    }
+
+    /// Appends the rows that have the sieve's times and series, with the lives that they had when
+    /// the chunk was made.
+    fn read_with_lives(&self, sieve: &Sieve, out: &mut RowSet) {
+        let in_time = |instant: &Instant| sieve.time.contains(instant.time);
+        self.select(sieve.series.as_ref(), in_time, out, |instant, out| {
+            let life = out.add_life(instant.life);
+            out.life.resize(out.len(), life);
+        });
     }
 
     /// Appends one whole instant, without its life.
@@ -140,63 +199,37 @@ impl Marked<Chunk> {
         let own = &self.data;
         let mut rows = RowSet::of(own.values.iter().map(Cells::emptied).collect());
         rows.reserve(own.rows + next.rows);
-        self.read_all(Life::NEVER, &mut rows)?;
-        next.read_all(&mut rows);
+        self.read_stored(&Sieve::ALL, &mut rows)?;
+        next.read_with_lives(&Sieve::ALL, &mut rows);
         let codes = own.shared_codes.iter().zip(&next.shared_codes);
         let shared_codes = codes.map(|(&own, &next)| own.filter(|_| own == next)).collect();
         let runs = rows.instants().map(|run| (run.len(), rows.life_of(run.start))).collect();
         Ok(Chunk::of(rows, runs, own.digest + next.digest, shared_codes))
     }
 
-    /// Appends every row, with its life as it was known at `stamp`.
-    pub fn read_all(&self, stamp: Stamp, out: &mut RowSet) -> Result<()> {
-        let start = out.len();
-        self.data.read_all(out);
-        self.marks.absorb(stamp, out, start)
+    /// Appends the rows that have the sieve's times and series, replaced or not, with their lives
+    /// as they were known at its stamp.
+    pub fn read_stored(&self, sieve: &Sieve, out: &mut RowSet) -> Result<()> {
+        let (start, mut marks) = (out.len(), Absorber::new(&self.marks, sieve));
+        self.data.read_with_lives(sieve, out);
+        marks.absorb(out, start);
+        marks.finish()
     }
 
     /// Appends the rows that pass.
     pub fn read(&self, sieve: &Sieve, out: &mut RowSet) {
-        let (chunk, marked) = (&*self.data, series_of(self.marks.hiding(sieve)));
-        let mut picks = Vec::new();
-        for (&Instant { time, life, .. }, rows, stretches) in chunk.instants() {
-            if !(sieve.time.contains(time) && life.covers(sieve.stamp)) {
-                continue;
-            }
-            if sieve.series.is_none() && marked.is_none() {
-                chunk.copy(time, rows, stretches, out);
-                continue;
-            }
-            let mut row = rows.start;
-            for &(first, len) in stretches {
-                let wanted = sieve.series.as_ref().map_or(u64::MAX, |series| series.window(first));
-                let mut found = wanted & u64::MAX >> (u64::BITS - len);
-                while found != 0 {
-                    let at = found.trailing_zeros();
-                    let may_be_hidden = marked.as_ref().is_some_and(|ids| ids.contains(first + at));
-                    if !(may_be_hidden && self.marks.hide(time, first + at, sieve.stamp)) {
-                        picks.push(row + at as usize);
-                        out.series.push(first + at);
-                    }
-                    found &= found - 1;
-                }
-                row += len as usize;
-            }
-            out.times.resize(out.len(), time);
-        }
-        for cells in &mut out.values {
-            cells.extend(&chunk.values[cells.value], picks.iter().copied());
-        }
-    }
-}
-
-impl Chunk {
-    /// Appends every row, with the life that it had when the chunk was made.
-    fn read_all(&self, out: &mut RowSet) {
-        for (instant, rows, stretches) in self.instants() {
-            self.copy(instant.time, rows, stretches, out);
-            let life = out.add_life(instant.life);
-            out.life.resize(out.len(), life);
+        let passes = |instant: &Instant| {
+            sieve.time.contains(instant.time) && instant.life.covers(sieve.stamp)
+        };
+        let start = out.len();
+        self.data.select(sieve.series.as_ref(), passes, out, |_, _| {});
+        if let Some(marked) = series_of(self.marks.hiding(sieve)) {
+            let is_hidden = |&row: &usize| {
+                marked.contains(out.series[row])
+                    && self.marks.hide(out.times[row], out.series[row], sieve.stamp)
+            };
+            let hidden: Vec<usize> = (start..out.len()).filter(is_hidden).collect();
+            out.remove(&hidden);
         }
     }
 }

@@ -131,6 +131,14 @@ impl Cells {
         }
     }
 
+    /// Takes out the rows at these ascending positions. Their text stays behind, unused.
+    pub fn remove(&mut self, rows: &[usize]) {
+        remove_at(&mut self.bits, rows);
+        let listed = rows.partition_point(|&row| row < self.nulls.len());
+        remove_at(&mut self.nulls, &rows[..listed]);
+        self.nulls.truncate(self.nulls.iter().rposition(|&null| null).map_or(0, |last| last + 1));
+    }
+
     /// Appends an array of the column's Arrow type.
     pub fn extend_from_arrow(&mut self, array: &dyn Array) {
         fn bits<T: ArrowPrimitiveType>(
@@ -202,4 +210,13 @@ impl Cells {
             ColumnType::Timestamp => unreachable!("only the time column is a timestamp"),
         })
     }
+}
+
+/// Takes the items at these ascending positions out of `list`.
+pub fn remove_at<T: Copy>(list: &mut Vec<T>, positions: &[usize]) {
+    let ends = positions.iter().copied().skip(1).chain([list.len()]);
+    for (closed, (&hole, end)) in positions.iter().zip(ends).enumerate() {
+        list.copy_within(hole + 1..end, hole - closed);
+    }
+    list.truncate(list.len() - positions.len());
 }

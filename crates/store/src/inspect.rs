@@ -136,42 +136,41 @@ fn describe(
     max_rows: usize,
 ) -> Result<SegmentDescription> {
     let (table, index) = (&version.table, &segment.data.index);
-    let mut rows = RowSet::new(table);
-    segment.read_all(Life::NEVER, &mut rows)?;
-    let values = std::mem::take(&mut rows.values).into_iter().map(|cells| cells.into_arrow());
-    let values = values.collect::<Result<Vec<_>>>()?;
-
-    let series = version.dictionary.read();
-    let cell = |row: usize, column: usize| match table.role(column) {
-        ColumnRole::Time => Some(time_text(rows.times[row])),
-        ColumnRole::Tag(tag) => Some(series.value(rows.series[row], tag).to_string()),
-        ColumnRole::Value(value) if values[value].is_null(row) => None,
-        ColumnRole::Value(value) => array_value_to_string(&values[value], row).ok(),
-    };
     let order = &index.layout.order;
     let columns = || order.iter().chain(&table.values).copied();
-    let key = |row: usize| order.iter().filter_map(|&column| cell(row, column)).collect();
     let name = |column: usize| table.columns[column].name.clone();
 
-    let mut end = 0;
-    let blocks = index.blocks.iter().map(|block| {
-        end += block.rows as usize;
-        BlockDescription {
+    let (mut blocks, mut stored_rows) = (Vec::new(), Vec::new());
+    segment.for_each_block(&mut RowSet::new(table), |rows| {
+        let values = rows.values.iter().map(|cells| cells.clone().into_arrow());
+        let values = values.collect::<Result<Vec<_>>>()?;
+        let series = version.dictionary.read();
+        let cell = |row: usize, column: usize| match table.role(column) {
+            ColumnRole::Time => Some(time_text(rows.times[row])),
+            ColumnRole::Tag(tag) => Some(series.value(rows.series[row], tag).to_string()),
+            ColumnRole::Value(value) if values[value].is_null(row) => None,
+            ColumnRole::Value(value) => array_value_to_string(&values[value], row).ok(),
+        };
+        let key = |row: usize| order.iter().filter_map(|&column| cell(row, column)).collect();
+
+        let block = &index.blocks[blocks.len()];
+        blocks.push(BlockDescription {
             rows: block.rows.into(),
             bytes: block.extent.len.into(),
             time: block.bounds.time,
-            first_key: key(end - block.rows as usize),
-            last_key: key(end - 1),
-        }
-    });
-    let stored_rows = (0..rows.len().min(max_rows)).map(|row| {
-        let life = rows.life_of(row);
-        StoredRow {
-            cells: columns().map(|column| cell(row, column)).collect(),
-            stamp: (life.from != Life::ALWAYS).then_some(life.from),
-            replaced_at: life.is_replaced().then_some(life.until),
-        }
-    });
+            first_key: key(0),
+            last_key: key(rows.len() - 1),
+        });
+        stored_rows.extend((0..rows.len().min(max_rows - stored_rows.len())).map(|row| {
+            let life = rows.life_of(row);
+            StoredRow {
+                cells: columns().map(|column| cell(row, column)).collect(),
+                stamp: (life.from != Life::ALWAYS).then_some(life.from),
+                replaced_at: life.is_replaced().then_some(life.until),
+            }
+        }));
+        Ok(())
+    })?;
     Ok(SegmentDescription {
         path: segment.data.file.path.clone(),
         table: table.name.clone(),
@@ -182,8 +181,8 @@ fn describe(
         series: index.ranks.into(),
         bytes: segment.data.index_extent.end(),
         time: index.time,
-        blocks: blocks.collect(),
-        stored_rows: stored_rows.collect(),
+        blocks,
+        stored_rows,
     })
 }
 

@@ -26,6 +26,7 @@ mod buffer;
 mod cells;
 mod changes;
 mod checkpoint;
+mod cuts;
 mod digest;
 mod directory;
 mod inspect;

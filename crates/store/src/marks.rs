@@ -69,22 +69,52 @@ impl Marks {
         let in_time = self.within(sieve.time).iter();
         in_time.filter(|mark| mark.until <= sieve.stamp && sieve.wants(mark.series))
     }
+}
 
-    /// Writes the marks made by `stamp` into the lives of the rows that they are on, which are
-    /// those of `rows` from `start`.
-    pub fn absorb(&self, stamp: Stamp, rows: &mut RowSet, start: usize) -> Result<()> {
-        let Some(marked) = series_of(self.as_of(stamp)) else { return Ok(()) };
-        let (expected, mut found) = (self.as_of(stamp).count(), 0);
-        for row in start..rows.len() {
-            if marked.contains(rows.series[row])
-                && let Some(until) = self.until(rows.times[row], rows.series[row])
-                && until <= stamp
-                && !rows.life_of(row).is_replaced()
-            {
-                rows.life[row] = rows.add_life(Life { until, ..rows.life_of(row) });
-                found += 1;
+/// Writes the marks that hide rows from a sieve into the lives of those rows, as they are read.
+pub struct Absorber<'a> {
+    marks: &'a Marks,
+    stamp: Stamp,
+    series: Option<BitSet>,
+    expected: usize,
+    found: usize,
+}
+
+impl<'a> Absorber<'a> {
+    pub fn new(marks: &'a Marks, sieve: &Sieve) -> Self {
+        let (series, expected) = (series_of(marks.hiding(sieve)), marks.hiding(sieve).count());
+        Self { marks, stamp: sieve.stamp, series, expected, found: 0 }
+    }
+
+    /// Takes those of `rows` from `start` on.
+    pub fn absorb(&mut self, rows: &mut RowSet, start: usize) {
+        let Some(marked) = &self.series else { return };
+        let (mut found, mut end) = (Vec::new(), start);
+        for run in rows.times[start..].chunk_by(|a, b| a == b) {
+            end += run.len();
+            let marks = self.marks.within(TimeRange { first: run[0], last: run[0] });
+            if marks.is_empty() {
+                continue;
+            }
+            for (row, &id) in (end - run.len()..).zip(&rows.series[end - run.len()..end]) {
+                if marked.contains(id)
+                    && let Ok(at) = marks.binary_search_by_key(&id, |mark| mark.series)
+                    && marks[at].until <= self.stamp
+                    && !rows.life_of(row).is_replaced()
+                {
+                    found.push((row, marks[at].until));
+                }
             }
         }
+        self.found += found.len();
+        for (row, until) in found {
+            rows.life[row] = rows.add_life(Life { until, ..rows.life_of(row) });
+        }
+    }
+
+    /// Checks that each mark had one row.
+    pub fn finish(&self) -> Result<()> {
+        let Self { expected, found, .. } = self;
         if found == expected {
             return Ok(());
         }

@@ -1,11 +1,15 @@
-//! Which rows go into which segment, and which segments to merge. Pure decisions.
+//! Which segments to merge. A pure decision.
 //!
-//! In a layout that begins with tags, every block reaches over most of its segment's time, so
-//! pruning by time is only as good as segments are short. Hence two rules. Rows that are far in
-//! time from the rest (late batches, corrections, a wrong clock) go into *stray* segments, which
-//! merge only with one another. And only neighbours in time are merged.
+//! Time is divided into *slices* of an hour or so, which no segment crosses, and those into *spells*
+//! of five minutes. A spell or a slice is *settled* once rows have moved on a spell's length beyond
+//! its end, by when most late rows and corrections have come. It is then merged into one segment, if
+//! that is not too large, which takes in its strays and marks too. So a busy partition writes a row
+//! twice, and ends with a segment for each spell. A quieter one ends with one for each slice.
+//!
+//! Before that, only what is cheap is merged, so that a trickle does not leave a file for each flush.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trefoil_model::{Table, TimeRange};
@@ -13,75 +17,45 @@ use trefoil_model::{Table, TimeRange};
 /// Slices in a window, unless that would make them shorter than [`MIN_SLICE`].
 const SLICES: u32 = 24;
 const MIN_SLICE: Duration = Duration::from_secs(3600);
+const SPELL: i64 = 300_000_000;
 /// A merge must make even its largest input this much larger, as a fraction, which bounds how often
 /// a row is rewritten. Three equal segments qualify, and two do not.
 const GROWTH: (u64, u64) = (5, 2);
-const MAX_INPUTS: usize = 32;
+const MAX_INPUTS: usize = 128;
+/// A merge of up to this share of the largest segment is cheap enough to need no other reason.
+const CHEAP_SHARE: u64 = 64;
 /// A segment below this share of the largest costs next to nothing to rewrite, and counts as that
 /// large.
-const TINY_SHARE: u64 = 256;
+const TINY_SHARE: u64 = 4096;
 /// A segment is rewritten when one in so many of its rows is marked, or is of no use to anyone.
 const MARKED_SHARE: u64 = 32;
 const EXPIRED_SHARE: u64 = 8;
+/// Marks are in memory and in every manifest. Beyond this many, the most marked segment is rewritten.
+const MAX_MARKS: u64 = 1 << 16;
 /// Re-sorting a copy can take hours, so it gives way to merging once that is this far behind.
 const BACKLOG_BEFORE_SORTING: u64 = 16;
 
-/// The time that one slice covers. Slices form a grid that all replicas share and no segment
-/// crosses.
+/// The time that one slice covers.
 pub fn slice_micros(table: &Table) -> i64 {
     (table.time_window / SLICES).max(MIN_SLICE).as_micros() as i64
 }
 
-/// Where to cut rows, by time, into segments.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Cuts {
-    /// Rows outside this range are strays.
-    pub body: TimeRange,
-    /// A new segment begins at each of these times. Ascending.
-    pub starts: Vec<i64>,
+/// The slice of this length that holds `time`.
+pub fn slice_of(time: i64, length: i64) -> TimeRange {
+    let into = time.rem_euclid(length);
+    TimeRange { first: time.saturating_sub(into), last: time.saturating_add(length - 1 - into) }
 }
 
-impl Cuts {
-    /// Cuts rows, of which `sample` has some times in ascending order, into `parts` of about one
-    /// size, and cuts off the strays if asked to.
-    pub fn new(sample: &[i64], parts: usize, find_strays: bool) -> Self {
-        let mut starts: Vec<i64> = (1..parts)
-            .filter_map(|part| sample.get(sample.len() * part / parts).copied())
-            .collect();
-        let mut body = TimeRange::default();
-        if find_strays && !sample.is_empty() {
-            let tail = sample.len() / 20;
-            let (low, high) = (sample[tail], sample[sample.len() - 1 - tail]);
-            let margin = high.saturating_sub(low) / 2;
-            body =
-                TimeRange { first: low.saturating_sub(margin), last: high.saturating_add(margin) };
-            starts.extend([body.first, body.last.saturating_add(1)]);
-        }
-        starts.sort_unstable();
-        starts.dedup();
-        Self { body, starts }
-    }
-
-    /// The times that share a segment with `time`, given the length of a slice.
-    pub fn piece_of(&self, time: i64, slice: i64) -> TimeRange {
-        let (before, after) = self.starts.split_at(self.starts.partition_point(|&at| at <= time));
-        let into_slice = time.rem_euclid(slice);
-        let first = time.saturating_sub(into_slice);
-        let last = time.saturating_add(slice - 1 - into_slice);
-        TimeRange {
-            first: before.last().map_or(first, |&start| start.max(first)),
-            last: after.first().map_or(last, |&next| (next - 1).min(last)),
-        }
-    }
+/// The spell that holds `time`, given the length of a slice.
+pub fn spell_of(time: i64, slice: i64) -> TimeRange {
+    slice_of(time, SPELL).intersect(slice_of(time, slice))
 }
 
 /// What the policy knows of a segment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Candidate {
-    pub slice: i64,
+    pub time: TimeRange,
     pub stray: bool,
-    /// The middle of its time.
-    pub time: i64,
     pub bytes: u64,
     pub rows: u64,
     /// Whether it is in another layout's order.
@@ -94,152 +68,223 @@ pub struct Candidate {
     pub expired_rows: u64,
 }
 
-/// The positions of the segments to rewrite next, if any.
-///
-/// Every choice leaves fewer segments, or fewer that are foreign, marked or expired, so merging
-/// comes to an end.
-pub fn next_merge(segments: &[Candidate], max_bytes: u64) -> Option<Vec<usize>> {
-    let those = |wanted: fn(&Candidate) -> bool| {
-        (0..segments.len()).filter(move |&at| wanted(&segments[at]))
-    };
-    let urgency = |&at: &usize| (segments[at].demand, segments[at].time);
-    if let Some(foreign) = those(|segment| segment.foreign).max_by_key(urgency)
-        && backlog(segments, max_bytes) < BACKLOG_BEFORE_SORTING
-    {
-        return Some(vec![foreign]);
-    }
-    neighbours(segments, max_bytes).or_else(|| {
-        let worn = those(|segment| {
-            segment.marks * MARKED_SHARE > segment.rows
-                || segment.expired_rows * EXPIRED_SHARE > segment.rows
-        });
-        worn.max_by_key(|&at| segments[at].time).map(|at| vec![at])
-    })
+/// A replica, as the policy sees it.
+pub struct Situation {
+    pub segments: Vec<Candidate>,
+    /// The length of a slice.
+    pub slice: i64,
+    pub max_bytes: u64,
+    /// The time that rows have moved on to.
+    pub front: i64,
 }
 
-/// How many fewer segments there would be after one round of the merges that are due.
-pub fn backlog(segments: &[Candidate], max_bytes: u64) -> u64 {
-    let mut backlog = 0;
-    for alike in families(segments) {
-        let mut start = 0;
-        while start < alike.len() {
-            let count = runs(segments, &alike[start..], max_bytes).last().map_or(1, |run| run.0);
-            backlog += count as u64 - 1;
-            start += count;
+impl Situation {
+    /// The positions of the segments to rewrite next, if any.
+    ///
+    /// Every choice leaves fewer segments, or fewer that are foreign, marked or expired, so merging
+    /// comes to an end.
+    pub fn next_merge(&self) -> Option<Vec<usize>> {
+        let segments = &self.segments;
+        let those = |wanted: fn(&Candidate) -> bool| {
+            (0..segments.len()).filter(move |&at| wanted(&segments[at]))
+        };
+        let urgency = |&at: &usize| (segments[at].demand, segments[at].time.last);
+        if let Some(foreign) = those(|segment| segment.foreign).max_by_key(urgency)
+            && self.backlog() < BACKLOG_BEFORE_SORTING
+        {
+            return Some(vec![foreign]);
+        }
+        let best = |inputs: &Vec<usize>| (Reverse(inputs.len()), self.bytes(inputs));
+        self.due().into_iter().min_by_key(best).or_else(|| {
+            let worn = those(|segment| {
+                segment.marks * MARKED_SHARE > segment.rows
+                    || segment.expired_rows * EXPIRED_SHARE > segment.rows
+            });
+            let too_many = segments.iter().map(|segment| segment.marks).sum::<u64>() > MAX_MARKS;
+            let marked = those(|segment| segment.marks > 0).filter(|_| too_many);
+            let most_marked = marked.min_by_key(|&at| segments[at].rows / segments[at].marks);
+            worn.max_by_key(|&at| segments[at].time.last).or(most_marked).map(|at| vec![at])
+        })
+    }
+
+    /// How many fewer segments there would be after one round of the merges that are due.
+    pub fn backlog(&self) -> u64 {
+        self.due().iter().map(|inputs| inputs.len() as u64 - 1).sum()
+    }
+
+    /// Merges that are worth doing now, no two of which share a segment.
+    fn due(&self) -> Vec<Vec<usize>> {
+        let (segments, cheap) = (&self.segments, self.max_bytes / CHEAP_SHARE);
+        let is_settled = |time: TimeRange| time.last.saturating_add(SPELL) <= self.front;
+        let slice = |at: usize| slice_of(segments[at].time.first, self.slice);
+        let mut due = Vec::new();
+        for mut rest in grouped(0..segments.len(), |at| slice(at).first) {
+            let (slice, bytes) = (slice(rest[0]), self.bytes(&rest));
+            if is_settled(slice) && bytes <= self.max_bytes {
+                self.take_merges(&mut rest, self.max_bytes, &mut due);
+                continue;
+            }
+            // What crosses spells has only the slice for its home, and so has all of a small slice.
+            let home = |at: usize| {
+                let spell = spell_of(segments[at].time.first, self.slice);
+                if bytes > cheap && spell.contains(segments[at].time.last) { spell } else { slice }
+            };
+            let family = |at: usize| {
+                let home = home(at);
+                (home.first, home.last, segments[at].stray && !is_settled(home))
+            };
+            let (mut left_over, due_before) = (Vec::new(), due.len());
+            for mut family in grouped(rest.into_iter(), family) {
+                let limit = if is_settled(home(family[0])) { self.max_bytes } else { cheap };
+                self.take_merges(&mut family, limit, &mut due);
+                left_over.extend(family);
+            }
+            // Corrections that came too late for their spells.
+            if is_settled(slice) && due.len() == due_before {
+                self.take_merges(&mut left_over, cheap, &mut due);
+            }
+        }
+        due
+    }
+
+    /// Moves merges of at most `limit` bytes from `family` to `due`: each time, as many of the
+    /// smallest as are worth merging. Those of like size are taken in order of time.
+    fn take_merges(&self, family: &mut Vec<usize>, limit: u64, due: &mut Vec<Vec<usize>>) {
+        let bytes = |at: usize| self.segments[at].bytes.max(self.max_bytes / TINY_SHARE).max(1);
+        family.sort_by_key(|&at| (bytes(at).ilog2(), self.segments[at].time.first));
+        loop {
+            let (mut total, mut largest, mut count) = (0, 0, 0);
+            for (taken, &at) in (1..=MAX_INPUTS).zip(&*family) {
+                (total, largest) = (total + bytes(at), largest.max(bytes(at)));
+                if total <= limit && total * GROWTH.1 >= largest * GROWTH.0 {
+                    count = taken;
+                }
+            }
+            if count == 0 {
+                return;
+            }
+            due.push(family.drain(..count).collect());
         }
     }
-    backlog
+
+    fn bytes(&self, positions: &[usize]) -> u64 {
+        positions.iter().map(|&at| self.segments[at].bytes).sum()
+    }
 }
 
-/// The longest run of neighbours that is worth merging, and the smallest of those.
-fn neighbours(segments: &[Candidate], max_bytes: u64) -> Option<Vec<usize>> {
-    let families = families(segments);
-    let rests = families.iter().flat_map(|alike| (0..alike.len()).map(|start| &alike[start..]));
-    let all = rests.flat_map(|rest| {
-        runs(segments, rest, max_bytes).map(move |(count, bytes)| (&rest[..count], bytes))
-    });
-    all.min_by_key(|&(run, bytes)| (Reverse(run.len()), bytes)).map(|(run, _)| run.to_vec())
-}
-
-/// The positions of segments that may merge with one another, in order of time.
-fn families(segments: &[Candidate]) -> Vec<Vec<usize>> {
-    let kind = |at: usize| (segments[at].slice, segments[at].stray);
-    let mut order: Vec<usize> = (0..segments.len()).collect();
-    order.sort_by_key(|&at| (kind(at), segments[at].time));
-    order.chunk_by(|&a, &b| kind(a) == kind(b)).map(<[usize]>::to_vec).collect()
-}
-
-/// The length and bytes of each run from the start of `rest` that is worth merging, shortest first.
-fn runs(
-    segments: &[Candidate],
-    rest: &[usize],
-    max_bytes: u64,
-) -> impl Iterator<Item = (usize, u64)> {
-    let sums = (1..=MAX_INPUTS).zip(rest).scan((0, 0), move |(total, largest), (count, &at)| {
-        let bytes = segments[at].bytes.max(max_bytes / TINY_SHARE).max(1);
-        (*total, *largest) = (*total + bytes, bytes.max(*largest));
-        (*total <= max_bytes).then_some((count, *total, *largest))
-    });
-    let worthwhile = sums.filter(|(_, total, largest)| total * GROWTH.1 >= largest * GROWTH.0);
-    worthwhile.map(|(count, total, _)| (count, total))
+fn grouped<K: Ord>(
+    positions: impl Iterator<Item = usize>,
+    key: impl Fn(usize) -> K,
+) -> impl Iterator<Item = Vec<usize>> {
+    let mut groups: BTreeMap<K, Vec<usize>> = BTreeMap::new();
+    positions.for_each(|at| groups.entry(key(at)).or_default().push(at));
+    groups.into_values()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn in_a_row(sizes: &[u64]) -> Vec<Candidate> {
-        let segment =
-            |(time, &bytes)| Candidate { time, bytes, rows: bytes, ..Candidate::default() };
-        (0..).zip(sizes).map(segment).collect()
+    const SECOND: i64 = 1_000_000;
+    /// So a merge of 1,000 is cheap, and 15 is tiny.
+    const MAX_BYTES: u64 = 64_000;
+
+    /// Segments of these sizes, each as long as `seconds`, one after another.
+    fn in_a_row(sizes: &[u64], seconds: i64, front: i64) -> Situation {
+        let segment = |(at, &bytes): (i64, _)| {
+            let first = at * seconds * SECOND;
+            let time = TimeRange { first, last: first + seconds * SECOND - 1 };
+            Candidate { time, bytes, rows: bytes, ..Candidate::default() }
+        };
+        let segments = (0..).zip(sizes).map(segment).collect();
+        Situation { segments, slice: 3600 * SECOND, max_bytes: MAX_BYTES, front: front * SECOND }
+    }
+
+    fn next(situation: &Situation) -> Vec<usize> {
+        let mut next = situation.next_merge().unwrap_or_default();
+        next.sort_unstable();
+        next
     }
 
     #[test]
-    fn only_neighbours_of_like_size_are_merged() {
-        for (sizes, expected) in [
-            (&[100, 100][..], None),
-            (&[100, 100, 100], Some(vec![0, 1, 2])),
-            (&[900, 100, 100, 100], Some(vec![1, 2, 3])),
-            (&[900, 300, 100, 100], None),
-            (&[100, 2500, 100, 2500, 100], None),
-            (&[1000, 1000, 1000], None),
-            (&[10, 1, 1], Some(vec![0, 1, 2])),
+    fn what_is_merged_depends_on_its_size_and_on_whether_it_is_settled() {
+        for (case, sizes, seconds, front, expected) in [
+            ("two of a size", &[100, 100][..], 30, 60, 0..0),
+            ("three small ones, at once", &[100, 100, 100], 30, 90, 0..3),
+            ("but not into a large one", &[900, 100, 100, 100], 30, 120, 1..4),
+            ("large ones wait", &[2000; 19], 30, 599, 0..0),
+            ("until their spell is settled", &[2000; 20], 30, 600, 0..10),
+            ("a spell too large for one segment", &[9000; 10], 30, 600, 0..7),
+            ("spells wait for their slice", &[3000; 12], 300, 3899, 0..0),
+            ("until it is settled", &[3000; 12], 300, 3900, 0..12),
+            ("a slice too large for one segment", &[20_000; 12], 300, 9999, 0..0),
+            ("a trickle crosses spells", &[20, 20, 20], 300, 900, 0..3),
+            ("nothing crosses slices", &[20, 20, 20], 1800, 99_999, 0..0),
         ] {
-            assert_eq!(next_merge(&in_a_row(sizes), 2560), expected, "{sizes:?}");
+            assert_eq!(next(&in_a_row(sizes, seconds, front)), Vec::from_iter(expected), "{case}");
         }
     }
 
     #[test]
-    fn slices_and_strays_are_kept_apart() {
-        let mut segments = in_a_row(&[100; 4]);
-        segments[1].stray = true;
-        assert_eq!(next_merge(&segments, 2560), Some(vec![0, 2, 3]));
-        segments[3].slice = 1;
-        assert_eq!(next_merge(&segments, 2560), None);
+    fn strays_keep_to_themselves_until_their_spell_takes_them_in() {
+        let mut situation = in_a_row(&[300, 1, 300, 300, 5000], 30, 150);
+        situation.segments[1].stray = true;
+        assert_eq!(next(&situation), [0, 2, 3]);
+        situation.front = 600 * SECOND;
+        assert_eq!(next(&situation), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn strays_that_came_too_late_for_their_spells_are_gathered_by_the_slice() {
+        let mut situation = in_a_row(&[20_000; 12], 300, 9999);
+        let stray = |at: usize| Candidate { stray: true, bytes: 1, ..situation.segments[at] };
+        let strays = [2, 5, 7].map(stray);
+        situation.segments.extend(strays);
+        assert_eq!(next(&situation), [12, 13, 14]);
     }
 
     #[test]
     fn the_most_wanted_foreign_segment_goes_first_and_otherwise_the_newest() {
-        let mut segments = in_a_row(&[100; 4]);
-        (segments[0].foreign, segments[2].foreign) = (true, true);
-        assert_eq!(next_merge(&segments, 2560), Some(vec![2]));
-        (segments[0].demand, segments[1].demand) = (1, 9);
-        assert_eq!(next_merge(&segments, 2560), Some(vec![0]));
+        let mut situation = in_a_row(&[100; 4], 30, 120);
+        (situation.segments[0].foreign, situation.segments[2].foreign) = (true, true);
+        assert_eq!(next(&situation), [2]);
+        (situation.segments[0].demand, situation.segments[1].demand) = (1, 9);
+        assert_eq!(next(&situation), [0]);
     }
 
     #[test]
     fn sorting_gives_way_to_a_backlog_of_merges() {
-        let mut segments = in_a_row(&[100; 20]);
-        segments[0].foreign = true;
-        assert_eq!(next_merge(&segments, 2560), Some(Vec::from_iter(0..20)));
+        let mut situation = in_a_row(&[2000; 20], 10, 600);
+        situation.segments[0].foreign = true;
+        assert_eq!(next(&situation), Vec::from_iter(0..20));
     }
 
     #[test]
     fn only_what_merging_would_remove_is_a_backlog() {
-        for (sizes, expected) in [
-            (&[100, 100][..], 0),
-            (&[2000; 50], 0),
-            (&[100, 2500, 100, 2500, 100], 0),
-            (&[100, 100, 100, 2500, 100, 100, 100], 4),
-            (&[500; 50], 40),
+        for (sizes, front, expected) in [
+            (&[100, 100][..], 9999, 0),
+            (&[50_000; 50], 9999, 0),
+            (&[2000; 50], 599, 0),
+            (&[2000; 50], 1500, 36),
+            (&[300; 9], 270, 6),
         ] {
-            assert_eq!(backlog(&in_a_row(sizes), 2560), expected, "{sizes:?}");
+            assert_eq!(in_a_row(sizes, 30, front).backlog(), expected, "{sizes:?}");
         }
     }
 
     #[test]
     fn a_few_corrections_rewrite_nothing() {
-        for (marks, expired_rows, rewritten) in [(3, 9, false), (40, 0, true), (0, 200, true)] {
-            let segment = Candidate { marks, expired_rows, ..in_a_row(&[1000])[0] };
-            assert_eq!(next_merge(&[segment], 2560).is_some(), rewritten);
+        for (rows, marks, expired_rows, rewritten) in [
+            (1000, 3, 9, false),
+            (1000, 40, 0, true),
+            (1000, 0, 200, true),
+            (1 << 30, MAX_MARKS, 0, false),
+            (1 << 30, MAX_MARKS + 1, 0, true),
+        ] {
+            let mut situation = in_a_row(&[1000], 30, 0);
+            situation.segments[0] =
+                Candidate { rows, marks, expired_rows, ..situation.segments[0] };
+            assert_eq!(situation.next_merge().is_some(), rewritten);
         }
-    }
-
-    #[test]
-    fn stragglers_fall_outside_the_body() {
-        let sample: Vec<i64> = [5, 300].into_iter().chain(1000..1100).chain([9000]).collect();
-        let Cuts { body, starts } = Cuts::new(&sample, 1, true);
-        assert_eq!(sample.iter().filter(|&&time| !body.contains(time)).count(), 3);
-        assert_eq!(starts, [body.first, body.last + 1]);
     }
 }

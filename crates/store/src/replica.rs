@@ -20,7 +20,7 @@ use crate::checkpoint::{self, Checkpoint};
 use crate::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, failed, seal};
 use crate::manifest::Manifest;
 use crate::marks::Marked;
-use crate::policy::{self, Candidate};
+use crate::policy::{self, Candidate, Situation};
 use crate::rewrite::Rewriter;
 use crate::segment::Segment;
 use crate::version::{SeriesFile, Version};
@@ -39,6 +39,8 @@ pub struct Replica {
     /// Held by whoever changes the current version.
     applier: Mutex<Applier>,
     current: RwLock<Arc<Version>>,
+    /// Whether rows have stopped coming since the last flush.
+    is_at_rest: AtomicBool,
     wants_merge: AtomicBool,
     merge_backlog: AtomicU64,
 }
@@ -116,6 +118,7 @@ impl Replica {
             applier: Mutex::new(Applier::new(&version, saved.writers.clone())),
             saved: Mutex::new(saved),
             current: RwLock::new(Arc::new(version)),
+            is_at_rest: AtomicBool::default(),
             wants_merge: AtomicBool::default(),
             merge_backlog: AtomicU64::default(),
         };
@@ -204,14 +207,19 @@ impl Replica {
         }
     }
 
+    /// The memory that the buffer takes.
+    pub fn buffer_bytes(&self) -> usize {
+        self.current.read().buffer_bytes
+    }
+
     /// Whether the buffer is large enough to be worth a flush, whatever its age.
     pub fn wants_flush(&self) -> bool {
-        self.current.read().buffer_bytes >= self.options.buffer_bytes
+        self.buffer_bytes() >= self.options.buffer_bytes
     }
 
     /// Whether flushing is so far behind that applying should wait for it.
     pub fn is_full(&self) -> bool {
-        self.current.read().buffer_bytes / 2 >= self.options.buffer_bytes
+        self.buffer_bytes() / 2 >= self.options.buffer_bytes
     }
 
     /// Makes everything applied so far durable, and returns the position that it covers.
@@ -236,6 +244,7 @@ impl Replica {
         }
         let (mut segments, mut series_file) = (Vec::new(), frozen.series_file.clone());
         if !frozen.buffer.is_empty() {
+            self.is_at_rest.store(false, Ordering::Relaxed);
             self.ensure_manifest(&mut self.saved.lock())?;
             segments = self.rewriter(frozen, frozen.applied.stamp).flush(&frozen.buffer)?;
             if series_file.as_ref().is_none_or(|file| file.series < frozen.dictionary.len()) {
@@ -259,6 +268,14 @@ impl Replica {
         })
     }
 
+    /// Says that rows have stopped coming, so that merging need wait for no late ones. That holds
+    /// until more are flushed.
+    pub fn come_to_rest(&self) {
+        let _no_commit = self.saved.lock();
+        self.is_at_rest.store(true, Ordering::Relaxed);
+        self.reconsider_merging();
+    }
+
     /// Whether [`merge`](Self::merge) has anything to do. Cheap.
     pub fn wants_merge(&self) -> bool {
         self.wants_merge.load(Ordering::Relaxed)
@@ -276,8 +293,7 @@ impl Replica {
         let _merging = self.merging.lock();
         // The buffer is not needed, and should not outlive its flush.
         let before = Version { buffer: Vec::new(), ..Version::clone(&self.version()) };
-        let chosen = policy::next_merge(&self.candidates(&before), self.max_bytes());
-        let Some(chosen) = chosen else { return Ok(false) };
+        let Some(chosen) = self.situation(&before).next_merge() else { return Ok(false) };
         let inputs: Vec<&Marked<Segment>> = chosen.iter().map(|&at| &before.segments[at]).collect();
         let outputs = self.rewriter(&before, before.flushed.stamp).merge(&inputs)?;
 
@@ -395,27 +411,21 @@ impl Replica {
         segment.index.layout.order != self.layout.order
     }
 
-    /// The answer depends only on what is flushed, so it changes only at a commit.
+    /// The answer does not depend on the buffer, so applying never changes it.
     fn reconsider_merging(&self) {
-        let (candidates, max_bytes) = (self.candidates(&self.version()), self.max_bytes());
-        let is_due = policy::next_merge(&candidates, max_bytes).is_some();
-        self.wants_merge.store(is_due, Ordering::Relaxed);
-        self.merge_backlog.store(policy::backlog(&candidates, max_bytes), Ordering::Relaxed);
+        let situation = self.situation(&self.version());
+        self.wants_merge.store(situation.next_merge().is_some(), Ordering::Relaxed);
+        self.merge_backlog.store(situation.backlog(), Ordering::Relaxed);
     }
 
-    fn max_bytes(&self) -> u64 {
-        self.options.segment_bytes as u64
-    }
-
-    fn candidates(&self, version: &Version) -> Vec<Candidate> {
+    fn situation(&self, version: &Version) -> Situation {
         let (stamp, slice) = (version.flushed.stamp, policy::slice_micros(&version.table));
         let candidate = |segment: &Marked<Segment>| {
             let index = &segment.data.index;
             let all_expired = index.last_replaced <= stamp.horizon();
             Candidate {
-                slice: index.time.first.div_euclid(slice),
                 stray: index.stray,
-                time: index.time.first.midpoint(index.time.last),
+                time: index.time,
                 bytes: index.row_bytes,
                 rows: index.rows,
                 foreign: self.is_foreign(&segment.data),
@@ -424,6 +434,13 @@ impl Replica {
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },
             }
         };
-        version.segments.iter().map(candidate).collect()
+        let segments: Vec<Candidate> = version.segments.iter().map(candidate).collect();
+        // History is loaded long after its time, and one source's clock may be ahead of the stamps.
+        let bodies = segments.iter().filter(|segment| !segment.stray);
+        let front = match self.is_at_rest.load(Ordering::Relaxed) {
+            true => i64::MAX,
+            false => bodies.map(|segment| segment.time.last).max().unwrap_or(i64::MIN).min(stamp.0),
+        };
+        Situation { segments, slice, max_bytes: self.options.segment_bytes as u64, front }
     }
 }

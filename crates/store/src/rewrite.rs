@@ -1,27 +1,37 @@
 //! Turning rows into segments: the work that flushing, merging and re-sorting have in common.
 //!
-//! All three read their input into memory, forget what the horizon has passed, cut the rest by
-//! time, and sort each part into the replica's layout. The input's order does not matter, which is
-//! why a peer's files need no code of their own.
+//! The output is cut into *plots*, each some ranks over some time, that are small enough to sort in
+//! the processor's cache. Each plot in turn is read from all the inputs, by an ordinary scan, and is
+//! handed to the [writer](crate::segment::Writer). So memory does not depend on the size of a segment.
+//! Nor does the input's order matter, which is why a peer's files need no code of their own.
+//!
+//! Plots are halved until they should fit, supposing rows to be spread evenly, and again if they
+//! turn out not to: by group, then by period, and then by time. Below a period the writer must see all
+//! of the rows before it can code any, so those plots are read twice.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_exact::Digest;
-use trefoil_model::{ErrorKind, Layout, Result, Stamp};
+use trefoil_model::{ErrorKind, Layout, Result, Stamp, TimeRange};
 
 use crate::Options;
 use crate::buffer::Chunk;
+use crate::cuts::{Cut, cut};
 use crate::directory::Directory;
 use crate::marks::Marked;
-use crate::policy::{Cuts, slice_micros};
-use crate::rowset::RowSet;
-use crate::segment::{Draft, Segment};
+use crate::policy::slice_micros;
+use crate::rowset::{RowSet, range_of};
+use crate::scan::Sieve;
+use crate::segment::{Outline, Periods, Ranks, Segment, Writer};
+use crate::series::Selection;
 use crate::version::Version;
 
-/// The rows whose times are looked at to choose cuts.
-const SAMPLE: usize = 4096;
+/// The share of the largest segment that a plot should be, and the blocks that it always may be.
+const PLOT_SHARE: usize = 128;
+const LEAST_PLOT_BLOCKS: usize = 4;
+/// A plot of another order's rows has some in most of their blocks, so there must be fewer plots.
+const FOREIGN_PLOTS: usize = 8;
 
 /// Makes segments for one replica.
 pub struct Rewriter<'a> {
@@ -34,87 +44,61 @@ pub struct Rewriter<'a> {
     pub stamp: Stamp,
 }
 
-/// What to do about strays.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Strays {
-    Find,
-    All,
-    None,
+/// What one segment is made from.
+#[derive(Default)]
+struct Inputs<'a> {
+    chunks: Vec<&'a Marked<Chunk>>,
+    segments: &'a [&'a Marked<Segment>],
+    /// How many rows lie in each of some ranges of time, which may overlap.
+    spread: Vec<(TimeRange, u64)>,
+    /// What a row takes in memory, on average.
+    row_bytes: usize,
+    stray: bool,
 }
 
 impl Rewriter<'_> {
     pub fn flush(&self, chunks: &[Marked<Chunk>]) -> Result<Vec<Arc<Segment>>> {
-        let mut rows = self.room_for(chunks.iter().map(|chunk| chunk.data.len()).sum());
-        for chunk in chunks {
-            chunk.read_all(self.stamp, &mut rows)?;
-        }
-        let parts = rows.bytes().div_ceil(self.options.segment_bytes);
-        self.write(rows, chunks.iter().map(|chunk| chunk.data.digest).sum(), parts, Strays::Find)
-    }
-
-    pub fn merge(&self, inputs: &[&Marked<Segment>]) -> Result<Vec<Arc<Segment>>> {
-        let indexes = || inputs.iter().map(|input| &input.data.index);
-        let mut rows = self.room_for(indexes().map(|index| index.rows as usize).sum());
-        for input in inputs {
-            input.read_all(self.stamp, &mut rows)?;
-        }
-        // Cutting strays off can make three segments, and a merge must leave fewer than it found.
-        let strays = match inputs.len() {
-            _ if indexes().all(|index| index.stray) => Strays::All,
-            0..=3 => Strays::None,
-            _ => Strays::Find,
-        };
-        self.write(rows, indexes().map(|index| index.digest).sum(), 1, strays)
-    }
-
-    fn room_for(&self, count: usize) -> RowSet {
-        let mut rows = RowSet::new(&self.version.table);
-        rows.reserve(count);
-        rows.life.reserve(count);
-        rows
-    }
-
-    /// Writes `rows`, and checks that what was written and dropped adds up to `digest`.
-    fn write(
-        &self,
-        mut rows: RowSet,
-        digest: Digest,
-        parts: usize,
-        strays: Strays,
-    ) -> Result<Vec<Arc<Segment>>> {
-        let dictionary = &*self.version.dictionary;
-        let horizon = self.stamp.horizon();
-        rows.lives.iter_mut().for_each(|life| *life = life.above(horizon).unwrap_or(*life));
-        let expired = |row: usize| rows.life_of(row).until <= horizon;
-
-        let step = rows.len().div_ceil(SAMPLE).max(1);
-        let mut sample: Vec<i64> = rows.times.iter().step_by(step).copied().collect();
-        sample.sort_unstable();
-        let cuts = Cuts::new(&sample, parts, strays == Strays::Find);
+        let mut instants: Vec<_> = chunks.iter().flat_map(|chunk| chunk.data.counts()).collect();
+        instants.sort_unstable();
+        let sum = |same: &[(i64, usize)]| (same[0].0, same.iter().map(|&(_, rows)| rows).sum());
+        let instants: Vec<_> = instants.chunk_by(|a, b| a.0 == b.0).map(sum).collect();
+        let rows: usize = chunks.iter().map(|chunk| chunk.data.len()).sum();
+        let text: usize = chunks.iter().map(|chunk| chunk.data.text_bytes()).sum();
+        let row_bytes = RowSet::new(&self.version.table).fixed_bytes(1) + text / rows.max(1);
 
         let slice = slice_micros(&self.version.table);
-        let mut pieces: BTreeMap<i64, Vec<Range<usize>>> = BTreeMap::new();
-        let (mut written, mut start) = (Digest::default(), 0);
-        while start < rows.len() {
-            let (piece, dropped) = (cuts.piece_of(rows.times[start], slice), expired(start));
-            let differs =
-                |&row: &usize| !piece.contains(rows.times[row]) || expired(row) != dropped;
-            let end = (start + 1..rows.len()).find(differs).unwrap_or(rows.len());
-            match dropped {
-                true => written += rows.digest_of(&Vec::from_iter(start..end), dictionary),
-                false => pieces.entry(piece.first).or_default().push(start..end),
-            }
-            start = end;
-        }
+        let cuts = cut(&instants, slice, self.options.segment_bytes / row_bytes);
+        let inputs = cuts.into_iter().map(|Cut { time, rows, stray }| {
+            let chunks = chunks.iter().filter(|chunk| chunk.data.time.overlaps(time)).collect();
+            Inputs { chunks, segments: &[], spread: vec![(time, rows as u64)], row_bytes, stray }
+        });
+        self.write_all(inputs, chunks.iter().map(|chunk| chunk.data.digest).sum())
+    }
 
-        let mut segments = Vec::new();
-        for members in pieces.into_values() {
-            let stray = strays == Strays::All || !cuts.body.contains(rows.times[members[0].start]);
-            let (layout, block_rows) = (self.layout, self.options.block_rows);
-            let draft = Draft { rows: &rows, members, stray, layout, dictionary, block_rows };
-            let segment = draft.write(self.directory)?;
-            written += segment.index.digest;
-            segments.push(Arc::new(segment));
+    pub fn merge(&self, segments: &[&Marked<Segment>]) -> Result<Vec<Arc<Segment>>> {
+        let indexes = || segments.iter().map(|input| &input.data.index);
+        let (bytes, rows) = indexes().fold((0, 0), |(a, b), it| (a + it.row_bytes, b + it.rows));
+        let inputs = Inputs {
+            chunks: Vec::new(),
+            segments,
+            spread: indexes().map(|index| (index.time, index.rows)).collect(),
+            row_bytes: (bytes / rows) as usize,
+            stray: indexes().all(|index| index.stray),
+        };
+        self.write_all([inputs], indexes().map(|index| index.digest).sum())
+    }
+
+    /// Writes segments, and checks that what was written and left out adds up to `digest`.
+    fn write_all<'a>(
+        &self,
+        all: impl IntoIterator<Item = Inputs<'a>>,
+        digest: Digest,
+    ) -> Result<Vec<Arc<Segment>>> {
+        let (mut segments, mut written) = (Vec::new(), Digest::default());
+        for inputs in all {
+            let (segment, left_out) = self.write(&inputs)?;
+            written += left_out + segment.iter().map(|segment| segment.index.digest).sum();
+            segments.extend(segment.map(Arc::new));
         }
         if written != digest {
             let place = self.directory.path.display();
@@ -123,4 +107,174 @@ impl Rewriter<'_> {
         }
         Ok(segments)
     }
+
+    fn write(&self, inputs: &Inputs) -> Result<(Option<Segment>, Digest)> {
+        let (dictionary, layout, block_rows) =
+            (&*self.version.dictionary, self.layout, self.options.block_rows);
+        let time = range_of(inputs.spread.iter().flat_map(|(time, _)| [time.first, time.last]));
+        let ranks = self.ranks(inputs, time)?;
+        let rows = inputs.spread.iter().map(|&(_, rows)| rows).sum();
+        let periods = Periods::choose(time, rows, ranks.series.len());
+        let (stray, horizon) = (inputs.stray, self.stamp.horizon());
+        let outline = Outline { layout, stray, ranks: &ranks, periods, block_rows, horizon };
+        let blank = RowSet::new(&self.version.table);
+        let mut writer = Writer::create(self.directory, outline, dictionary, blank.clone())?;
+
+        let is_foreign =
+            inputs.segments.iter().any(|it| it.data.index.layout.order != layout.order);
+        let plot_bytes = self.options.segment_bytes / PLOT_SHARE;
+        let plot_bytes = if is_foreign { plot_bytes * FOREIGN_PLOTS } else { plot_bytes };
+        let mut plots = Plots {
+            rewriter: self,
+            inputs,
+            ranks: &ranks,
+            periods,
+            plot_rows: (plot_bytes / inputs.row_bytes).max(LEAST_PLOT_BLOCKS * block_rows),
+            rows: blank,
+            instants: Vec::new(),
+        };
+        plots.write(Plot { ranks: 0..ranks.series.len() as u32, time }, &mut writer)?;
+        drop(plots);
+        writer.finish(self.directory)
+    }
+
+    /// The series that the inputs have in `time`.
+    fn ranks(&self, inputs: &Inputs, time: TimeRange) -> Result<Ranks> {
+        let dictionary = &self.version.dictionary;
+        let ranking = dictionary.ranking(&self.layout.order, dictionary.len());
+        let mut present = vec![false; ranking.len()];
+        for stretch in inputs.chunks.iter().flat_map(|chunk| chunk.data.series_in(time)) {
+            present[stretch].fill(true);
+        }
+        for segment in inputs.segments {
+            segment.data.for_each_series(|id| present[id as usize] = true)?;
+        }
+        Ok(Ranks::new(&ranking, |id| present[id as usize]))
+    }
 }
+
+/// Whole groups over some time, or one group if that is less than all the time.
+#[derive(Clone)]
+struct Plot {
+    ranks: Range<u32>,
+    time: TimeRange,
+}
+
+impl Plot {
+    /// Its two parts before and from `time`, if both have some.
+    fn parted_at(&self, time: i64) -> Option<[Self; 2]> {
+        let part = |first, last| Self { time: TimeRange { first, last }, ..self.clone() };
+        let TimeRange { first, last } = self.time;
+        (first < time && time <= last).then(|| [part(first, time - 1), part(time, last)])
+    }
+}
+
+/// Reads the plots of one segment, one after another into the same memory.
+struct Plots<'a> {
+    rewriter: &'a Rewriter<'a>,
+    inputs: &'a Inputs<'a>,
+    ranks: &'a Ranks,
+    periods: Periods,
+    plot_rows: usize,
+    rows: RowSet,
+    instants: Vec<Range<usize>>,
+}
+
+impl Plots<'_> {
+    /// Writes a plot of whole periods.
+    fn write(&mut self, plot: Plot, writer: &mut Writer) -> Result<()> {
+        let fits = self.read(&plot, true)?;
+        if !fits && let Some(halves) = self.halve_by_group(&plot).or(self.halve_by_period(&plot)) {
+            return halves.into_iter().try_for_each(|half| self.write(half, writer));
+        }
+        writer.open_tract(plot.ranks.clone(), plot.time);
+        if fits {
+            writer.survey(&self.rows, &self.instants);
+            writer.end_survey();
+            return writer.append(&self.rows, &self.instants);
+        }
+        self.read_in_pieces(&plot, &mut |rows, instants| {
+            writer.survey(rows, instants);
+            Ok(())
+        })?;
+        writer.end_survey();
+        self.read_in_pieces(&plot, &mut |rows, instants| writer.append(rows, instants))
+    }
+
+    fn halve_by_group(&self, plot: &Plot) -> Option<[Plot; 2]> {
+        let Range { start, end } = plot.ranks;
+        let groups = &self.ranks.groups[start as usize..end as usize];
+        let middle = groups.len() / 2;
+        let bounds = [
+            groups.partition_point(|&group| group < groups[middle]),
+            groups.partition_point(|&group| group <= groups[middle]),
+        ];
+        let inside = bounds.into_iter().filter(|&at| 0 < at && at < groups.len());
+        let at = start + inside.min_by_key(|at| at.abs_diff(middle))? as u32;
+        Some([start..at, at..end].map(|ranks| Plot { ranks, time: plot.time }))
+    }
+
+    fn halve_by_period(&self, plot: &Plot) -> Option<[Plot; 2]> {
+        let (first, last) = (self.periods.of(plot.time.first), self.periods.of(plot.time.last));
+        plot.parted_at(self.periods.time((first + last).div_ceil(2)).first)
+    }
+
+    /// Gives `visit` the rows of one group in pieces, in order of time. An instant is never parted.
+    fn read_in_pieces(&mut self, plot: &Plot, visit: &mut Visit) -> Result<()> {
+        let halves =
+            plot.parted_at(plot.time.first.midpoint(plot.time.last).max(plot.time.first + 1));
+        if self.read(plot, halves.is_some())? {
+            return visit(&self.rows, &self.instants);
+        }
+        halves.iter().flatten().try_for_each(|half| self.read_in_pieces(half, visit))
+    }
+
+    /// Reads a plot and says that it did, unless it `may_refuse` one that is too large.
+    fn read(&mut self, plot: &Plot, may_refuse: bool) -> Result<bool> {
+        let (version, expected) = (self.rewriter.version, self.expected_rows(plot));
+        if may_refuse && expected > self.plot_rows {
+            return Ok(false);
+        }
+        let is_too_large = |rows: &RowSet| may_refuse && rows.len() > 2 * self.plot_rows;
+        let ids = &self.ranks.series[plot.ranks.start as usize..plot.ranks.end as usize];
+        let series = (ids.len() < self.ranks.series.len())
+            .then(|| Selection::of(self.ranks.of.len(), ids.to_vec()));
+        let sieve = Sieve { stamp: self.rewriter.stamp, time: plot.time, series };
+
+        self.rows.clear();
+        self.rows.reserve_with_lives(expected + expected / 4);
+        for chunk in self.inputs.chunks.iter().filter(|chunk| chunk.data.may_match(&sieve)) {
+            chunk.read_stored(&sieve, &mut self.rows)?;
+            if is_too_large(&self.rows) {
+                return Ok(false);
+            }
+        }
+        let mut pruner = sieve.pruner(version);
+        for segment in self.inputs.segments {
+            let blocks = pruner.blocks_of(&segment.data);
+            if blocks.is_empty() {
+                continue;
+            }
+            let mut stored = segment.stored(&sieve, blocks, &self.rows)?;
+            while stored.read(&mut self.rows)? {
+                if is_too_large(&self.rows) {
+                    return Ok(false);
+                }
+            }
+        }
+        self.instants.clear();
+        self.instants.extend(self.rows.instants());
+        Ok(true)
+    }
+
+    fn expected_rows(&self, plot: &Plot) -> usize {
+        let length = |time: TimeRange| time.last.abs_diff(time.first) as f64 + 1.0;
+        let overlapping = self.inputs.spread.iter().filter(|(time, _)| time.overlaps(plot.time));
+        let in_time: f64 = overlapping
+            .map(|&(time, rows)| rows as f64 * length(time.intersect(plot.time)) / length(time))
+            .sum();
+        (in_time * plot.ranks.len() as f64 / self.ranks.series.len() as f64) as usize
+    }
+}
+
+type Visit<'a> = dyn FnMut(&RowSet, &[Range<usize>]) -> Result<()> + 'a;

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use trefoil_model::{Stamp, Table, TimeRange};
+use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
 
-use crate::cells::Cells;
+use crate::cells::{Cells, remove_at};
 
 /// When a row was written, and when it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +86,11 @@ impl RowSet {
         self.values.iter_mut().for_each(|cells| cells.bits.reserve(rows));
     }
 
+    pub fn reserve_with_lives(&mut self, rows: usize) {
+        self.reserve(rows);
+        self.life.reserve(rows);
+    }
+
     /// The memory that `rows` such rows take, without their text.
     pub fn fixed_bytes(&self, rows: usize) -> usize {
         rows * (16 + 8 * self.values.len())
@@ -94,6 +99,14 @@ impl RowSet {
     /// The memory that the rows take, as [`Options`](crate::Options) counts it.
     pub fn bytes(&self) -> usize {
         self.fixed_bytes(self.len()) + self.values.iter().map(Cells::text_bytes).sum::<usize>()
+    }
+
+    /// The same, but for some of them.
+    pub fn bytes_without(&self, rows: &[usize]) -> usize {
+        let texts = self.values.iter().filter(|cells| cells.ty == ColumnType::Text);
+        let text: usize =
+            texts.flat_map(|cells| rows.iter().map(|&row| cells.text(row).len())).sum();
+        self.bytes() - self.fixed_bytes(rows.len()) - text
     }
 
     #[inline]
@@ -125,6 +138,13 @@ impl RowSet {
         for cells in &mut self.values {
             cells.extend_by_range(&other.values[cells.value], rows.clone());
         }
+    }
+
+    /// Takes out the rows at these ascending positions, from rows that have no lives.
+    pub fn remove(&mut self, rows: &[usize]) {
+        remove_at(&mut self.series, rows);
+        remove_at(&mut self.times, rows);
+        self.values.iter_mut().for_each(|cells| cells.remove(rows));
     }
 
     /// The runs of rows that have one time and life.

@@ -39,6 +39,13 @@ pub struct Sieve {
 }
 
 impl Sieve {
+    /// Every row that is live now.
+    pub const ALL: Self = Self {
+        stamp: Life::NEVER,
+        time: TimeRange { first: i64::MIN, last: i64::MAX },
+        series: None,
+    };
+
     pub fn new(version: &Version, stamp: Stamp, filter: &Filter) -> Self {
         Self { stamp, time: filter.time, series: Selection::matching(&version.dictionary, filter) }
     }

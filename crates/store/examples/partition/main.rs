@@ -53,6 +53,9 @@ struct Arguments {
     /// Run each query this many times, and show the quickest
     #[arg(long, default_value_t = 5)]
     repeats: usize,
+    /// Only apply, flush and merge
+    #[arg(long)]
+    load_only: bool,
     /// Instead of scanning, rebuild each other layout from each one
     #[arg(long)]
     rebuild: bool,
@@ -71,6 +74,9 @@ fn main() -> Result<()> {
         let replica =
             Replica::open(dir.path(), Arc::clone(&workload.table), layout.clone(), options)?;
         load(&replica, layout, &workload, Duration::from_secs(arguments.flush_seconds))?;
+        if arguments.load_only {
+            continue;
+        }
         if arguments.rebuild {
             let mut others =
                 workload.table.layouts.iter().filter(|other| other.name != layout.name);
@@ -129,6 +135,8 @@ fn load(replica: &Replica, layout: &Layout, workload: &Workload, age: Duration) 
             while timed(&mut merging, || replica.merge())? {}
         }
     }
+    replica.come_to_rest();
+    while timed(&mut merging, || replica.merge())? {}
     let stats = replica.stats();
     let each = |time: Duration| time.as_nanos() as f64 / stats.rows as f64;
     println!(

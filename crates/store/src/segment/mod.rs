@@ -11,6 +11,7 @@
 //! operating system's cache.
 
 mod bounds;
+mod census;
 mod column;
 mod frame;
 mod hidden;
@@ -22,6 +23,7 @@ mod skim;
 mod slots;
 mod sort;
 mod spans;
+mod stored;
 mod summary;
 mod write;
 
@@ -41,8 +43,9 @@ use page::PAGE_RANKS;
 pub use periods::Periods;
 pub use read::Reader;
 pub use skim::Skimmed;
+pub use sort::Ranks;
 pub use summary::Summary;
-pub use write::Draft;
+pub use write::{Outline, Writer};
 
 /// The blocks that the index can rule out at a stroke.
 const STRIPE_BLOCKS: usize = 32;

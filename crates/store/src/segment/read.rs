@@ -94,6 +94,33 @@ impl Reader {
         Ok(true)
     }
 
+    /// Appends the rows of the next block that have the sieve's times and series, with the lives
+    /// that the file gives them, or says that there is no block left.
+    pub fn read_with_lives(
+        &mut self,
+        index: &Index,
+        sieve: &Sieve,
+        out: &mut RowSet,
+    ) -> Result<bool> {
+        if self.stamps.is_empty() {
+            self.read_stamps(index)?;
+        }
+        if !self.next_block(index, |series| sieve.wants(series))? {
+            return Ok(false);
+        }
+        self.picks.pick(&self.spans, &self.slots, |span| sieve.time.contains(span.time));
+        self.decode(out).ok_or_else(|| self.malformed())?;
+
+        let picked = self.picks.spans();
+        let (Some(&first), Some(&last)) = (picked.first(), picked.last()) else { return Ok(true) };
+        let life = |span: &Span| {
+            out.add_life(Life { from: self.stamps[span.stamp as usize], until: span.until })
+        };
+        let lives: Vec<u32> = self.spans[first as usize..=last as usize].iter().map(life).collect();
+        out.life.extend(picked.iter().map(|&span| lives[(span - first) as usize]));
+        Ok(true)
+    }
+
     fn malformed(&self) -> Error {
         malformed(&self.path)
     }
@@ -178,27 +205,5 @@ impl Reader {
             column::decode(bytes, frames, &wanted, &mut self.scratch, cells)?;
         }
         Some(())
-    }
-}
-
-impl Marked<Segment> {
-    /// Appends every row in stored order, with its life as it was known at `stamp`.
-    pub fn read_all(&self, stamp: Stamp, out: &mut RowSet) -> Result<()> {
-        let (index, path) = (&self.data.index, &self.data.file.path);
-        let (start, first_life) = (out.len(), out.lives.len() as u32);
-        let mut reader = Reader::open(index, path, (0..index.blocks.len() as u32).collect(), out)?;
-        reader.read_stamps(index)?;
-        out.lives.extend(reader.stamps.iter().map(|&from| Life::starting(from)));
-        out.reserve(index.rows as usize);
-
-        while reader.read_all(index, out)? {
-            let life = |span: &Span| match span.until {
-                Life::NEVER => first_life + span.stamp,
-                until => out.add_life(Life { from: reader.stamps[span.stamp as usize], until }),
-            };
-            let lives: Vec<u32> = reader.spans.iter().map(life).collect();
-            out.life.extend(reader.picks.spans().iter().map(|&span| lives[span as usize]));
-        }
-        self.marks.absorb(stamp, out, start).map_err(|error| error.context(path.display()))
     }
 }

@@ -43,7 +43,8 @@ fn run_history(seed: u64) {
                 model.apply(&replicas[at], model.log.len().saturating_sub(1));
                 assert_eq!(replicas[at].flush().unwrap(), replicas[at].applied());
             }
-            62..72 => assert_eq!(replicas[at].wants_merge(), replicas[at].merge().unwrap()),
+            62 => replicas[at].come_to_rest(),
+            63..72 => assert_eq!(replicas[at].wants_merge(), replicas[at].merge().unwrap()),
             72..76 => {
                 let flushed = replicas.remove(at).stats().flushed;
                 old_views[at] = None;

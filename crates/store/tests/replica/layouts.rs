@@ -150,7 +150,7 @@ fn fleet() -> Model {
 #[test]
 fn each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout() {
     let model = fleet();
-    let options = Options { block_rows: 128, buffer_bytes: 100_000, segment_bytes: 1_000_000 };
+    let options = Options { block_rows: 128, buffer_bytes: 100_000, segment_bytes: 2_000_000 };
     let filter = |seconds: std::ops::Range<i64>, tags: &[usize]| Filter {
         time: TimeRange {
             first: EPOCH + seconds.start * SECOND,
@@ -158,7 +158,8 @@ fn each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout() {
         },
         tags: tags.iter().map(|&column| (column, TagSet::of(["1".into()]))).collect(),
     };
-    let filters = [filter(300..303, &[]), filter(300..600, &[1, 3]), filter(0..600, &[5, 3])];
+    // Not at the start of a segment, where every layout has its earliest rows in few blocks.
+    let filters = [filter(420..421, &[]), filter(300..600, &[1, 3]), filter(0..600, &[5, 3])];
 
     let mut blocks = [[0; 3]; 3];
     for layout in 0..3 {
@@ -171,6 +172,8 @@ fn each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout() {
                 while replica.merge().unwrap() {}
             }
         }
+        replica.come_to_rest();
+        while replica.merge().unwrap() {}
         for (filter, blocks) in filters.iter().zip(&mut blocks) {
             model.check(&replica.view(), model.stamp(), filter, &[0, 4, 6]);
             blocks[layout] = replica.view().estimate(filter).blocks;

@@ -1,0 +1,73 @@
+//! Reading rows as they are stored, replaced or not, with their lives: for merges and audits.
+
+use std::fs::File;
+
+use trefoil_model::Result;
+
+use super::{Reader, Segment, page};
+use crate::directory::unreadable;
+use crate::marks::{Absorber, Marked};
+use crate::rowset::RowSet;
+use crate::scan::Sieve;
+
+/// The rows of a segment that have a sieve's times and series, in stored order. Their lives are as
+/// they were known at its stamp.
+pub struct Stored<'a> {
+    segment: &'a Segment,
+    sieve: &'a Sieve,
+    reader: Reader,
+    marks: Absorber<'a>,
+}
+
+impl Marked<Segment> {
+    /// `blocks` must include all that have such rows.
+    pub fn stored<'a>(
+        &'a self,
+        sieve: &'a Sieve,
+        blocks: Vec<u32>,
+        like: &RowSet,
+    ) -> Result<Stored<'a>> {
+        let segment = &*self.data;
+        let reader = Reader::open(&segment.index, &segment.file.path, blocks, like)?;
+        Ok(Stored { segment, sieve, reader, marks: Absorber::new(&self.marks, sieve) })
+    }
+
+    /// Gives `visit` every row, a block at a time, with its life as it is known now.
+    pub fn for_each_block(
+        &self,
+        rows: &mut RowSet,
+        mut visit: impl FnMut(&RowSet) -> Result<()>,
+    ) -> Result<()> {
+        let (sieve, blocks) = (Sieve::ALL, 0..self.data.index.blocks.len() as u32);
+        let mut stored = self.stored(&sieve, blocks.collect(), rows)?;
+        while stored.read(rows)? {
+            visit(rows)?;
+            rows.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Stored<'_> {
+    /// Appends those of the next block, or says that there is none left.
+    pub fn read(&mut self, out: &mut RowSet) -> Result<bool> {
+        let start = out.len();
+        if self.reader.read_with_lives(&self.segment.index, self.sieve, out)? {
+            self.marks.absorb(out, start);
+            return Ok(true);
+        }
+        self.marks.finish().map(|()| false).map_err(|e| e.context(self.segment.file.path.display()))
+    }
+}
+
+impl Segment {
+    /// Gives `visit` every series that it has rows of.
+    pub fn for_each_series(&self, mut visit: impl FnMut(u32)) -> Result<()> {
+        let (index, path) = (&self.index, &*self.file.path);
+        let file = (&File::open(path).map_err(unreadable(path))?, path);
+        let mut all: Vec<usize> = (0..index.rosters.len()).collect();
+        page::read_each(file, &index.rosters, &mut all, |at, bytes| {
+            page::decode_roster(bytes, index.ranks_in(at), index.series_bound, |_, id| visit(id))
+        })
+    }
+}
