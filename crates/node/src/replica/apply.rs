@@ -1,6 +1,7 @@
 //! From the log to the store.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use trefoil_log::Entry;
@@ -30,6 +31,11 @@ impl Replica {
             let now = status.borrow_and_update().clone();
             flushes.mark_unchanged();
             let applied = self.store.applied().index;
+            let is_full = workshop.buffers.is_full(&self.store);
+            // Its share of the budget may have shrunk since the flushing task last looked.
+            if self.awaits_flush.swap(is_full, Ordering::Relaxed) != is_full {
+                self.progress.send_modify(|_| {});
+            }
             let outcome = if self.is_condemned() {
                 self.save_finding().await;
                 self.copy_checkpoint(
@@ -43,7 +49,7 @@ impl Replica {
                 Err(ErrorKind::Corrupt.error(format!("{dir} has lost the entries after {applied}")))
             } else if let Some(at_least) = now.needs_checkpoint {
                 self.copy_checkpoint(at_least, workshop).await
-            } else if applied < now.committed && !self.store.is_full() {
+            } else if applied < now.committed && !is_full {
                 let last = delay.wait(workshop, applied, now.committed).await;
                 let replica = self.clone();
                 blocking(move || replica.apply_some(last)).await

@@ -15,6 +15,7 @@ use trefoil_model::{
     ErrorKind, NodeId, PartitionId, ReplicaReport, ReplicaState, Result, Table, Task,
 };
 
+use super::buffers::Buffers;
 use super::damage::{self, Finding};
 use super::lead::{self, Inbox};
 use super::pace::{Meter, Throttle};
@@ -38,8 +39,11 @@ pub(crate) struct Workshop {
     pub(super) peers: Arc<Peers>,
     pub(super) disk: Arc<Disk>,
     pub(super) sizes: trefoil_store::Options,
+    pub(super) buffers: Buffers,
     pub(super) flushes: Pool,
     pub(super) merges: Pool,
+    /// Held for a merge that is in no hurry.
+    pub(super) leisure: Semaphore,
     pub(super) copies: Semaphore,
     /// The peer that each of those is from.
     pub(super) sources: Mutex<Vec<NodeId>>,
@@ -59,15 +63,17 @@ impl Workshop {
         cores: usize,
         copy_rate: u64,
     ) -> Self {
-        // Each job holds a segment's rows in memory: up to some 200 MB.
+        // A job takes some 40 MB, or 250 MB if it sorts a copy.
         let slots = (cores / 4).clamp(1, 4);
         Self {
             peers,
             disk,
             sizes: trefoil_store::Options::default(),
+            buffers: Buffers::default(),
             // Writes wait for flushes, so these keep the normal priority.
             flushes: Pool::new(&threads.control, slots),
             merges: Pool::new(&threads.background, slots),
+            leisure: Semaphore::new(1),
             copies: Semaphore::new(COPIES_AT_ONCE),
             sources: Mutex::default(),
             apply_delay: Mutex::default(),
@@ -300,6 +306,7 @@ impl Host {
             is_resting: Default::default(),
             flushes: watch::Sender::default(),
             marked: Default::default(),
+            awaits_flush: Default::default(),
             lacks_room: Default::default(),
             peer_strains: Default::default(),
             meter: Meter::start(Task::Sorting, 0, 0).into(),

@@ -3,7 +3,8 @@
 //! - [lead] stamps writes and appends them, and places fences, while this member leads;
 //! - [apply] feeds committed entries to the store;
 //! - [threshold] has a query wait until the store holds all that it must see;
-//! - [upkeep] flushes and merges, and lets the log go behind what is flushed;
+//! - [upkeep] flushes and merges, and lets the log go behind what is flushed, within the node's
+//!   budget for [buffers];
 //! - [strain] holds writers back when that falls behind;
 //! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
 //! - [damage] has that replace a store that is damaged, which [scrub] looks out for;
@@ -13,6 +14,7 @@
 //! - [host] starts and removes replicas as the catalog says.
 
 mod apply;
+mod buffers;
 pub(crate) mod damage;
 mod delay;
 pub(crate) mod host;
@@ -81,6 +83,8 @@ pub(crate) struct Replica {
     flushes: watch::Sender<()>,
     /// The views at recent `Verify` entries, and when each was taken.
     marked: Mutex<VecDeque<(View, Instant)>>,
+    /// Whether applying is waiting for a flush.
+    awaits_flush: AtomicBool,
     /// Whether the last flush found the disk full.
     lacks_room: AtomicBool,
     peer_strains: Mutex<strain::PeerStrains>,

@@ -76,7 +76,7 @@ impl Replica {
 
     /// Whether applying has stopped, because the buffer is full and cannot be flushed.
     pub(super) fn is_out_of_room(&self) -> bool {
-        self.lacks_room.load(Ordering::Relaxed) && self.store.is_full()
+        self.lacks_room.load(Ordering::Relaxed) && self.awaits_flush.load(Ordering::Relaxed)
     }
 
     fn strain(&self) -> Option<Strain> {

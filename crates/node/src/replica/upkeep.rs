@@ -13,11 +13,16 @@ use super::Replica;
 use super::host::{Host, Workshop};
 use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
+use crate::threads::blocking;
 
 /// A buffer that is not full is flushed once writes have paused for this long...
 const FLUSH_WHEN_QUIET_FOR: Duration = Duration::from_secs(3);
-/// ...or its oldest row has waited for this long. Until then, no layout helps to find its rows.
-const FLUSH_WHEN_OLDER_THAN: Duration = Duration::from_secs(30);
+/// ...and otherwise this often. Until then, no layout helps to find its rows.
+const FLUSH_EVERY: Duration = Duration::from_secs(30);
+/// After so long without a flush, merging stops waiting for late rows.
+const AT_REST_AFTER: Duration = Duration::from_secs(60);
+/// The backlog of merges, in segments, from which a replica does not wait for its turn.
+const HURRY_FROM: u64 = 24;
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Has a node flush its replicas of these partitions, up to the fences, and finish merging them.
@@ -44,7 +49,8 @@ async fn tidy(host: Arc<Host>, partition: PartitionId, fence: Fence) -> Result<(
         return Ok(());
     }
     replica.flush(&host.workshop).await?;
-    match replica.merge(&host.workshop).await {
+    replica.come_to_rest().await;
+    match replica.merge(&host.workshop, true).await {
         Err(error) if error.kind == ErrorKind::Corrupt => replica.condemn(error),
         outcome => outcome?,
     }
@@ -53,9 +59,20 @@ async fn tidy(host: Arc<Host>, partition: PartitionId, fence: Fence) -> Result<(
 
 impl Replica {
     pub(super) async fn keep_flushing(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
-        let mut backoff = Backoff::default();
+        let (mut progress, mut backoff) = (self.progress.subscribe(), Backoff::default());
+        // Replicas that began together would otherwise flush together, and crowd out the queries.
+        let phase = Instant::now() + FLUSH_EVERY.mul_f64(rand::random());
         loop {
-            self.flush_is_due().await;
+            let flushed = self.store.stats().flushed;
+            let _ = progress.wait_for(|now| now.applied.index > flushed).await;
+            let _in_use = workshop.buffers.count_one();
+            let turn = next_turn(phase, Instant::now());
+            while !workshop.buffers.wants_flush(&self.store)
+                && !self.awaits_flush.load(Ordering::Relaxed)
+                && Instant::now() < turn
+                && tokio::time::timeout(FLUSH_WHEN_QUIET_FOR, progress.changed()).await.is_ok()
+            {
+            }
             self.until_sound().await;
             self.cope(self.flush(workshop).await, &mut backoff).await?;
         }
@@ -63,25 +80,25 @@ impl Replica {
 
     pub(super) async fn keep_merging(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
         let (mut flushes, mut backoff) = (self.flushes.subscribe(), Backoff::default());
+        let mut is_at_rest = false;
         loop {
-            let outcome = self.merge(workshop).await;
+            let outcome = self.merge(workshop, false).await;
             if outcome.is_ok() {
-                let _ = flushes.changed().await;
+                tokio::select! {
+                    _ = flushes.changed() => is_at_rest = false,
+                    () = tokio::time::sleep(AT_REST_AFTER), if !is_at_rest => {
+                        self.come_to_rest().await;
+                        is_at_rest = true;
+                    }
+                }
             }
             self.cope(outcome, &mut backoff).await?;
         }
     }
 
-    async fn flush_is_due(&self) {
-        let mut progress = self.progress.subscribe();
-        let flushed = self.store.stats().flushed;
-        let _ = progress.wait_for(|now| now.applied.index > flushed).await;
-        let too_old = Instant::now() + FLUSH_WHEN_OLDER_THAN;
-        while !self.store.wants_flush() && Instant::now() < too_old {
-            if tokio::time::timeout(FLUSH_WHEN_QUIET_FOR, progress.changed()).await.is_err() {
-                return;
-            }
-        }
+    async fn come_to_rest(self: &Arc<Self>) {
+        let replica = self.clone();
+        blocking(move || replica.store.come_to_rest()).await;
     }
 
     async fn flush(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
@@ -98,8 +115,21 @@ impl Replica {
     }
 
     /// Merges until nothing is due, giving other replicas their turn between pieces.
-    async fn merge(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+    ///
+    /// All busy partitions are due at the same moment, and have minutes to spare. So they go one at
+    /// a time, unless somebody waits for them, they are far behind, or they are sorting a copy.
+    async fn merge(self: &Arc<Self>, workshop: &Workshop, is_awaited: bool) -> Result<()> {
+        let mut flushes = self.flushes.subscribe();
         while self.store.wants_merge() && !self.is_condemned() {
+            let is_urgent = is_awaited
+                || self.store.merge_backlog() >= HURRY_FROM
+                || self.store.stats().foreign_segments > 0;
+            let _turn = tokio::select! {
+                biased;
+                () = std::future::ready(()), if is_urgent => None,
+                turn = workshop.leisure.acquire() => Some(turn),
+                _ = flushes.wait_for(|()| self.store.merge_backlog() >= HURRY_FROM) => None,
+            };
             let replica = self.clone();
             if !workshop.merges.run(move || replica.store.merge()).await? {
                 break;
@@ -107,4 +137,10 @@ impl Replica {
         }
         Ok(())
     }
+}
+
+/// The first moment after `now` that is a whole number of [`FLUSH_EVERY`] from `phase`.
+fn next_turn(phase: Instant, now: Instant) -> Instant {
+    let turns = now.checked_duration_since(phase).map(|since| since.div_duration_f64(FLUSH_EVERY));
+    phase + FLUSH_EVERY * turns.map_or(0, |turns| turns as u32 + 1)
 }
