@@ -50,6 +50,9 @@ struct Arguments {
     /// Measure only the layout of this name
     #[arg(long)]
     layout: Option<String>,
+    /// Measure only the queries whose names begin so
+    #[arg(long, default_value = "")]
+    query: String,
     /// Run each query this many times, and show the quickest
     #[arg(long, default_value_t = 5)]
     repeats: usize,
@@ -94,7 +97,7 @@ fn main() -> Result<()> {
             "cold ms",
             "refresh ms"
         );
-        for query in &workload.queries {
+        for query in workload.queries.iter().filter(|query| query.name.starts_with(&arguments.query)) {
             measure(&replica.view(), query, arguments.repeats)?;
         }
         resend(&replica, &workload)?;
