@@ -97,7 +97,9 @@ fn main() -> Result<()> {
             "cold ms",
             "refresh ms"
         );
-        for query in workload.queries.iter().filter(|query| query.name.starts_with(&arguments.query)) {
+        for query in
+            workload.queries.iter().filter(|query| query.name.starts_with(&arguments.query))
+        {
             measure(&replica.view(), query, arguments.repeats)?;
         }
         resend(&replica, &workload)?;

@@ -61,7 +61,7 @@ pub struct Key {
     grid: Option<Grid>,
     parts: Vec<Part>,
     /// Keeps a day's tiles from taking the place of an hour's.
-    coarsest: i64,
+    rungs: usize,
 }
 
 impl Key {
@@ -70,7 +70,7 @@ impl Key {
         filter: &Filter,
         grouping: &Grouping,
         parts: &[Part],
-        coarsest: i64,
+        rungs: usize,
     ) -> Self {
         Self {
             replica: version.changes.id,
@@ -78,7 +78,7 @@ impl Key {
             tags: grouping.tags.clone(),
             grid: grouping.grid.map(|grid| Grid { origin: grid.origin % grid.width, ..grid }),
             parts: parts.to_vec(),
-            coarsest,
+            rungs,
         }
     }
 }

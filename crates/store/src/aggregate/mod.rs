@@ -30,6 +30,7 @@ use trefoil_model::{Filter, Grid, Grouping, Measure, Result, Stamp, TimeRange};
 use crate::View;
 use crate::rowset::range_of;
 use crate::scan::Sieve;
+use crate::series::Selection;
 use crate::version::Version;
 pub use cache::Cache;
 use cache::{Key, Slab, Slabs};
@@ -83,9 +84,8 @@ impl View {
 
         // The slabs are taken before the series are, so that they hold no series unknown to us.
         let tiled = cache.filter(|_| !searches && !time.is_empty()).map(|cache| {
-            let (coarsest, tiles) = tiles::cover(filter.time, time, stamp.0);
-            let key = Key::new(version, filter, grouping, &parts, coarsest);
-            (cache, cache.get(&key), key, tiles)
+            let key = Key::new(version, filter, grouping, &parts, tiles::rungs(time, stamp.0));
+            (cache, cache.get(&key), key)
         });
         let sieve = Sieve::new(version, stamp, filter);
         let groups = Groups::new(version, sieve.series.as_ref(), &grouping.tags);
@@ -96,8 +96,13 @@ impl View {
         if cells(0) > MAX_CELLS {
             return Ok(None);
         }
-        let tiled = tiled.filter(|(.., tiles)| (1..=MAX_CELLS).contains(&cells(tiles.len())));
         let is_empty = time.is_empty() || groups.len() == 0;
+        let series = sieve.series.as_ref().map_or(groups.series_bound, Selection::len);
+        let is_crowded = tiles::is_crowded(series, groups.len());
+        let tiled = tiled.filter(|_| !is_empty).and_then(|(cache, slabs, key)| {
+            let tiles = tiles::cover(filter.time, time, stamp.0, is_crowded);
+            (cells(tiles.len()) <= MAX_CELLS).then_some((cache, slabs, key, tiles))
+        });
 
         let mut sweep = Sweep::new(version, sieve, groups, parts, cache.is_some());
         let strategy = if is_empty {

@@ -14,7 +14,10 @@ use trefoil_model::{Grid, TimeRange};
 
 pub const SECOND: i64 = 1_000_000;
 /// The lengths of tiles, in seconds. Each divides the next.
-const LADDER: [i64; 7] = [10, 60, 300, 1_800, 3_600, 21_600, 86_400];
+const LADDER: [i64; 8] = [1, 10, 60, 300, 1_800, 3_600, 21_600, 86_400];
+/// Tiles of one second are for so many series at least, and so many in a group.
+const CROWD: usize = 512;
+const CROWDED_GROUP: usize = 8;
 /// The coarsest tile is at most this share of its window. As the window leaves one, the rest of it
 /// has to be worked out again in finer tiles, and that happens to all dashboards at once.
 const COARSEST_SHARE: u64 = 8;
@@ -26,12 +29,23 @@ pub struct Tile {
     pub lasts: bool,
 }
 
-/// Tiles within `wanted` that cover `held`, which is the part of it that can have rows, and the
-/// length of the coarsest. None that lasts reaches beyond `now`, where rows keep coming.
-pub fn cover(wanted: TimeRange, held: TimeRange, now: i64) -> (i64, Vec<Tile>) {
+/// Whether a second of so many series in so many groups is likely to be worth a tile.
+pub fn is_crowded(series: usize, groups: usize) -> bool {
+    series >= CROWD.max(CROWDED_GROUP * groups)
+}
+
+/// How many rungs of the ladder suit a window that has rows in `held`.
+pub fn rungs(held: TimeRange, now: i64) -> usize {
     let length = held.last.min(now).saturating_sub(held.first).max(0) as u64;
     let fits = |&&seconds: &&i64| (seconds * SECOND) as u64 * COARSEST_SHARE <= length;
-    let ladder = &LADDER[..LADDER.iter().take_while(fits).count().max(1)];
+    LADDER.iter().take_while(fits).count()
+}
+
+/// Tiles within `wanted` that cover `held`, which is the part of it that can have rows. None that
+/// lasts reaches beyond `now`, where rows keep coming.
+pub fn cover(wanted: TimeRange, held: TimeRange, now: i64, is_crowded: bool) -> Vec<Tile> {
+    let lowest = usize::from(!is_crowded);
+    let ladder = &LADDER[lowest..rungs(held, now).max(lowest + 1)];
     let grid = |seconds: i64| Grid { width: seconds * SECOND, origin: 0 };
     let coarsest = grid(ladder[ladder.len() - 1]);
 
@@ -49,7 +63,7 @@ pub fn cover(wanted: TimeRange, held: TimeRange, now: i64) -> (i64, Vec<Tile>) {
         let tile = Tile { time: whole.unwrap_or(rest), lasts: whole.is_some() };
         tiles.push(tile);
         if tile.time.last == time.last {
-            return (coarsest.width, tiles);
+            return tiles;
         }
         first = tile.time.last + 1;
     }
@@ -85,7 +99,7 @@ mod tests {
 
     /// Each tile's length in seconds, negative unless it lasts.
     fn lengths(wanted: TimeRange, held: TimeRange, now: i64) -> Vec<i64> {
-        let (_, tiles) = cover(wanted, held, now * SECOND - 1);
+        let tiles = cover(wanted, held, now * SECOND - 1, false);
         assert!(tiles.windows(2).all(|pair| pair[0].time.last + 1 == pair[1].time.first));
         let length = |tile: &Tile| (tile.time.last + 1 - tile.time.first) / SECOND;
         tiles.iter().map(|tile| if tile.lasts { length(tile) } else { -length(tile) }).collect()

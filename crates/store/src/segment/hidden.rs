@@ -1,6 +1,7 @@
 //! Finding the rows of a block that marks hide, without looking at any other row.
 
 use super::periods::Periods;
+use super::picks::Hit;
 use super::slots::Slots;
 use super::spans::Span;
 use crate::bitset::BitSet;
@@ -33,8 +34,14 @@ impl Hidden {
         self.pages = 0;
     }
 
-    /// The span and entry of each hidden row of a block, in order.
-    pub fn among(&mut self, slots: &Slots, periods: Periods, spans: &[Span]) -> Vec<(u32, u32)> {
+    /// The span and entry of each hidden row among a block's hits, in order.
+    pub fn among(
+        &mut self,
+        slots: &Slots,
+        periods: Periods,
+        spans: &[Span],
+        hits: &[Hit],
+    ) -> Vec<(u32, u32)> {
         if !self.keys.is_empty() && self.pages < slots.pages.len() {
             self.place(slots, periods);
         }
@@ -44,16 +51,17 @@ impl Hidden {
         }
         // The marks from the last span's time on. Time goes back only where a new group begins.
         let (mut time, mut ahead) = (i64::MAX, &self.placed[..0]);
-        for (at, span) in (0..).zip(spans) {
+        for hit in hits {
+            let span = &spans[hit.span as usize];
             if span.time < time || ahead.first().is_some_and(|key| key.0 < span.time) {
                 ahead = &self.placed[self.placed.partition_point(|key| key.0 < span.time)..];
             }
             time = span.time;
             if ahead.first().is_some_and(|key| key.0 == time) {
-                let entries = slots.entries_of(span);
+                let entries = hit.entry..hit.entry + hit.count;
                 let from = &ahead[ahead.partition_point(|&key| key < (time, entries.start))..];
                 let hidden = from.iter().take_while(|&&key| key < (time, entries.end));
-                found.extend(hidden.map(|&(_, entry)| (at, entry)));
+                found.extend(hidden.map(|&(_, entry)| (hit.span, entry)));
             }
         }
         found

@@ -7,8 +7,17 @@
 use super::slots::Slots;
 use super::spans::Span;
 
-/// The picks that a span writes at a time.
-const STRIDE: usize = 16;
+/// The picks that a span writes at a time, where spans have few and where they have many.
+const SHORT_STRIDE: usize = 4;
+const LONG_STRIDE: usize = 32;
+
+/// A span's position in its block, and the consecutive entries that are picked from it.
+#[derive(Clone, Copy, Default)]
+pub struct Hit {
+    pub span: u32,
+    pub entry: u32,
+    pub count: u32,
+}
 
 /// Some rows of a block, in order, each as its span and its [entry](Slots).
 #[derive(Default)]
@@ -17,6 +26,8 @@ pub struct Picks {
     spans: Vec<u32>,
     entries: Vec<u32>,
     len: usize,
+    hits: Vec<Hit>,
+    hits_len: usize,
 }
 
 impl Picks {
@@ -38,31 +49,47 @@ impl Picks {
         self.spans().iter().zip(self.entries()).map(|(&span, &at)| (span as usize, at as usize))
     }
 
+    /// The spans that have picks.
+    pub fn hits(&self) -> &[Hit] {
+        &self.hits[..self.hits_len]
+    }
+
     /// Picks the rows of wanted series in those of a block's spans that pass.
     pub fn pick(&mut self, spans: &[Span], slots: &Slots, passes: impl Fn(&Span) -> bool) {
-        let room = spans.last().map_or(0, |last| (last.row + last.len) as usize) + STRIDE;
-        if self.entries.len() < room {
-            self.entries.resize(room, 0);
-            self.spans.resize(room, 0);
+        if self.hits.len() < spans.len() {
+            self.hits.resize(spans.len(), Hit::default());
         }
-        let mut len = 0;
-        for (at, span) in (0..).zip(spans) {
+        let (mut hits, mut rows) = (0, 0);
+        for (span, at) in spans.iter().zip(0..) {
             let entries = slots.entries_of(span);
-            let count = entries.len() * usize::from(passes(span));
-            let mut done = 0;
-            loop {
-                let first = entries.start + done as u32;
-                let stride: [u32; STRIDE] = std::array::from_fn(|step| first + step as u32);
-                self.entries[len + done..][..STRIDE].copy_from_slice(&stride);
-                self.spans[len + done..][..STRIDE].fill(at);
-                done += STRIDE;
-                if done >= count {
-                    break;
-                }
-            }
-            len += count;
+            let count = (entries.end - entries.start) * u32::from(passes(span));
+            self.hits[hits] = Hit { span: at, entry: entries.start, count };
+            (hits, rows) = (hits + usize::from(count > 0), rows + count as usize);
         }
-        self.len = len;
+        (self.hits_len, self.len) = (hits, rows);
+
+        if self.entries.len() < rows + LONG_STRIDE {
+            self.entries.resize(rows + LONG_STRIDE, 0);
+            self.spans.resize(rows + LONG_STRIDE, 0);
+        }
+        match rows <= hits * SHORT_STRIDE / 2 {
+            true => self.spread::<SHORT_STRIDE>(),
+            false => self.spread::<LONG_STRIDE>(),
+        }
+    }
+
+    fn spread<const STRIDE: usize>(&mut self) {
+        let mut len = 0;
+        for &Hit { span, entry, count } in &self.hits[..self.hits_len] {
+            let mut done = 0;
+            while done < count {
+                let stride: [u32; STRIDE] = std::array::from_fn(|step| entry + done + step as u32);
+                self.entries[len + done as usize..][..STRIDE].copy_from_slice(&stride);
+                self.spans[len + done as usize..][..STRIDE].fill(span);
+                done += STRIDE as u32;
+            }
+            len += count as usize;
+        }
     }
 
     /// Removes those of these rows, given in order by span and entry, that were picked.

@@ -78,7 +78,7 @@ impl Reader {
         });
         if !picks.is_empty() {
             let hidden = self.hidden.get_or_insert_with(|| Hidden::new(&of.marks, sieve));
-            picks.remove(&hidden.among(slots, index.periods, spans));
+            picks.remove(&hidden.among(slots, index.periods, spans, picks.hits()));
         }
         self.decode(out).ok_or_else(|| self.malformed())?;
         Ok(true)

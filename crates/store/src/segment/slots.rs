@@ -98,22 +98,31 @@ impl Slots {
         spans: &mut [Span],
         is_wanted: impl Fn(u32) -> bool,
     ) -> Result<()> {
-        let (mut period_of, mut missing) = (index.periods.finder(), Vec::new());
-        for span in spans.iter_mut() {
-            let page = period_of(span.time) * index.rosters.len() + span.roster();
-            if self.starts[page] == UNREAD {
-                self.starts[page] = 0;
-                missing.push(page);
+        let mut period_of = index.periods.finder();
+        let mut page_of = |span: &Span| period_of(span.time) * index.rosters.len() + span.roster();
+        let mut placed = 0;
+        loop {
+            for span in &mut spans[placed..] {
+                let start = self.starts[page_of(span)];
+                if start == UNREAD {
+                    break;
+                }
+                span.slot = start + span.rank % PAGE_RANKS as u32;
+                placed += 1;
             }
-            span.slot = page as u32;
+            if placed == spans.len() {
+                return Ok(());
+            }
+            // All the pages that the block lacks are read together. Reading sets their starts.
+            let mut missing = Vec::new();
+            for page in spans[placed..].iter().map(&mut page_of) {
+                if self.starts[page] == UNREAD {
+                    self.starts[page] = 0;
+                    missing.push(page);
+                }
+            }
+            self.read(index, file, &mut missing, &is_wanted)?;
         }
-        if !missing.is_empty() {
-            self.read(index, file, &mut missing, is_wanted)?;
-        }
-        for span in spans {
-            span.slot = self.starts[span.slot as usize] + span.rank % PAGE_RANKS as u32;
-        }
-        Ok(())
     }
 
     fn read(
