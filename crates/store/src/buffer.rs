@@ -123,7 +123,11 @@ impl Chunk {
         out: &mut RowSet,
         mut after: impl FnMut(&Instant, &mut RowSet),
     ) {
-        let mut picks = Vec::new();
+        // A write tends to come from one source, of which a query wants either little or all.
+        let lacks_some = |series: &&Selection| {
+            self.stretches.iter().any(|&(first, len)| series.window(first).trailing_ones() < len)
+        };
+        let (series, mut picks) = (series.filter(lacks_some), Vec::new());
         for (instant, rows, stretches) in self.instants().filter(|(instant, ..)| passes(instant)) {
             let Some(series) = series else {
                 self.copy(instant.time, rows, stretches, out);

@@ -42,24 +42,35 @@ pub use totals::Totals;
 
 /// The most cells that one replica works on at once.
 const MAX_CELLS: u64 = 1 << 18;
-/// A search backwards begins with so much time, and takes so many times more in each round.
-const FIRST_ROUND: i64 = 2 * SECOND;
-const ROUND_GROWTH: i64 = 8;
+/// The time that each round of a search backwards takes in. If those do not find every group, some
+/// series has fallen silent or reports seldom, and tiles are better than searching on every refresh.
+const ROUNDS: [i64; 4] = [SECOND, 3 * SECOND, 16 * SECOND, 160 * SECOND];
 
 /// One replica's share of a grouped aggregate, as work to be done in steps.
 pub struct Aggregation {
-    grouping: Grouping,
+    question: Question,
     sweep: Sweep,
     strategy: Strategy,
+    /// By a search that was given up.
+    blocks_wasted: u64,
+}
+
+struct Question {
+    version: Arc<Version>,
+    stamp: Stamp,
+    filter: Filter,
+    grouping: Grouping,
+    parts: Vec<Part>,
+    cache: Option<Cache>,
 }
 
 enum Strategy {
     /// The sweep covers all that is wanted.
     Whole,
-    /// The sweep has covered the times after `earlier`, and would take `length` more next.
-    Backwards { earlier: TimeRange, length: i64 },
+    /// The sweep has covered the times after `earlier`, in so many rounds.
+    Backwards { earlier: TimeRange, rounds: usize },
     /// The sweep covers those of the tiles that were not found in the cache.
-    Tiled { cache: Cache, key: Key, stamp: Stamp, tiles: Vec<(Tile, Option<Arc<Slab>>)> },
+    Tiled { key: Key, tiles: Vec<(Tile, Option<Arc<Slab>>)> },
 }
 
 impl View {
@@ -75,55 +86,71 @@ impl View {
         grouping: &Grouping,
         cache: Option<&Cache>,
     ) -> Result<Option<Aggregation>> {
-        let version = &self.0;
-        version.check_readable(stamp)?;
-        let parts = Part::all_for(&version.table, grouping)?;
-        let (time, grid) = (filter.time.intersect(times_held(version)), grouping.grid);
+        self.0.check_readable(stamp)?;
+        let question = Question {
+            version: Arc::clone(&self.0),
+            stamp,
+            filter: filter.clone(),
+            grouping: grouping.clone(),
+            parts: Part::all_for(&self.0.table, grouping)?,
+            cache: cache.cloned(),
+        };
         let only_last = grouping.measures.iter().all(|measure| matches!(measure, Measure::Last(_)));
-        let searches = cache.is_some() && only_last && grid.is_none();
+        let planned = question.plan(cache.is_some() && only_last && grouping.grid.is_none());
+        Ok(planned.map(|(sweep, strategy)| {
+            let mut aggregation = Aggregation { question, sweep, strategy, blocks_wasted: 0 };
+            aggregation.search_further();
+            aggregation
+        }))
+    }
+}
+
+impl Question {
+    /// No write of the replica is stamped between the two, so the answer is the same at either.
+    fn effective_stamp(&self) -> Stamp {
+        self.stamp.min(self.version.applied.stamp)
+    }
+
+    fn plan(&self, searches: bool) -> Option<(Sweep, Strategy)> {
+        let Self { version, stamp, filter, grouping, parts, cache } = self;
+        let (time, grid) = (filter.time.intersect(times_held(version)), grouping.grid);
 
         // The slabs are taken before the series are, so that they hold no series unknown to us.
-        let tiled = cache.filter(|_| !searches && !time.is_empty()).map(|cache| {
-            let key = Key::new(version, filter, grouping, &parts, tiles::rungs(time, stamp.0));
-            (cache, cache.get(&key), key)
+        let cached = cache.as_ref().filter(|_| !searches).map(|cache| {
+            let key = Key::new(version, filter, grouping, parts, tiles::rungs(time, stamp.0));
+            (cache.get(&key), key)
         });
-        let sieve = Sieve::new(version, stamp, filter);
+        let sieve = Sieve::new(version, *stamp, filter);
         let groups = Groups::new(version, sieve.series.as_ref(), &grouping.tags);
-        let cells = |pieces: usize| {
-            (buckets_in(time, grid).saturating_add(pieces as u64))
-                .saturating_mul(groups.len() as u64)
-        };
-        if cells(0) > MAX_CELLS {
-            return Ok(None);
-        }
-        let is_empty = time.is_empty() || groups.len() == 0;
         let series = sieve.series.as_ref().map_or(groups.series_bound, Selection::len);
         let is_crowded = tiles::is_crowded(series, groups.len());
-        let tiled = tiled.filter(|_| !is_empty).and_then(|(cache, slabs, key)| {
-            let tiles = tiles::cover(filter.time, time, stamp.0, is_crowded);
-            (cells(tiles.len()) <= MAX_CELLS).then_some((cache, slabs, key, tiles))
-        });
+        let mut sweep = Sweep::new(version, sieve, groups, parts.clone(), cache.is_some());
+        if time.is_empty() || sweep.groups() == 0 {
+            return Some((sweep, Strategy::Whole));
+        }
 
-        let mut sweep = Sweep::new(version, sieve, groups, parts, cache.is_some());
-        let strategy = if is_empty {
-            Strategy::Whole
-        } else if let Some((cache, slabs, key, tiles)) = tiled {
-            // No write is stamped between these two, so the answer is the same at either.
-            let stamp = stamp.min(version.applied.stamp);
-            let valid = slabs.map(|slabs| slabs.valid_at(stamp, version, sweep.series()));
-            let tiles = plan_tiles(&mut sweep, grid, tiles, &valid.unwrap_or_default());
-            Strategy::Tiled { cache: cache.clone(), key, stamp, tiles }
-        } else if searches {
-            sweep.add_intervals(intervals(time, None));
-            Strategy::Backwards { earlier: time, length: FIRST_ROUND }
-        } else {
-            sweep.add_intervals(intervals(time, grid));
-            sweep.cover(&[time]);
-            Strategy::Whole
-        };
-        let mut aggregation = Aggregation { grouping: grouping.clone(), sweep, strategy };
-        aggregation.search_further();
-        Ok(Some(aggregation))
+        let most_intervals = MAX_CELLS / sweep.groups() as u64;
+        if buckets_in(time, grid) > most_intervals {
+            return None;
+        }
+        if let Some((slabs, key)) = cached
+            && let tiles = tiles::cover(filter.time, time, stamp.0, is_crowded)
+            && buckets_in(tiles::span(tiles.iter().copied()), grid)
+                .saturating_add(tiles.len() as u64)
+                <= most_intervals
+        {
+            let valid =
+                |slabs: Arc<Slabs>| slabs.valid_at(self.effective_stamp(), version, sweep.series());
+            let valid = slabs.map(valid).unwrap_or_default();
+            let tiles = plan_tiles(&mut sweep, grid, tiles, &valid);
+            return Some((sweep, Strategy::Tiled { key, tiles }));
+        }
+        sweep.add_intervals(intervals(time, grid));
+        if searches {
+            return Some((sweep, Strategy::Backwards { earlier: time, rounds: 0 }));
+        }
+        sweep.cover(&[time]);
+        Some((sweep, Strategy::Whole))
     }
 }
 
@@ -166,7 +193,7 @@ impl Aggregation {
 
     /// The blocks that it has read.
     pub fn blocks_read(&self) -> u64 {
-        self.sweep.blocks_read()
+        self.blocks_wasted + self.sweep.blocks_read()
     }
 
     /// Does a bounded piece of the work. The last step gives the totals, and none may follow it.
@@ -178,22 +205,34 @@ impl Aggregation {
 
     /// Gives a search that has run out of work its next round, unless it is over.
     fn search_further(&mut self) {
-        let Strategy::Backwards { earlier, length } = &mut self.strategy else { return };
-        while self.sweep.is_done() && !earlier.is_empty() && self.sweep.narrow_to_unseen() {
-            let first = earlier.last.saturating_sub(*length - 1).max(earlier.first);
+        while self.sweep.is_done()
+            && let Strategy::Backwards { earlier, rounds } = &mut self.strategy
+            && !earlier.is_empty()
+            && self.sweep.narrow_to_unseen()
+        {
+            if *rounds == ROUNDS.len()
+                && let Some((sweep, strategy)) = self.question.plan(false)
+            {
+                self.blocks_wasted = self.sweep.blocks_read();
+                (self.sweep, self.strategy) = (sweep, strategy);
+                return;
+            }
+            let length = ROUNDS.get(*rounds).copied().unwrap_or(i64::MAX);
+            let first = earlier.last.saturating_sub(length - 1).max(earlier.first);
             self.sweep.cover(&[TimeRange { first, ..*earlier }]);
-            (earlier.last, *length) = (first - 1, length.saturating_mul(ROUND_GROWTH));
+            (earlier.last, *rounds) = (first - 1, *rounds + 1);
         }
     }
 
     fn finish(&mut self) -> Totals {
-        let (sweep, grid) = (&self.sweep, self.grouping.grid);
+        let Question { grouping, cache, .. } = &self.question;
+        let (sweep, grid) = (&self.sweep, grouping.grid);
         let strategy = std::mem::replace(&mut self.strategy, Strategy::Whole);
-        let Strategy::Tiled { cache, key, stamp, tiles } = strategy else {
-            return sweep.totals(sweep.intervals(), sweep.sheet(), &self.grouping);
+        let (Strategy::Tiled { key, tiles }, Some(cache)) = (strategy, cache) else {
+            return sweep.totals(sweep.intervals(), sweep.sheet(), grouping);
         };
 
-        let time = range_of(tiles.iter().flat_map(|(tile, _)| [tile.time.first, tile.time.last]));
+        let time = tiles::span(tiles.iter().map(|&(tile, _)| tile));
         let buckets: Vec<TimeRange> = intervals(time, grid).collect();
         let mut sheet = sweep.sheet().emptied(buckets.len() * sweep.groups());
         let mut kept = Vec::with_capacity(tiles.len());
@@ -202,8 +241,8 @@ impl Aggregation {
             slab.add_to(&mut sheet, &buckets, sweep.groups(), grid);
             kept.extend(tile.lasts.then_some(slab));
         }
-        cache.put(key, Slabs { stamp, slabs: kept });
-        sweep.totals(&buckets, &sheet, &self.grouping)
+        cache.put(key, Slabs { stamp: self.question.effective_stamp(), slabs: kept });
+        sweep.totals(&buckets, &sheet, grouping)
     }
 }
 
@@ -226,7 +265,6 @@ fn intervals(time: TimeRange, grid: Option<Grid>) -> impl Iterator<Item = TimeRa
 /// At least the number of [`intervals`].
 fn buckets_in(time: TimeRange, grid: Option<Grid>) -> u64 {
     match grid {
-        _ if time.is_empty() => 0,
         Some(grid) => (time.last.abs_diff(time.first) / grid.width as u64).saturating_add(2),
         None => 1,
     }

@@ -12,6 +12,8 @@
 
 use trefoil_model::{Grid, TimeRange};
 
+use crate::rowset::range_of;
+
 pub const SECOND: i64 = 1_000_000;
 /// The lengths of tiles, in seconds. Each divides the next.
 const LADDER: [i64; 8] = [1, 10, 60, 300, 1_800, 3_600, 21_600, 86_400];
@@ -67,6 +69,11 @@ pub fn cover(wanted: TimeRange, held: TimeRange, now: i64, is_crowded: bool) -> 
         }
         first = tile.time.last + 1;
     }
+}
+
+/// All the time of some tiles.
+pub fn span(tiles: impl Iterator<Item = Tile>) -> TimeRange {
+    range_of(tiles.flat_map(|tile| [tile.time.first, tile.time.last]))
 }
 
 /// Appends the parts of `time` that lie outside `covered`, which are within it and in order. Gaps

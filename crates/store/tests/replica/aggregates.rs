@@ -299,7 +299,24 @@ fn the_last_values_are_found_without_reading_the_past() {
     let cache = Cache::new(1 << 20);
     let found =
         aggregate(&replica.view(), model.stamp(), &Filter::default(), &grouping, Some(&cache));
-    assert_eq!(found.unwrap().1, 2);
+    assert_eq!(found.unwrap().1, 1);
+}
+
+#[test]
+fn a_series_that_has_fallen_silent_is_not_searched_for_to_the_end_every_time() {
+    let (mut model, replica, _dir) = ten_minutes();
+    model.write(1, &[reading(1, 2, 4.0)]);
+    model.catch_up(&replica);
+    replica.flush().unwrap();
+    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Last(2)] };
+    let (stamp, filter, cache) = (model.stamp(), Filter::default(), Cache::new(1 << 20));
+    let expected = expected(&model, stamp, &filter, &grouping);
+    let blocks = [(); 2].map(|()| {
+        let found = aggregate(&replica.view(), stamp, &filter, &grouping, Some(&cache)).unwrap();
+        assert_eq!(rows(found.0, &model.table, &grouping), expected);
+        found.1
+    });
+    assert!(blocks[0] > 600 && blocks[1] < 10, "{blocks:?}");
 }
 
 #[test]
