@@ -11,17 +11,13 @@ pub enum Cell<'a> {
     Integer(i64),
     Float(f64),
     Time(Micros),
-    /// Malformed, or of a type that no query of ours returns.
-    Unreadable,
 }
 
-impl<'a> From<Option<&'a str>> for Cell<'a> {
-    fn from(text: Option<&'a str>) -> Self {
-        text.map_or(Self::Null, Self::Text)
+impl<'a> Cell<'a> {
+    pub fn text(self) -> Option<&'a str> {
+        if let Self::Text(text) = self { Some(text) } else { None }
     }
-}
 
-impl Cell<'_> {
     pub fn count(self) -> Option<u64> {
         match self {
             Self::Text(text) => text.parse().ok(),
@@ -59,7 +55,7 @@ impl Cell<'_> {
     }
 
     fn among<T>(self, sorted: &[T], name: impl Fn(&T) -> &str) -> Option<u64> {
-        let Self::Text(text) = self else { return None };
+        let text = self.text()?;
         sorted.binary_search_by(|item| name(item).cmp(text)).ok().map(|index| index as u64)
     }
 }

@@ -303,8 +303,12 @@ fn text_is_read_exactly_and_anything_unexpected_is_refused() {
     let parse = |bucket, row: &[Option<&str>]| {
         let keys = vec![Key::Time(60, bucket), Key::Turbine];
         let query = Query { keys, measures: vec![Measure::Last], ..overview() };
-        Answer::parse(&fleet, &query, [row.iter().map(|&text| text.into()).collect()].into_iter())
-            .map(|a| (a.cells, a.now))
+        Answer::parse(
+            &fleet,
+            &query,
+            [row.iter().map(|text| text.map_or(Cell::Null, Cell::Text)).collect()].into_iter(),
+        )
+        .map(|a| (a.cells, a.now))
     };
     let now = "2027-01-15 09:00:00.25+01";
     let mut row = ["2027-01-15 08:00:00+00", "wt-000001", "161.1999969482422", now].map(Some);

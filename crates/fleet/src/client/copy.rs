@@ -1,24 +1,17 @@
 //! Rows as a binary `COPY`.
 
-use bytes::{BufMut, Bytes};
-use futures::SinkExt;
-use tokio_postgres::{Client, Error};
+use bytes::BufMut;
 
-use crate::clock::{Micros, SECOND};
+use super::reply::POSTGRES_EPOCH;
 use crate::data::{Fleet, MODELS, REGIONS, Rows};
 
-const STATEMENT: &str = "COPY readings (time, region, site, model, turbine, sensor, value) \
+pub const STATEMENT: &str = "COPY readings (time, region, site, model, turbine, sensor, value) \
                          FROM STDIN WITH (FORMAT binary)";
 
 /// The signature, no flags and no header extension.
 const HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 
-/// PostgreSQL counts time from the year 2000.
-const POSTGRES_EPOCH: Micros = 946_684_800 * SECOND;
-
-const MESSAGE_BYTES: usize = 256 << 10;
-
-pub fn encode(fleet: &Fleet, site: usize, rows: &Rows) -> Bytes {
+pub fn encode(fleet: &Fleet, site: usize, rows: &Rows) -> Vec<u8> {
     let site = &fleet.sites[site];
     let tags = |turbine: usize| {
         let turbine = &fleet.turbines[turbine];
@@ -39,7 +32,7 @@ pub fn encode(fleet: &Fleet, site: usize, rows: &Rows) -> Bytes {
         data.put_f64(value);
     }
     data.put_i16(-1);
-    data.into()
+    data
 }
 
 fn fields(texts: &[&str]) -> Vec<u8> {
@@ -49,12 +42,4 @@ fn fields(texts: &[&str]) -> Vec<u8> {
         fields.put_slice(text.as_bytes());
     }
     fields
-}
-
-pub async fn send(client: &Client, data: &Bytes) -> Result<(), Error> {
-    let mut sink = std::pin::pin!(client.copy_in(STATEMENT).await?);
-    for message in data.chunks(MESSAGE_BYTES) {
-        sink.feed(data.slice_ref(message)).await?;
-    }
-    sink.finish().await.map(drop)
 }

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use arrow_flight::FlightData;
-use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
-use super::{Cluster, Pool, copy, flight};
+use super::{Cluster, Failure, Pool, Request, Trip, copy, flight};
 use crate::check::Span;
 use crate::clock::{self, Micros, SECOND};
 use crate::data::{Delivery, Fleet};
@@ -43,18 +42,12 @@ pub struct Saved {
 
 enum Payload {
     Flight(Vec<FlightData>),
-    Copy(Bytes),
-}
-
-struct Failure {
-    /// None if the server did not say.
-    sqlstate: Option<String>,
-    message: String,
+    Copy(Vec<u8>),
 }
 
 impl Ingester {
     pub fn new(cluster: Arc<Cluster>, fleet: Arc<Fleet>, protocol: Ingest) -> Result<Self> {
-        let channels = cluster.nodes.iter().map(|node| flight::channel(&node.flight_address));
+        let channels = cluster.nodes.iter().map(|node| flight::channel(&node.flight));
         let channels = channels.collect::<Result<_>>()?;
         let pool = Pool::new(cluster.clone(), COPY_CONNECTIONS);
         Ok(Self { cluster, fleet, protocol, channels, pool })
@@ -113,28 +106,13 @@ impl Ingester {
             match payload {
                 Payload::Flight(messages) => flight::send(&self.channels[node], messages).await?,
                 Payload::Copy(data) => {
-                    let lease = self.pool.lease(node).await?;
-                    let outcome = copy::send(lease.client(), data).await;
-                    lease.finish(outcome)?;
+                    let request = Request::Copy(copy::STATEMENT, data);
+                    self.pool.query_node(node, request, &mut Trip::default()).await?;
                 }
             }
             Ok(())
         };
         let silence = |_| Err(Failure { sqlstate: None, message: "no answer".to_owned() });
         timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or_else(silence)
-    }
-}
-
-impl From<tonic::Status> for Failure {
-    fn from(status: tonic::Status) -> Self {
-        let sqlstate = status.metadata().get("sqlstate").and_then(|code| code.to_str().ok());
-        Self { sqlstate: sqlstate.map(str::to_owned), message: status.message().to_owned() }
-    }
-}
-
-impl From<tokio_postgres::Error> for Failure {
-    fn from(error: tokio_postgres::Error) -> Self {
-        let sqlstate = error.code().map(|code| code.code().to_owned());
-        Self { sqlstate, message: format!("{:#}", anyhow::Error::from(error)) }
     }
 }

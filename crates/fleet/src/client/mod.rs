@@ -1,6 +1,8 @@
 //! The cluster, as any client sees it: a list of nodes, any of which takes any request.
 
+mod connection;
 mod copy;
+mod failure;
 mod flight;
 mod ingest;
 mod pool;
@@ -11,12 +13,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::runtime::Handle;
-use tokio_postgres::{Config, NoTls};
+use tokio_postgres::Config;
+use tokio_postgres::config::Host;
 
+use self::connection::Connection;
+pub use self::connection::Request;
+pub use self::failure::Failure;
 pub use self::ingest::{Ingester, Saved};
-pub use self::pool::{Pool, Request, Trip};
+pub use self::pool::{Pool, Trip};
+use self::reply::Record;
 pub use self::reply::Reply;
 pub use self::system::create_readings;
 
@@ -27,37 +34,44 @@ const TRY_AGAIN: Duration = Duration::from_secs(1);
 
 pub struct Cluster {
     nodes: Vec<Node>,
+    /// The user, password and database, which are the same at every node.
+    login: Config,
     runtime: Handle,
 }
 
+/// A node's two addresses.
 struct Node {
-    postgres: Config,
-    flight_address: String,
+    postgres: String,
+    flight: String,
     is_shunned: AtomicBool,
 }
 
 impl Cluster {
     /// Asks the node at `url` for all the others.
     pub async fn discover(url: &str) -> Result<Arc<Self>> {
-        let given: Config =
-            url.parse().context("the URL is not of the form postgres://host:port")?;
-        let first = Self::of(vec![Node::new(given.clone(), String::new())]);
+        const FORM: &str = "the URL is not of the form postgres://host:port";
+        let mut login: Config = url.parse().context(FORM)?;
+        if login.get_user().is_none() {
+            login.user("trefoil");
+        }
+        let port = login.get_ports().first().copied().unwrap_or(5432);
+        let given = match login.get_hosts() {
+            [Host::Tcp(host), ..] if host.contains(':') => format!("[{host}]:{port}"),
+            [Host::Tcp(host), ..] => format!("{host}:{port}"),
+            _ => bail!(FORM),
+        };
+        let first = Self::of(vec![Node::new(given, String::new())], login.clone());
         let sql = "SELECT postgres_address, flight_address FROM system.nodes ORDER BY node";
         let reply = Pool::new(first, 1).ask(sql).await.context("finding the nodes")?;
-
-        let mut nodes = vec![];
-        for row in reply.records() {
-            let (Some(postgres), Some(flight)) = (row.try_get(0)?, row.try_get(1)?) else {
-                continue;
-            };
-            nodes.push(Node::new(at_address(&given, postgres)?, flight.to_owned()));
-        }
+        let node =
+            |row: Record| Some(Node::new(row.get("postgres_address")?, row.get("flight_address")?));
+        let nodes: Vec<Node> = reply.records().filter_map(node).collect();
         ensure!(!nodes.is_empty(), "system.nodes lists no node");
-        Ok(Self::of(nodes))
+        Ok(Self::of(nodes, login))
     }
 
-    fn of(nodes: Vec<Node>) -> Arc<Self> {
-        Arc::new(Self { nodes, runtime: Handle::current() })
+    fn of(nodes: Vec<Node>, login: Config) -> Arc<Self> {
+        Arc::new(Self { nodes, login, runtime: Handle::current() })
     }
 
     pub fn size(&self) -> usize {
@@ -82,12 +96,14 @@ impl Cluster {
         if self.nodes[node].is_shunned.swap(true, Ordering::Relaxed) {
             return;
         }
-        let (cluster, config) = (Arc::downgrade(self), self.nodes[node].postgres.clone());
+        let cluster = Arc::downgrade(self);
         self.runtime.spawn(async move {
-            while cluster.strong_count() > 0 {
+            loop {
                 tokio::time::sleep(TRY_AGAIN).await;
-                if let (Ok(_), Some(cluster)) = (config.connect(NoTls).await, cluster.upgrade()) {
-                    return cluster.nodes[node].is_shunned.store(false, Ordering::Relaxed);
+                let Some(cluster) = cluster.upgrade() else { return };
+                let node = &cluster.nodes[node];
+                if Connection::open(&node.postgres, &cluster.login).await.is_ok() {
+                    return node.is_shunned.store(false, Ordering::Relaxed);
                 }
             }
         });
@@ -95,30 +111,9 @@ impl Cluster {
 }
 
 impl Node {
-    fn new(mut postgres: Config, flight_address: String) -> Self {
-        if postgres.get_user().is_none() {
-            postgres.user("trefoil");
-        }
-        postgres.connect_timeout(CONNECT_TIMEOUT);
-        Self { postgres, flight_address, is_shunned: AtomicBool::new(false) }
+    fn new(postgres: String, flight: String) -> Self {
+        Self { postgres, flight, is_shunned: AtomicBool::new(false) }
     }
-}
-
-/// The same user, password and database, at another `host:port`.
-fn at_address(given: &Config, address: &str) -> Result<Config> {
-    let mut config: Config = format!("postgres://{address}")
-        .parse()
-        .with_context(|| format!("system.nodes lists the address {address}"))?;
-    if let Some(user) = given.get_user() {
-        config.user(user);
-    }
-    if let Some(password) = given.get_password() {
-        config.password(password);
-    }
-    if let Some(database) = given.get_dbname() {
-        config.dbname(database);
-    }
-    Ok(config)
 }
 
 #[cfg(test)]
@@ -127,8 +122,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_client_keeps_to_its_own_node_unless_that_has_just_failed() {
-        let nodes = (0..3).map(|_| Node::new(Config::new(), String::new())).collect();
-        let cluster = Cluster::of(nodes);
+        let nodes = (0..3).map(|_| Node::new(String::new(), String::new())).collect();
+        let cluster = Cluster::of(nodes, Config::new());
         let routes = || [0, 1, 2, 5].map(|client| cluster.route(client));
         assert_eq!(routes(), [0, 1, 2, 2]);
         cluster.shun(2);

@@ -1,57 +1,97 @@
-//! The rows of one statement, whether they came as text or as binary.
+//! The messages that answered one statement, read only if someone asks.
 
-use chrono::{DateTime, Utc};
-use tokio_postgres::types::{FromSql, Type};
-use tokio_postgres::{Row, SimpleQueryMessage, SimpleQueryRow};
+use std::str::FromStr;
+
+use bytes::Buf;
+use tokio_postgres::types::Type;
 
 use crate::check::Cell;
+use crate::clock::{Micros, SECOND};
 
-pub enum Reply {
-    Text(Vec<SimpleQueryMessage>),
-    Binary(Vec<Row>),
+/// PostgreSQL counts time from the year 2000.
+pub const POSTGRES_EPOCH: Micros = 946_684_800 * SECOND;
+
+const DESCRIPTION: u8 = b'T';
+const ROW: u8 = b'D';
+
+pub struct Reply(pub(super) Vec<u8>);
+
+struct Column<'a> {
+    name: &'a [u8],
+    /// None if its values come as text.
+    binary: Option<u32>,
 }
 
+/// A row in text, whose cells can be asked for by name.
+pub struct Record<'a>(Vec<(&'a [u8], Cell<'a>)>);
+
 impl Reply {
+    /// A row that is malformed has no cells.
     pub fn rows(&self) -> impl Iterator<Item = Vec<Cell<'_>>> {
-        let text = self.records().map(|row| (0..row.len()).map(|n| row.get(n).into()).collect());
-        let binary = if let Self::Binary(rows) = self { &rows[..] } else { &[] };
-        let cell = |row, n| Row::try_get(row, n).unwrap_or(Cell::Unreadable);
-        text.chain(binary.iter().map(move |row| (0..row.len()).map(|n| cell(row, n)).collect()))
+        let columns = self.columns();
+        self.bodies(ROW).map(move |body| cells(&columns, body).unwrap_or_default())
     }
 
-    /// The rows of a reply in text, whose cells can be asked for by name.
-    pub fn records(&self) -> impl Iterator<Item = &SimpleQueryRow> {
-        let messages = if let Self::Text(messages) = self { &messages[..] } else { &[] };
-        messages.iter().filter_map(|message| match message {
-            SimpleQueryMessage::Row(row) => Some(row),
-            _ => None,
-        })
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        let columns = self.columns();
+        self.rows().map(move |row| Record(columns.iter().map(|c| c.name).zip(row).collect()))
     }
 
     /// The first cell of a reply in text, unless it is null or there is none.
     pub fn scalar(&self) -> Option<&str> {
-        self.records().next()?.try_get(0).ok()?
+        self.rows().next()?.first()?.text()
+    }
+
+    fn bodies(&self, wanted: u8) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.0[..];
+        let messages = std::iter::from_fn(move || next_message(&mut rest));
+        messages.filter_map(move |(kind, body)| (kind == wanted).then_some(body))
+    }
+
+    fn columns(&self) -> Vec<Column<'_>> {
+        let mut rest = self.bodies(DESCRIPTION).next().and_then(|b| b.get(2..)).unwrap_or_default();
+        let column = || {
+            let name = rest.split_off(..rest.iter().position(|&byte| byte == 0)?)?;
+            // After the name's end: table, number, type, size, modifier and format.
+            let fields = rest.split_off(..19)?;
+            let (ty, format) = ((&fields[7..]).get_u32(), (&fields[17..]).get_u16());
+            Some(Column { name, binary: (format == 1).then_some(ty) })
+        };
+        std::iter::from_fn(column).collect()
     }
 }
 
-type Unreadable = Box<dyn std::error::Error + Sync + Send>;
+impl Record<'_> {
+    /// None if it is null, or this version of the server has no such column.
+    pub fn get<T: FromStr>(&self, name: &str) -> Option<T> {
+        self.0.iter().find(|(own, _)| *own == name.as_bytes())?.1.text()?.parse().ok()
+    }
+}
 
-impl<'a> FromSql<'a> for Cell<'a> {
-    fn from_sql(ty: &Type, raw: &'a [u8]) -> Result<Self, Unreadable> {
-        Ok(match *ty {
-            Type::TEXT | Type::VARCHAR => Self::Text(FromSql::from_sql(ty, raw)?),
-            Type::INT8 => Self::Integer(FromSql::from_sql(ty, raw)?),
-            Type::FLOAT8 => Self::Float(FromSql::from_sql(ty, raw)?),
-            Type::TIMESTAMPTZ => Self::Time(DateTime::<Utc>::from_sql(ty, raw)?.timestamp_micros()),
-            _ => Self::Unreadable,
+/// Takes a message's kind and body off the front, if all of it is there.
+pub(super) fn next_message<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let mut rest = *bytes;
+    let (kind, length) = (rest.try_get_u8().ok()?, rest.try_get_u32().ok()? as usize);
+    let body = rest.split_off(..length.saturating_sub(4))?;
+    *bytes = rest;
+    Some((kind, body))
+}
+
+fn cells<'a>(columns: &[Column], mut row: &'a [u8]) -> Option<Vec<Cell<'a>>> {
+    if usize::from(row.try_get_u16().ok()?) != columns.len() {
+        return None;
+    }
+    let cell = |column: &Column| {
+        let Ok(length) = usize::try_from(row.try_get_i32().ok()?) else { return Some(Cell::Null) };
+        let raw = row.split_off(..length)?;
+        let word = || raw.try_into().ok().map(i64::from_be_bytes);
+        Some(match column.binary.map_or(Some(Type::TEXT), Type::from_oid)? {
+            Type::TEXT | Type::VARCHAR => Cell::Text(str::from_utf8(raw).ok()?),
+            Type::INT8 => Cell::Integer(word()?),
+            Type::FLOAT8 => Cell::Float(f64::from_bits(word()? as u64)),
+            Type::TIMESTAMPTZ => Cell::Time(word()?.checked_add(POSTGRES_EPOCH)?),
+            _ => return None,
         })
-    }
-
-    fn from_sql_null(_: &Type) -> Result<Self, Unreadable> {
-        Ok(Self::Null)
-    }
-
-    fn accepts(_: &Type) -> bool {
-        true
-    }
+    };
+    columns.iter().map(cell).collect()
 }

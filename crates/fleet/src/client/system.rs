@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
-use tokio_postgres::SimpleQueryRow;
 use tokio_postgres::error::SqlState;
 
-use super::Pool;
+use super::{Failure, Pool, Record};
 use crate::data::TIME_WINDOW;
 use crate::traffic::Layout;
 
@@ -41,8 +40,9 @@ pub async fn create_readings(
          )"
     );
     let exists = |error: &anyhow::Error| {
-        error.downcast_ref().and_then(tokio_postgres::Error::code)
-            == Some(&SqlState::DUPLICATE_TABLE)
+        let sqlstate =
+            error.downcast_ref().and_then(|failure: &Failure| failure.sqlstate.as_deref());
+        sqlstate == Some(SqlState::DUPLICATE_TABLE.code())
     };
     match pool.ask(&sql).await {
         Err(error) if exists(&error) => Ok(false),
@@ -63,13 +63,13 @@ pub struct NodeUsage {
 pub async fn node_usage(pool: &Pool) -> Result<Vec<NodeUsage>> {
     let sql = "SELECT node, state, cpu_seconds, memory_bytes, peak_memory_bytes \
                FROM system.nodes ORDER BY node";
-    let usage = |row| {
+    let usage = |row: Record| {
         Some(NodeUsage {
-            node: field(row, "node")?,
-            state: field(row, "state")?,
-            cpu_seconds: field(row, "cpu_seconds"),
-            memory_bytes: field(row, "memory_bytes"),
-            peak_memory_bytes: field(row, "peak_memory_bytes"),
+            node: row.get("node")?,
+            state: row.get("state")?,
+            cpu_seconds: row.get("cpu_seconds"),
+            memory_bytes: row.get("memory_bytes"),
+            peak_memory_bytes: row.get("peak_memory_bytes"),
         })
     };
     Ok(pool.ask(sql).await?.records().filter_map(usage).collect())
@@ -93,26 +93,21 @@ pub struct Replica {
 }
 
 pub async fn replicas(pool: &Pool) -> Result<Vec<Replica>> {
-    let replica = |row| {
-        let number = |name| field::<u64>(row, name).unwrap_or(0);
+    let replica = |row: Record| {
+        let number = |name| row.get::<u64>(name).unwrap_or(0);
         Some(Replica {
-            partition: field(row, "partition")?,
-            node: field(row, "node")?,
-            layout: field(row, "layout")?,
-            state: field(row, "state")?,
+            partition: row.get("partition")?,
+            node: row.get("node")?,
+            layout: row.get("layout")?,
+            state: row.get("state")?,
             rows: number("rows"),
             buffered_rows: number("buffered_rows"),
             bytes: number("bytes"),
             segments: number("segments"),
-            merge_backlog: field(row, "merge_backlog"),
+            merge_backlog: row.get("merge_backlog"),
             entries_behind: number("committed_index").saturating_sub(number("applied_index")),
         })
     };
     let reply = pool.ask("SELECT * FROM system.replicas WHERE table_name = 'readings'").await?;
     Ok(reply.records().filter_map(replica).collect())
-}
-
-/// None if it is null, or this version has no such column.
-fn field<T: std::str::FromStr>(row: &SimpleQueryRow, name: &str) -> Option<T> {
-    row.try_get(name).ok()??.parse().ok()
 }

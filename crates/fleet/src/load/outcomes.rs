@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::check::{Exchange, Inquiry, Span, Verdict};
-use crate::client::{Pool, Reply, Request, Trip};
+use crate::client::{Failure, Pool, Reply, Request, Trip};
 use crate::clock::{self, Micros};
 use crate::traffic::{Class, Kind, STUDY_TARGET};
 
@@ -128,10 +128,8 @@ impl Outcomes {
         let done = clock::now();
         let (ending, reply) = match reply {
             Ok(Ok(reply)) => (Ending::Answered, Ok(reply)),
-            Ok(Err(error)) => match error.as_db_error() {
-                Some(e) => (Ending::Refused, Err(format!("{}: {}", e.code().code(), e.message()))),
-                None => (Ending::Abandoned, Err(error.to_string())),
-            },
+            Ok(Err(Failure { sqlstate: Some(_), message })) => (Ending::Refused, Err(message)),
+            Ok(Err(Failure { message, .. })) => (Ending::Abandoned, Err(message)),
             Err(_) if trip.sent.is_none() => (Ending::Abandoned, Err("no connection".to_owned())),
             Err(_) => (Ending::Abandoned, Err("timed out".to_owned())),
         };

@@ -14,7 +14,6 @@ use anyhow::Result;
 use futures::future::join_all;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::task::spawn_blocking;
 use tokio_util::task::TaskTracker;
 
 use super::{Evidence, Outcomes, Period, Subject, Timed};
@@ -70,9 +69,7 @@ impl Viewers {
             let pool = Pool::new(cluster.clone(), connections.div_ceil(lanes));
             let (pool, room) = (pool.with_settings(settings), Semaphore::new(MOST_REFRESHING));
             let lane = Lane { runtime: runtime.handle().clone(), pool, room, _running };
-            std::thread::Builder::new()
-                .name("lane".into())
-                .spawn(move || runtime.block_on(stopped))?;
+            spawn_punctual("lane", move || drop(runtime.block_on(stopped)))?;
             Ok(lane)
         };
         Ok(Self { fleet, lanes: (0..lanes).map(lane).collect::<Result<_>>()? })
@@ -106,11 +103,29 @@ impl Viewers {
                 audience.tasks.spawn_on(refresh, &audience.lane(index).0.runtime);
             }
         };
-        spawn_blocking(pace).await?;
+        spawn_punctual("pacer", pace)?.await?;
         tasks.close();
         tasks.wait().await;
         Ok(())
     }
+}
+
+/// Runs a job on a thread of its own, ahead of others where that is allowed. On a host that the
+/// driver shares with busy nodes, its wait for a core would count against them.
+fn spawn_punctual(
+    name: &str,
+    job: impl FnOnce() + Send + 'static,
+) -> Result<oneshot::Receiver<()>> {
+    let (done, awaited) = oneshot::channel();
+    std::thread::Builder::new().name(name.to_owned()).spawn(|| {
+        // Only Linux has a priority for each thread.
+        if cfg!(target_os = "linux") {
+            let _ = rustix::process::nice(-10);
+        }
+        job();
+        done.send(())
+    })?;
+    Ok(awaited)
 }
 
 /// When each dashboard is due, from `start` on. Phases are counted from 1970, so a dashboard keeps
