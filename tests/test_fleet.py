@@ -2,6 +2,7 @@
 
 import json
 import re
+from pathlib import Path
 
 from harness import trefoil
 from harness.readings import LAYOUTS
@@ -10,9 +11,24 @@ from harness.readings import LAYOUTS
 def test_a_tiny_benchmark_checks_its_answers_and_finds_none_wrong(cluster):
     sizes = ["--turbines=12", "--sites=6", "--shards=3", "--history=2m", "--panel-rate=20"]
     times = ["--warmup=1s", "--duration=5s"]
-    report = json.loads(trefoil("bench", "--url", cluster.url, "--json", *sizes, *times).stdout)
+    load = [*sizes, *times, "--analyst-rate=5"]
+    report = json.loads(trefoil("bench", "--url", cluster.url, "--json", *load).stdout)
     assert report["valid"] and report["wrong_answers"] == 0
     assert report["panels"]["checked"] > 0 and report["table_rows"] > 0
+    assert report["studies"]["checked"] > 0
+    cluster.verify()
+
+
+def test_answers_stay_right_through_a_backfill_and_on_a_node_that_lags(cluster):
+    faults = f"{Path(__file__).parent.parent}/scripts/fault.sh {cluster.dir}"
+    load = ["--turbines=12", "--sites=6", "--shards=3", "--history=2m", "--panel-rate=20"]
+    load += ["--warmup=0s", "--duration=2s", "--ingest=copy", "--scenario=backfill,lag"]
+    done = trefoil("bench", "--url", cluster.url, "--json", "--fault-command", faults, *load)
+    report = json.loads(done.stdout)
+    assert report["valid"] and report["panels"]["checked"] > 0
+    figures = {figure["name"]: figure["value"] for figure in report["trials"][0]["figures"]}
+    assert figures["hours resent"] > 0
+    assert any("apply their logs 2s late" in log.read_text() for log in cluster.dir.glob("*/log"))
     cluster.verify()
 
 
