@@ -1,7 +1,8 @@
 //! Plans and runs queries.
 //!
 //! A query takes one snapshot and is planned against it (`plan`). Its scans are routed and
-//! sent to replicas (`leaf`). What is left above them runs here, or in `stages` across nodes.
+//! sent to replicas (`leaf`). What is left above them runs here, or in `stages` across nodes. A query
+//! that differs from earlier ones only in its `WHERE` clause takes its plan from a `template`.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,7 +12,6 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::sqlparser::ast;
 use futures::stream::BoxStream;
 use trefoil_model::Result;
 use trefoil_router::{Class, Form};
@@ -24,11 +24,12 @@ use crate::failure::{contain, from_datafusion};
 use crate::leaf::{Dispatcher, LeafService, Scanner};
 use crate::plan::logical::{Needs, Planner};
 use crate::plan::parameters;
-use crate::plan::statement;
+use crate::plan::statement::{self, Admitted, Wanted};
 use crate::plan::states::{States, ZoneStates};
 use crate::stages::Stages;
 use crate::system::{Queries, System};
-use crate::{Cluster, Settings, Snapshot, recency};
+use crate::template::{Key, PlanCache, Template};
+use crate::{Cluster, Query, Settings, Snapshot, recency};
 
 /// How long the `system` tables wait for a current catalog, before making do with this node's.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
@@ -54,6 +55,7 @@ pub struct Engine {
     cluster: Arc<dyn Cluster>,
     states: Arc<States>,
     admission: Arc<Admission>,
+    plans: PlanCache,
     pub(crate) system: System,
     pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) stages: Stages,
@@ -61,6 +63,7 @@ pub struct Engine {
 }
 
 /// A query that has been checked, and can be run any number of times.
+#[derive(Clone)]
 pub struct PreparedQuery {
     /// The types of `$1`, `$2` and so on.
     pub parameters: Vec<DataType>,
@@ -87,8 +90,8 @@ impl Engine {
         let stages = Stages::new(cluster.clone(), states.clone(), dispatcher.clone());
         let queries = Arc::new(Queries::new(cluster.node()));
         let system = System { cluster: cluster.clone(), queries };
-        let admission = Arc::new(Admission::new(states.threads));
-        Ok(Arc::new(Self { cluster, states, admission, system, dispatcher, stages, bulk }))
+        let (admission, plans) = (Arc::new(Admission::new(states.threads)), PlanCache::new());
+        Ok(Arc::new(Self { cluster, states, admission, plans, system, dispatcher, stages, bulk }))
     }
 
     /// The cluster that it runs on.
@@ -111,22 +114,45 @@ impl Engine {
     /// `declared` holds the parameter types that the client gave.
     pub async fn prepare(
         self: &Arc<Self>,
-        statement: &ast::Statement,
+        query: &Query,
         declared: &[Option<DataType>],
         settings: &Settings,
     ) -> Result<PreparedQuery> {
         contain(async {
-            let (query, wanted) = statement::admit(statement)?;
             let states = self.states.in_zone(&settings.time_zone)?;
-            let (mut plan, snapshot) = self.plan(query, declared, &states, settings).await?;
+            let declaration = (query.text.clone(), states.zone.clone(), declared.to_vec());
+            let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
+            if let Some(description) = shape.and_then(|_| self.plans.description(&declaration))
+                && let Some(prepared) = description.at(&self.snapshot(settings).await?)
+            {
+                return Ok(prepared);
+            }
+            // Without parameters, a query has the columns of its template.
+            if let Some(shape) = shape.filter(|_| declared.is_empty())
+                && let Some(template) =
+                    Key::new(shape, &states.zone, &[]).and_then(|key| self.plans.template(&key))
+                && template.bind(shape, &[], &self.snapshot(settings).await?).is_some()
+            {
+                return Ok(PreparedQuery {
+                    parameters: Vec::new(),
+                    schema: template.described.clone(),
+                });
+            }
+
+            let admitted = statement::admit(query.tree()?)?;
+            let (mut plan, snapshot) = self.plan(admitted, declared, &states, settings).await?;
             let planner = Planner::new(&states, &self.system, snapshot.as_ref());
             let parameters = parameters::infer(&plan, declared).map_err(from_datafusion)?;
             let types: Vec<_> = parameters.iter().cloned().map(Some).collect();
             if types != declared {
-                plan = planner.plan(query, &types).map_err(from_datafusion)?;
+                plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
             }
             let plan = planner.analyze(plan).map_err(from_datafusion)?;
-            Ok(PreparedQuery { parameters, schema: wanted.schema(&plan) })
+            let prepared = PreparedQuery { parameters, schema: admitted.wanted.schema(&plan) };
+            if shape.is_some() {
+                self.plans.describe(declaration, &plan, &prepared);
+            }
+            Ok(prepared)
         })
         .await
     }
@@ -134,53 +160,82 @@ impl Engine {
     /// Takes a snapshot and starts a query (or an `EXPLAIN` of one). It need not be prepared first.
     pub async fn run(
         self: &Arc<Self>,
-        statement: &ast::Statement,
+        query: &Query,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
     ) -> Result<Answer> {
-        let (query, wanted) = statement::admit(statement)?;
         let states = self.states.in_zone(&settings.time_zone)?;
-        let sql = statement.to_string();
-        let pass = self.admission.enter(Form::of(&sql));
-        let running = Arc::new(self.system.queries.begin(sql));
+        let running = Arc::new(self.system.queries.begin(&query.text));
         let answer = contain(async {
-            let pass = Arc::new(pass.await?);
-            let types = parameters::types_of(&parameters);
-            let (plan, snapshot) = self.plan(query, &types, &states, settings).await?;
+            let pass = Arc::new(self.admission.enter(Form::of(&query.text)).await?);
+            let execution = |snapshot, wanted| Execution {
+                engine: self.clone(),
+                states: states.clone(),
+                settings: settings.clone(),
+                snapshot,
+                wanted,
+                running: running.clone(),
+                pass,
+                native: true,
+            };
+            let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
+            let cached =
+                shape.and_then(|shape| Some((shape, Key::new(shape, &states.zone, &parameters)?)));
+            if let Some((shape, key)) = &cached
+                && let Some(template) = self.plans.template(key)
+                && let snapshot = self.snapshot(settings).await?
+                && let Some(bound) = template.bind(shape, &parameters, &snapshot)
+            {
+                running.note_cached();
+                return template.answer(bound, execution(Some(snapshot), Wanted::Rows)).await;
+            }
+
+            let (admitted, types) =
+                (statement::admit(query.tree()?)?, parameters::types_of(&parameters));
+            let (plan, snapshot) = self.plan(admitted, &types, &states, settings).await?;
             let plan = parameters::bind(plan, &parameters).map_err(from_datafusion)?;
-            let (engine, settings, running) = (self.clone(), settings.clone(), running.clone());
-            Execution { engine, states, settings, snapshot, wanted, running, pass, native: true }
-                .answer(plan)
-                .await
+            if let (Some((shape, key)), Some(snapshot)) = (cached, &snapshot) {
+                let planner = Planner::new(&states, &self.system, Some(snapshot));
+                self.plans
+                    .note(key, snapshot, || Template::build(shape, &parameters, &planner, &states));
+            }
+            // On the heap, so that a run from a template does not carry its state about.
+            Box::pin(execution(snapshot, admitted.wanted).answer(plan)).await
         });
         answer.await.inspect_err(|error| running.finish(Some(error)))
     }
 
+    async fn snapshot(&self, settings: &Settings) -> Result<Snapshot> {
+        recency::snapshot(&*self.cluster, settings).await
+    }
+
     /// Plans a query, at a snapshot only if it needs one: `SELECT 1` works without a majority.
     ///
-    /// Which it is shows by trying without. That costs little, since tables are looked up first.
+    /// Unless it plainly reads a table, which it is shows by trying without.
     async fn plan(
         &self,
-        query: &ast::Statement,
+        Admitted { query, reads_table, .. }: Admitted<'_>,
         types: &[Option<DataType>],
         states: &ZoneStates,
         settings: &Settings,
     ) -> Result<(LogicalPlan, Option<Snapshot>)> {
-        let (unstamped, needs) = {
-            let planner = Planner::new(states, &self.system, None);
+        let plan_at = |snapshot: Option<&Snapshot>| {
+            let planner = Planner::new(states, &self.system, snapshot);
             (planner.plan(query, types), planner.needs())
         };
+        let unstamped = (!reads_table).then(|| plan_at(None));
+        let needs = unstamped.as_ref().map_or(Needs::Snapshot, |&(_, needs)| needs);
         let snapshot = match needs {
             Needs::Nothing => None,
             Needs::Catalog => {
                 let snapshot = recency::current_snapshot(&*self.cluster, settings);
                 tokio::time::timeout(CATALOG_PATIENCE, snapshot).await.ok().and_then(Result::ok)
             }
-            Needs::Snapshot => Some(recency::snapshot(&*self.cluster, settings).await?),
+            Needs::Snapshot => Some(self.snapshot(settings).await?),
         };
-        let plan = match &snapshot {
-            Some(snapshot) => Planner::new(states, &self.system, Some(snapshot)).plan(query, types),
-            None => unstamped,
+        let (plan, _) = match (&snapshot, unstamped) {
+            (None, Some(unstamped)) => unstamped,
+            _ => plan_at(snapshot.as_ref()),
         };
         Ok((plan.map_err(from_datafusion)?, snapshot))
     }

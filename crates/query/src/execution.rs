@@ -73,6 +73,15 @@ impl Execution {
         }
         let mut cursor = self.open(plan).await?;
         cursor.earlier_routes.splice(..0, earlier_routes);
+        Ok(Self::stream(cursor))
+    }
+
+    /// The rows of a plan that is already optimised, and has no subqueries.
+    pub async fn answer_optimized(self, plan: LogicalPlan) -> Result<Answer> {
+        self.open_optimized(plan).await.map(Self::stream)
+    }
+
+    fn stream(cursor: Cursor) -> Answer {
         let schema = cursor.execution.wanted.schema(&cursor.plan);
         let next = |mut cursor: Cursor| async move {
             let batch = contain(cursor.next()).await;
@@ -86,13 +95,17 @@ impl Execution {
             }
             Ok(batch?.map(names::unmarked_rows).transpose()?.map(|batch| (batch, cursor)))
         };
-        Ok(Answer { schema, batches: stream::try_unfold(cursor, next).boxed() })
+        Answer { schema, batches: stream::try_unfold(cursor, next).boxed() }
     }
 
     async fn open(self, plan: LogicalPlan) -> Result<Cursor> {
         let plan = Planner::new(&self.states, &self.engine.system, self.snapshot.as_ref())
             .optimize(plan)
             .map_err(from_datafusion)?;
+        self.open_optimized(plan).await
+    }
+
+    async fn open_optimized(self, plan: LogicalPlan) -> Result<Cursor> {
         let mut cursor = self.cursor(plan).await?;
         cursor.narrow_to_edge().await?;
         Ok(cursor)

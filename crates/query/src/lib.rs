@@ -14,15 +14,18 @@ mod failure;
 mod leaf;
 mod memory;
 mod plan;
+mod query;
 mod recency;
 pub mod session;
 mod settings;
 mod stages;
 mod system;
+mod template;
 
 pub use cluster::{Cluster, Cut, CutLease, NodeReport, Snapshot};
 pub use engine::{Answer, Engine, EngineOptions, PreparedQuery};
 pub use plan::statement::STACK_BYTES;
+pub use query::Query;
 pub use recency::Recency;
 pub use session::Session;
 pub use settings::{Distribute, Settings};

@@ -22,6 +22,8 @@ pub struct Settings {
     pub routing: Policy,
     /// `trefoil.shortcuts`: whether summaries and result caches may stand in for a scan.
     pub shortcuts: bool,
+    /// `trefoil.plan_cache`: whether the plan of an earlier query of the same shape may be used.
+    pub plan_cache: bool,
     /// `trefoil.distribute`.
     pub distribute: Distribute,
     /// `TimeZone`: a name or an offset, as Arrow spells them.
@@ -49,6 +51,7 @@ impl Default for Settings {
             layout: None,
             routing: Policy::default(),
             shortcuts: true,
+            plan_cache: true,
             distribute: Distribute::default(),
             time_zone: "+00:00".into(),
         }

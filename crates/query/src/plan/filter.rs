@@ -19,7 +19,7 @@ use super::tag_set::{Cut, Intervals, Side};
 const NO_TIME: TimeRange = TimeRange { first: i64::MAX, last: i64::MIN };
 
 /// Splits predicates, which must all hold, into a filter and those that remain to be checked.
-pub(super) fn split(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, Vec<Expr>) {
+pub(crate) fn split(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, Vec<Expr>) {
     let (mut all, mut residual) = (Cover::everything(), Vec::new());
     for predicate in predicates {
         let cover = Keys { table, zone }.cover(predicate);

@@ -84,7 +84,10 @@ impl<'a> Planner<'a> {
     }
 
     pub fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let plan = self.analyze(plan)?;
+        self.optimize_analyzed(self.analyze(plan)?)
+    }
+
+    pub fn optimize_analyzed(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         self.one_pass.set(is_one_select(&plan)?);
         self.states.narrow.optimizer().optimize(plan, self, |_, _| {})
     }

@@ -10,7 +10,7 @@
 
 mod clock;
 pub(crate) mod edge;
-mod filter;
+pub(crate) mod filter;
 mod grid;
 mod identity;
 pub(crate) mod logical;

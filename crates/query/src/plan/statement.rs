@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    Expr, ObjectName, Query, SetExpr, Statement, TableFactor, Visit, Visitor,
+    Expr, ObjectName, ObjectNamePart, Query, SetExpr, Statement, TableFactor, Visit, Visitor,
 };
 use trefoil_model::{Error, ErrorKind, Result};
 
@@ -45,8 +45,17 @@ impl Wanted {
     }
 }
 
-/// Checks a statement, and returns the query in it.
-pub(crate) fn admit(statement: &Statement) -> Result<(&Statement, Wanted)> {
+/// A statement that has passed the gate.
+#[derive(Clone, Copy)]
+pub(crate) struct Admitted<'a> {
+    pub query: &'a Statement,
+    pub wanted: Wanted,
+    /// Whether it plainly names a user's table. If not, it still may.
+    pub reads_table: bool,
+}
+
+/// Checks a statement, and finds the query in it.
+pub(crate) fn admit(statement: &Statement) -> Result<Admitted<'_>> {
     let (query, wanted) = match statement {
         Statement::Explain { statement, analyze, options, .. } => {
             let analyze = *analyze
@@ -62,8 +71,9 @@ pub(crate) fn admit(statement: &Statement) -> Result<(&Statement, Wanted)> {
     if !matches!(query, Statement::Query(_)) {
         return Err(not_a_query());
     }
-    match query.visit(&mut Gate::default()) {
-        ControlFlow::Continue(()) => Ok((query, wanted)),
+    let mut gate = Gate::default();
+    match query.visit(&mut gate) {
+        ControlFlow::Continue(()) => Ok(Admitted { query, wanted, reads_table: gate.reads_table }),
         ControlFlow::Break(error) => Err(error),
     }
 }
@@ -77,6 +87,7 @@ struct Gate {
     depth: usize,
     spliced_depth: usize,
     relations: usize,
+    reads_table: bool,
     /// The queries that are being visited, outermost first.
     open: Vec<Extent>,
     /// The names of CTEs, by where their queries are in the tree.
@@ -155,7 +166,14 @@ impl Visitor for Gate {
         )
     }
 
-    fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<Error> {
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::Table { name, args: None, .. } = table
+            && let [ObjectNamePart::Identifier(name)] = &name.0[..]
+        {
+            let name = name.value.to_lowercase();
+            let mut ctes = self.cte_names.values().chain(self.cte_relations.keys());
+            self.reads_table |= ctes.all(|cte| *cte != name);
+        }
         self.count_relation()
     }
 

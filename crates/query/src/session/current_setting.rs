@@ -5,32 +5,30 @@ use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Statement, Value,
-    visit_expressions, visit_expressions_mut,
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Value,
+    visit_expressions_mut,
 };
 use trefoil_model::{ErrorKind, Result};
 
 use super::variables::Variables;
+use crate::Query;
 
 const NAME: &str = "current_setting";
 
 /// The query, with the present value of each variable that it asks for.
-pub(super) fn fill<'a>(query: &'a Statement, variables: &Variables) -> Result<Cow<'a, Statement>> {
-    let first_call = visit_expressions(query, |expr| match expr {
-        Expr::Function(call) if is_wanted(call) => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    });
-    if first_call.is_continue() {
+pub(super) fn fill<'a>(query: &'a Query, variables: &Variables) -> Result<Cow<'a, Query>> {
+    let mut words = query.text.as_bytes().windows(NAME.len());
+    if !words.any(|word| word.eq_ignore_ascii_case(NAME.as_bytes())) {
         return Ok(Cow::Borrowed(query));
     }
-    let mut query = query.clone();
-    let failure = visit_expressions_mut(&mut query, |expr| match expr {
+    let mut tree = query.tree()?.clone();
+    let failure = visit_expressions_mut(&mut tree, |expr| match expr {
         Expr::Function(call) if is_wanted(call) => {
             answer(call, variables).map_or_else(ControlFlow::Break, ControlFlow::Continue)
         }
         _ => ControlFlow::Continue(()),
     });
-    failure.break_value().map_or(Ok(Cow::Owned(query)), Err)
+    failure.break_value().map_or_else(|| Ok(Cow::Owned(query.rewritten(tree))), Err)
 }
 
 fn is_wanted(call: &Function) -> bool {

@@ -23,6 +23,7 @@ use trefoil_model::{Error, ErrorKind, Result};
 
 use sql::Command;
 pub use sql::{CopyFormat, Delimited, Quoting, Statement};
+pub(crate) use sql::{Lexer, Token, parse_query};
 use variables::Variables;
 pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Reservation};
 use write::{Load, Progress, insert};

@@ -32,6 +32,7 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("trefoil.layout", "auto", Rule::Applied(layout)),
     ("trefoil.routing", "adaptive", Rule::Applied(routing)),
     ("trefoil.shortcuts", "on", Rule::Applied(shortcuts)),
+    ("trefoil.plan_cache", "on", Rule::Applied(plan_cache)),
     ("trefoil.distribute", "auto", Rule::Applied(distribute)),
     ("TimeZone", "UTC", Rule::Applied(time_zone)),
     ("statement_timeout", "0", Rule::Applied(statement_timeout)),
@@ -162,6 +163,10 @@ fn routing(variables: &mut Variables, value: &str) -> Result<String> {
 
 fn shortcuts(variables: &mut Variables, value: &str) -> Result<String> {
     switch(&mut variables.settings.shortcuts, value)
+}
+
+fn plan_cache(variables: &mut Variables, value: &str) -> Result<String> {
+    switch(&mut variables.settings.plan_cache, value)
 }
 
 fn read_only(variables: &mut Variables, value: &str) -> Result<String> {

@@ -18,7 +18,9 @@ const MAX_SQL_BYTES: usize = 4096;
 pub(super) struct Record {
     id: u64,
     node: NodeId,
-    sql: String,
+    sql: Arc<str>,
+    /// Whether its plan came from the cache.
+    cached: bool,
     state: &'static str,
     snapshot: Option<Stamp>,
     scans: Vec<(Arc<Table>, Arc<Tally>)>,
@@ -52,9 +54,9 @@ impl Queries {
         Self { node, records: Mutex::default() }
     }
 
-    pub fn begin(self: &Arc<Self>, mut sql: String) -> Running {
-        sql.truncate(sql.floor_char_boundary(MAX_SQL_BYTES));
-        sql.shrink_to(MAX_SQL_BYTES);
+    pub fn begin(self: &Arc<Self>, sql: &Arc<str>) -> Running {
+        let kept = sql.floor_char_boundary(MAX_SQL_BYTES);
+        let sql = if kept == sql.len() { sql.clone() } else { sql[..kept].into() };
         let mut records = self.records.lock();
         records.last_id += 1;
         let id = records.last_id;
@@ -62,6 +64,7 @@ impl Queries {
             id,
             node: self.node,
             sql,
+            cached: false,
             state: "running",
             snapshot: None,
             scans: Vec::new(),
@@ -87,6 +90,10 @@ impl Running {
             record.snapshot = snapshot;
             record.scans.extend(routes.iter().map(|r| (r.entry.table.clone(), r.tally.clone())));
         });
+    }
+
+    pub fn note_cached(&self) {
+        self.update(|record| record.cached = true);
     }
 
     pub fn note_rows(&self, rows: usize) {
@@ -121,7 +128,7 @@ impl Drop for Running {
 pub(super) fn columns(columns: &mut Columns<'_, Record>) {
     columns.integer("id", |record| Some(record.id));
     columns.integer("node", |record| Some(record.node.0));
-    columns.text("sql", |record| Some(record.sql.clone()));
+    columns.text("sql", |record| Some(record.sql.to_string()));
     columns.text("state", |record| Some(record.state.into()));
     columns.integer("snapshot", |record| Some(record.snapshot?.0));
     columns.text("layouts", |record| {
@@ -140,4 +147,5 @@ pub(super) fn columns(columns: &mut Columns<'_, Record>) {
         Some(record.duration.unwrap_or_else(|| record.began.elapsed()).as_secs_f64() * 1000.0)
     });
     columns.text("error", |record| record.error.clone());
+    columns.text("plan", |record| Some(if record.cached { "cached" } else { "new" }.into()));
 }

@@ -173,3 +173,39 @@ async fn a_series_that_ends_now_fills_the_gaps_in_a_panel() {
         assert_eq!(cluster.try_rows(sql, &settings).await.unwrap(), ["420", "420", "540", "540"]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
+    let cluster = TestCluster::with_readings(70).await;
+    let epoch = "floor(extract(epoch from time) / 20) * 20";
+    for (key, function, zone, is_native) in [
+        ("date_bin('7 seconds', time, '2001-01-01 00:00:03')", "sum(value)", "+05:30", true),
+        ("time_bucket('1 minute', time)", "last(value, time)", "Europe/Berlin", true),
+        (epoch, "count(value)", "+00:00", true),
+        (&format!("({epoch})::bigint"), "count(site)", "+00:00", true),
+        (&format!("{epoch} * 1000"), "min(value)", "+00:00", true),
+        (&format!("to_timestamp({epoch})"), "avg(value)", "Europe/Berlin", true),
+        ("extract(epoch from date_trunc('minute', time))", "count(*)", "Europe/Berlin", true),
+        ("date_trunc('hour', time)", "max(value)", "+05:45", true),
+        ("site", "count(DISTINCT turbine), count(DISTINCT sensor)", "+00:00", true),
+        ("date_trunc('hour', time)", "max(value)", "Europe/Berlin", false),
+        ("time_bucket('1 day', time, 'Europe/Berlin')", "count(*)", "+00:00", false),
+        (&format!("({epoch})::real"), "count(*)", "+00:00", false),
+        ("turbine / 2", "count(*)", "+00:00", false),
+        ("site", "count(DISTINCT turbine), count(*)", "+00:00", false),
+        ("site", "sum(value::real)", "+00:00", false),
+        ("site", "last(value, turbine)", "+00:00", false),
+        ("site", "avg(value) FILTER (WHERE turbine = 1)", "+00:00", false),
+    ] {
+        let sql = format!(
+            "SELECT * FROM (SELECT {key}, {function} FROM readings r WHERE sensor < 's4' GROUP BY 1) a
+             ORDER BY 1"
+        );
+        let settings = Settings { time_zone: zone.into(), ..Settings::default() };
+        let plan = cluster.try_rows(&format!("EXPLAIN {sql}"), &settings).await.unwrap().join("\n");
+        assert_eq!(plan.contains("| Totals"), is_native, "{sql}\n{plan}");
+        let general = Settings { distribute: Distribute::On, ..settings.clone() };
+        let expected = cluster.try_rows(&sql, &general).await.unwrap();
+        assert_eq!(cluster.try_rows(&sql, &settings).await.unwrap(), expected, "{sql}");
+    }
+}

@@ -11,7 +11,6 @@ use arrow::array::{
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use async_trait::async_trait;
 use datafusion::common::ScalarValue;
-use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tonic::transport::{Channel, Endpoint};
@@ -22,7 +21,7 @@ use trefoil_model::{
     Threshold, WriteId,
 };
 use trefoil_query::{
-    Class, Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Settings, Snapshot,
+    Class, Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Query, Settings, Snapshot,
 };
 use trefoil_store::{Options, Replica, View, Write};
 
@@ -344,7 +343,7 @@ impl TestCluster {
         parameters: Vec<ScalarValue>,
         settings: &Settings,
     ) -> Result<Vec<RecordBatch>> {
-        let answer = self.engine.run(&parse(sql), parameters, settings).await?;
+        let answer = self.engine.run(&Query::new(sql), parameters, settings).await?;
         let batches: Vec<RecordBatch> = answer.batches.try_collect().await?;
         let types = |schema: &arrow::datatypes::Schema| -> Vec<_> {
             schema.fields().iter().map(|field| field.data_type().clone()).collect()
@@ -367,10 +366,6 @@ impl TestCluster {
     pub async fn error(&self, sql: &str) -> Error {
         self.try_rows(sql, &Settings::default()).await.expect_err(sql)
     }
-}
-
-pub fn parse(sql: &str) -> ast::Statement {
-    Parser::parse_sql(&PostgreSqlDialect {}, sql).unwrap().remove(0)
 }
 
 pub fn on_layout(layout: &str) -> Settings {

@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use futures::StreamExt;
 use trefoil_model::{ErrorKind, NodeId};
-use trefoil_query::{Distribute, Settings};
+use trefoil_query::{Distribute, Query, Settings};
 
-use crate::cluster::{Fault, TestCluster, on_layout, parse, until};
+use crate::cluster::{Fault, TestCluster, on_layout, until};
 
 const TOTALS: &str = "SELECT count(*), sum(value) FROM readings";
 
@@ -131,7 +131,8 @@ async fn dropping_an_answer_stops_the_work_on_every_node() {
     for distribute in [Distribute::Off, Distribute::On] {
         // With one layout there is no other replica to pass on to, so only cancelling ends the wait.
         let settings = Settings { distribute, ..on_layout("by_time") };
-        let mut answer = cluster.engine.run(&parse(TOTALS), Vec::new(), &settings).await.unwrap();
+        let mut answer =
+            cluster.engine.run(&Query::new(TOTALS), Vec::new(), &settings).await.unwrap();
         tokio::select! {
             _ = answer.batches.next() => panic!("no replica has answered"),
             () = until("every partition is asked", || hanging() == 4) => drop(answer),

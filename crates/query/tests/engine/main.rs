@@ -10,3 +10,4 @@ mod overload;
 mod pruning;
 mod spellings;
 mod statements;
+mod templates;

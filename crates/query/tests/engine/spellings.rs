@@ -1,9 +1,9 @@
 //! What PostgreSQL's users write, and DataFusion alone would refuse or answer otherwise.
 
 use trefoil_model::ErrorKind;
-use trefoil_query::{Distribute, Settings};
+use trefoil_query::{Distribute, Query, Settings};
 
-use crate::cluster::{TestCluster, parse};
+use crate::cluster::TestCluster;
 
 async fn check(cluster: &TestCluster, cases: &[(&str, &str)]) {
     let mut wrong = Vec::new();
@@ -101,7 +101,7 @@ async fn columns_are_named_as_in_postgresql_even_twice() {
         ("SELECT * FROM (SELECT sum(value), sum(turbine) FROM readings) sums", "sum sum"),
     ] {
         let settings = Settings::default();
-        let prepared = cluster.engine.prepare(&parse(sql), &[], &settings).await.expect(sql);
+        let prepared = cluster.engine.prepare(&Query::new(sql), &[], &settings).await.expect(sql);
         let batches = cluster.batches(sql, Vec::new(), &settings).await.expect(sql);
         for schema in [prepared.schema, batches[0].schema()] {
             let names: Vec<_> = schema.fields().iter().map(|field| field.name().as_str()).collect();

@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use arrow::datatypes::DataType;
 use trefoil_model::{ColumnType, ErrorKind, NodeId};
-use trefoil_query::{Distribute, STACK_BYTES, Settings};
+use trefoil_query::{Distribute, Query, STACK_BYTES, Settings};
 
-use crate::cluster::{TestCluster, parse};
+use crate::cluster::TestCluster;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn each_mistake_has_its_kind_and_no_statement_reaches_a_file() {
@@ -86,7 +86,7 @@ async fn a_parameter_takes_its_type_from_the_client_or_its_use_or_is_text() {
                WHERE site = $1 AND time > $2 AND turbine IN ($3, 7) AND value < $7 LIMIT $4";
     let declared = [vec![None; 6], vec![Some(Float32)]].concat();
     let prepared =
-        cluster.engine.prepare(&parse(sql), &declared, &Settings::default()).await.unwrap();
+        cluster.engine.prepare(&Query::new(sql), &declared, &Settings::default()).await.unwrap();
     let time = ColumnType::Timestamp.arrow();
     assert_eq!(prepared.parameters, [Utf8View, time, Int32, Int64, Float64, Utf8, Float32]);
     let columns: Vec<_> = prepared.schema.fields().iter().map(|field| field.data_type()).collect();

@@ -9,12 +9,22 @@ use datafusion::common::{DataFusionError, Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments, Ident,
     LimitClause, ObjectName, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
-    Statement, TableAlias, TableFactor, Value, VisitMut, VisitorMut,
+    Statement, TableAlias, TableFactor, Value, VisitMut, VisitorMut, visit_expressions,
 };
 
 /// The same query, for DataFusion.
 pub(super) fn respell(mut query: Statement) -> Result<Statement> {
     query.visit(&mut Respell::default()).break_value().map_or(Ok(query), Err)
+}
+
+/// How often a query has this name where the planner will look for a column.
+pub(crate) fn columns_named(query: Statement, name: &str) -> usize {
+    let mut count = 0;
+    let _ = visit_expressions(&respell(query).ok(), |expr| {
+        count += usize::from(matches!(expr, Expr::Identifier(found) if found.value == name));
+        ControlFlow::<()>::Continue(())
+    });
+    count
 }
 
 #[derive(Default)]

@@ -100,6 +100,26 @@ impl<'a> Lexer<'a> {
         found
     }
 
+    /// Reads an operator, if all of the one that comes next is among these.
+    pub fn operator<T: Copy>(&mut self, known: &[(&str, T)]) -> Option<T> {
+        self.skip_space().ok()?;
+        let written = &self.rest[..self.span(0, |byte| b"+-*/<>=~!@#%^&|`?:".contains(&byte))];
+        let &(_, operator) = known.iter().find(|(spelling, _)| *spelling == written)?;
+        self.take(written.len());
+        Some(operator)
+    }
+
+    /// Reads a string, if one in plain single quotes comes next.
+    pub fn plain_text(&mut self) -> Option<Cow<'a, str>> {
+        self.skip_space().ok()?;
+        self.rest.starts_with('\'').then(|| self.quoted('\'').ok())?
+    }
+
+    /// Whether a word follows the last token without a space.
+    pub fn touches_word(&self) -> bool {
+        self.span(0, is_letter) > 0
+    }
+
     pub fn expect_keywords(&mut self, words: &str) -> Result<()> {
         if self.keywords(words) { Ok(()) } else { Err(self.expected(&words.to_uppercase())) }
     }

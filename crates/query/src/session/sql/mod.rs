@@ -8,15 +8,15 @@ mod values;
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast;
 use trefoil_model::{Error, ErrorKind, NodeId, Result, Table};
 
 pub use copy::{CopyFormat, Delimited, Quoting};
-use lexer::{Lexer, Token};
-pub(super) use query::parse as parse_query;
+pub(crate) use lexer::{Lexer, Token};
+pub(crate) use query::parse as parse_query;
 pub(super) use values::{Cell, Plain, Values};
 
 use super::off_the_reactor;
+use crate::Query;
 
 const MAX_STATEMENTS: usize = 10_000;
 
@@ -26,13 +26,13 @@ pub struct Statement(pub(super) Arc<Command>);
 
 #[derive(Debug)]
 pub(super) enum Command {
-    Query(Box<ast::Statement>),
+    Query(Query),
     CreateTable { table: Table, if_not_exists: bool },
     DropTables { names: Vec<String>, if_exists: bool },
     InsertValues(Target, Values),
-    InsertQuery(Target, Box<ast::Statement>),
+    InsertQuery(Target, Query),
     CopyIn(Target, CopyFormat),
-    CopyOut(Box<ast::Statement>, CopyFormat),
+    CopyOut(Query, CopyFormat),
     Set { name: String, value: Option<String>, local: bool },
     Reset(Option<String>),
     Show(Option<String>),
@@ -57,11 +57,14 @@ pub(super) struct Target {
 
 impl Statement {
     /// Parses statements that are separated by semicolons. Empty ones are left out.
+    ///
+    /// A `SELECT` that comes alone may show an error in its syntax only when it is prepared or run.
     pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
         off_the_reactor(sql.len(), || {
-            let mut allowance = query::Allowance::default();
+            let statements = split(sql)?;
+            let mut allowance = query::Allowance::new(statements.len());
             let parse = |sql| Ok(Self(Arc::new(command(sql, &mut allowance)?)));
-            split(sql)?.into_iter().map(parse).collect()
+            statements.into_iter().map(parse).collect()
         })
     }
 

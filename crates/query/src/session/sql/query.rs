@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use trefoil_model::{Error, ErrorKind, Result};
 
 use super::lexer::{Lexer, Token};
+use crate::Query;
 
 /// About how much larger a syntax tree is than its text.
 pub(super) const TREE_BYTES_PER_BYTE: usize = 100;
@@ -29,16 +30,25 @@ const CONNECTIVES: &[&str] = &["union", "intersect", "except", "minus", "join"];
 const CLAUSES: &[&str] = &["select", "group", "order", "window"];
 
 /// Counts the queries of one message against [`MAX_QUERY_BYTES`].
-#[derive(Default)]
 pub(super) struct Allowance {
     used: usize,
+    statements: usize,
 }
 
 impl Allowance {
-    pub fn parse(&mut self, sql: &str) -> Result<Box<ast::Statement>> {
+    pub fn new(statements: usize) -> Self {
+        Self { used: 0, statements }
+    }
+
+    /// No statement of a message may run if a later one does not parse. One that is alone can wait.
+    pub fn parse(&mut self, sql: &str) -> Result<Query> {
         self.used += sql.len();
         check_length(self.used)?;
-        parse(sql)
+        let query = Query::new(sql);
+        if self.statements > 1 || query.shape.is_none() {
+            query.tree()?;
+        }
+        Ok(query)
     }
 }
 

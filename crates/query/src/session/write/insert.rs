@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use datafusion::sql::sqlparser::ast;
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use trefoil_model::{ErrorKind, Result, Table};
@@ -18,9 +17,9 @@ use super::builder::{Field, RowsBuilder, in_column};
 use super::conform::Fields;
 use super::ingest::{Ingest, batch_bytes};
 use super::{Load, find_table, target_columns};
-use crate::session::sql::{Cell, Plain, Target, Values, parse_query};
+use crate::session::sql::{Cell, Plain, Target, Values};
 use crate::session::{coerce, off_the_reactor};
-use crate::{Engine, Settings};
+use crate::{Engine, Query, Settings};
 
 /// Planning takes more than linear time in a query's columns, so expressions go in groups.
 const EXPRESSIONS_PER_QUERY: usize = 256;
@@ -61,14 +60,14 @@ impl<'a> Expressions<'a> {
     }
 
     /// Queries whose columns, one after another, are the distinct expressions.
-    fn queries(&self) -> impl Iterator<Item = Result<Box<ast::Statement>>> {
+    fn queries(&self) -> impl Iterator<Item = Query> {
         self.distinct.chunks(EXPRESSIONS_PER_QUERY).map(|group| {
             let mut sql = String::from("SELECT ");
             for (at, text) in group.iter().enumerate() {
                 let comma = if at == 0 { "" } else { ", " };
                 write!(sql, "{comma}({text}) AS \"{at}\"").expect("a string takes any text");
             }
-            parse_query(&sql)
+            Query::new(&sql)
         })
     }
 }
@@ -106,7 +105,7 @@ pub(crate) async fn parameter_types(
         expressions.distinct.retain(|text| text.contains('$'));
         let mut implied = types.clone();
         for query in expressions.queries() {
-            let prepared = engine.prepare(&*query?, &types, settings).await?;
+            let prepared = engine.prepare(&query, &types, settings).await?;
             // A query calls text those parameters that it does not use, and a later one may know better.
             let known =
                 implied.iter_mut().zip(prepared.parameters).filter(|(_, ty)| !ty.is_string());
@@ -141,7 +140,7 @@ pub(crate) async fn values(
     let mut results = Vec::new();
     for query in expressions.queries() {
         let settings = at_snapshot_of(&load, settings);
-        let answer = engine.run(&*query?, coerce(parameters, types)?, &settings).await?;
+        let answer = engine.run(&query, coerce(parameters, types)?, &settings).await?;
         let batches: Vec<_> = answer.batches.try_collect().await?;
         let mut filled = batches.iter().filter(|batch| batch.num_rows() > 0);
         match (filled.next(), filled.next()) {
@@ -205,7 +204,7 @@ pub(crate) async fn query(
     engine: &Arc<Engine>,
     settings: &Settings,
     names: &[String],
-    query: &ast::Statement,
+    query: &Query,
     parameters: Vec<ScalarValue>,
 ) -> Result<usize> {
     let settings = at_snapshot_of(&load, settings);

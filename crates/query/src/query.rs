@@ -1,0 +1,33 @@
+//! A query's text, which is parsed only if its plan is not already known.
+
+use std::sync::{Arc, OnceLock};
+
+use datafusion::sql::sqlparser::ast;
+use trefoil_model::Result;
+
+use crate::session::parse_query;
+use crate::template::Shape;
+
+/// A query, or an `EXPLAIN` of one.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub(crate) text: Arc<str>,
+    pub(crate) shape: Option<Shape>,
+    tree: OnceLock<Result<Box<ast::Statement>>>,
+}
+
+impl Query {
+    /// A query whose syntax is checked when it is prepared or run.
+    pub fn new(sql: &str) -> Self {
+        Self { text: sql.into(), shape: Shape::of(sql), tree: OnceLock::new() }
+    }
+
+    /// The same text, standing for another tree. Its plan is its own.
+    pub(crate) fn rewritten(&self, tree: ast::Statement) -> Self {
+        Self { text: self.text.clone(), shape: None, tree: Ok(Box::new(tree)).into() }
+    }
+
+    pub(crate) fn tree(&self) -> Result<&ast::Statement> {
+        self.tree.get_or_init(|| parse_query(&self.text)).as_deref().map_err(Clone::clone)
+    }
+}

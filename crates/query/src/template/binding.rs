@@ -1,0 +1,182 @@
+//! Gives a [`Condition`] its meaning for one run: its columns, its types, its parameters and `now()`.
+//!
+//! It must mean just what the planner would have made of it. So each column is compared only with
+//! values of its own type, for which there is no coercion to imitate, and times are read and shifted
+//! by the same functions of Arrow's. Anything else is declined, and left to the planner.
+
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::compute::kernels::cast_utils::{
+    IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config, string_to_datetime,
+};
+use datafusion::common::{Column, ScalarValue};
+use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
+use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
+
+use super::condition::{Condition, Name, Test, Value, Word};
+use crate::plan::syntax;
+use crate::session::parse_query;
+
+/// The planner holds some times in nanoseconds, and so knows no others than these.
+const TIMES: TimeRange = TimeRange { first: i64::MIN / 1000 + 1, last: i64::MAX / 1000 - 1 };
+
+/// The names that a condition on one scan can use.
+pub(super) struct Scope {
+    pub table: Arc<Table>,
+    /// What the query calls the table.
+    alias: String,
+    /// Those of the names that need quotes, since the parser takes them for something else.
+    reserved: Vec<String>,
+    zone: (Arc<str>, Tz),
+}
+
+/// What differs from run to run.
+#[derive(Clone, Copy)]
+pub(super) struct Arguments<'a> {
+    pub stamp: Stamp,
+    pub parameters: &'a [ScalarValue],
+}
+
+impl Scope {
+    pub fn new(table: Arc<Table>, alias: String, zone: Arc<str>) -> Option<Self> {
+        let keys = table.tags.iter().chain([&table.time]).map(|&at| &table.columns[at].name);
+        let reserved = keys.chain([&alias]).filter(|name| !is_plain(name)).cloned().collect();
+        Some(Self { table, alias, reserved, zone: (zone.clone(), zone.parse().ok()?) })
+    }
+
+    /// The condition as a predicate on the table's key, with nothing left to evaluate.
+    pub fn bind(&self, condition: &Condition, arguments: Arguments) -> Option<Expr> {
+        Some(match condition {
+            Condition::Not(inner) => !self.bind(inner, arguments)?,
+            Condition::Both(left, op, right) => {
+                binary_expr(self.bind(left, arguments)?, *op, self.bind(right, arguments)?)
+            }
+            Condition::Test(name, test) => self.test(name, test, arguments)?,
+        })
+    }
+
+    pub fn zone(&self) -> &Arc<str> {
+        &self.zone.0
+    }
+
+    /// What `now()` gives.
+    pub fn now(&self, stamp: Stamp) -> ScalarValue {
+        ScalarValue::TimestampMicrosecond(Some(stamp.0), Some(self.zone.0.clone()))
+    }
+
+    fn test(&self, name: &Name, test: &Test, arguments: Arguments) -> Option<Expr> {
+        let is_name = |word: &Word| word.is_quoted || !self.reserved.contains(&word.text);
+        let is_ours = name.table.as_ref().is_none_or(|it| it.text == self.alias && is_name(it));
+        let at =
+            self.table.column(&name.column.text).filter(|_| is_ours && is_name(&name.column))?;
+        let (column, ty) =
+            (Expr::from(Column::from_name(&name.column.text)), self.table.columns[at].ty);
+        let operand = |value| self.operand(self.value(value, arguments)?, ty);
+        Some(match test {
+            Test::Compare(op, value) => binary_expr(column, *op, operand(value)?),
+            Test::Between(low, high) => column.between(operand(low)?, operand(high)?),
+            Test::In(values) => {
+                column.in_list(values.iter().map(operand).collect::<Option<_>>()?, false)
+            }
+            Test::Like(pattern) if ty == ColumnType::Text => column.like(operand(pattern)?),
+            Test::Like(_) => return None,
+            Test::Any(list) => {
+                let ScalarValue::List(list) = arguments.parameters.get(*list)? else { return None };
+                let items = list.iter().next()??;
+                let item = |at| self.operand(ScalarValue::try_from_array(&items, at).ok()?, ty);
+                column.in_list((0..items.len()).map(item).collect::<Option<_>>()?, false)
+            }
+        })
+    }
+
+    /// A value that a column of this type can be compared with as it is.
+    fn operand(&self, value: ScalarValue, ty: ColumnType) -> Option<Expr> {
+        use ColumnType::{Int16, Int32, Int64, Text, Timestamp};
+        let fits = match ty {
+            Timestamp => return self.time(value).map(lit),
+            Text => value.data_type().is_string(),
+            Int16 | Int32 | Int64 => value.data_type().is_signed_integer(),
+            _ => false,
+        };
+        (fits && !value.is_null()).then(|| lit(value))
+    }
+
+    fn value(&self, value: &Value, arguments: Arguments) -> Option<ScalarValue> {
+        let inner = |value| self.value(value, arguments);
+        Some(match value {
+            Value::Text(text) => text.as_str().into(),
+            Value::Integer(integer) => (*integer).into(),
+            Value::Parameter(at) => arguments.parameters.get(*at)?.clone(),
+            Value::Now => self.now(arguments.stamp),
+            Value::Epoch(seconds) => self.now(Stamp(seconds.checked_mul(1_000_000)?)),
+            Value::AsTime(value) => self.time(inner(value)?)?,
+            Value::AsInterval(value) => interval(inner(value)?)?,
+            Value::Shifted(time, op, by) => {
+                let (time, by) = (inner(time)?, inner(by)?);
+                // Days and months are those of the time's own zone.
+                let ScalarValue::TimestampMicrosecond(_, Some(zone)) = &time else { return None };
+                let ScalarValue::IntervalMonthDayNano(Some(length)) = &by else { return None };
+                if *zone != self.zone.0 || length.nanoseconds % 1000 != 0 {
+                    return None;
+                }
+                let time = self.time(time)?;
+                let shifted =
+                    if *op == Operator::Plus { time.add_checked(by) } else { time.sub_checked(by) };
+                self.time(shifted.ok()?)?
+            }
+        })
+    }
+
+    /// The instant that a value is or spells, if that is a whole number of microseconds.
+    fn time(&self, value: ScalarValue) -> Option<ScalarValue> {
+        let micros = match &value {
+            ScalarValue::TimestampMicrosecond(micros, Some(_)) => (*micros)?,
+            ScalarValue::TimestampNanosecond(Some(nanos), Some(_)) if nanos % 1000 == 0 => {
+                nanos / 1000
+            }
+            text => {
+                let time = string_to_datetime(&self.zone.1, text.try_as_str()??).ok()?;
+                (time.timestamp_subsec_nanos() % 1000 == 0).then(|| time.timestamp_micros())?
+            }
+        };
+        TIMES.contains(micros).then(|| self.now(Stamp(micros)))
+    }
+}
+
+/// A number without a unit is seconds in a literal, and months in a cast. Such a text is declined.
+fn interval(value: ScalarValue) -> Option<ScalarValue> {
+    if let ScalarValue::IntervalMonthDayNano(_) = value {
+        return Some(value);
+    }
+    let text = value.try_as_str()??;
+    let read =
+        |unit| parse_interval_month_day_nano_config(text, IntervalParseConfig::new(unit)).ok();
+    let length = read(IntervalUnit::Second).filter(|&it| read(IntervalUnit::Month) == Some(it))?;
+    Some(ScalarValue::IntervalMonthDayNano(Some(length)))
+}
+
+/// Whether the parser takes a name without quotes for a column, in each test that a condition has.
+fn is_plain(name: &str) -> bool {
+    let tests = ["= 1", "in (1)", "not in (1)", "between 1 and 1", "like 'a'"];
+    let tests = tests.map(|test| format!("{name} {test} and ({name} {test})"));
+    let query = parse_query(&format!("select 1 where {}", tests.join(" or ")));
+    query.is_ok_and(|query| syntax::columns_named(*query, name) == 2 * tests.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_word_that_sql_has_a_use_for_is_not_taken_for_a_column() {
+        for name in ["time", "value", "model", "region", "site"] {
+            assert!(is_plain(name), "{name}");
+        }
+        for name in
+            ["user", "true", "null", "current_date", "current_schema", "select", "case", "a b"]
+        {
+            assert!(!is_plain(name), "{name}");
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The `WHERE` clauses that dashboards write, read straight from their tokens.
+//!
+//! ```text
+//! condition   [NOT] test | [NOT] ( condition ) | condition AND condition | condition OR condition
+//! test        column op value | column = ANY ( parameter ) | column [NOT] BETWEEN value AND value
+//!             | column [NOT] IN ( value, ... ) | column [NOT] LIKE value
+//! value       constant | value + constant | value - constant
+//! constant    'text' | integer | parameter | now() | current_timestamp | to_timestamp( integer )
+//!             | timestamptz 'text' | interval 'text' | constant::timestamptz | constant::interval
+//! ```
+//!
+//! Whatever is not plainly one of these is not read at all.
+
+use datafusion::logical_expr::Operator;
+
+use crate::session::{Lexer, Token};
+
+/// With these, a condition is well within the depth that any query is allowed.
+const MAX_TESTS: usize = 32;
+const MAX_NESTING: usize = 8;
+const MAX_STEPS: usize = 4;
+
+#[derive(Clone, Debug)]
+pub(super) enum Condition {
+    Not(Box<Self>),
+    /// The operator is `AND` or `OR`.
+    Both(Box<Self>, Operator, Box<Self>),
+    Test(Name, Test),
+}
+
+/// A column, and perhaps its table.
+#[derive(Clone, Debug)]
+pub(super) struct Name {
+    pub table: Option<Word>,
+    pub column: Word,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Word {
+    /// In lower case, unless it was quoted.
+    pub text: String,
+    pub is_quoted: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Test {
+    Compare(Operator, Value),
+    Between(Value, Value),
+    In(Vec<Value>),
+    /// In the list that this parameter is.
+    Any(usize),
+    Like(Value),
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Value {
+    Text(String),
+    Integer(i64),
+    Parameter(usize),
+    Now,
+    /// The time that is so many seconds after 1970 began.
+    Epoch(i64),
+    AsTime(Box<Self>),
+    AsInterval(Box<Self>),
+    /// The operator is `+` or `-`.
+    Shifted(Box<Self>, Operator, Box<Self>),
+}
+
+impl Condition {
+    /// Reads as much as makes a condition. The caller must check that nothing continues it.
+    pub fn read(lexer: &mut Lexer) -> Option<Self> {
+        Reader { lexer, tests: 0 }.either(0)
+    }
+}
+
+struct Reader<'a, 'sql> {
+    lexer: &'a mut Lexer<'sql>,
+    tests: usize,
+}
+
+impl Reader<'_, '_> {
+    fn either(&mut self, nesting: usize) -> Option<Condition> {
+        let mut left = self.all(nesting)?;
+        while self.lexer.keywords("or") {
+            left = Condition::Both(left.into(), Operator::Or, self.all(nesting)?.into());
+        }
+        Some(left)
+    }
+
+    fn all(&mut self, nesting: usize) -> Option<Condition> {
+        let mut left = self.one(nesting)?;
+        while self.lexer.keywords("and") {
+            left = Condition::Both(left.into(), Operator::And, self.one(nesting)?.into());
+        }
+        Some(left)
+    }
+
+    fn one(&mut self, nesting: usize) -> Option<Condition> {
+        if nesting > MAX_NESTING || self.tests == MAX_TESTS {
+            return None;
+        }
+        if self.lexer.keywords("not") {
+            return Some(Condition::Not(self.one(nesting + 1)?.into()));
+        }
+        if self.lexer.symbol(b'(') {
+            return self.either(nesting + 1).filter(|_| self.lexer.symbol(b')'));
+        }
+        self.tests += 1;
+        let name = match (self.word()?, self.lexer.symbol(b'.')) {
+            (table, true) => Name { table: Some(table), column: self.word()? },
+            (column, false) => Name { table: None, column },
+        };
+        if let Some(test) = self.comparison() {
+            return Some(Condition::Test(name, test?));
+        }
+        let is_negated = self.lexer.keywords("not");
+        let test = Condition::Test(name, self.negatable()?);
+        Some(if is_negated { Condition::Not(test.into()) } else { test })
+    }
+
+    /// `None` if no operator comes next, and `Some(None)` if what follows one cannot be read.
+    fn comparison(&mut self) -> Option<Option<Test>> {
+        use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        let operators = [
+            ("=", Eq),
+            ("<>", NotEq),
+            ("!=", NotEq),
+            ("<", Lt),
+            ("<=", LtEq),
+            (">", Gt),
+            (">=", GtEq),
+        ];
+        let op = self.lexer.operator(&operators)?;
+        if op == Eq && self.lexer.keywords("any") {
+            return Some(self.bracketed(|token| match token {
+                Token::Parameter(list) => Some(Test::Any(list)),
+                _ => None,
+            }));
+        }
+        Some(self.value().map(|value| Test::Compare(op, value)))
+    }
+
+    fn negatable(&mut self) -> Option<Test> {
+        Some(match self.lexer.any_of(&["in", "between", "like"])? {
+            "in" => {
+                self.lexer.symbol(b'(').then_some(())?;
+                let mut values = vec![self.value()?];
+                while self.lexer.symbol(b',') {
+                    values.push(self.value()?);
+                }
+                self.lexer.symbol(b')').then_some(Test::In(values))?
+            }
+            "between" => {
+                let low = self.value().filter(|_| self.lexer.keywords("and"))?;
+                Test::Between(low, self.value()?)
+            }
+            _ => Test::Like(self.value()?),
+        })
+    }
+
+    fn value(&mut self) -> Option<Value> {
+        let mut value = self.cast()?;
+        for _ in 0..MAX_STEPS {
+            let Some(op) = self.lexer.operator(&[("+", Operator::Plus), ("-", Operator::Minus)])
+            else {
+                break;
+            };
+            value = Value::Shifted(value.into(), op, self.cast()?.into());
+        }
+        Some(value)
+    }
+
+    fn cast(&mut self) -> Option<Value> {
+        let value = self.constant()?;
+        match self.lexer.operator(&[("::", ())]) {
+            Some(()) => self.type_name().map(|cast| cast(value.into())),
+            None => Some(value),
+        }
+    }
+
+    fn constant(&mut self) -> Option<Value> {
+        if let Some(text) = self.lexer.plain_text() {
+            return Some(Value::Text(text.into_owned()));
+        }
+        if let Some(cast) = self.type_name() {
+            return Some(cast(Value::Text(self.lexer.plain_text()?.into_owned()).into()));
+        }
+        let is_negative = self.lexer.operator(&[("-", ())]).is_some();
+        let is = |word: &str, name| word.eq_ignore_ascii_case(name);
+        match (is_negative, self.lexer.next().ok()?) {
+            (_, Token::Number(digits)) if !self.lexer.touches_word() => digits
+                .parse()
+                .ok()
+                .map(|number: i64| Value::Integer(if is_negative { -number } else { number })),
+            (false, Token::Parameter(parameter)) if !self.lexer.touches_word() => {
+                Some(Value::Parameter(parameter))
+            }
+            (false, Token::Word(word)) if is(word, "current_timestamp") => Some(Value::Now),
+            (false, Token::Word(word)) if is(word, "now") => {
+                (self.lexer.symbol(b'(') && self.lexer.symbol(b')')).then_some(Value::Now)
+            }
+            (false, Token::Word(word)) if is(word, "to_timestamp") => {
+                self.bracketed(|token| match token {
+                    Token::Number(seconds) => seconds.parse().ok().map(Value::Epoch),
+                    _ => None,
+                })
+            }
+            _ => None,
+        }
+    }
+
+    fn type_name(&mut self) -> Option<fn(Box<Value>) -> Value> {
+        Some(match self.lexer.any_of(&["interval", "timestamptz", "timestamp with time zone"])? {
+            "interval" => Value::AsInterval,
+            _ => Value::AsTime,
+        })
+    }
+
+    /// One token in brackets.
+    fn bracketed<T>(&mut self, read: impl FnOnce(Token) -> Option<T>) -> Option<T> {
+        self.lexer.symbol(b'(').then_some(())?;
+        read(self.lexer.next().ok()?).filter(|_| self.lexer.symbol(b')'))
+    }
+
+    fn word(&mut self) -> Option<Word> {
+        match self.lexer.next().ok()? {
+            Token::Word(word) if word.is_ascii() => {
+                Some(Word { text: word.to_ascii_lowercase(), is_quoted: false })
+            }
+            Token::Quoted(name) => Some(Word { text: name.into_owned(), is_quoted: true }),
+            _ => None,
+        }
+    }
+}
