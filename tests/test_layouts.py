@@ -57,13 +57,13 @@ def test_each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout_and_is_rou
         read = {}
         for layout in LAYOUTS:
             assert cluster.sql(query, layout=layout) == [(len(values), math.fsum(values))]
-            plan = explain(cluster, f"EXPLAIN ANALYZE {query}", layout=layout)
+            plan = explain(cluster, f"EXPLAIN ANALYZE {query}", layout=layout, shortcuts="off")
             assert re.findall(r"chosen: (\w+)", plan) == [layout]
             read[layout] = int(re.search(r"blocks read: (\d+)", plan)[1])
         assert all(0 < read[own] < read[other] for other in LAYOUTS if other != own), read
 
         for node in cluster.nodes:
-            plan = explain(node, f"EXPLAIN ANALYZE {query}")
+            plan = explain(node, f"EXPLAIN ANALYZE {query}", shortcuts="off")
             assert re.findall(r"chosen: (\w+)", plan) == [own], plan
             assert int(re.search(r"blocks read: (\d+)", plan)[1]) == read[own]
             estimates = {k: int(n) for k, n in re.findall(r"(\w+): (\d+) blocks? estimated", plan)}

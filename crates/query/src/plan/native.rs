@@ -5,6 +5,7 @@
 //! the groups, under a projection that gives them its own columns. `count(DISTINCT tag)` and the like
 //! stay as they are, but read each combination of tags once instead of once for each row.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -19,6 +20,9 @@ use trefoil_model::{ColumnRole, Grouping, Measure, Table, TimeRange};
 
 use super::grid::{self, Time};
 use super::table::{GroupedTable, UserTable};
+
+/// Each subquery that uses a column twice doubles an expression. Those that qualify are small.
+const MAX_INLINING_STEPS: usize = 32;
 
 /// The same plan, with each such aggregate left to the store if `admits` its scan.
 pub(crate) fn rewrite(
@@ -58,7 +62,10 @@ fn find(aggregate: &Aggregate, source: &UserTable) -> Option<Found> {
     let table = &*source.entry.table;
     let time = Time { name: &table.columns[table.time].name, zone: &source.zone };
     let inlined = |exprs: &[Expr]| -> Option<Vec<Expr>> {
-        exprs.iter().map(|expr| inline(expr.clone(), &aggregate.input)).collect()
+        exprs
+            .iter()
+            .map(|expr| inline(expr.clone(), &aggregate.input, &Cell::new(MAX_INLINING_STEPS)))
+            .collect()
     };
     let (keys, mut functions) = (inlined(&aggregate.group_expr)?, inlined(&aggregate.aggr_expr)?);
     let mut grouping = Grouping { tags: Vec::new(), grid: None, measures: Vec::new() };
@@ -154,16 +161,19 @@ fn scan_under(plan: &LogicalPlan) -> Option<&TableScan> {
 }
 
 /// An expression over the columns of `plan`, in terms of those of the scan under it.
-fn inline(expr: Expr, plan: &LogicalPlan) -> Option<Expr> {
+fn inline(expr: Expr, plan: &LogicalPlan, steps_left: &Cell<usize>) -> Option<Expr> {
     let source = |column: &Column| {
+        steps_left.set(steps_left.get().checked_sub(1)?);
         let at = plan.schema().maybe_index_of_column(column)?;
         match plan {
             LogicalPlan::Projection(projection) => {
-                inline(projection.expr[at].clone(), &projection.input)
+                inline(projection.expr[at].clone(), &projection.input, steps_left)
             }
-            LogicalPlan::SubqueryAlias(alias) => {
-                inline(Column::from(alias.input.schema().qualified_field(at)).into(), &alias.input)
-            }
+            LogicalPlan::SubqueryAlias(alias) => inline(
+                Column::from(alias.input.schema().qualified_field(at)).into(),
+                &alias.input,
+                steps_left,
+            ),
             _ => Some(Column::from_name(&column.name).into()),
         }
     };
