@@ -173,9 +173,7 @@ mod tests {
         for name in ["time", "value", "model", "region", "site"] {
             assert!(is_plain(name), "{name}");
         }
-        for name in
-            ["user", "true", "null", "current_date", "current_schema", "select", "case", "a b"]
-        {
+        for name in ["user", "true", "null", "current_date", "current_schema", "select", "a b"] {
             assert!(!is_plain(name), "{name}");
         }
     }

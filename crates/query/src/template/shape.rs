@@ -49,7 +49,8 @@ impl Shape {
                     if let Some(condition) = Condition::read(&mut ahead).filter(|_| ends(ahead)) {
                         let before = &sql[..sql.len() - lexer.rest().len()];
                         cut = Some((
-                            [before, " '", MARK, "' IS NULL ", ahead.rest()].concat(),
+                            [before, " '", MARK, "' IS NULL ", ahead.rest().trim_ascii_start()]
+                                .concat(),
                             condition,
                         ));
                         lexer = ahead;
