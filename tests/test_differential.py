@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from differential import trial
+from differential import panels, trial
 from differential.table import LAYOUTS
 from harness import eventually
 
@@ -25,6 +25,20 @@ def test_every_layout_and_every_mix_of_them_gives_the_oracles_answer(unstarted, 
     assert counts["queries"] == trial.QUERIES_IN_A_TRIAL
     assert counts["queries that return rows"] > 0.75 * counts["queries"]
     assert counts["queries checked by no oracle"] < 0.15 * counts["queries"]
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_refreshed_panels_give_the_oracles_answer_from_summaries_and_caches(unstarted, seed):
+    cluster = trial.start(unstarted())
+    outcome = panels.PanelTrial([node.url for node in cluster.nodes], seed).run()
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+
+    counts = outcome.counts
+    assert counts["panels"] == panels.QUERIES_IN_A_TRIAL
+    assert counts["queries that return rows"] > 0.75 * counts["panels"]
+    assert counts["panels with a cached plan"] > 0.75 * counts["panels"]
+    assert counts["panels that shortcuts spared half of their blocks"] > 0.1 * counts["panels"]
 
 
 def test_a_snapshot_has_one_answer_while_one_replica_is_seconds_behind_and_another_merges(unstarted):

@@ -6,6 +6,9 @@ by each layout and by mixes of them, through different nodes, alone and in stage
 answers must be the same bits, and must agree with DuckDB's (`oracle`). Wherever DuckDB would round
 on the way, it only gathers the values, and Python's integers do the arithmetic (`exact`).
 
+A second kind of trial refreshes the same few queries over dense series (`panels`), which is what
+reaches summaries, cached aggregates and cached plans.
+
 No query is meant to fail, so an error on either side is a finding like any other.
 """
 

@@ -9,10 +9,10 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 
-from . import trial
+from . import panels, trial
 
 #: A dropped table's partitions stay until the horizon passes, so a cluster is not used for ever.
-TRIALS_IN_A_CLUSTER = 5
+TRIALS_IN_A_CLUSTER = 4
 
 
 def main():
@@ -24,15 +24,19 @@ def main():
         "--seed", type=int, default=secrets.randbelow(10**9), help="the first trial's [a new one]"
     )
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 2), help="clusters at once")
+    parser.add_argument("--only-panels", action="store_true", help="only dashboards over dense series")
     options = parser.parse_args()
 
-    seeds = range(options.seed, options.seed + math.ceil(options.queries / trial.QUERIES_IN_A_TRIAL))
+    kinds = [panels.PanelTrial] + [trial.Trial] * (not options.only_panels)
+    each = panels.QUERIES_IN_A_TRIAL + trial.QUERIES_IN_A_TRIAL * (not options.only_panels)
+    seeds = range(options.seed, options.seed + math.ceil(options.queries / each))
     print(f"seeds {seeds[0]} to {seeds[-1]}; `--seed N` replays one", flush=True)
     share = min(TRIALS_IN_A_CLUSTER, math.ceil(len(seeds) / options.jobs))
     total, began = trial.Outcome(), time.monotonic()
     with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
         runs = [
-            pool.submit(trial.run_trials, seeds[at : at + share]) for at in range(0, len(seeds), share)
+            pool.submit(trial.run_trials, seeds[at : at + share], kinds)
+            for at in range(0, len(seeds), share)
         ]
         for outcome in (run.result() for run in as_completed(runs)):
             total.add(outcome)

@@ -47,13 +47,20 @@ class Calls(Scalars):
             case 4:
                 return Expr(either(f"any_value({x}){tail}", _least(x, tail)), x.type, x.samples)
             case 5 if time := self.pick(columns, "time"):
-                name, way = self.one_of(("first", "ASC"), ("last", "DESC"))
-                keys = f"{time} {way} NULLS LAST, {x} {way} NULLS LAST, {_sign(x)} {way}"
-                where = f"{tail[:-1]} AND" if tail else " FILTER (WHERE"
-                theirs = f"first({x} ORDER BY {keys}){where} {time} IS NOT NULL)"
-                return Expr(either(f"{name}({x}, {time}){tail}", theirs), x.type, x.samples)
+                return self.at_end(self.one_of("first", "last"), x, time, tail)
             case _:
                 return self._in_any_order(columns, distinct, tail)
+
+    def at_end(self, name, x, time, tail):
+        way = {"first": "ASC", "last": "DESC"}[name]
+        keys = f"{time} {way} NULLS LAST, {x} {way} NULLS LAST, {_sign(x)} {way}"
+        where = f"{tail[:-1]} AND" if tail else " FILTER (WHERE"
+        theirs = f"first({x} ORDER BY {keys}){where} {time} IS NOT NULL)"
+        return Expr(either(f"{name}({x}, {time}){tail}", theirs), x.type, x.samples)
+
+    def extreme(self, name, x, tail):
+        way = {"min": "ASC", "max": "DESC"}[name]
+        return Expr(either(f"{name}({x}){tail}", _least(x, tail, way)), x.type, x.samples)
 
     def _in_any_order(self, columns, distinct, tail):
         """The aggregates that can have any frame too. `tail` is their FILTER and OVER."""
@@ -62,16 +69,16 @@ class Calls(Scalars):
             case 0 | 1:
                 return Expr(f"count({self.one_of('*', f'{distinct}{any}')}){tail}", "int")
             case 2 | 3:
-                name, way = self.one_of(("min", "ASC"), ("max", "DESC"))
-                return Expr(
-                    either(f"{name}({any}){tail}", _least(any, tail, way)), any.type, any.samples
-                )
+                return self.extreme(self.one_of("min", "max"), any, tail)
             case 4:
                 name = self.random.choice(OF_TWO)
                 y, x = (self.double(n) if n.type == "bigint" else n for n in (self.number(columns), x))
                 theirs = f"exact_of_pairs('{name}', list({y}){tail}, list({x}){tail})"
                 return Expr(either(f"{name}({y}, {x}){tail}", theirs), "double")
-        name = self.random.choice(OF_ONE)
+        return self.total(self.random.choice(OF_ONE), x, distinct, tail)
+
+    def total(self, name, x, distinct, tail):
+        """One of `OF_ONE`."""
         if name == "sum" and x.type == "int":
             return Expr(f"(sum({distinct}{x}){tail})::bigint", "bigint")
         if name == "sum" and x.type == "bigint":

@@ -14,11 +14,14 @@ class History:
         self._late, self._sent = [], []
         self._done = 0
 
-    def advance(self, connections, until, checkpoints=0.3):
-        """Writes the times up to the share `until` of all, with all that befalls real data."""
+    def advance(self, connections, until, checkpoints=0.3, most=1 / 10):
+        """Writes the times up to the share `until` of all, with all that befalls real data.
+
+        One write has at most the share `most` of them.
+        """
         random, times = self._random, self._table.times
         while self._done < until * len(times):
-            some = times[self._done :][: random.randint(1, len(times) // 10 + 1)]
+            some = times[self._done :][: random.randint(1, int(len(times) * most) + 1)]
             self._done += len(some)
             rows = [self._row((time, *tags)) for time in some for tags in self._table.series]
             fates = [random.random() for _ in rows]

@@ -42,14 +42,18 @@ def generate(random, table, stamp, zone):
     maker = _Maker(random, table, stamp, zone)
     select = maker.select(depth=random.choice([0, 0, 1, 1, 2]), outermost=True)
     text = f"WITH {commas(maker.ctes)} {select}" if maker.ctes else str(select)
+    return bound(text, maker, select.ordered)
 
+
+def bound(text, maker, ordered):
+    """The query that `text` is, with those of the maker's parameters that it uses."""
     sql, oracle_sql = ours(text), theirs(text)
     marks = [mark for mark in maker.parameters if mark in sql]
     for number, mark in enumerate(marks, 1):
         sql = sql.replace(mark, f"${number}")
     oracle = "DuckDB and exact arithmetic" if "exact_" in oracle_sql else "DuckDB"
     parameters = [maker.parameters[mark] for mark in marks]
-    return Query(sql, parameters, oracle_sql, select.ordered, oracle if maker.has_oracle else None)
+    return Query(sql, parameters, oracle_sql, ordered, oracle if maker.has_oracle else None)
 
 
 class _Maker(Calls):

@@ -73,7 +73,7 @@ class Scalars:
         usual = {"time": self.table.times, "text": ["a", "s030"], "bool": [True, False]}
         return usual.get(type, [0, 1, 2, 10] if "int" in type else [0.0, 0.5, 100.0])
 
-    def constant(self, expr, value=None):
+    def constant(self, expr, value=None, bare=False):
         value = self.near(expr) if value is None else value
         if expr.type == "time":
             bound, text = moment(value), either(self._time(value), instant(value))
@@ -82,6 +82,7 @@ class Scalars:
             bound, text = value, either(repr(value) if math.isfinite(value) else cast, cast)
         else:
             bound, text = value, quoted(value) if expr.type == "text" else f"({value})"
+            text = str(value) if bare and expr.type != "text" else text
         if not self.chance(self._binds):
             return text
         mark = f"\x04{len(self.parameters)}\x04"

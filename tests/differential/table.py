@@ -55,18 +55,20 @@ class Column:
 
 
 class Table:
-    """`size` is about how many rows it will have."""
+    """`size` is about how many rows it will have. If it `is_dense`, a series has many each minute."""
 
-    def __init__(self, random, name, size):
+    def __init__(self, random, name, size, is_dense=False):
         self.name, self.size = name, size
         text, self.zone = random.choice(MOMENTS)
         names = random.sample(["site", "model", "turbine", "sensor"], random.randint(1, 4))
         self.tags = [_tag(random, name, most=(40, 12, 6, 4)[len(names) - 1]) for name in names]
         combinations = list(product(*(tag.samples for tag in self.tags)))
-        self.series = random.sample(combinations, min(len(combinations), random.randint(4, 60)))
+        series = random.randint(4, 12 if is_dense else 60)
+        self.series = random.sample(combinations, min(len(combinations), series))
 
         ticks = max(size // len(self.series), 8)
         steps = [1, 250_000, SECOND, 10 * SECOND, MINUTE, 7 * MINUTE, HOUR, 6 * HOUR]
+        steps = [250_000, SECOND, SECOND, 1_700_003, 4 * SECOND] if is_dense else steps
         self.step = random.choice([step for step in steps if step * ticks <= 400 * DAY])
         start = micros_of(datetime.fromisoformat(text)) - ticks // 2 * self.step
         self.span = ticks * self.step

@@ -5,6 +5,7 @@ import re
 import tempfile
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import product
 from random import Random
 
 import duckdb
@@ -76,11 +77,14 @@ class Trial:
     def __init__(self, urls, seed, sizes=SIZES):
         self.urls, self.seed = urls, seed
         self.random = Random(seed)
-        self.table = Table(self.random, f"trial_{seed}", self.random.choice(sizes))
+        self.table = self.make_table(sizes)
         self.history = History(self.random, self.table)
         self.oracle = Oracle()
         self.stamps = []
         self.outcome = Outcome()
+
+    def make_table(self, sizes):
+        return Table(self.random, f"trial_{self.seed}", self.random.choice(sizes))
 
     @contextlib.contextmanager
     def begun(self):
@@ -135,13 +139,19 @@ class Trial:
             way["shortcuts"] = random.choice([None, None, "off"])
             way["snapshot"] = None if is_fresh and random.random() < 0.5 else stamp
             way["timezone"] = zone
+        # The third time, a node has a plan for it, and its replicas have what the second time left.
+        ways += [ways[0] | {"shortcuts": "off" if ways[0]["shortcuts"] is None else None}]
+        ways += [ways[0] | {"shortcuts": None, "distribute": None}]
 
         if problem := self.check(query, expected, stamp, ways):
-            self.outcome.findings.append(
-                f"seed {self.seed}, query {number}, in {zone}: {problem}\n"
-                f"  {self.table.create}\n  Trefoil: {query.sql}\n  with: {query.parameters}\n"
-                f"  DuckDB: {query.oracle_sql}"
-            )
+            self.report(f"query {number}", zone, query, problem)
+
+    def report(self, name, zone, query, problem):
+        self.outcome.findings.append(
+            f"seed {self.seed}, {name}, in {zone}: {problem}\n"
+            f"  {self.table.create}\n  Trefoil: {query.sql}\n  with: {query.parameters}\n"
+            f"  DuckDB: {query.oracle_sql}"
+        )
 
     def draw_query(self, random, stamp, zone):
         """A query and the oracle's answer. One that finds nothing tests little, so few of those are kept."""
@@ -213,15 +223,15 @@ def start(cluster):
     return cluster.start()
 
 
-def run_trials(seeds):
-    """Runs trials one after another, on a cluster of their own."""
+def run_trials(seeds, kinds):
+    """Runs each kind of trial for each seed, one after another, on a cluster of their own."""
     outcome = Outcome()
     with ports.claim() as port, tempfile.TemporaryDirectory() as dir:
         with contextlib.closing(Cluster(dir, port, len(NODES))) as cluster:
             urls = [node.url for node in start(cluster).nodes]
-            for seed in seeds:
+            for seed, kind in product(seeds, kinds):
                 try:
-                    outcome.add(Trial(urls, seed).run())
+                    outcome.add(kind(urls, seed).run())
                 except Exception as error:
                     outcome.findings.append(f"seed {seed} could not be finished: {error!r}")
         for name, log in cluster.logs().items():

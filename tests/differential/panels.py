@@ -1,0 +1,128 @@
+"""Dashboards over dense series, refreshed while the table is written, corrected and merged.
+
+One query at a time seldom meets what a cache kept of another. A *panel* is asked again and again,
+with a window that follows the latest rows, now and then for other tags, or at an older snapshot.
+"""
+
+from random import Random
+
+from .calls import Calls
+from .queries import bound
+from .scalars import instant
+from .sql import Expr, as_group, commas, either, order_by
+from .table import SECOND, Table
+from .trial import LAYOUTS, Trial
+
+PANELS, REFRESHES = 8, 12
+QUERIES_IN_A_TRIAL = PANELS * REFRESHES
+SIZES = [4000, 8000, 12_000]
+
+
+class Panel:
+    """All of a query but its WHERE clause, and what that usually asks for."""
+
+    def __init__(self, random, table):
+        self.random, self.table = random, table
+        self.zone = random.choice(["UTC", table.zone])
+        self.node = random.randrange(3)
+        self.length = int(table.span * random.choice([0.05, 0.2, 0.5, 2]))
+        self.scopes = [self._scope(), self._scope()]
+        maker = Calls(random, table, None, self.zone)
+        self.time, *self.tags = (Expr(c.name, c.type, c.samples) for c in table.key)
+
+        keys = [maker.bucket(self.time)] * maker.chance(0.6) + maker.some(self.tags, 0, 2)
+        keys = random.sample(keys, len(keys))
+        calls = maker.one_of(
+            *[[self._measure(maker) for _ in range(random.randint(1, 4))]] * 6,
+            [self._measure(maker, "last")],
+            [Expr(f"count(DISTINCT {random.choice(self.tags)})", "int")],
+            [] if keys else [Expr("count(*)", "int")],
+        )
+        columns = [Expr(f"c{n}", expr.type) for n, expr in enumerate(keys + calls)]
+        self.items = [f"{e} AS {c}" for e, c in zip([*map(as_group, keys), *calls], columns)]
+        self.verb = "SELECT" if calls else "SELECT DISTINCT"
+        self.shows_now = bool(calls) and maker.chance(0.3)
+
+        self.rest = f" GROUP BY {commas(range(1, len(keys) + 1))}" * bool(keys and calls)
+        self.rest += f" HAVING count(*) > {random.randrange(20)}" * (bool(calls) and maker.chance(0.2))
+        self.ordered = maker.chance(0.8)
+        if self.ordered:
+            order = maker.one_of(columns, [f"{c}{maker.direction()}" for c in maker.some(columns)])
+            self.rest += order_by(order, columns) + maker.one_of("", "", " LIMIT 10", " LIMIT 5 OFFSET 2")
+
+    def _scope(self):
+        """Some tags, each with some of its values."""
+        random, tags = self.random, self.table.tags
+        series = random.choices(self.table.series, k=random.choice([1, 1, 3]))
+        chosen = random.sample(range(len(tags)), random.randint(0, min(2, len(tags))))
+        return {at: sorted({one[at] for one in series}) for at in chosen}
+
+    def _measure(self, maker, name=None):
+        numbers = [c for c in self.table.values if c.type not in ("bool", "text")]
+        x = self.random.choice([Expr(c.name, c.type) for c in numbers])
+        match name or maker.one_of("count", "sum", "avg", "avg", "min", "max", "last"):
+            case "count":
+                return Expr(f"count({maker.one_of('*', x)})", "int")
+            case "last":
+                return maker.at_end("last", x, self.time, "")
+            case "min" | "max" as name:
+                return maker.extreme(name, x, "")
+            case name:
+                return maker.total(name, x, "", "")
+
+    def query(self, stamp, latest):
+        """As it is asked at a snapshot whose rows reach the time `latest`."""
+        maker = Calls(self.random, self.table, stamp, self.zone)
+        tests = []
+        for at, values in maker.one_of(*self.scopes[:1] * 4, self.scopes[1]).items():
+            tag = self.tags[at]
+            items = [maker.constant(tag, value, bare=True) for value in values]
+            tests.append(f"{tag} = {items[0]}" if len(items) == 1 else f"{tag} IN ({commas(items)})")
+        last = latest + maker.one_of(0, self.random.randint(-20 * SECOND, 20 * SECOND))
+        low, high = (maker.constant(self.time, time) for time in (last - self.length, last))
+        tests.append(
+            maker.one_of(f"time BETWEEN {low} AND {high}", f"time >= {low} AND time < {high}", f"time > {low}")
+        )
+        items = self.items + [f"{either('now()', instant(stamp))} AS as_of"] * self.shows_now
+        where = " AND ".join(self.random.sample(tests, len(tests)))
+        text = f"{self.verb} {commas(items)} FROM {self.table.name} WHERE {where}{self.rest}"
+        return bound(text, maker, self.ordered)
+
+
+class PanelTrial(Trial):
+    def make_table(self, _sizes):
+        return Table(self.random, f"panels_{self.seed}", self.random.choice(SIZES), is_dense=True)
+
+    def run(self):
+        panels = [Panel(Random(f"{self.seed} panel {n}"), self.table) for n in range(PANELS)]
+        latest = {}
+        with self.begun():
+            for refresh in range(REFRESHES):
+                # Half of the rows come first, and a refresh sometimes finds nothing new.
+                until = 0.5 + 0.5 * (refresh + 1) / REFRESHES if self.random.random() < 0.8 else 0.5
+                self.history.advance(self.writers, until, most=1 / 30 if refresh else 1 / 10)
+                latest[self.take_snapshot()] = max(self.history.live)[0]
+                for number, panel in enumerate(panels):
+                    stamp = self.random.choice(self.stamps if self.random.random() < 0.2 else self.stamps[-1:])
+                    self.refresh(f"panel {number}, refresh {refresh}", panel, stamp, latest[stamp])
+        return self.outcome
+
+    def refresh(self, name, panel, stamp, latest):
+        query = panel.query(stamp, latest)
+        is_fresh = stamp == self.stamps[-1] and "now()" not in query.sql
+        usual = {"node": panel.node, "timezone": panel.zone, "shortcuts": None, "plan_cache": None}
+        usual |= {"snapshot": None if is_fresh else stamp, "layout": None}
+        layouts = panel.random.sample(LAYOUTS, len(LAYOUTS))
+        ways = [usual | {"layout": layout} for layout in [None, *layouts]]
+        ways.append(ways[-1] | {"shortcuts": "off", "plan_cache": "off"})
+        expected = self.oracle.ask(stamp, panel.zone, query.oracle_sql)
+        if problem := self.check(query, expected, stamp, ways):
+            return self.report(name, panel.zone, query, problem)
+
+        [(_, scanned), (plan, read)] = self.clients[panel.node].ask(
+            f"SELECT plan, blocks FROM system.queries WHERE sql LIKE '%FROM {self.table.name} %' "
+            "AND state = 'finished' AND sql NOT LIKE '%system.queries%' ORDER BY id DESC LIMIT 2"
+        )
+        self.outcome.counts["panels"] += 1
+        self.outcome.counts["panels with a cached plan"] += plan == "cached"
+        self.outcome.counts["panels that shortcuts spared half of their blocks"] += 2 * read < scanned
