@@ -44,11 +44,11 @@ class Panel:
         self.shows_now = bool(calls) and maker.chance(0.3)
 
         self.rest = f" GROUP BY {commas(range(1, len(keys) + 1))}" * bool(keys and calls)
-        self.rest += f" HAVING count(*) > {random.randrange(20)}" * (bool(calls) and maker.chance(0.2))
+        self.rest += f" HAVING count(*) > {random.randrange(4)}" * (bool(calls) and maker.chance(0.2))
         self.ordered = maker.chance(0.8)
         if self.ordered:
             order = maker.one_of(columns, [f"{c}{maker.direction()}" for c in maker.some(columns)])
-            self.rest += order_by(order, columns) + maker.one_of("", "", " LIMIT 10", " LIMIT 5 OFFSET 2")
+            self.rest += order_by(order, columns) + maker.one_of("", "", " LIMIT 10", " LIMIT 5 OFFSET 1" * bool(keys))
 
     def _scope(self):
         """Some tags, each with some of its values."""
@@ -125,4 +125,4 @@ class PanelTrial(Trial):
         )
         self.outcome.counts["panels"] += 1
         self.outcome.counts["panels with a cached plan"] += plan == "cached"
-        self.outcome.counts["panels that shortcuts spared half of their blocks"] += 2 * read < scanned
+        self.outcome.counts["panels that read fewer blocks by shortcuts"] += read < scanned
