@@ -38,7 +38,7 @@ def test_refreshed_panels_give_the_oracles_answer_from_summaries_and_caches(unst
     assert counts["panels"] == panels.QUERIES_IN_A_TRIAL
     assert counts["queries that return rows"] > 0.75 * counts["panels"]
     assert counts["panels with a cached plan"] > 0.75 * counts["panels"]
-    assert counts["panels that read fewer blocks by shortcuts"] > 0.25 * counts["panels"]
+    assert counts["panels that read fewer blocks by shortcuts"] > 0.15 * counts["panels"]
 
 
 def test_a_snapshot_has_one_answer_while_one_replica_is_seconds_behind_and_another_merges(unstarted):

@@ -28,7 +28,7 @@ use crate::plan::statement::{self, Admitted, Wanted};
 use crate::plan::states::{States, ZoneStates};
 use crate::stages::Stages;
 use crate::system::{Queries, System};
-use crate::template::{Key, PlanCache, Template};
+use crate::template::{Declaration, Key, PlanCache, Template};
 use crate::{Cluster, Query, Settings, Snapshot, recency};
 
 /// How long the `system` tables wait for a current catalog, before making do with this node's.
@@ -120,23 +120,13 @@ impl Engine {
     ) -> Result<PreparedQuery> {
         contain(async {
             let states = self.states.in_zone(&settings.time_zone)?;
-            let declaration = (query.text.clone(), states.zone.clone(), declared.to_vec());
             let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
-            if let Some(description) = shape.and_then(|_| self.plans.description(&declaration))
+            let declaration = shape.map(|shape| Declaration::new(shape, &states.zone, declared));
+            if let Some(description) =
+                declaration.as_ref().and_then(|it| self.plans.description(it))
                 && let Some(prepared) = description.at(&self.snapshot(settings).await?)
             {
                 return Ok(prepared);
-            }
-            // Without parameters, a query has the columns of its template.
-            if let Some(shape) = shape.filter(|_| declared.is_empty())
-                && let Some(template) =
-                    Key::new(shape, &states.zone, &[]).and_then(|key| self.plans.template(&key))
-                && template.bind(shape, &[], &self.snapshot(settings).await?).is_some()
-            {
-                return Ok(PreparedQuery {
-                    parameters: Vec::new(),
-                    schema: template.described.clone(),
-                });
             }
 
             let admitted = statement::admit(query.tree()?)?;
@@ -149,7 +139,7 @@ impl Engine {
             }
             let plan = planner.analyze(plan).map_err(from_datafusion)?;
             let prepared = PreparedQuery { parameters, schema: admitted.wanted.schema(&plan) };
-            if shape.is_some() {
+            if let Some(declaration) = declaration {
                 self.plans.describe(declaration, &plan, &prepared);
             }
             Ok(prepared)

@@ -50,8 +50,27 @@ enum Slot {
     Ready(Arc<Template>),
 }
 
-/// A statement's whole text, its zone, and the types that the client declared.
-pub(crate) type Declaration = (Arc<str>, Arc<str>, Vec<Option<DataType>>);
+/// All that a statement's types depend on, but for the definitions of its tables.
+#[derive(PartialEq, Eq, Hash)]
+pub(crate) struct Declaration {
+    text: Arc<str>,
+    outline: Arc<str>,
+    zone: Arc<str>,
+    /// The types that the client gave its parameters.
+    declared: Vec<Option<DataType>>,
+}
+
+impl Declaration {
+    pub fn new(shape: &Shape, zone: &Arc<str>, declared: &[Option<DataType>]) -> Self {
+        let Shape { text, outline, .. } = shape;
+        Self {
+            text: text.clone(),
+            outline: outline.clone(),
+            zone: zone.clone(),
+            declared: declared.into(),
+        }
+    }
+}
 
 /// A statement's types, which hold for as long as its tables' definitions do.
 pub(crate) struct Description {
@@ -107,8 +126,9 @@ impl PlanCache {
         let tables: Option<Vec<_>> = scans_of(plan).iter().map(table).collect();
         let Some(tables) = tables.filter(|tables| !tables.is_empty()) else { return };
         let columns =
-            declaration.2.len() + prepared.parameters.len() + prepared.schema.fields().len();
-        let bytes = declaration.0.len() + ENTRY_BYTES * (1 + columns);
+            declaration.declared.len() + prepared.parameters.len() + prepared.schema.fields().len();
+        let bytes =
+            declaration.text.len() + declaration.outline.len() + ENTRY_BYTES * (1 + columns);
         let description = Description { tables, prepared: prepared.clone() };
         self.descriptions.insert(declaration, Arc::new(description), bytes);
     }

@@ -32,13 +32,13 @@ use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Result, Table};
 
 use binding::{Arguments, Scope};
-pub(crate) use cache::{Key, PlanCache};
+pub(crate) use cache::{Declaration, Key, PlanCache};
 pub(crate) use shape::Shape;
 use tail::Tail;
 
 use crate::execution::Execution;
 use crate::failure::from_datafusion;
-use crate::leaf::FEW_GROUPS;
+use crate::leaf::{FEW_GROUPS, Purpose};
 use crate::plan::logical::Planner;
 use crate::plan::statement::{self, Wanted};
 use crate::plan::states::ZoneStates;
@@ -53,8 +53,7 @@ pub(crate) struct Template {
     scope: Scope,
     plan: LogicalPlan,
     tail: Option<Arc<Tail>>,
-    /// The columns of its answer, as they are described beforehand and as they come.
-    pub described: SchemaRef,
+    /// The columns of its answer.
     schema: SchemaRef,
 }
 
@@ -87,7 +86,6 @@ impl Template {
         let scope = Scope::new(table, alias, states.zone.clone())?;
 
         let plan = planner.analyze(plan).ok()?;
-        let described = Wanted::Rows.schema(&plan);
         let plan = planner.optimize_analyzed(timeless(plan)?).ok()?;
         // There, `now()` would have been folded into a bound on the scan.
         let has_now = |expr: &Expr| any(expr, |expr| matches!(expr, Expr::Placeholder(_)));
@@ -96,7 +94,7 @@ impl Template {
         }
         let native = native::rewrite(plan.clone(), |_, scan, _| scan.filters.is_empty()).ok()?;
         let tail = Tail::of(&native.data, &states.narrow).map(Arc::new);
-        Some(Self { scope, schema: Wanted::Rows.schema(&plan), plan, tail, described })
+        Some(Self { scope, schema: Wanted::Rows.schema(&plan), plan, tail })
     }
 
     /// The template's table, unless it is defined otherwise at this snapshot.
@@ -168,7 +166,10 @@ async fn run_tail(
     now: ScalarValue,
     Execution { engine, settings, running, pass, .. }: &Execution,
 ) -> Result<Option<Option<RecordBatch>>> {
-    let route = engine.dispatcher.route(entry, filter, snapshot.stamp, settings, false).await?;
+    let route = engine
+        .dispatcher
+        .route(entry, filter, snapshot.stamp, settings, Purpose::Run(pass.class()))
+        .await?;
     if !native::holds_for(&tail.grouping, route.times()) {
         return Ok(None);
     }

@@ -23,6 +23,8 @@ pub(crate) struct Shape {
     pub(super) text: Arc<str>,
     /// The first `WHERE` clause that is simple enough, if any is.
     pub(super) condition: Option<Condition>,
+    /// That clause without the contents of its literals, which decide no type.
+    pub(super) outline: Arc<str>,
     /// The parameters that `text` still has.
     pub(super) parameters: Vec<usize>,
 }
@@ -48,11 +50,9 @@ impl Shape {
                     let mut ahead = lexer;
                     if let Some(condition) = Condition::read(&mut ahead).filter(|_| ends(ahead)) {
                         let before = &sql[..sql.len() - lexer.rest().len()];
-                        cut = Some((
-                            [before, " '", MARK, "' IS NULL ", ahead.rest().trim_ascii_start()]
-                                .concat(),
-                            condition,
-                        ));
+                        let after = ahead.rest().trim_ascii_start();
+                        let text = [before, " '", MARK, "' IS NULL ", after].concat();
+                        cut = Some((text, condition, outline(ahead.since(lexer))));
                         lexer = ahead;
                     }
                 }
@@ -60,12 +60,24 @@ impl Shape {
             }
             opens = token == Token::Symbol(b'(');
         }
-        Some(match cut {
-            Some((text, condition)) => {
-                Self { text: text.into(), condition: Some(condition), parameters }
-            }
-            None => Self { text: sql.into(), condition: None, parameters },
-        })
+        let (text, condition, outline) = match cut {
+            Some((text, condition, outline)) => (text.into(), Some(condition), outline.into()),
+            None => (sql.into(), None, Arc::default()),
+        };
+        Some(Self { text, condition, outline, parameters })
+    }
+}
+
+fn outline(condition: &str) -> String {
+    let (mut lexer, mut outline) = (Lexer::new(condition), String::with_capacity(condition.len()));
+    loop {
+        let before = lexer;
+        outline.push_str(match lexer.next() {
+            Ok(Token::Text(_)) => " ''",
+            Ok(Token::Number(_)) => " 0",
+            Ok(Token::End) | Err(_) => return outline,
+            Ok(_) => lexer.since(before),
+        });
     }
 }
 

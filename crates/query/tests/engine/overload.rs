@@ -3,16 +3,16 @@
 use futures::FutureExt;
 use futures::future::join_all;
 use trefoil_model::ErrorKind;
-use trefoil_query::{Distribute, Settings};
+use trefoil_query::{Distribute, Query, Settings};
 
-use crate::cluster::{TestCluster, parse};
+use crate::cluster::TestCluster;
 
 const COUNT: &str = "SELECT count(*) FROM readings";
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_flood_is_refused_and_the_node_recovers_by_itself() {
     let cluster = TestCluster::with_readings(3).await;
-    let (query, settings) = (parse(COUNT), Settings::default());
+    let (query, settings) = (Query::new(COUNT), Settings::default());
     // Nobody reads these answers, so none of the queries ends.
     let flood = (0..10_000).map(|_| cluster.engine.run(&query, Vec::new(), &settings));
     let outcomes = join_all(flood).await;
@@ -26,7 +26,7 @@ async fn a_flood_is_refused_and_the_node_recovers_by_itself() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn panels_pass_the_analysts_who_are_waiting() {
     let cluster = TestCluster::with_readings(3).await;
-    let study = parse("SELECT stddev(value) FROM readings");
+    let study = Query::new("SELECT stddev(value) FROM readings");
     let staged = Settings { distribute: Distribute::On, ..Settings::default() };
     let studies = (0..1_000).map(|_| cluster.engine.run(&study, Vec::new(), &staged));
     let mut studies = Box::pin(join_all(studies));
