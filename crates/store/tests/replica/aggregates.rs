@@ -293,6 +293,33 @@ fn summaries_stand_in_for_whole_minutes_even_with_a_replaced_row() {
 }
 
 #[test]
+fn any_of_a_summarys_values_can_be_replaced() {
+    let (mut model, replica, _dir) = ten_minutes();
+    let rng = &mut StdRng::seed_from_u64(1);
+    let values = [-0.0, 0.1, 0.2, 0.2, 0.2, 7.5, -3.0, 1e300, f64::INFINITY, f64::NAN];
+    let measures = vec![Measure::Sum(2), Measure::Min(2), Measure::Max(2), Measure::Count(2)];
+    let cache = Cache::new(0);
+    for minute in 20..120 {
+        let some = &values[..rng.random_range(2..=values.len())];
+        let mut any = |at: i64| reading(60 * minute + at / 2, at % 2, *some.choose(rng).unwrap());
+        model.write(1, &(0..8).map(&mut any).collect::<Vec<_>>());
+        model.catch_up(&replica);
+        replica.flush().unwrap();
+        for at in 0..8 {
+            model.write(1, &[any((at * 3 + minute) % 8)]);
+            model.catch_up(&replica);
+            let tags = if at % 2 == 0 { vec![1] } else { vec![] };
+            let grouping = Grouping { tags, grid: None, measures: measures.clone() };
+            let first = EPOCH + 60 * minute * SECOND;
+            let filter = Filter { time: TimeRange { first, last: i64::MAX }, ..Filter::default() };
+            let found = aggregate(&replica.view(), model.stamp(), &filter, &grouping, Some(&cache));
+            let expected = expected(&model, model.stamp(), &filter, &grouping);
+            assert_eq!(rows(found.unwrap().0, &model.table, &grouping), expected, "{minute} {at}");
+        }
+    }
+}
+
+#[test]
 fn the_last_values_are_found_without_reading_the_past() {
     let (model, replica, _dir) = ten_minutes();
     let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Last(2)] };
