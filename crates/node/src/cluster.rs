@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::StreamExt;
+use bytes::Bytes;
 use futures::future::join_all;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
@@ -85,9 +87,14 @@ impl Cluster for ClusterHandle {
         }
     }
 
-    fn channel(&self, node: NodeId, class: Class) -> Result<Channel> {
-        let lane = if class == Class::Panel { Lane::Query } else { Lane::Analysis };
-        Ok(self.leaders.peers.query_channel(node, lane)?)
+    fn call(&self, node: NodeId, class: Class, call: Bytes) -> BoxStream<'static, Result<Bytes>> {
+        let lane = if class == Class::Panel { Lane::Panels } else { Lane::Analysts };
+        let replies = self.leaders.peers.call_engine(node, lane, call);
+        futures::future::ready(replies).try_flatten_stream().err_into().boxed()
+    }
+
+    fn channel(&self, node: NodeId) -> Result<Channel> {
+        Ok(self.leaders.peers.stage_channel(node)?)
     }
 
     fn is_suspect(&self, node: NodeId) -> bool {

@@ -183,7 +183,8 @@ async fn apply(
     applicant: &Applicant,
 ) -> Result<(Identity, Catalog)> {
     let greeting = Greeting::Open { cluster, lane: Join::LANE, from: None, to: None };
-    let catalog = call::send(lane::channel(seed, greeting), &Join(applicant.clone())).await??;
+    let caller = lane::caller(&tokio::runtime::Handle::current(), seed, move || greeting.clone());
+    let catalog = call::send(&caller, &Join(applicant.clone())).await??;
     let entry = catalog.node_with_disk(applicant.disk);
     let member = entry.ok_or_else(|| ErrorKind::Unavailable.error("it did not list us"))?.member;
     tracing::info!("joined as node {} through {seed}", member.node);

@@ -166,17 +166,11 @@ async fn assemble(
         estimate_grace: ESTIMATE_GRACE,
         tolerated_wait: TOLERATED_WAIT,
     };
-    let (engine, queries) = {
+    let engine = {
         let _on_query_threads = threads.queries.enter();
-        let engine = Engine::new(Arc::new(cluster), options)?;
-        (engine.clone(), engine.routes())
+        Engine::new(Arc::new(cluster), options)?
     };
-    door.serve(
-        peers,
-        log.clone(),
-        handlers.routes(),
-        (queries, &threads.queries, engine.analysts_runtime()),
-    );
+    door.serve(peers, log.clone(), handlers, engine.clone(), threads.queries.clone());
 
     let announcing = tokio::spawn(async move { catalog.announce(&applicant).await });
     if known.is_none() {

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Partition};
@@ -83,12 +85,17 @@ pub trait Cluster: Send + Sync + 'static {
     /// Fails with `Unavailable` if it is missing, or does not get there soon.
     async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View>;
 
-    /// A channel to the [`Engine::routes`](crate::Engine::routes) of a node. It connects when used,
-    /// reconnects by itself, and fails its calls if the node stops answering.
+    /// Sends a request to the [`Engine::leaf_service`](crate::Engine::leaf_service) of a node. The
+    /// replies end in an error if it stops answering, and dropping them cancels the call.
     ///
     /// Each class has connections of its own. Both ends of an analyst's are to be driven by
     /// [`Engine::analysts_runtime`](crate::Engine::analysts_runtime).
-    fn channel(&self, node: NodeId, class: Class) -> Result<Channel>;
+    fn call(&self, node: NodeId, class: Class, call: Bytes) -> BoxStream<'static, Result<Bytes>>;
+
+    /// A channel to the [`Engine::stage_routes`](crate::Engine::stage_routes) of a node, driven like
+    /// an analyst's. It connects when used, reconnects by itself, and fails its calls if the node
+    /// stops answering.
+    fn channel(&self, node: NodeId) -> Result<Channel>;
 
     /// Whether a node has lately failed to answer, so that others should be tried first.
     fn is_suspect(&self, node: NodeId) -> bool;

@@ -21,7 +21,7 @@ use crate::admission::Admission;
 use crate::bulk::Bulk;
 use crate::execution::Execution;
 use crate::failure::{contain, from_datafusion};
-use crate::leaf::{Dispatcher, LeafService, Scanner};
+use crate::leaf::{Dispatcher, Scanner};
 use crate::plan::logical::{Needs, Planner};
 use crate::plan::parameters;
 use crate::plan::statement::{self, Admitted, Wanted};
@@ -99,10 +99,14 @@ impl Engine {
         &self.cluster
     }
 
-    /// The services through which other nodes' engines reach this one.
-    pub fn routes(self: &Arc<Self>) -> tonic::service::Routes {
-        tonic::service::Routes::new(LeafService(self.dispatcher.clone()))
-            .add_service(self.stages.worker.clone().into_worker_server())
+    /// Answers other engines' [`Cluster::call`].
+    pub fn leaf_service(&self) -> Arc<dyn trefoil_wire::Service> {
+        self.dispatcher.clone()
+    }
+
+    /// Serves other engines' [`Cluster::channel`].
+    pub fn stage_routes(&self) -> tonic::service::Routes {
+        tonic::service::Routes::new(self.stages.worker.clone().into_worker_server())
     }
 
     /// The threads on which to open and serve the connections of [`Class::Analyst`].

@@ -20,7 +20,6 @@ use datafusion_distributed::{
 };
 use tonic::codegen::http::{HeaderMap, HeaderValue};
 use trefoil_model::NodeId;
-use trefoil_router::Class;
 use url::Url;
 
 use crate::Cluster;
@@ -144,7 +143,7 @@ impl ChannelResolver for Channels {
     async fn get_worker_client_for_url(&self, url: &Url) -> Result<Box<dyn WorkerChannel>> {
         let node = url.host_str().and_then(|number| number.parse().ok()).map(NodeId);
         let node = node.ok_or_else(|| internal_datafusion_err!("{url} names no node"))?;
-        let channel = self.0.channel(node, Class::Analyst).map_err(into_datafusion)?;
+        let channel = self.0.channel(node).map_err(into_datafusion)?;
         Ok(create_worker_client(BoxCloneSyncChannel::new(channel)))
     }
 }

@@ -1,23 +1,20 @@
-//! Calls between nodes: one typed request and its reply, as the bodies of an HTTP/2 exchange.
+//! Calls between nodes: one typed request and its one reply.
 //!
-//! Each module declares the calls that it serves, next to the code that serves them.
+//! A request travels as its name and then its fields. Each module declares the calls that it serves,
+//! next to the code that serves them.
 
 use std::collections::HashMap;
-use std::error::Error as _;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, Path};
-use axum::http::{Request, StatusCode};
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
-use http_body_util::{BodyExt, Full};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tonic::transport::Channel;
-use tower::ServiceExt;
 use trefoil_model::{Error, ErrorKind};
+use trefoil_wire::{Broken, Caller, Service};
 
 use super::lane::Lane;
 
@@ -48,6 +45,12 @@ impl NoReply {
 
     pub fn lost(why: impl ToString) -> Self {
         Self { maybe_received: true, why: why.to_string() }
+    }
+}
+
+impl From<Broken> for NoReply {
+    fn from(Broken { maybe_received, why }: Broken) -> Self {
+        Self { maybe_received, why }
     }
 }
 
@@ -84,42 +87,30 @@ impl Handlers {
     pub async fn answer(&self, name: &str, request: Bytes) -> Option<Bytes> {
         self.0.get(name)?(request).await
     }
+}
 
-    pub fn routes(self: Arc<Self>) -> tonic::service::Routes {
-        let answer = move |Path(name): Path<String>, request: Bytes| async move {
-            self.answer(&name, request).await.ok_or(StatusCode::BAD_REQUEST)
+impl Service for Handlers {
+    fn answer(self: Arc<Self>, request: Bytes) -> BoxStream<'static, Bytes> {
+        let reply = async move {
+            let (name, fields) = postcard::take_from_bytes::<&str>(&request).ok()?;
+            Self::answer(&self, name, request.slice_ref(fields)).await
         };
-        axum::Router::new()
-            .route("/{name}", axum::routing::post(answer))
-            .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
-            .into()
+        reply.map(stream::iter).flatten_stream().boxed()
     }
 }
 
-/// Makes a call over a channel.
-pub(crate) async fn send<C: Call>(channel: Channel, call: &C) -> Result<C::Reply, NoReply> {
-    decode::<C>(&send_encoded(channel, C::NAME, encode(call)).await?)
+/// Makes a call, once.
+pub(crate) async fn send<C: Call>(caller: &Caller, call: &C) -> Result<C::Reply, NoReply> {
+    decode::<C>(&send_encoded(caller, C::NAME, encode(call)).await?)
 }
 
 pub(super) async fn send_encoded(
-    channel: Channel,
+    caller: &Caller,
     name: &str,
     call: Bytes,
 ) -> Result<Bytes, NoReply> {
-    let request = Request::post(format!("/{name}"))
-        .body(tonic::body::Body::new(Full::new(call)))
-        .map_err(NoReply::unsent)?;
-    let response = channel.oneshot(request).await.map_err(|error| {
-        let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
-        match causes.find(|cause| cause.is::<tonic::ConnectError>()) {
-            Some(refusal) => NoReply::unsent(refusal),
-            None => NoReply::lost("the connection broke"),
-        }
-    })?;
-    if !response.status().is_success() {
-        return Err(NoReply::lost(response.status()));
-    }
-    Ok(response.into_body().collect().await.map_err(NoReply::lost)?.to_bytes())
+    let reply = caller.call(&encode(&name), call).next().await;
+    Ok(reply.ok_or_else(|| NoReply::lost("it made no sense of the call"))??)
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {

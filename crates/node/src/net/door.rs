@@ -14,9 +14,12 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::transport::Server;
 use trefoil_log::Log;
+use trefoil_query::Engine;
+use trefoil_wire::Service;
 
+use super::call::Handlers;
 use super::lane::{self, ClusterId, Greeting, Lane};
-use super::packets;
+use super::packets::Inbox;
 use super::peers::Peers;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,12 +36,14 @@ pub(crate) struct Door {
     lanes: watch::Sender<Option<Arc<Lanes>>>,
 }
 
+/// Who serves each lane.
 struct Lanes {
     peers: Arc<Peers>,
-    log: Arc<Log>,
-    calls: mpsc::Sender<std::net::TcpStream>,
-    queries: mpsc::Sender<std::net::TcpStream>,
-    analyses: mpsc::Sender<std::net::TcpStream>,
+    calls: Arc<Handlers>,
+    packets: Arc<Inbox>,
+    engine: Arc<Engine>,
+    panel_threads: Handle,
+    stages: mpsc::Sender<std::net::TcpStream>,
 }
 
 impl Door {
@@ -64,18 +69,20 @@ impl Door {
         assert_eq!(*self.cluster.get_or_init(|| cluster), cluster);
     }
 
-    /// Serves `calls` on this runtime, and `queries` on those of panels and of analysts.
+    /// Serves `calls` and the log on this runtime, and the engine on the threads of each class.
     pub fn serve(
         &self,
         peers: Arc<Peers>,
         log: Arc<Log>,
-        calls: Routes,
-        (queries, panels, analysts): (Routes, &Handle, &Handle),
+        calls: Arc<Handlers>,
+        engine: Arc<Engine>,
+        panel_threads: Handle,
     ) {
-        let calls = serve_on(&Handle::current(), calls);
-        peers.drive_analysts_on(analysts);
-        let (queries, analyses) = (serve_on(panels, queries.clone()), serve_on(analysts, queries));
-        self.lanes.send_replace(Some(Arc::new(Lanes { peers, log, calls, queries, analyses })));
+        peers.drive_analysts_on(engine.analysts_runtime());
+        let stages = serve_on(engine.analysts_runtime(), engine.stage_routes());
+        let packets = Arc::new(Inbox(log));
+        let lanes = Lanes { peers, calls, packets, engine, panel_threads, stages };
+        self.lanes.send_replace(Some(Arc::new(lanes)));
     }
 
     async fn keep_accepting(self: Arc<Self>, listener: TcpListener) {
@@ -125,16 +132,22 @@ impl Door {
         if let Some((from, _)) = from {
             lanes.peers.heard_from(from.node);
         }
-        let server = match lane {
-            Lane::Control | Lane::Bulk => &lanes.calls,
-            Lane::Query => &lanes.queries,
-            Lane::Analysis => &lanes.analyses,
-            Lane::Log => {
-                tokio::spawn(packets::receive(stream, lanes.log.clone()));
-                return Ok(());
-            }
+        let (stream, control) = (stream.into_std()?, Handle::current());
+        let (runtime, service): (_, Arc<dyn Service>) = match lane {
+            Lane::Control | Lane::Bulk => (&control, lanes.calls.clone()),
+            Lane::Heartbeats | Lane::Entries => (&control, lanes.packets.clone()),
+            Lane::Panels => (&lanes.panel_threads, lanes.engine.leaf_service()),
+            Lane::Analysts => (lanes.engine.analysts_runtime(), lanes.engine.leaf_service()),
+            Lane::Stages => return lanes.stages.send(stream).await.map_err(io::Error::other),
         };
-        server.send(stream.into_std()?).await.map_err(io::Error::other)
+        runtime.spawn(async move {
+            let end = match TcpStream::from_std(stream) {
+                Ok(stream) => trefoil_wire::serve(stream.into_split().into(), service).await,
+                Err(error) => error,
+            };
+            tracing::debug!("a peer's connection for {lane:?} has ended: {end}");
+        });
+        Ok(())
     }
 }
 

@@ -7,14 +7,17 @@ use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tonic::transport::{Channel, Endpoint};
 use trefoil_model::MemberId;
+use trefoil_wire::Caller;
 
 /// The last byte is the version of everything that nodes send each other.
-const MAGIC: [u8; 8] = *b"trefoil\x01";
+const MAGIC: [u8; 8] = *b"trefoil\x02";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBE_AFTER: Duration = Duration::from_secs(1);
 
-/// HTTP/2 windows: large enough that a write or a batch of results needs no round trip for credit.
+/// HTTP/2 windows: large enough that a batch of results needs no round trip for credit.
 pub(crate) const STREAM_WINDOW: u32 = 4 << 20;
 pub(crate) const CONNECTION_WINDOW: u32 = 1 << 30;
 pub(crate) const FRAME_SIZE: u32 = 1 << 20;
@@ -30,12 +33,20 @@ pub(crate) enum Lane {
     Control,
     /// Large calls: writes and checkpoints.
     Bulk,
-    /// The query engines' own services, on the query threads.
-    Query,
-    /// Raft packets, one way.
-    Log,
-    /// The same services as `Query`, for analysts and on their threads.
-    Analysis,
+    /// The log's small packets, one way.
+    Heartbeats,
+    /// The log's large ones.
+    Entries,
+    /// The leaves of panels, on the query threads.
+    Panels,
+    /// The leaves of analysts' queries, on their threads.
+    Analysts,
+    /// The stages of large queries, on those threads too. This alone is gRPC.
+    Stages,
+}
+
+impl Lane {
+    pub const COUNT: usize = Self::Stages as usize + 1;
 }
 
 /// The first thing said on a connection.
@@ -55,19 +66,32 @@ pub(crate) async fn dial(address: &str, greeting: Greeting) -> io::Result<TcpStr
     Ok(stream)
 }
 
-/// An HTTP/2 channel over a lane. It dials when first used, and again after a failure.
-pub(crate) fn channel(address: &str, greeting: Greeting) -> Channel {
+/// Calls over a lane. It dials when first used, and again after a failure.
+pub(crate) fn caller(
+    runtime: &Handle,
+    address: &str,
+    greeting: impl Fn() -> Greeting + Send + Sync + 'static,
+) -> Caller {
+    let address = address.to_owned();
+    Caller::new(runtime.clone(), PROBE_AFTER, move || {
+        let (address, greeting) = (address.clone(), greeting());
+        async move { dial(&address, greeting).await.map(|stream| stream.into_split().into()) }
+    })
+}
+
+/// The same for HTTP/2.
+pub(crate) fn channel(address: &str, greeting: impl Fn() -> Greeting + Send + 'static) -> Channel {
     let address = address.to_owned();
     let connector = tower::service_fn(move |_| {
-        let (address, greeting) = (address.clone(), greeting.clone());
+        let (address, greeting) = (address.clone(), greeting());
         async move { dial(&address, greeting).await.map(TokioIo::new) }
     });
     Endpoint::from_static("http://peer")
         .initial_stream_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_frame_size(FRAME_SIZE)
-        .http2_keep_alive_interval(Duration::from_secs(1))
-        .keep_alive_timeout(Duration::from_secs(4))
+        .http2_keep_alive_interval(PROBE_AFTER)
+        .keep_alive_timeout(4 * PROBE_AFTER)
         .connect_with_connector_lazy(connector)
 }
 

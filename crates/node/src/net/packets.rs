@@ -1,110 +1,67 @@
-//! Raft packets between nodes: length-prefixed frames on a lane of their own.
+//! Raft packets between nodes, as notes on lanes of their own.
 //!
-//! Raft repeats whatever matters, so a packet that cannot be sent soon is dropped.
+//! The log's threads write them to the sockets themselves, and never wait. Raft repeats whatever
+//! matters, so a packet that cannot be sent soon is dropped.
 
 use std::collections::HashMap;
-use std::io;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
-use tokio::io::{AsyncWriteExt, BufWriter};
-use tokio::net::TcpStream;
-use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio_util::codec::LengthDelimitedCodec;
 use trefoil_log::{Log, Transport};
 use trefoil_model::NodeId;
+use trefoil_wire::Service;
 
-use super::call::MAX_MESSAGE_BYTES;
-use super::lane::{self, Lane};
+use super::lane::Lane;
+use super::peer::Peer;
 use super::peers::Peers;
-
-const REDIAL_AFTER: Duration = Duration::from_millis(50);
-
-/// A packet, and its share of the bytes that may wait for one connection.
-type Queued = (Bytes, OwnedSemaphorePermit);
 
 /// Sends packets. Each kind has its own connection to each peer, so heartbeats overtake entries.
 pub(crate) struct Outbox {
     peers: Arc<Peers>,
-    runtime: Handle,
-    queues: Mutex<HashMap<(NodeId, trefoil_log::Lane), Queue>>,
-}
-
-struct Queue {
-    room: Arc<Semaphore>,
-    packets: mpsc::UnboundedSender<Queued>,
+    /// Spares the log's driver a lock that threads of a low priority take too.
+    known: Mutex<HashMap<NodeId, Weak<Peer>>>,
 }
 
 impl Outbox {
     pub fn new(peers: Arc<Peers>) -> Arc<Self> {
-        Arc::new(Self { peers, runtime: Handle::current(), queues: Mutex::default() })
+        Arc::new(Self { peers, known: Mutex::default() })
+    }
+
+    fn peer(&self, node: NodeId) -> Option<Arc<Peer>> {
+        let mut known = self.known.lock();
+        known.get(&node).and_then(Weak::upgrade).or_else(|| {
+            let peer = self.peers.peer(node).ok()?;
+            known.insert(node, Arc::downgrade(&peer));
+            Some(peer)
+        })
     }
 }
 
 impl Transport for Outbox {
     fn send(&self, to: NodeId, kind: trefoil_log::Lane, packet: Bytes) {
-        let mut queues = self.queues.lock();
-        let queue = queues.entry((to, kind)).or_insert_with(|| {
-            let (packets, waiting) = mpsc::unbounded_channel();
-            self.runtime.spawn(keep_sending(self.peers.clone(), to, waiting));
-            Queue { room: Arc::new(Semaphore::new(MAX_MESSAGE_BYTES)), packets }
-        });
-        let size = u32::try_from(packet.len()).unwrap_or(u32::MAX);
-        if let Ok(share) = queue.room.clone().try_acquire_many_owned(size) {
-            let _ = queue.packets.send((packet, share));
-        }
+        let Some(peer) = self.peer(to) else { return };
+        let lane = match kind {
+            trefoil_log::Lane::Control => Lane::Heartbeats,
+            trefoil_log::Lane::Bulk => Lane::Entries,
+        };
+        peer.is_used.store(true, Relaxed);
+        self.peers.caller(&peer, lane).tell(packet);
     }
 }
 
-async fn keep_sending(peers: Arc<Peers>, to: NodeId, mut waiting: mpsc::UnboundedReceiver<Queued>) {
-    while let Some(first) = waiting.recv().await {
-        if let Err(error) = send_until_broken(&peers, to, first, &mut waiting).await {
-            tracing::debug!("no log connection to node {to}: {error}");
-            while waiting.try_recv().is_ok() {}
-            tokio::time::sleep(REDIAL_AFTER).await;
-        }
-    }
-}
+/// Hands packets to the log.
+pub(super) struct Inbox(pub Arc<Log>);
 
-async fn send_until_broken(
-    peers: &Arc<Peers>,
-    to: NodeId,
-    first: Queued,
-    waiting: &mut mpsc::UnboundedReceiver<Queued>,
-) -> io::Result<()> {
-    let peer = peers.peer(to).map_err(|failure| io::Error::other(failure.why))?;
-    let mut suspicion = peer.suspect.subscribe();
-    let stream = lane::dial(&peer.address, peers.greeting(&peer, Lane::Log)).await?;
-    let sending = async {
-        let mut stream = BufWriter::new(stream);
-        let mut next = Some(first);
-        while let Some((packet, _share)) = next.take() {
-            stream.write_u32(packet.len() as u32).await?;
-            stream.write_all(&packet).await?;
-            if waiting.is_empty() {
-                stream.flush().await?;
-            }
-            drop((packet, _share));
-            next = waiting.recv().await;
-        }
-        Ok(())
-    };
-    // A connection that lived through a cut link may be stuck, so any news of the peer renews it.
-    tokio::select! {
-        outcome = sending => outcome,
-        _ = suspicion.changed() => Ok(()),
+impl Service for Inbox {
+    fn answer(self: Arc<Self>, _: Bytes) -> BoxStream<'static, Bytes> {
+        stream::empty().boxed()
     }
-}
 
-/// Hands a connection's packets to the log, until it ends.
-pub(super) async fn receive(stream: TcpStream, log: Arc<Log>) {
-    let mut frames =
-        LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_BYTES).new_read(stream);
-    while let Some(Ok(packet)) = frames.next().await {
-        log.receive(packet.freeze());
+    fn take_note(&self, packet: Bytes) {
+        self.0.receive(packet);
     }
 }

@@ -1,34 +1,36 @@
-//! The other nodes: connections to them, and whether they answer.
+//! The other nodes, and calls to them.
 //!
-//! A node connects only to the peers that it uses, and pings them for as long as it does. A peer
-//! that is late with a ping is *suspect* until it answers one: calls to it end at once, so that their
-//! callers can turn elsewhere. Suspicion only ever costs a retry; no promise rests on it.
+//! A node connects only to the [peers](super::peer) that it uses, and watches them for as long as it
+//! does.
 
 use std::collections::HashMap;
-use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
+use tokio::time::Instant;
 use tonic::transport::Channel;
 use trefoil_catalog::Catalog;
 use trefoil_model::{MemberId, NodeId, Stamp};
+use trefoil_wire::Caller;
 
 use super::call::{self, Call, Handlers, NoReply};
 use super::lane::{self, ClusterId, Greeting, Lane};
+use super::peer::{PING_TIMEOUT, Peer};
 
-const PING_EVERY: Duration = Duration::from_millis(200);
-/// The least silence after which a group replaces its leader, so that callers are free by the time that
-/// there is another, and a peer is not suspected for less than would depose it.
-const SUSPECT_AFTER: Duration = Duration::from_millis(600);
-/// After this long the ping's connections are given up too.
-const PING_TIMEOUT: Duration = Duration::from_millis(1000);
+/// All peers are looked at on the same beat, which then wakes a thread only once.
+const BEAT: Duration = Duration::from_millis(200);
+/// How often a peer that owes nothing is pinged.
+const BEATS_PER_PING: u32 = 5;
 /// A peer that has not been used for this long is forgotten, and its connections are closed.
-const IDLE_AFTER: Duration = Duration::from_secs(30);
+const IDLE_BEATS: u32 = 150;
 
 /// Asks whether a node is there, and what its clock says.
 #[derive(Serialize, Deserialize)]
@@ -62,26 +64,11 @@ pub(crate) struct Peers {
     catalog: watch::Receiver<Arc<Catalog>>,
     in_use: Mutex<HashMap<NodeId, Arc<Peer>>>,
     own_handlers: OnceLock<Arc<Handlers>>,
+    /// When the beats began.
+    epoch: Instant,
     control: Handle,
     queries: Handle,
     analysts: OnceLock<Handle>,
-}
-
-/// Another node, while it is in use.
-pub(super) struct Peer {
-    member: MemberId,
-    pub address: String,
-    pub suspect: watch::Sender<bool>,
-    /// Has the next ping sent at once.
-    called: Notify,
-    state: Mutex<PeerState>,
-}
-
-struct PeerState {
-    channels: HashMap<Lane, Channel>,
-    last_used: Instant,
-    /// Its clock at the last ping, and when that was.
-    clock: Option<(Stamp, Instant)>,
 }
 
 impl Peers {
@@ -92,8 +79,18 @@ impl Peers {
         queries: Handle,
     ) -> Arc<Self> {
         let (in_use, own_handlers, analysts) = Default::default();
-        let control = Handle::current();
-        Arc::new(Self { me, cluster, catalog, in_use, own_handlers, control, queries, analysts })
+        let (epoch, control) = (Instant::now(), Handle::current());
+        Arc::new(Self {
+            me,
+            cluster,
+            catalog,
+            in_use,
+            own_handlers,
+            epoch,
+            control,
+            queries,
+            analysts,
+        })
     }
 
     /// Completes this node's handlers, and has calls to itself go straight to them.
@@ -146,8 +143,12 @@ impl Peers {
         if *suspect.borrow() {
             return Err(NoReply::unsent("not answering"));
         }
+        peer.owes_reply.store(true, Relaxed);
         tokio::select! {
-            reply = self.carry(&peer, lane, name, call) => reply,
+            biased;
+            reply = self.carry(&peer, lane, name, call) => {
+                reply.inspect(|_| peer.owes_reply.store(false, Relaxed))
+            }
             _ = suspect.wait_for(|&suspect| suspect) => Err(NoReply::lost("stopped answering")),
         }
     }
@@ -164,7 +165,7 @@ impl Peers {
         if let Some(machine) = crate::simulation::here() {
             return machine.call(peer.member, name, call).await;
         }
-        call::send_encoded(self.channel_to(peer, lane), name, call).await
+        call::send_encoded(self.caller(peer, lane), name, call).await
     }
 
     /// Names the threads that drive the lanes of analysts, which exist once the engine does.
@@ -172,19 +173,38 @@ impl Peers {
         self.analysts.get_or_init(|| runtime.clone());
     }
 
-    /// A channel to a node's query engine.
-    pub fn query_channel(self: &Arc<Self>, node: NodeId, lane: Lane) -> Result<Channel, NoReply> {
-        Ok(self.channel_to(&*self.peer(node)?, lane))
+    /// Makes a call of a node's query engine, whose replies are a stream.
+    pub fn call_engine(
+        self: &Arc<Self>,
+        node: NodeId,
+        lane: Lane,
+        call: Bytes,
+    ) -> Result<BoxStream<'static, Result<Bytes, NoReply>>, NoReply> {
+        let peer = self.peer(node)?;
+        peer.owes_reply.store(true, Relaxed);
+        let replies = self.caller(&peer, lane).call(&[], call).err_into();
+        Ok(replies.inspect_ok(move |_| peer.owes_reply.store(false, Relaxed)).boxed())
+    }
+
+    /// A channel to the worker that runs a node's stages.
+    pub fn stage_channel(self: &Arc<Self>, node: NodeId) -> Result<Channel, NoReply> {
+        let peer = self.peer(node)?;
+        let open = || {
+            // A channel does its I/O on the runtime that created it.
+            let _runtime = self.runtime(Lane::Stages).enter();
+            lane::channel(&peer.address, self.greeter(&peer, Lane::Stages))
+        };
+        Ok(peer.stages.lock().get_or_insert_with(open).clone())
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.in_use.lock().get(&node).is_some_and(|peer| *peer.suspect.borrow())
+        self.in_use.lock().get(&node).is_some_and(|peer| peer.is_suspect())
     }
 
     /// Notes that a node has just connected, as one does that has been restarted. That does not
     /// clear it: one that can send and not receive does so again and again.
     pub fn heard_from(&self, node: NodeId) {
-        if let Some(peer) = self.in_use.lock().get(&node).filter(|peer| *peer.suspect.borrow()) {
+        if let Some(peer) = self.in_use.lock().get(&node).filter(|peer| peer.is_suspect()) {
             peer.called.notify_one();
         }
     }
@@ -194,15 +214,7 @@ impl Peers {
         if node == self.me.node {
             return Some(wall_clock());
         }
-        let (reading, read_at) = self.peer(node).ok()?.state.lock().clock?;
-        Some(reading.plus(read_at.elapsed()))
-    }
-
-    pub(super) fn greeting(&self, peer: &Peer, lane: Lane) -> Greeting {
-        let own =
-            self.catalog.borrow().nodes.get(&self.me.node).map(|me| me.addresses.peer.clone());
-        let from = Some((self.me, own.unwrap_or_default()));
-        Greeting::Open { cluster: self.cluster, lane, from, to: Some(peer.member) }
+        self.peer(node).ok()?.clock()
     }
 
     /// The node as the catalog now knows it. Asking counts as using it.
@@ -210,85 +222,70 @@ impl Peers {
         let entry = self.catalog.borrow().nodes.get(&node).cloned();
         let entry = entry.ok_or_else(|| NoReply::unsent("not in this node's catalog yet"))?;
         let mut in_use = self.in_use.lock();
-        if let Some(peer) = in_use.get(&node)
-            && (peer.member, &peer.address) == (entry.member, &entry.addresses.peer)
-        {
-            peer.state.lock().last_used = Instant::now();
+        if let Some(peer) = in_use.get(&node).filter(|peer| peer.is(&entry)) {
+            peer.is_used.store(true, Relaxed);
             return Ok(peer.clone());
         }
-        let state = PeerState { channels: HashMap::new(), last_used: Instant::now(), clock: None };
-        let peer = Arc::new(Peer {
-            member: entry.member,
-            address: entry.addresses.peer.clone(),
-            suspect: watch::Sender::new(false),
-            called: Notify::new(),
-            state: Mutex::new(state),
-        });
+        let peer = Arc::new(Peer::new(&entry));
         in_use.insert(node, peer.clone());
-        self.control.spawn(self.clone().keep_pinging(Arc::downgrade(&peer)));
+        self.control.spawn(self.clone().keep_watching(Arc::downgrade(&peer)));
         Ok(peer)
     }
 
-    fn channel_to(&self, peer: &Peer, lane: Lane) -> Channel {
-        let open = || {
-            // A channel does its I/O on the runtime that created it.
-            let runtime = match lane {
-                Lane::Query => &self.queries,
-                Lane::Analysis => self.analysts.get().unwrap_or(&self.queries),
-                _ => &self.control,
-            };
-            let _runtime = runtime.enter();
-            lane::channel(&peer.address, self.greeting(peer, lane))
-        };
-        peer.state.lock().channels.entry(lane).or_insert_with(open).clone()
+    pub(super) fn caller<'a>(&self, peer: &'a Peer, lane: Lane) -> &'a Caller {
+        let create = || lane::caller(self.runtime(lane), &peer.address, self.greeter(peer, lane));
+        peer.caller(lane, create)
     }
 
-    async fn keep_pinging(self: Arc<Self>, peer: Weak<Peer>) {
-        while let Some(peer) = peer.upgrade() {
-            peer.note_ping(self.ping(&peer).await);
-            let _ = tokio::time::timeout(PING_EVERY, peer.called.notified()).await;
-            self.forget_if_idle(peer);
+    /// The threads that wait for a lane's replies, and so had best read them too.
+    fn runtime(&self, lane: Lane) -> &Handle {
+        match lane {
+            Lane::Control | Lane::Bulk | Lane::Heartbeats | Lane::Entries => &self.control,
+            Lane::Panels => &self.queries,
+            Lane::Analysts | Lane::Stages => self.analysts.get().unwrap_or(&self.queries),
         }
     }
 
-    async fn ping(&self, peer: &Peer) -> Option<Stamp> {
-        let ping = self.carry(peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
-        let mut ping = pin!(tokio::time::timeout(PING_TIMEOUT, ping));
-        let reply = match tokio::time::timeout(SUSPECT_AFTER, &mut ping).await {
-            Ok(prompt) => prompt,
-            Err(_) => {
-                peer.set_suspect(true);
-                ping.await
+    /// Makes the greeting anew for each connection, since this node's address may change.
+    fn greeter(&self, peer: &Peer, lane: Lane) -> impl Fn() -> Greeting + Send + Sync + use<> {
+        let (me, cluster, catalog, to) = (self.me, self.cluster, self.catalog.clone(), peer.member);
+        move || {
+            let own = catalog.borrow().nodes.get(&me.node).map(|me| me.addresses.peer.clone());
+            Greeting::Open {
+                cluster,
+                lane,
+                from: Some((me, own.unwrap_or_default())),
+                to: Some(to),
             }
-        };
-        call::decode::<Ping>(&reply.ok()?.ok()?).ok()
+        }
     }
 
-    fn forget_if_idle(&self, peer: Arc<Peer>) {
+    async fn keep_watching(self: Arc<Self>, peer: Weak<Peer>) {
+        let (mut is_due, mut idle_beats) = (true, 0);
+        while let Some(peer) = peer.upgrade() {
+            if is_due || peer.needs_prompt_ping() {
+                let ping = self.carry(&peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
+                peer.judge(ping.map(|reply| call::decode::<Ping>(&reply.ok()?).ok())).await;
+            }
+            let beat = (self.epoch.elapsed().as_millis() / BEAT.as_millis()) as u32 + 1;
+            let _ = tokio::time::timeout_at(self.epoch + BEAT * beat, peer.called.notified()).await;
+            // In turns, so that a node which watches a thousand others does not ping them all at once.
+            is_due = beat % BEATS_PER_PING == peer.member.node.0 % BEATS_PER_PING;
+            idle_beats = if peer.is_used.swap(false, Relaxed) { 0 } else { idle_beats + 1 };
+            if idle_beats >= IDLE_BEATS || !self.is_current(&peer) {
+                self.forget(&peer);
+            }
+        }
+    }
+
+    fn is_current(&self, peer: &Peer) -> bool {
+        self.catalog.borrow().nodes.get(&peer.member.node).is_some_and(|entry| peer.is(entry))
+    }
+
+    fn forget(&self, peer: &Arc<Peer>) {
         let mut in_use = self.in_use.lock();
-        let node = peer.member.node;
-        let is_current = in_use.get(&node).is_some_and(|current| Arc::ptr_eq(current, &peer));
-        if is_current && peer.state.lock().last_used.elapsed() > IDLE_AFTER {
-            in_use.remove(&node);
-        }
-    }
-}
-
-impl Peer {
-    fn note_ping(&self, reading: Option<Stamp>) {
-        let mut state = self.state.lock();
-        state.clock = reading.map(|reading| (reading, Instant::now()));
-        if reading.is_none() {
-            // TCP backs off for a long time on a link that was cut. New connections do not.
-            state.channels.clear();
-        }
-        self.set_suspect(reading.is_none());
-    }
-
-    fn set_suspect(&self, silent: bool) {
-        if self.suspect.send_if_modified(|suspect| std::mem::replace(suspect, silent) != silent) {
-            let news = if silent { "does not answer" } else { "answers again" };
-            tracing::info!("node {} {news}", self.member.node);
+        if in_use.get(&peer.member.node).is_some_and(|current| Arc::ptr_eq(current, peer)) {
+            in_use.remove(&peer.member.node);
         }
     }
 }

@@ -178,7 +178,6 @@ impl Fetch {
                         Err(failure) if !failure.behind.is_empty() => note_wait(began.elapsed(), 0),
                         _ => {}
                     }
-                    wire::close(pieces).await;
                     return Ok(vec![Reply::new(node, targets, end?, std::mem::take(held))]);
                 }
                 None => return Err(wire::unreachable_node(node, "its reply broke off").into()),

@@ -14,7 +14,6 @@ use trefoil_router::Class;
 use super::fetch::{Fetch, Held, Reply, by_node};
 use super::route::Target;
 use super::scanner::Piece;
-use super::wire;
 use crate::bulk;
 
 impl Fetch {
@@ -49,7 +48,6 @@ impl Fetch {
             match pieces.next().await.ok_or(())? {
                 Piece::Batch(batch) => self.hold(&batch, &mut held).map_err(drop)?,
                 Piece::End(end) => {
-                    wire::close(pieces).await;
                     return Ok(Reply::new(node, &targets, end.map_err(drop)?, held));
                 }
             }

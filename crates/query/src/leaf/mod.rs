@@ -31,4 +31,3 @@ pub(crate) use route::{Dispatcher, Purpose, Route};
 pub(crate) use scanner::Scanner;
 pub(crate) use tally::Tally;
 pub(crate) use totals::{FEW_GROUPS, TotalsExec};
-pub(crate) use wire::LeafService;

@@ -243,7 +243,7 @@ impl Dispatcher {
     pub(super) fn read(&self, node: NodeId, read: Read) -> BoxStream<'static, Piece> {
         match node == self.cluster.node() {
             true => self.scanner.clone().read(read),
-            false => wire::read(self.cluster.clone(), node, read),
+            false => wire::read(&*self.cluster, node, read),
         }
     }
 

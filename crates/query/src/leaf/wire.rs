@@ -1,40 +1,27 @@
-//! The gRPC service between a leaf and the nodes that it reads from.
+//! The calls between a leaf and the nodes that it reads from.
 //!
-//! Messages are postcard, and batches within them an Arrow IPC stream. A gRPC error always means
+//! Messages are postcard, and batches within them an Arrow IPC stream. A failed call always means
 //! that the node could not be reached: whatever it has to say itself comes as a message.
 
-use std::convert::Infallible;
-use std::marker::PhantomData;
 use std::sync::Arc;
-use std::task::{Context, Poll};
-use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringViewArray};
 use arrow::buffer::Buffer;
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
-use bytes::{Buf, BufMut, Bytes};
-use futures::future::BoxFuture;
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
-use serde::de::DeserializeOwned;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tonic::body::Body;
-use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
-use tonic::codegen::http;
-use tonic::{Status, Streaming};
 use trefoil_model::{Error, ErrorKind, Filter, NodeId, PartitionId, Result};
+use trefoil_wire::Service;
 
 use super::route::Dispatcher;
 use super::scanner::{Estimates, Piece, Read};
 use super::tally::{Reading, TallyId};
 use crate::failure::{contain, from_arrow};
 use crate::{Cluster, bulk};
-
-const PATH: &str = "/trefoil.Leaf/Call";
-const MAX_MESSAGE_BYTES: usize = 1 << 30;
-const CLOSE_PATIENCE: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 enum Call {
@@ -56,31 +43,21 @@ pub(super) async fn estimate(
     partitions: Vec<PartitionId>,
     filter: Filter,
 ) -> Result<Estimates> {
-    let mut replies = call(cluster, node, Call::Estimate(partitions, filter)).await?;
-    let reply = replies.message().await;
-    close(replies).await;
-    match reply.map_err(|status| unreachable_node(node, status.message()))? {
+    match call(cluster, node, &Call::Estimate(partitions, filter)).try_next().await? {
         Some(Reply::Estimates(estimates)) => Ok(estimates),
         _ => Err(unreachable_node(node, "it sent no estimates")),
     }
 }
 
-pub(super) fn read(
-    cluster: Arc<dyn Cluster>,
-    node: NodeId,
-    read: Read,
-) -> BoxStream<'static, Piece> {
-    let replies = stream::once(async move {
-        let replies = call(&*cluster, node, Call::Read(read)).await?;
-        Ok::<_, Error>(replies.map_err(move |status| unreachable_node(node, status.message())))
-    });
+pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream<'static, Piece> {
+    let replies = call(cluster, node, &Call::Read(read));
     let mut decoder = StreamDecoder::new();
     let mut decode = move |reply: Result<Reply>| match reply? {
         Reply::Piece(Piece::Batch(bytes)) => decode_batch(&mut decoder, bytes).map(Piece::Batch),
         Reply::Piece(Piece::End(end)) => Ok(Piece::End(end)),
         Reply::Estimates(_) => Err(ErrorKind::Internal.error("estimates came unasked")),
     };
-    replies.try_flatten().map(move |reply| decode(reply).unwrap_or_else(failed)).boxed()
+    replies.map(move |reply| decode(reply).unwrap_or_else(failed)).boxed()
 }
 
 fn decode_batch(decoder: &mut StreamDecoder, bytes: Bytes) -> Result<RecordBatch> {
@@ -94,20 +71,13 @@ fn decode_batch(decoder: &mut StreamDecoder, bytes: Bytes) -> Result<RecordBatch
     Err(ErrorKind::Internal.error("a message holds no batch"))
 }
 
-/// Waits for the end of a stream whose last message has come. Dropping it sooner would reset it,
-/// and HTTP/2 closes a connection that sees too many resets.
-pub(super) async fn close(mut replies: impl Stream + Unpin) {
-    let _ = tokio::time::timeout(CLOSE_PATIENCE, replies.next()).await;
-}
-
 pub(super) async fn report(
     cluster: &dyn Cluster,
     gateway: NodeId,
     tally: TallyId,
     reading: Reading,
 ) -> Result<()> {
-    let replies = call(cluster, gateway, Call::Report(tally, reading)).await?;
-    replies.try_for_each(|_| async { Ok(()) }).await.map_err(|s| unreachable_node(gateway, s))
+    call(cluster, gateway, &Call::Report(tally, reading)).try_next().await.map(drop)
 }
 
 pub(super) fn unreachable_node(node: NodeId, why: impl std::fmt::Display) -> Error {
@@ -118,22 +88,32 @@ fn failed<Batch>(error: Error) -> Piece<Batch> {
     Piece::End(Err(error.into()))
 }
 
-async fn call(cluster: &dyn Cluster, node: NodeId, call: Call) -> Result<Streaming<Reply>> {
-    let mut client = tonic::client::Grpc::new(cluster.channel(node, bulk::class())?)
-        .max_decoding_message_size(MAX_MESSAGE_BYTES);
-    client.ready().await.map_err(|error| unreachable_node(node, error))?;
-    let path = http::uri::PathAndQuery::from_static(PATH);
-    let response = client.server_streaming(tonic::Request::new(call), path, Postcard(PhantomData));
-    Ok(response.await.map_err(|status| unreachable_node(node, status.message()))?.into_inner())
+fn call(
+    cluster: &dyn Cluster,
+    node: NodeId,
+    call: &Call,
+) -> impl Stream<Item = Result<Reply>> + Unpin + use<> {
+    cluster.call(node, bulk::class(), to_bytes(call)).map(move |reply| {
+        let reply = reply.map_err(|error| unreachable_node(node, error.message))?;
+        postcard::from_bytes(&reply).map_err(|error| unreachable_node(node, error))
+    })
+}
+
+fn to_bytes(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("messages always serialise").into()
 }
 
 /// The server's end.
-#[derive(Clone)]
-pub(crate) struct LeafService(pub Arc<Dispatcher>);
+impl Service for Dispatcher {
+    fn answer(self: Arc<Self>, request: Bytes) -> BoxStream<'static, Bytes> {
+        let Ok(call) = postcard::from_bytes(&request) else { return stream::empty().boxed() };
+        self.reply_to(call).flatten_stream().map(|reply| to_bytes(&reply)).boxed()
+    }
+}
 
-impl LeafService {
-    async fn answer(self, call: Call) -> BoxStream<'static, Reply> {
-        let scanner = self.0.scanner.clone();
+impl Dispatcher {
+    async fn reply_to(self: Arc<Self>, call: Call) -> BoxStream<'static, Reply> {
+        let scanner = self.scanner.clone();
         match call {
             Call::Estimate(partitions, filter) => {
                 let estimates = contain(async { Ok(scanner.estimate(&partitions, &filter).await) });
@@ -149,7 +129,7 @@ impl LeafService {
                 scanner.read(read).map(encode).map(Reply::Piece).boxed()
             }
             Call::Report(tally, reading) => {
-                self.0.tallies.add(tally, reading);
+                self.tallies.add(tally, reading);
                 stream::empty().boxed()
             }
         }
@@ -183,74 +163,4 @@ fn encode(
 /// Rows that share a few tags are smaller as they are than with a copy of the tag for each.
 fn is_sparse(text: &StringViewArray) -> bool {
     text.data_buffers().iter().map(Buffer::len).sum::<usize>() > text.total_buffer_bytes_used()
-}
-
-impl tonic::server::NamedService for LeafService {
-    const NAME: &'static str = "trefoil.Leaf";
-}
-
-impl tower::Service<http::Request<Body>> for LeafService {
-    type Response = http::Response<Body>;
-    type Error = Infallible;
-    type Future = BoxFuture<'static, Result<Self::Response, Infallible>>;
-
-    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
-        let service = self.clone();
-        let method = tower::service_fn(move |call: tonic::Request<Call>| {
-            let replies = service.clone().answer(call.into_inner());
-            async { Ok(tonic::Response::new(replies.await.map(Ok))) }
-        });
-        Box::pin(async move {
-            let mut server = tonic::server::Grpc::new(Postcard::<Reply, Call>(PhantomData))
-                .max_decoding_message_size(MAX_MESSAGE_BYTES);
-            Ok(server.server_streaming(method, request).await)
-        })
-    }
-}
-
-struct Postcard<Out, In>(PhantomData<fn(Out) -> In>);
-
-impl<Out, In> Codec for Postcard<Out, In>
-where
-    Out: Serialize + Send + 'static,
-    In: DeserializeOwned + Send + 'static,
-{
-    type Encode = Out;
-    type Decode = In;
-    type Encoder = Self;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self {
-        Self(PhantomData)
-    }
-
-    fn decoder(&mut self) -> Self {
-        Self(PhantomData)
-    }
-}
-
-impl<Out: Serialize, In> Encoder for Postcard<Out, In> {
-    type Item = Out;
-    type Error = Status;
-
-    fn encode(&mut self, message: Out, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
-        postcard::to_io(&message, buffer.writer())
-            .map(drop)
-            .map_err(|error| Status::internal(error.to_string()))
-    }
-}
-
-impl<Out, In: DeserializeOwned> Decoder for Postcard<Out, In> {
-    type Item = In;
-    type Error = Status;
-
-    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
-        postcard::from_bytes(&buffer.copy_to_bytes(buffer.remaining()))
-            .map(Some)
-            .map_err(|error| Status::internal(error.to_string()))
-    }
 }

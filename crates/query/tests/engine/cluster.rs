@@ -10,10 +10,12 @@ use arrow::array::{
 };
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use async_trait::async_trait;
+use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 use trefoil_catalog::{Addresses, Applicant, Catalog, Change, Partition, place};
 use trefoil_model::{
     Column, ColumnType, Error, ErrorKind, LogIndex, LogPosition, NodeId, PartitionId, ReplicaAudit,
@@ -45,7 +47,7 @@ pub struct World {
     clock: AtomicI64,
     catalog: Mutex<Arc<Catalog>>,
     replicas: Mutex<BTreeMap<(PartitionId, NodeId), Arc<Replica>>>,
-    channels: OnceLock<Vec<Channel>>,
+    links: OnceLock<Vec<Arc<Link>>>,
     pub faults: Mutex<HashMap<(PartitionId, NodeId), Fault>>,
     pub suspects: Mutex<HashSet<NodeId>>,
     pub no_majority: AtomicBool,
@@ -54,6 +56,10 @@ pub struct World {
 }
 
 impl World {
+    fn link(&self, node: NodeId) -> &Link {
+        &self.links.get().unwrap()[node.0 as usize - 1]
+    }
+
     fn stamp(&self) -> Stamp {
         Stamp(NOW + self.clock.fetch_add(1, SeqCst))
     }
@@ -128,8 +134,13 @@ impl Cluster for Node {
         }
     }
 
-    fn channel(&self, node: NodeId, _: Class) -> Result<Channel> {
-        Ok(self.world.channels.get().unwrap()[node.0 as usize - 1].clone())
+    fn call(&self, node: NodeId, _: Class, call: Bytes) -> BoxStream<'static, Result<Bytes>> {
+        let replies = self.world.link(node).leaves.call(&[], call);
+        Box::pin(replies.map_err(|broken| ErrorKind::Unavailable.error(broken.why)))
+    }
+
+    fn channel(&self, node: NodeId) -> Result<Channel> {
+        Ok(self.world.link(node).stages.clone())
     }
 
     fn is_suspect(&self, node: NodeId) -> bool {
@@ -236,7 +247,6 @@ impl Cluster for Node {
 pub struct TestCluster {
     pub world: Arc<World>,
     pub engine: Arc<Engine>,
-    links: Vec<Arc<Link>>,
 }
 
 impl TestCluster {
@@ -267,13 +277,11 @@ impl TestCluster {
             };
             let engine = Engine::new(node, options);
             let engine = engine.unwrap();
-            links.push(Link::open(engine.routes()).await);
+            links.push(Link::open(&engine).await);
             engines.push(engine);
         }
-        let endpoint =
-            |link: &Arc<Link>| Endpoint::new(format!("http://{}", link.address)).unwrap();
-        world.channels.get_or_init(|| links.iter().map(|l| endpoint(l).connect_lazy()).collect());
-        Self { world, engine: engines.swap_remove(0), links }
+        world.links.get_or_init(|| links);
+        Self { world, engine: engines.swap_remove(0) }
     }
 
     /// A cluster whose `readings` cover the `seconds` before [`NOW`]: see [`Self::write_readings`].
@@ -334,7 +342,7 @@ impl TestCluster {
     }
 
     pub fn link(&self, node: u32) -> &Link {
-        &self.links[node as usize - 1]
+        self.world.link(NodeId(node))
     }
 
     pub async fn batches(

@@ -3,39 +3,64 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tonic::service::Routes;
-use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Channel, Endpoint, Server};
+use trefoil_query::Engine;
+use trefoil_wire::{Caller, Pipe};
 
 /// A proxy in front of a node's services.
 pub struct Link {
-    pub address: SocketAddr,
+    pub leaves: Caller,
+    pub stages: Channel,
     /// How many more bytes the node may send.
     budget: AtomicUsize,
     is_cut: watch::Sender<bool>,
     is_frozen: AtomicBool,
 }
 
-impl Link {
-    pub async fn open(routes: Routes) -> Arc<Self> {
-        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (front, back) = (bind().await, bind().await);
-        let (address, node) = (front.local_addr().unwrap(), back.local_addr().unwrap());
-        let incoming = TcpIncoming::from(back).with_nodelay(Some(true));
-        tokio::spawn(Server::builder().add_routes(routes).serve_with_incoming(incoming));
+fn pipe(stream: TcpStream) -> Pipe {
+    stream.set_nodelay(true).unwrap();
+    stream.into_split().into()
+}
 
-        let (is_cut, is_frozen) = Default::default();
-        let link = Arc::new(Self { address, budget: usize::MAX.into(), is_cut, is_frozen });
-        let accepting = link.clone();
+impl Link {
+    pub async fn open(engine: &Engine) -> Arc<Self> {
+        let bind = async || {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            (listener.local_addr().unwrap(), listener)
+        };
+        let (leaf_front, leaf_back) = (bind().await, bind().await);
+        let (stage_front, stage_back) = (bind().await, bind().await);
+
+        let service = engine.leaf_service();
         tokio::spawn(async move {
-            while let Ok((client, _)) = front.accept().await {
-                tokio::spawn(accepting.clone().carry(client, node));
+            while let Ok((stream, _)) = leaf_back.1.accept().await {
+                tokio::spawn(trefoil_wire::serve(pipe(stream), service.clone()));
             }
         });
+        let incoming = TcpIncoming::from(stage_back.1).with_nodelay(Some(true));
+        tokio::spawn(Server::builder().serve_with_incoming(engine.stage_routes(), incoming));
+
+        let dial = move || async move { TcpStream::connect(leaf_front.0).await.map(pipe) };
+        // Never probed, so that only the engine can notice a link that is frozen.
+        let leaves = Caller::new(Handle::current(), Duration::from_secs(3600), dial);
+        let stages = Endpoint::new(format!("http://{}", stage_front.0)).unwrap().connect_lazy();
+        let (is_cut, is_frozen) = Default::default();
+        let link = Arc::new(Self { leaves, stages, budget: usize::MAX.into(), is_cut, is_frozen });
+        for (front, node) in [(leaf_front.1, leaf_back.0), (stage_front.1, stage_back.0)] {
+            let link = link.clone();
+            tokio::spawn(async move {
+                while let Ok((client, _)) = front.accept().await {
+                    tokio::spawn(link.clone().carry(client, node));
+                }
+            });
+        }
         link
     }
 

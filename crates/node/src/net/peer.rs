@@ -1,0 +1,116 @@
+//! One other node: the connections to it, and whether it answers.
+//!
+//! A peer that is late with a ping is *suspect* until it answers one: calls to it end at once, so
+//! that their callers can turn elsewhere. Suspicion only ever costs a retry; no promise rests on it.
+//!
+//! Replies show as well as pings do that a peer is there. So it is pinged promptly only when it owes
+//! one, and otherwise seldom.
+
+use std::pin::pin;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tonic::transport::Channel;
+use trefoil_catalog::NodeEntry;
+use trefoil_model::{MemberId, Stamp};
+use trefoil_wire::Caller;
+
+use super::lane::Lane;
+
+/// The least silence after which a group replaces its leader, so that callers are free by the time that
+/// there is another, and a peer is not suspected for less than would depose it.
+const SUSPECT_AFTER: Duration = Duration::from_millis(600);
+/// After this long the ping's connections are given up too.
+pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(1000);
+
+/// Another node, while it is in use.
+pub(super) struct Peer {
+    pub member: MemberId,
+    pub address: String,
+    pub suspect: watch::Sender<bool>,
+    /// Has the next ping sent at once.
+    pub called: Notify,
+    /// Whether anyone has wanted it since this was last cleared.
+    pub is_used: AtomicBool,
+    /// Whether it has been sent a request since its last reply.
+    pub owes_reply: AtomicBool,
+    callers: [OnceLock<Caller>; Lane::COUNT],
+    pub stages: Mutex<Option<Channel>>,
+    /// Its clock at the last ping, and when that was.
+    clock: Mutex<Option<(Stamp, Instant)>>,
+}
+
+impl Peer {
+    pub fn new(entry: &NodeEntry) -> Self {
+        Self {
+            member: entry.member,
+            address: entry.addresses.peer.clone(),
+            suspect: watch::Sender::new(false),
+            called: Notify::new(),
+            is_used: true.into(),
+            owes_reply: false.into(),
+            callers: Default::default(),
+            stages: Mutex::default(),
+            clock: Mutex::default(),
+        }
+    }
+
+    pub fn is(&self, entry: &NodeEntry) -> bool {
+        (self.member, &self.address) == (entry.member, &entry.addresses.peer)
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        *self.suspect.borrow()
+    }
+
+    pub fn needs_prompt_ping(&self) -> bool {
+        self.is_suspect() || self.owes_reply.load(Relaxed)
+    }
+
+    pub fn caller(&self, lane: Lane, create: impl FnOnce() -> Caller) -> &Caller {
+        self.callers[lane as usize].get_or_init(create)
+    }
+
+    /// What its clock says by now, if it answers pings.
+    pub fn clock(&self) -> Option<Stamp> {
+        self.clock.lock().map(|(reading, read_at)| reading.plus(read_at.elapsed()))
+    }
+
+    /// Waits for the answer to a ping, which is a reading of its clock, and judges it by that.
+    pub async fn judge(&self, ping: impl Future<Output = Option<Stamp>>) {
+        let had_failed = self.is_suspect() && self.clock.lock().is_none();
+        let mut ping = pin!(tokio::time::timeout(PING_TIMEOUT, ping));
+        let answer = match tokio::time::timeout(SUSPECT_AFTER, &mut ping).await {
+            Ok(prompt) => prompt,
+            Err(_) => {
+                self.set_suspect(true);
+                ping.await
+            }
+        };
+        let reading = answer.ok().flatten();
+        *self.clock.lock() = reading.map(|reading| (reading, Instant::now()));
+
+        // TCP backs off for a long time on a link that was cut. New connections do not. Packets are
+        // sent to a suspect too, so theirs may be stuck again by the time that it is back.
+        if reading.is_none() {
+            self.callers.iter().filter_map(OnceLock::get).for_each(Caller::hang_up);
+            *self.stages.lock() = None;
+        } else if had_failed {
+            let packets =
+                [Lane::Heartbeats, Lane::Entries].map(|lane| &self.callers[lane as usize]);
+            packets.into_iter().filter_map(OnceLock::get).for_each(Caller::hang_up);
+        }
+        self.owes_reply.store(false, Relaxed);
+        self.set_suspect(reading.is_none());
+    }
+
+    fn set_suspect(&self, silent: bool) {
+        if self.suspect.send_if_modified(|suspect| std::mem::replace(suspect, silent) != silent) {
+            let news = if silent { "does not answer" } else { "answers again" };
+            tracing::info!("node {} {news}", self.member.node);
+        }
+    }
+}
