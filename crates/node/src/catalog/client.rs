@@ -16,7 +16,9 @@ use trefoil_model::{ErrorKind, PartitionId, Result, Stamp, TableId};
 
 use super::copy::CatalogCopy;
 use super::oracle::{Grant, Petition, Watch, Wish};
+use super::witness::Witnesses;
 use crate::net::call::{Call, Handlers};
+use crate::net::lane::Lane;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
 use crate::renew::Emptied;
 use crate::vital::Vitals;
@@ -76,7 +78,11 @@ impl CatalogClient {
             client.change(Change::Join(applicant)).await?;
             Ok(Catalog::clone(&client.copy.get()))
         });
-        vitals.spawn("stamping queries", client.clone().keep_stamping_queries(reading));
+        {
+            // A query then gets its stamp without waking any other thread of this node.
+            let _query_threads = client.leaders.peers.runtime(Lane::Stamps).enter();
+            vitals.spawn("stamping queries", client.clone().keep_stamping_queries(reading));
+        }
         vitals.spawn("stamping writes", client.clone().keep_stamping_writes(writing));
         vitals.spawn("reopening partitions", client.clone().keep_reopening(reopening));
         vitals.spawn("following the catalog", client.clone().keep_following());
@@ -144,14 +150,25 @@ impl CatalogClient {
         Ok(grant)
     }
 
+    async fn ask_for_stamps(&self, witnesses: &mut Witnesses, wish: Wish) -> Result<Grant> {
+        let catalog = self.copy.get();
+        let petition = Petition { version: catalog.version, wish: wish.clone() };
+        let Some((grant, update)) = witnesses.ask(&catalog, petition).await else {
+            return self.petition(wish).await.map_err(|unconfirmed| unconfirmed.error);
+        };
+        self.copy.accept(update);
+        Ok(grant)
+    }
+
     async fn keep_stamping_queries(
         self: Arc<Self>,
         mut waiting: mpsc::Receiver<Reader>,
     ) -> Result<()> {
         let (mut batch, mut known) = (Vec::new(), Stamp::default());
+        let mut witnesses = Witnesses::new(self.leaders.clone(), Lane::Stamps);
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
-            let outcome = self.petition(Wish::Reads { count: batch.len() as u32, known }).await;
-            let outcome = outcome.map_err(|unconfirmed| unconfirmed.error).map(|grant| {
+            let wish = Wish::Reads { count: batch.len() as u32, known };
+            let outcome = self.ask_for_stamps(&mut witnesses, wish).await.map(|grant| {
                 self.ledger.write().absorb(grant.writes);
                 known = grant.stamp;
                 grant.stamp
@@ -167,11 +184,12 @@ impl CatalogClient {
         self: Arc<Self>,
         mut waiting: mpsc::Receiver<Writer>,
     ) -> Result<()> {
+        let mut witnesses = Witnesses::new(self.leaders.clone(), Lane::Control);
         let mut batch = Vec::new();
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
             let counts = batch.iter().map(|&(count, _)| count).collect();
-            let outcome = self.petition(Wish::Writes(counts)).await;
-            let mut next = outcome.map(|grant| grant.stamp).map_err(|failure| failure.error);
+            let outcome = self.ask_for_stamps(&mut witnesses, Wish::Writes(counts)).await;
+            let mut next = outcome.map(|grant| grant.stamp);
             for ((_, count), reply) in batch.drain(..) {
                 let _ = reply.send(next.clone());
                 next = next.map(|stamp| Stamp(stamp.0 + i64::from(count)));

@@ -2,9 +2,11 @@
 //!
 //! One task does both, a batch of requests at a time. For each batch it first confirms with a
 //! quorum that it still leads, so no other leader can have issued a later stamp before the requests
-//! arrived. A change gets a stamp too, and no further stamp is issued until it has been applied:
-//! whoever is given a stamp is given every change below it. Whoever is given one to read at is also
-//! told of the writes below it, from the [`Ledger`].
+//! arrived, unless all who ask have [witnesses](super::witness) of their own.
+//!
+//! A change gets a stamp too, and no further stamp is issued until it has been applied: whoever is
+//! given a stamp is given every change below it. Whoever is given one to read at is also told of the
+//! writes below it, from the [`Ledger`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,11 +17,12 @@ use tokio::sync::{mpsc, oneshot};
 use trefoil_catalog::{
     Catalog, Change, Excerpt, Ledger, NodeEntry, StampIssuer, Step, majority_time, place,
 };
-use trefoil_log::{Failure, Group, Roster};
+use trefoil_log::{Failure, Group, Roster, Status};
 use trefoil_model::{ErrorKind, PartitionId, Stamp, TableId, Term};
 
 use super::copy::Update;
 use super::voter::{Command, State, Voter};
+use super::witness::{self, Claim, OnTrust};
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Rebuff, leading_term};
 use crate::net::peers::Ping;
@@ -80,6 +83,8 @@ impl Call for Watch {
 
 struct Request {
     wish: Wish,
+    /// The term that the asker will have confirmed, if it sees to that itself.
+    claimed: Option<Term>,
     reply: oneshot::Sender<Result<Grant, Rebuff>>,
 }
 
@@ -100,7 +105,9 @@ impl Oracle {
         let (sender, requests) = mpsc::channel(QUEUE);
         let oracle = Arc::new(Self { voter: voter.clone(), requests: sender });
         handlers.serve(&oracle, Self::petition);
+        handlers.serve(&oracle, Self::on_trust);
         handlers.serve(&oracle, Self::watch);
+        witness::serve(&voter, handlers);
         OracleTask { voter, requests }
     }
 
@@ -114,10 +121,29 @@ impl Oracle {
             Wish::Window { table, time } => Wish::Change(self.plan_window(table, time).await?),
             wish => wish,
         };
-        let (reply, replied) = oneshot::channel();
-        self.requests.send(Request { wish, reply }).await.map_err(|_| Rebuff::NotLeader(None))?;
-        let grant = replied.await.map_err(|_| Rebuff::Deposed)??;
+        let grant = self.submit(wish, None).await?;
         Ok((grant, self.voter.copy.since(petition.version)))
+    }
+
+    async fn on_trust(
+        self: Arc<Self>,
+        OnTrust(Petition { version, wish }): OnTrust,
+    ) -> Result<(Claim, Grant, Update), Rebuff> {
+        let status = self.voter.group().ok_or(Rebuff::NotLeader(None))?.status();
+        let Status { leading, leader, term, voters, .. } = status.borrow().clone();
+        if !leading || !matches!(wish, Wish::Reads { .. } | Wish::Writes(_)) {
+            return Err(Rebuff::NotLeader(leader));
+        }
+        let grant = self.submit(wish, Some(term)).await?;
+        let claim = Claim { leader: self.voter.peers.me, term, voters };
+        Ok((claim, grant, self.voter.copy.since(version)))
+    }
+
+    async fn submit(&self, wish: Wish, claimed: Option<Term>) -> Result<Grant, Rebuff> {
+        let (reply, replied) = oneshot::channel();
+        let request = Request { wish, claimed, reply };
+        self.requests.send(request).await.map_err(|_| Rebuff::NotLeader(None))?;
+        replied.await.map_err(|_| Rebuff::Deposed)?
     }
 
     /// Anyone who is ahead may answer, since the caller may not even have heard of the leader.
@@ -180,12 +206,14 @@ impl OracleTask {
                     Some(current) => reign.insert(current),
                     None => reign.insert(Reign::begin(&self.voter, group, term).await?),
                 };
-                let time = time.ok_or(Rebuff::NotLeader(None))?;
+                let mut time = time.ok_or(Rebuff::NotLeader(None))?;
                 if chores_due {
                     return reign.do_chores(time).await;
                 }
-                group.fence(term).await.map_err(|failure| Rebuff::of(failure, group))?;
-                let time = self.time(group).unwrap_or(time);
+                if batch.iter().any(|request| request.claimed != Some(term)) {
+                    group.fence(term).await.map_err(|failure| Rebuff::of(failure, group))?;
+                    time = self.time(group).unwrap_or(time);
+                }
                 for request in batch.drain(..) {
                     let outcome = reign.grant(request.wish, time).await;
                     let _ = request.reply.send(outcome);

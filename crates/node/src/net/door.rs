@@ -134,7 +134,7 @@ impl Door {
         }
         let (stream, control) = (stream.into_std()?, Handle::current());
         let (runtime, service): (_, Arc<dyn Service>) = match lane {
-            Lane::Control | Lane::Bulk => (&control, lanes.calls.clone()),
+            Lane::Control | Lane::Stamps | Lane::Bulk => (&control, lanes.calls.clone()),
             Lane::Heartbeats | Lane::Entries => (&control, lanes.packets.clone()),
             Lane::Panels => (&lanes.panel_threads, lanes.engine.leaf_service()),
             Lane::Analysts => (lanes.engine.analysts_runtime(), lanes.engine.leaf_service()),

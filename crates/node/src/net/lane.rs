@@ -31,6 +31,8 @@ pub(crate) struct ClusterId(pub u128);
 pub(crate) enum Lane {
     /// Small calls that someone is waiting for: stamps, fences, pings.
     Control,
+    /// The same, when it is the query threads that wait.
+    Stamps,
     /// Large calls: writes and checkpoints.
     Bulk,
     /// The log's small packets, one way.

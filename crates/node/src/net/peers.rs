@@ -108,7 +108,17 @@ impl Peers {
         node: NodeId,
         call: &C,
     ) -> Result<C::Reply, NoReply> {
-        let exchange = self.exchange(node, C::LANE, C::NAME, call::encode(call));
+        self.call_on(C::LANE, node, call).await
+    }
+
+    /// The same, on another lane than its usual one.
+    pub async fn call_on<C: Call>(
+        self: &Arc<Self>,
+        lane: Lane,
+        node: NodeId,
+        call: &C,
+    ) -> Result<C::Reply, NoReply> {
+        let exchange = self.exchange(node, lane, C::NAME, call::encode(call));
         let reply = tokio::time::timeout(C::TIMEOUT, exchange).await;
         let reply = reply.unwrap_or_else(|_| Err(NoReply::lost("no answer in time")));
         let named =
@@ -238,10 +248,10 @@ impl Peers {
     }
 
     /// The threads that wait for a lane's replies, and so had best read them too.
-    fn runtime(&self, lane: Lane) -> &Handle {
+    pub fn runtime(&self, lane: Lane) -> &Handle {
         match lane {
             Lane::Control | Lane::Bulk | Lane::Heartbeats | Lane::Entries => &self.control,
-            Lane::Panels => &self.queries,
+            Lane::Stamps | Lane::Panels => &self.queries,
             Lane::Analysts | Lane::Stages => self.analysts.get().unwrap_or(&self.queries),
         }
     }

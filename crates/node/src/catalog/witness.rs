@@ -1,0 +1,169 @@
+//! Getting stamps in one round trip, by having the asker confirm the lead and not the leader.
+//!
+//! A stamp is fresh if no later leader had been elected when its request *began*. Such a leader would
+//! have had the votes of a majority. So it is enough that a majority of the voters, each at some
+//! moment after that, has seen no later term, and it does not matter who asks them. The asker does,
+//! while it asks the leader, and it asks only as many as it needs: the leader is one, and it may be
+//! one itself. A stamp that lacks its witnesses is thrown away, and the leader is asked to confirm.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::Catalog;
+use trefoil_model::{MemberId, NodeId, Term};
+
+use super::copy::Update;
+use super::oracle::{Grant, Petition};
+use super::voter::Voter;
+use crate::net::call::{Call, Handlers};
+use crate::net::lane::Lane;
+use crate::net::leaders::{Electorate, Leaders, Rebuff};
+
+/// How much later than the leader a witness may answer.
+const PATIENCE: Duration = Duration::from_millis(10);
+
+/// A petition for stamps, which the leader answers without confirming that it leads.
+#[derive(Serialize, Deserialize)]
+pub(super) struct OnTrust(pub Petition);
+
+impl Call for OnTrust {
+    type Reply = Result<(Claim, Grant, Update), Rebuff>;
+    const NAME: &'static str = "on-trust";
+    const TIMEOUT: Duration = Duration::from_secs(1);
+}
+
+/// What a leader believed of itself after a request had reached it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Claim {
+    pub leader: MemberId,
+    pub term: Term,
+    pub voters: Vec<MemberId>,
+}
+
+impl Claim {
+    fn is_borne_out_by(&self, testimony: &[(MemberId, Term)]) -> bool {
+        let confirms = |&&voter: &&MemberId| {
+            voter == self.leader
+                || testimony.iter().any(|&(by, term)| by == voter && term <= self.term)
+        };
+        self.voters.iter().filter(confirms).count() > self.voters.len() / 2
+    }
+}
+
+/// Asks a voter of the catalog for the latest term that it has seen.
+#[derive(Serialize, Deserialize)]
+struct Testify;
+
+impl Call for Testify {
+    /// Nothing, if it may have forgotten one.
+    type Reply = Option<(MemberId, Term)>;
+    const NAME: &'static str = "testify";
+}
+
+pub(super) fn serve(voter: &Arc<Voter>, handlers: &mut Handlers) {
+    // A member's status shows a term before any vote in that term has left it.
+    handlers.serve(voter, |voter, Testify| async move {
+        let status = voter.group()?.status();
+        let status = status.borrow();
+        (status.doubt.is_none() && status.stopped.is_none())
+            .then_some((voter.peers.me, status.term))
+    });
+}
+
+/// One task's way to stamps.
+pub(super) struct Witnesses {
+    leaders: Arc<Leaders>,
+    lane: Lane,
+    /// Where among the voters it begins to look. It moves on whenever they have let it down.
+    turn: usize,
+}
+
+impl Witnesses {
+    pub fn new(leaders: Arc<Leaders>, lane: Lane) -> Self {
+        Self { turn: leaders.peers.me.node.0 as usize, leaders, lane }
+    }
+
+    /// Asks once, of the likeliest leader.
+    pub async fn ask(&mut self, catalog: &Catalog, petition: Petition) -> Option<(Grant, Update)> {
+        let (peers, lane) = (&self.leaders.peers, self.lane);
+        let leader = self.leaders.guess(&Electorate::from(catalog));
+        let voters: Vec<_> = catalog.voters.iter().map(|voter| voter.node).collect();
+        let chosen = choose(&voters, leader, peers.me.node, self.turn, |it| peers.is_suspect(it));
+
+        let petition = OnTrust(petition);
+        let testimony = join_all(chosen.map(|node| peers.call_on(lane, node, &Testify)));
+        let mut testimony = std::pin::pin!(futures::future::maybe_done(testimony));
+        let hearing = async {
+            testimony.as_mut().await;
+            std::future::pending().await
+        };
+        let (claim, grant, update) = tokio::select! {
+            biased;
+            reply = peers.call_on(lane, leader, &petition) => reply.ok()?.ok()?,
+            never = hearing => never,
+        };
+        let _ = tokio::time::timeout(PATIENCE, testimony.as_mut()).await;
+        let testimony = testimony.take_output().into_iter().flatten().flatten().flatten();
+        let is_confirmed = claim.is_borne_out_by(&Vec::from_iter(testimony));
+        self.turn += usize::from(!is_confirmed);
+        is_confirmed.then_some((grant, update))
+    }
+}
+
+/// Just enough voters to make a majority with the leader: this node, and then others in turn.
+fn choose(
+    voters: &[NodeId],
+    leader: NodeId,
+    me: NodeId,
+    turn: usize,
+    is_suspect: impl Fn(NodeId) -> bool,
+) -> impl Iterator<Item = NodeId> {
+    let in_turn = voters.iter().cycle().skip(turn % voters.len().max(1)).take(voters.len());
+    let others = in_turn.filter(move |&&node| node != me && !is_suspect(node));
+    let candidates = voters.iter().filter(move |&&node| node == me).chain(others).copied();
+    candidates.filter(move |&node| node != leader).take(voters.len() / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn member(node: u32) -> MemberId {
+        MemberId { node: NodeId(node), incarnation: 0 }
+    }
+
+    #[test]
+    fn a_claim_needs_a_majority_of_its_own_voters_who_have_seen_no_later_term() {
+        let reborn = MemberId { incarnation: 1, ..member(3) };
+        for (leader, testimony, holds) in [
+            (1, vec![(member(2), 7), (member(3), 6)], true),
+            (1, vec![(member(2), 7), (member(3), 8)], false),
+            (1, vec![(member(2), 7), (member(2), 7), (member(1), 7)], false),
+            (1, vec![(member(2), 7), (member(6), 7), (reborn, 7)], false),
+            (6, vec![(member(2), 7), (member(3), 7)], false),
+        ] {
+            let voters = (1..=5).map(member).collect();
+            let claim = Claim { leader: member(leader), term: Term(7), voters };
+            let testimony: Vec<_> = testimony.into_iter().map(|(by, t)| (by, Term(t))).collect();
+            assert_eq!(claim.is_borne_out_by(&testimony), holds, "{testimony:?}");
+        }
+    }
+
+    #[test]
+    fn a_node_is_its_own_first_witness_and_asks_no_more_than_it_needs() {
+        // Node 1 leads, and node 4 is suspect.
+        for (voters, me, turn, chosen) in [
+            (1, 1, 0, vec![]),
+            (3, 3, 0, vec![3]),
+            (3, 1, 2, vec![3]),
+            (5, 2, 3, vec![2, 5]),
+            (5, 9, 9, vec![5, 2]),
+        ] {
+            let voters: Vec<_> = (1..=voters).map(NodeId).collect();
+            let found = choose(&voters, NodeId(1), NodeId(me), turn, |node| node == NodeId(4));
+            assert_eq!(found.map(|node| node.0).collect::<Vec<_>>(), chosen);
+        }
+    }
+}
