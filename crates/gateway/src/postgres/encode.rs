@@ -3,7 +3,7 @@
 //! All that can fail is done once for a whole array, by casting it to the one Arrow type that
 //! matches its PostgreSQL type. Writing a value then cannot fail, so a row is never left half sent.
 
-use std::fmt::{Display, LowerExp, Write};
+use std::fmt::{LowerExp, Write};
 
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray, StringArray};
@@ -89,7 +89,7 @@ fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowErr
     match *ty {
         Type::BOOL => Ok(booleans(array, *b"ft")),
         Type::INT2 | Type::INT4 | Type::INT8 => {
-            each::<Int64Type>(array, |it, out| put!(out, "{it}"))
+            each::<Int64Type>(array, |value, out| padded(value, 1, out))
         }
         Type::FLOAT4 => each::<Float32Type>(array, |value, out| float(value, 1e6, out)),
         Type::FLOAT8 => each::<Float64Type>(array, |value, out| float(value, 1e15, out)),
@@ -263,14 +263,16 @@ fn strings(array: &ArrayRef, write: fn(&str, &mut BytesMut)) -> Result<Writer, A
 }
 
 /// The fewest digits that read back as the same float, with an exponent from `large` on.
-fn float<F: Display + LowerExp + Into<f64> + Copy>(value: F, large: f64, out: &mut BytesMut) {
+fn float<F: ryu::Float + LowerExp + Into<f64>>(value: F, large: f64, out: &mut BytesMut) {
     let wide: f64 = value.into();
     if wide.is_nan() {
         put!(out, "NaN");
     } else if wide.is_infinite() {
         put!(out, "{}Infinity", if wide < 0.0 { "-" } else { "" });
     } else if wide == 0.0 || (1e-4..large).contains(&wide.abs()) {
-        put!(out, "{value}");
+        let mut buffer = ryu::Buffer::new();
+        let digits = buffer.format_finite(value);
+        out.put_slice(digits.strip_suffix(".0").unwrap_or(digits).as_bytes());
     } else {
         let text = format!("{value:e}");
         let (digits, exponent) = text.split_once('e').expect("it was written with an exponent");
@@ -299,7 +301,7 @@ fn timestamp(micros: i64, shown: Shown, out: &mut BytesMut) {
         return put!(out, "{}infinity", if micros < 0 { "-" } else { "" });
     };
     let (common_era, year) = date.year_ce();
-    put!(out, "{year:04}");
+    padded(year.into(), 4, out);
     two_digits(b'-', date.month().into(), out);
     two_digits(b'-', date.day().into(), out);
     if !matches!(shown, Shown::Date) {
@@ -320,13 +322,22 @@ fn timestamp(micros: i64, shown: Shown, out: &mut BytesMut) {
 
 fn clock(micros: u64, out: &mut BytesMut) {
     let (seconds, fraction) = (micros / SECOND as u64, micros % SECOND as u64);
-    put!(out, "{:02}", seconds / 3600);
+    padded((seconds / 3600) as i64, 2, out);
     two_digits(b':', seconds / 60 % 60, out);
     two_digits(b':', seconds % 60, out);
     if fraction != 0 {
-        put!(out, ".{fraction:06}");
+        out.put_u8(b'.');
+        padded(fraction as i64, 6, out);
         out.truncate(out.len() - out.iter().rev().take_while(|&&digit| digit == b'0').count());
     }
+}
+
+/// A number, after as many zeros as make it `width` long.
+fn padded(number: i64, width: usize, out: &mut BytesMut) {
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(number);
+    (digits.len()..width).for_each(|_| out.put_u8(b'0'));
+    out.put_slice(digits.as_bytes());
 }
 
 fn two_digits(before: u8, number: u64, out: &mut BytesMut) {
@@ -385,6 +396,9 @@ mod tests {
         ];
         assert_eq!(shown(Float64Array::from(doubles)).unwrap(), expected);
         assert_eq!(shown(Float32Array::from(vec![161.2, 1e6])).unwrap(), ["161.2", "1e+06"]);
+        let edges = shown(Float64Array::from(vec![1e-4, -999_999_999_999_999.9, 20.0])).unwrap();
+        assert_eq!(edges, ["0.0001", "-999999999999999.9", "20"]);
+        assert_eq!(shown(Float32Array::from(vec![2e-4, 999_999.0])).unwrap(), ["0.0002", "999999"]);
     }
 
     #[test]
