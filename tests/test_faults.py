@@ -1,5 +1,6 @@
 """Nodes die, freeze and come back. No saved write is lost, and no answer is wrong."""
 
+import contextlib
 import os
 import random
 
@@ -90,8 +91,10 @@ def test_with_two_replicas_of_a_partition_down_its_writes_are_refused_and_others
     for node in {survivor, *cluster.running()[:2]}:
         with pytest.raises(psycopg.errors.CannotConnectNow):
             readings.insert(node, [row(2, turbine=0, value=-1.0)])
-    with pytest.raises(psycopg.errors.CannotConnectNow):
-        survivor.sql("SELECT count(*) FROM readings WHERE site = 's000'")
+    # It can tell that it has every write only if the catalog's leader lived. See the next two tests.
+    with contextlib.suppress(psycopg.errors.CannotConnectNow):
+        values = survivor.sql("SELECT value FROM readings WHERE site = 's000'")
+        assert [value for (value,) in values] == [1.0] * sum("s000" in saved for saved in rows)
 
     candidates = iter(range(2, 120, 2))
 
@@ -110,6 +113,46 @@ def test_with_two_replicas_of_a_partition_down_its_writes_are_refused_and_others
     for layout in LAYOUTS:
         assert readings.read(cluster, layout=layout) == sorted(rows)
     cluster.verify()
+
+
+def one_partition_on_five_nodes(up):
+    """The cluster, and the partition's holders: the catalog's leader first, if it is one of them."""
+    cluster = up(nodes=5)
+    cluster.sql(readings.create(shards=1))
+    readings.insert(cluster, [row(0)])
+    cluster.settle()
+    voters = "SELECT count(*) FROM system.nodes WHERE catalog_voter"
+    wait_until(lambda: cluster.value(voters) == 5, "the catalog can lose two nodes")
+    leader = cluster.catalog_leader()
+    return cluster, sorted((cluster.node(r.node) for r in cluster.replicas()), key=lambda n: n is not leader)
+
+
+def test_a_lone_replica_that_has_the_last_write_answers_without_any_leader_of_its_own(up):
+    cluster, (survivor, *victims) = one_partition_on_five_nodes(up)
+    readings.insert(survivor, [row(1)])
+    cluster.settle()
+    cluster.kill(victims)
+    for node in cluster.running():
+        assert readings.read(node) == [row(0), row(1)]
+
+
+@pytest.mark.parametrize("catalog_leader_restarts", [False, True])
+def test_a_lone_replica_that_missed_a_write_refuses_to_answer(up, catalog_leader_restarts):
+    cluster, (*holders, ignorant) = one_partition_on_five_nodes(up)
+    assert readings.read(ignorant) == [row(0)]
+    ignorant.kill()
+    eventually(lambda: readings.insert(holders[0], [row(1)]))
+    cluster.kill(holders)
+    ignorant.start()
+    if catalog_leader_restarts:
+        eventually(lambda: ignorant.sql("SELECT trefoil_snapshot()"))
+        leader = eventually(cluster.catalog_leader)
+        leader.kill()
+        leader.start()
+
+    eventually(lambda: ignorant.sql("SELECT trefoil_snapshot()"))
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        readings.read(ignorant)
 
 
 def test_the_last_node_of_three_refuses_writes_and_fresh_reads(cluster):
