@@ -332,11 +332,14 @@ impl Reign {
             drop(self.group.propose(self.term, Command::Ceiling(ceiling).encode()));
         }
         let catalog = self.voter.state.borrow().catalog.clone();
+        let status = self.group.status().borrow().clone();
         if catalog.founder.is_some() {
-            let (epoch, voters) = (catalog.version, catalog.voters.clone());
+            // A disk that has been written off stops as soon as it hears so, and must get no vote.
+            let may_vote = |it: &&_| catalog.is_current(**it) || status.voters.contains(it);
+            let voters = catalog.voters.iter().filter(may_vote).copied().collect();
+            let epoch = catalog.version;
             self.group.steer(self.term, Roster { epoch, voters, learners: Vec::new() });
         }
-        let status = self.group.status().borrow().clone();
         let has_left =
             |voter: &&_| !status.voters.contains(voter) && !status.learners.contains(voter);
         if let Some(&voter) = catalog.leaving_voters.iter().find(has_left) {
