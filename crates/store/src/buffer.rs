@@ -11,7 +11,7 @@ use trefoil_model::{Result, Stamp, TimeRange};
 
 use crate::cells::Cells;
 use crate::marks::{Absorber, Marked, series_of};
-use crate::rowset::{Life, RowSet, range_of};
+use crate::rowset::{Life, RowSet, range_of, runs};
 use crate::scan::Sieve;
 use crate::series::{Dictionary, Selection};
 
@@ -49,8 +49,7 @@ impl Chunk {
     pub fn new(rows: RowSet, stamp: Stamp, dictionary: &Dictionary) -> Self {
         let (digest, shared_codes) =
             (rows.digest(dictionary), dictionary.read().shared_codes(&rows.series));
-        let runs = rows.times.chunk_by(|a, b| a == b).map(|run| (run.len(), Life::starting(stamp)));
-        let runs = runs.collect();
+        let runs = runs(&rows.times).map(|run| (run.len(), Life::starting(stamp))).collect();
         Self::of(rows, runs, digest, shared_codes)
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::RwLock;
 use trefoil_model::{Stamp, TimeRange};
 
-use crate::rowset::{RowSet, range_of};
+use crate::rowset::{RowSet, range_of, runs};
 use crate::series::Selection;
 
 /// The touches that are remembered: some minutes of a busy partition.
@@ -38,11 +38,10 @@ impl Touches {
     /// Each time gets a box of its own while there are few, so that a correction which comes with
     /// fresh rows does not seem to touch all that lies between them.
     pub fn add(&mut self, rows: &RowSet) {
-        let mut series = &rows.series[..];
-        for run in rows.times.chunk_by(|a, b| a == b) {
-            let ids = series.split_off(..run.len()).expect("each row has a series");
+        for run in runs(&rows.times) {
+            let (time, ids) = (rows.times[run.start], &rows.series[run]);
             let ends = ids.iter().fold([u32::MAX, 0], |[a, b], &id| [a.min(id), b.max(id)]);
-            let touch = Touch { time: TimeRange { first: run[0], last: run[0] }, series: ends };
+            let touch = Touch { time: range_of([time]), series: ends };
             let is_full = self.0.len() == TOUCHES_PER_WRITE;
             match self.0.last_mut() {
                 Some(last) if is_full || last.time == touch.time => last.widen(touch),

@@ -11,7 +11,7 @@ use trefoil_exact::Digest;
 use trefoil_model::{Result, Stamp, TimeRange};
 
 use crate::marks::Mark;
-use crate::rowset::{Life, RowSet};
+use crate::rowset::{Life, RowSet, runs};
 use crate::scan::Sieve;
 use crate::segment::Reader;
 use crate::series::Selection;
@@ -99,11 +99,7 @@ impl Index {
     /// Where `times` are those of some suspect. Rows come in runs of one time, and most runs have
     /// no suspect, so this is far cheaper than looking up each row's key.
     fn at_suspect_times<'a>(&'a self, times: &'a [i64]) -> impl Iterator<Item = Range<usize>> + 'a {
-        let runs = times.chunk_by(|a, b| a == b).scan(0, |end, run| {
-            *end += run.len();
-            Some(*end - run.len()..*end)
-        });
-        runs.filter(|run| self.times.binary_search(&times[run.start]).is_ok())
+        runs(times).filter(|run| self.times.binary_search(&times[run.start]).is_ok())
     }
 
     /// Passes every live row that has a suspect's key in `time`.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use crate::bitset::BitSet;
-use crate::rowset::{Life, RowSet};
+use crate::rowset::{Life, RowSet, range_of, runs};
 use crate::scan::Sieve;
 
 /// The row of this time and series was replaced at this stamp.
@@ -89,14 +89,13 @@ impl<'a> Absorber<'a> {
     /// Takes those of `rows` from `start` on.
     pub fn absorb(&mut self, rows: &mut RowSet, start: usize) {
         let Some(marked) = &self.series else { return };
-        let (mut found, mut end) = (Vec::new(), start);
-        for run in rows.times[start..].chunk_by(|a, b| a == b) {
-            end += run.len();
-            let marks = self.marks.within(TimeRange { first: run[0], last: run[0] });
+        let (mut found, times, series) = (Vec::new(), &rows.times[start..], &rows.series[start..]);
+        for run in runs(times) {
+            let marks = self.marks.within(range_of([times[run.start]]));
             if marks.is_empty() {
                 continue;
             }
-            for (row, &id) in (end - run.len()..).zip(&rows.series[end - run.len()..end]) {
+            for (row, &id) in (start + run.start..).zip(&series[run]) {
                 if marked.contains(id)
                     && let Ok(at) = marks.binary_search_by_key(&id, |mark| mark.series)
                     && marks[at].until <= self.stamp

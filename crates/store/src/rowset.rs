@@ -149,13 +149,9 @@ impl RowSet {
 
     /// The runs of rows that have one time and life.
     pub fn instants(&self) -> impl Iterator<Item = Range<usize>> + '_ {
-        let mut start = 0;
-        std::iter::from_fn(move || {
-            let keys = || self.times[start..].iter().zip(&self.life[start..]);
-            let first = keys().next()?;
-            let len = keys().take_while(|&key| key == first).count();
-            start += len;
-            Some(start - len..start)
+        runs(&self.times).flat_map(|time| {
+            runs(&self.life[time.clone()])
+                .map(move |run| time.start + run.start..time.start + run.end)
         })
     }
 
@@ -163,6 +159,20 @@ impl RowSet {
     pub fn same_values(&self, row: usize, other: &Self, other_row: usize) -> bool {
         self.values.iter().zip(&other.values).all(|(own, other)| own.same(row, other, other_row))
     }
+}
+
+/// Where `items` are the same as their neighbours. Runs tend to be long, so they are compared many
+/// at a time.
+pub fn runs<T: Copy + Eq>(items: &[T]) -> impl Iterator<Item = Range<usize>> + '_ {
+    const STRIDE: usize = 16;
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let (start, &first) = (end, items.get(end)?);
+        let is_same = |some: &&[T; STRIDE]| some.iter().fold(true, |all, &it| all & (it == first));
+        end += STRIDE * items[end..].as_chunks().0.iter().take_while(is_same).count();
+        end += items[end..].iter().take_while(|&&item| item == first).count();
+        Some(start..end)
+    })
 }
 
 /// The least range that holds all of `times`.

@@ -3,6 +3,9 @@
 //! A *tract* is some consecutive ranks over some whole periods. All its rows are surveyed before any
 //! is coded. In each period the tracts come in order of rank, so a page is complete as soon as a
 //! tract has reached its end, and only its bytes are kept.
+//!
+//! Finding a float's decimals takes a division, so only the extremes and the rows of a sample of times
+//! choose a frame. Should another value have more decimals, it is stored whole. Summaries are exact.
 
 use std::ops::Range;
 
@@ -12,8 +15,12 @@ use super::Periods;
 use super::frame::Frame;
 use super::page::{self, PAGE_RANKS};
 use super::sort::Ranks;
-use super::summary::Survey;
+use super::summary::{Gist, Survey};
+use crate::cells::{Cells, float, is_float};
 use crate::rowset::RowSet;
+
+/// One time in 2 to this power is in the sample.
+const SAMPLE_BITS: u32 = 3;
 
 /// The live rows of some series in some periods, and their surveys in each column.
 #[derive(Clone)]
@@ -35,6 +42,8 @@ pub struct Census {
     /// The tract at hand. Its *places* are its ranks in its first period, then in the next.
     tract: (Range<u32>, Range<usize>),
     counts: Counts,
+    /// For each column of floats, what has yet to be added to its surveys.
+    gists: Vec<Vec<Gist>>,
     /// The frame of each place in each column, once the tract has been closed.
     pub frames: Vec<Vec<Frame>>,
     /// For each period, the pages that are complete, and the beginning of the next.
@@ -46,7 +55,8 @@ impl Census {
         let counts = Counts { rows: Vec::new(), surveys: vec![Vec::new(); types.len()] };
         let pages = vec![(Vec::new(), counts.clone()); periods.len()];
         let frames = vec![Vec::new(); types.len()];
-        Self { periods, types, tract: (0..0, 0..0), counts, frames, pages }
+        let gists = vec![Vec::new(); types.len()];
+        Self { periods, types, tract: (0..0, 0..0), counts, gists, frames, pages }
     }
 
     /// Begins the tract of these ranks and of the periods that `time` touches.
@@ -56,8 +66,10 @@ impl Census {
         self.tract = (ranks, periods);
         self.counts.clear();
         self.counts.rows.resize(places, 0);
-        for (surveys, &ty) in self.counts.surveys.iter_mut().zip(&self.types) {
-            surveys.resize_with(places, || Survey::new(ty));
+        for (column, &ty) in self.types.iter().enumerate() {
+            self.counts.surveys[column].resize_with(places, || Survey::new(ty));
+            self.gists[column].clear();
+            self.gists[column].resize_with(if is_float(ty) { places } else { 0 }, Gist::default);
         }
     }
 
@@ -71,23 +83,23 @@ impl Census {
     /// Surveys those of some rows of the tract that are live. One that was replaced is stored whole
     /// unless it happens to fit.
     pub fn survey(&mut self, rows: &RowSet, instants: &[Range<usize>], ranks: &Ranks) {
-        let mut period_of = self.periods.finder();
+        let (mut period_of, mut places) = (self.periods.finder(), Vec::new());
         for run in instants.iter().filter(|run| !rows.life_of(run.start).is_replaced()) {
-            let shift = self.shift(period_of(rows.times[run.start]));
-            let place = |&id: &u32| ranks.of[id as usize].wrapping_add(shift) as usize;
-            let places = || rows.series[run.clone()].iter().map(place);
-            places().for_each(|place| self.counts.rows[place] += 1);
-            for (cells, surveys) in rows.values.iter().zip(&mut self.counts.surveys) {
-                let all = places().zip(&cells.bits[run.clone()]);
-                match cells.ty {
-                    ColumnType::Text => {}
-                    ty @ ColumnType::Float64 if !cells.has_nulls() => {
-                        all.for_each(|(place, &bits)| surveys[place].add(ty, bits));
-                    }
-                    ty => {
-                        let present = run.clone().zip(all).filter(|(row, _)| !cells.is_null(*row));
-                        present.for_each(|(_, (place, &bits))| surveys[place].add(ty, bits));
-                    }
+            let time = rows.times[run.start];
+            let (shift, counts) = (self.shift(period_of(time)), &mut self.counts.rows[..]);
+            places.clear();
+            places.extend(rows.series[run.clone()].iter().map(|&id| {
+                let place = ranks.of[id as usize].wrapping_add(shift);
+                counts[place as usize] += 1;
+                place
+            }));
+            let columns = self.counts.surveys.iter_mut().zip(&mut self.gists);
+            for (cells, (surveys, gists)) in rows.values.iter().zip(columns) {
+                let column = Column { cells, surveys, gists, is_sampled: is_sampled(time) };
+                match (cells.ty, cells.has_nulls()) {
+                    (ColumnType::Text, _) => {}
+                    (ty @ ColumnType::Float64, false) => column.add(ty, false, run, &places),
+                    (ty, has_nulls) => column.add(ty, has_nulls, run, &places),
                 }
             }
         }
@@ -95,7 +107,10 @@ impl Census {
 
     /// Ends the survey of a tract, in a segment of so many ranks.
     pub fn close(&mut self, all_ranks: u32) {
-        for (frames, surveys) in self.frames.iter_mut().zip(&self.counts.surveys) {
+        for (column, &ty) in self.types.iter().enumerate() {
+            let (surveys, frames) = (&mut self.counts.surveys[column], &mut self.frames[column]);
+            let gists = surveys.iter_mut().zip(&self.gists[column]);
+            gists.for_each(|(survey, gist)| survey.add_gist(ty, gist));
             frames.clear();
             frames.extend(surveys.iter().map(Survey::frame));
         }
@@ -124,5 +139,39 @@ impl Census {
     /// The bytes of a page, once every tract has been closed.
     pub fn page(&self, period: usize, roster: usize) -> &[u8] {
         &self.pages[period].0[roster]
+    }
+}
+
+/// By a hash, since readings and their times may well have a rhythm in common.
+fn is_sampled(time: i64) -> bool {
+    let mixed = (time as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> (u64::BITS - SAMPLE_BITS) == 0
+}
+
+/// One column of an instant, and where it is surveyed.
+struct Column<'a> {
+    cells: &'a Cells,
+    surveys: &'a mut [Survey],
+    gists: &'a mut [Gist],
+    is_sampled: bool,
+}
+
+impl Column<'_> {
+    /// Inlined, so that there is a loop for the commonest type.
+    #[inline(always)]
+    fn add(self, ty: ColumnType, has_nulls: bool, rows: &Range<usize>, places: &[u32]) {
+        for ((row, &place), &bits) in rows.clone().zip(places).zip(&self.cells.bits[rows.clone()]) {
+            if has_nulls && self.cells.is_null(row) {
+                continue;
+            }
+            if is_float(ty) && Gist::is_ordinary(float(ty, bits)) {
+                self.gists[place as usize].add(float(ty, bits));
+                if self.is_sampled {
+                    self.surveys[place as usize].sample(bits);
+                }
+            } else {
+                self.surveys[place as usize].add(ty, bits);
+            }
+        }
     }
 }

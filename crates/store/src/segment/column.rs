@@ -4,6 +4,8 @@
 //! further, so a scan goes straight to the rows it wants and decodes no others. Nulls, and the
 //! values that no frame holds, are listed apart. Text is compressed a block at a time.
 
+use std::hint::select_unpredictable;
+
 use trefoil_model::ColumnType;
 
 use super::frame::Frame;
@@ -38,8 +40,8 @@ pub fn encode(
         return put_compressed(out, &text);
     }
 
-    let (mut packed, mut whole) = (Vec::with_capacity(2 * rows.len()), Vec::new());
-    let (mut pending, mut pending_bits, mut last_whole) = (0u128, 0, 0);
+    let (mut packed, mut whole) = (vec![0; 8 * rows.len() + PADDING], Vec::new());
+    let (mut bits, mut pending, mut last_whole) = (0, 0u64, 0);
     for (at, (row, frame)) in rows.enumerate() {
         let offset = frame.offset(cells.bits[row]).unwrap_or_else(|| {
             if !cells.is_null(row) {
@@ -49,16 +51,16 @@ pub fn encode(
             }
             0
         });
-        pending |= u128::from(offset) << pending_bits;
-        pending_bits += frame.width;
-        if pending_bits >= 64 {
-            packed.extend_from_slice(&(pending as u64).to_le_bytes());
-            (pending, pending_bits) = (pending >> 64, pending_bits - 64);
-        }
+        // The word is stored whether or not it is full, which no branch predictor could tell.
+        let (used, width) = (bits % 64, usize::from(frame.width));
+        pending |= offset << used;
+        packed[bits / 64 * 8..][..8].copy_from_slice(&pending.to_le_bytes());
+        pending = select_unpredictable(used + width >= 64, offset >> 1 >> (63 - used), pending);
+        bits += width;
     }
-    packed.extend_from_slice(&pending.to_le_bytes()[..pending_bits.div_ceil(8).into()]);
+    packed[bits / 64 * 8..][..8].copy_from_slice(&pending.to_le_bytes());
     put_compressed(out, &whole);
-    out.extend(packed);
+    out.extend(&packed[..bits.div_ceil(8)]);
 }
 
 /// The rows of a block that are to be decoded.

@@ -97,6 +97,38 @@ impl Summary {
     }
 }
 
+/// What a [`Survey`] needs of ordinary floats, in a third of the time and under half the memory.
+#[derive(Clone)]
+pub struct Gist {
+    sum: Sum,
+    least: f64,
+    greatest: f64,
+    count: u32,
+}
+
+impl Default for Gist {
+    fn default() -> Self {
+        Self { sum: Sum::default(), least: f64::MAX, greatest: f64::MIN, count: 0 }
+    }
+}
+
+impl Gist {
+    /// Whether comparing it as a float orders it as its key does.
+    #[inline(always)]
+    pub fn is_ordinary(value: f64) -> bool {
+        value.is_finite() && value.to_bits() != (-0.0f64).to_bits()
+    }
+
+    /// Takes in an ordinary value.
+    #[inline(always)]
+    pub fn add(&mut self, value: f64) {
+        self.least = if value < self.least { value } else { self.least };
+        self.greatest = if value > self.greatest { value } else { self.greatest };
+        self.count += 1;
+        self.sum.add(value);
+    }
+}
+
 /// Finds the frame and the summary of some values, in one pass over them.
 #[derive(Clone)]
 pub struct Survey {
@@ -120,6 +152,36 @@ impl Survey {
             true => summary.sum.add(float(ty, bits)),
             false => summary.integer_sum += i128::from(bits as i64),
         }
+    }
+
+    /// Shows the frame a cell that is in a [`Gist`].
+    #[inline]
+    pub fn sample(&mut self, bits: u64) {
+        self.fitter.add(bits);
+    }
+
+    /// Takes in the values of a gist. The frame holds those that have no more decimals than its
+    /// extremes and the samples have.
+    pub fn add_gist(&mut self, ty: ColumnType, gist: &Gist) {
+        if gist.count == 0 {
+            return;
+        }
+        let cell = |value: f64| match ty {
+            ColumnType::Float32 => (value as f32).to_bits().into(),
+            _ => value.to_bits(),
+        };
+        let [least, greatest] = [gist.least, gist.greatest].map(cell);
+        self.fitter.add(least);
+        self.fitter.add(greatest);
+        // As bits, floats of both signs are least at zero.
+        if gist.least < 0.0 && 0.0 < gist.greatest {
+            self.fitter.add(0);
+        }
+        let summary = &mut self.summary;
+        summary.count += gist.count;
+        summary.least = summary.least.min(key(ty, least));
+        summary.greatest = summary.greatest.max(key(ty, greatest));
+        summary.sum.merge(&gist.sum);
     }
 
     pub fn frame(&self) -> Frame {
