@@ -3,6 +3,8 @@
 //! `test` runs the Rust tests and then the tests in `tests/`, which drive real processes from
 //! Python. Whatever those need is installed under `target/`, and nothing anywhere else. It ends
 //! with a short run of `faults`, the fault test in `crates/faults`.
+//!
+//! `peers` is a benchmark and no test. It has packages of its own, since ClickHouse is large.
 
 use std::env;
 use std::fs;
@@ -18,11 +20,16 @@ usage: cargo xtask test             run every test
        cargo xtask stalls [ROUNDS]  measure the stalls after losing a leader, on 3 and 6 nodes
        cargo xtask differential --queries 100000
                                     try random queries with new seeds (--help lists the rest)
+       cargo xtask peers ARGS...    measure Trefoil beside ClickHouse and DuckDB (--help)
 
-TREFOIL_BIN names a server for tests/ and the fault test to run, instead of building one.";
+TREFOIL_BIN names a server for any of these to run, instead of building one.";
 
 /// As fast as a release build, with assertions. See the workspace's `Cargo.toml`.
 const PROFILE: &str = "checked";
+
+/// A folder under `target/`, and the list of the Python packages that it holds.
+const TEST_PACKAGES: (&str, &str) = ("venv", "tests/requirements.txt");
+const PEERS_PACKAGES: (&str, &str) = ("peers-venv", "tests/peers/requirements.txt");
 
 const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \
                             (on Debian or Ubuntu: apt install python3-venv)";
@@ -34,6 +41,7 @@ fn main() -> ExitCode {
         Some((task, rest)) if task == "faults" => faults(rest),
         Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),
         Some((task, rest)) if task == "differential" => differential(rest),
+        Some((task, rest)) if task == "peers" => peers(rest),
         _ => {
             eprintln!("{USAGE}");
             return ExitCode::from(2);
@@ -46,7 +54,7 @@ fn main() -> ExitCode {
 
 fn test(pytest_arguments: &[String]) -> Result<()> {
     // First, so that a missing Python is found before a long build and not after it.
-    let python = install_python_packages()?;
+    let python = install_python_packages(TEST_PACKAGES)?;
 
     if pytest_arguments.is_empty() {
         run(cargo("test").args(["--workspace", "--no-fail-fast"]))?;
@@ -60,11 +68,23 @@ fn test(pytest_arguments: &[String]) -> Result<()> {
 }
 
 fn differential(arguments: &[String]) -> Result<()> {
-    run(Command::new(install_python_packages()?)
+    run(Command::new(install_python_packages(TEST_PACKAGES)?)
         .args(["-m", "differential"])
         .args(arguments)
         .current_dir(root().join("tests"))
         .env("TREFOIL_BIN", server()?))
+}
+
+fn peers(arguments: &[String]) -> Result<()> {
+    let python = install_python_packages(PEERS_PACKAGES)?;
+    run(cargo_in("release", "build").args(["--workspace", "--bins"]))?;
+    let built = target().join("release");
+    run(Command::new(python)
+        .args(["-m", "peers"])
+        .args(arguments)
+        .env("PYTHONPATH", root().join("tests"))
+        .env("TREFOIL_BIN", env::var_os("TREFOIL_BIN").unwrap_or(built.join("trefoil").into()))
+        .env("TREFOIL_TAPE", built.join("trefoil-tape")))
 }
 
 fn faults(arguments: &[String]) -> Result<()> {
@@ -93,11 +113,11 @@ fn server() -> Result<PathBuf> {
     Ok(target().join(PROFILE).join("trefoil"))
 }
 
-/// Makes sure that `target/venv` holds exactly `tests/requirements.txt`, and returns its Python.
-fn install_python_packages() -> Result<PathBuf> {
-    let venv = target().join("venv");
+/// Makes sure that a folder holds exactly its list of packages, and returns its Python.
+fn install_python_packages((folder, list): (&str, &str)) -> Result<PathBuf> {
+    let venv = target().join(folder);
     let python = venv.join("bin/python");
-    let (wanted, installed) = (root().join("tests/requirements.txt"), venv.join("installed.txt"));
+    let (wanted, installed) = (root().join(list), venv.join("installed.txt"));
     if python.exists() && fs::read(&installed).ok() == Some(fs::read(&wanted)?) {
         return Ok(python);
     }
@@ -115,8 +135,12 @@ fn install_python_packages() -> Result<PathBuf> {
 }
 
 fn cargo(verb: &str) -> Command {
+    cargo_in(PROFILE, verb)
+}
+
+fn cargo_in(profile: &str, verb: &str) -> Command {
     let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    command.args([verb, "--profile", PROFILE]).current_dir(root());
+    command.args([verb, "--profile", profile]).current_dir(root());
     command.env("CARGO_TARGET_DIR", target());
     // `cargo run` describes this package in the environment. Some build scripts watch those
     // variables, and would run again after every build that did not come through here.

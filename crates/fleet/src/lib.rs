@@ -15,6 +15,7 @@
 //! | `check`, `audit` | whether one answer is right; checking all those of a run |
 //! | `report` | what was measured |
 //! | `bench`, `demo` | the two commands |
+//! | `tape` | the same rows and queries, for other databases |
 
 mod audit;
 mod bench;
@@ -35,6 +36,7 @@ mod pace;
 mod report;
 mod routing;
 mod scenario;
+mod tape;
 #[doc(hidden)]
 pub mod traffic;
 mod writers;
@@ -44,3 +46,4 @@ pub use demo::{Demo, DemoOptions, Example};
 pub use options::{BenchOptions, Ingest, Profile};
 pub use report::Report;
 pub use scenario::Scenario;
+pub use tape::{TapeOptions, tape};

@@ -1,0 +1,126 @@
+"""One run: Trefoil first, in real time, and then each peer on the rows that Trefoil was sent."""
+
+import collections
+import importlib
+import multiprocessing
+import os
+import sys
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from . import answers
+from .ours import Trefoil
+from .tape import Tape
+
+#: Refreshes of every dashboard that Trefoil answers at rest: to warm up, and then for a whole
+#: minute, since where a window's ends lie in their minutes changes what it costs.
+WARM_ROUNDS, ROUNDS = 1, 6
+#: Other queries than those that are measured, to start the analysts' threads and connections.
+WARM_STUDIES = 36
+
+
+def measure(options, dir):
+    say(f"seed {options.seed}: Trefoil, while the fleet writes")
+    with Trefoil.up(dir / "cluster") as ours:
+        size = {name: getattr(options, name) for name in ["seed", "history", "panel_rate"]}
+        report = ours.bench(**size, duration=f"{options.duration}s", scenario="cost")
+        tape, sizes = Tape.of(report), ours.bytes()
+        say("Trefoil, at rest")
+        panels, studies, cpu, expected = at_rest(ours, tape, options)
+    stages = {stage["stage"]: stage for stage in report["trials"][0]["stages"]}
+    busy, writing = stages["steady"], stages["ingest only"]
+
+    say("DuckDB and ClickHouse")
+    # Each in a process of its own, whose CPU time is then all that peer's.
+    spawn = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(1 + options.together, spawn, max_tasks_per_child=1) as processes:
+        house = processes.submit(peer, "clickhouse", dir, tape, panels, options.duration)
+        duck = processes.submit(peer, "duck", dir, tape, panels + studies)
+        house, duck = house.result(), duck.result()
+
+    results = {"duckdb": duck["results"], "clickhouse": house["raw"], "rollup": house["rollup"]}
+    wrong = [
+        f"shortcuts {setting} against {name} on {result.setup}, {difference}: {query.sql}"
+        for name, of_peer in results.items()
+        for query, result in of_peer.items()
+        for setting, answer in expected[query].items()
+        if (difference := answers.difference(answer, result.answer))
+    ]
+    results["rounded"] = house["rounded"]
+    return {
+        "seed": options.seed,
+        "history": options.history,
+        "cores": len(os.sched_getaffinity(0)),
+        "rows": report["table_rows"],
+        "panels": collections.Counter(query.kind for query in panels),
+        "studies": collections.Counter(query.kind for query in studies),
+        "cpu_ms": cpu | {name: by_kind(of_peer, mean_ms) for name, of_peer in results.items()},
+        "setups": {name: by_kind(of_peer, winners) for name, of_peer in results.items()},
+        "busy": busy["live"] | {"panels": busy["panels"]["count"] - busy["panels"]["misses"]},
+        "ingest": {
+            "trefoil": {"history": cost_of(report["history"]), "live": cost_of(writing["live"])},
+            "clickhouse": house["ingest"],
+        },
+        "bytes": {"trefoil": sizes, "clickhouse": house["bytes"], "duckdb": duck["bytes"]},
+        "wrong": wrong,
+    }
+
+
+def at_rest(ours, tape, options):
+    """The panels and studies for the peers, Trefoil's milliseconds for each kind, and its answers.
+
+    With shortcuts it answers every refresh of every panel. The peers keep no results, so they get
+    each panel once, at one of those refreshes, and so does Trefoil without shortcuts.
+    """
+    refreshes = tape.queries("panels", options.panel_rate, WARM_ROUNDS + ROUNDS)
+    measured = [query for query in refreshes if query.round >= WARM_ROUNDS]
+    panels = [query for query in measured if query.round - WARM_ROUNDS == query.client % ROUNDS]
+    studies = tape.queries("studies", tape.first_second, WARM_STUDIES + options.studies)
+    ours.ask(studies[:WARM_STUDIES])
+    studies = studies[WARM_STUDIES:]
+    cpu, expected = collections.defaultdict(dict), collections.defaultdict(dict)
+    wanted = {*panels, *studies}
+
+    def ask(name, queries, shortcuts):
+        used, answered = ours.ask(queries, wanted, shortcuts)
+        cpu[name][queries[0].kind] = used / len(queries) * 1000
+        for query, answer in answered.items():
+            expected[query][shortcuts] = answer
+
+    for kind in sorted({query.kind for query in panels}):
+        ours.ask([query for query in refreshes if query.round < WARM_ROUNDS and query.kind == kind])
+        ask("trefoil", [query for query in measured if query.kind == kind], "on")
+        ask("scanning", [query for query in panels if query.kind == kind], "off")
+    for kind in sorted({query.kind for query in studies}):
+        ask("trefoil", [query for query in studies if query.kind == kind], "on")
+    return panels, studies, cpu, expected
+
+
+def peer(module, dir, *arguments):
+    with tempfile.TemporaryDirectory(dir=dir) as own:
+        return importlib.import_module(f"peers.{module}").measure(*arguments, Path(own))
+
+
+def by_kind(results, summarise):
+    kinds = collections.defaultdict(list)
+    for query, result in results.items():
+        kinds[query.kind].append(result)
+    return {kind: summarise(kinds[kind]) for kind in sorted(kinds)}
+
+
+def mean_ms(results):
+    return sum(result.cpu_seconds for result in results) / len(results) * 1000
+
+
+def winners(results):
+    return dict(collections.Counter(result.setup for result in results).most_common())
+
+
+def cost_of(phase):
+    return {"rows": phase["rows"], "cpu_seconds": phase["node_cpu_seconds"]}
+
+
+def say(step):
+    print(time.strftime("%H:%M:%S"), step, file=sys.stderr, flush=True)
