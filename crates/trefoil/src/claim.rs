@@ -11,6 +11,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use rustix::net::sockopt;
 
 use crate::settings::{Ports, Service};
 
@@ -19,6 +20,10 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Connections that may wait to be accepted. Every dashboard reconnects when a peer dies.
 const BACKLOG: i32 = 4096;
+
+/// A silent connection is probed this often, and closed when so many probes go unanswered.
+const PROBE_EVERY: Duration = Duration::from_secs(15);
+const PROBES: u32 = 4;
 
 /// A directory that no other Trefoil process can claim until this is dropped.
 pub struct Directory {
@@ -45,6 +50,7 @@ pub async fn port(ports: Ports, service: Service) -> Result<TcpListener> {
     let attempt = || match TcpListener::bind(address) {
         Ok(listener) => {
             rustix::net::listen(&listener, BACKLOG)?;
+            keep_alive(&listener)?;
             listener.set_nonblocking(true)?;
             Ok(Some(listener))
         }
@@ -60,6 +66,15 @@ pub async fn port(ports: Ports, service: Service) -> Result<TcpListener> {
             address.port()
         ),
     }
+}
+
+/// A caller that loses its power closes nothing, and would keep its place and its memory here for
+/// ever. Connections inherit this from their listener.
+fn keep_alive(listener: &TcpListener) -> io::Result<()> {
+    sockopt::set_socket_keepalive(listener, true)?;
+    sockopt::set_tcp_keepidle(listener, PROBE_EVERY)?;
+    sockopt::set_tcp_keepintvl(listener, PROBE_EVERY)?;
+    Ok(sockopt::set_tcp_keepcnt(listener, PROBES)?)
 }
 
 async fn patiently<T>(attempt: impl Fn() -> io::Result<Option<T>>) -> io::Result<Option<T>> {
