@@ -54,8 +54,8 @@ pub enum Failure {
     /// This member does not lead in that term. Nothing was appended, or ever will be.
     #[error("not the leader")]
     NotLeader,
-    /// Too much is waiting for a majority already, or the entry is over 256 MiB. Nothing was
-    /// appended.
+    /// Too much is waiting for a majority already, or for the state machines, or the entry is over
+    /// 256 MiB. Nothing was appended.
     #[error("the log is overloaded")]
     Overloaded,
     /// The leader's disk is full, or too many of its followers' are. Nothing was appended.

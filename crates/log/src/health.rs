@@ -4,7 +4,7 @@ use crate::election::ELECTION_TICKS;
 
 /// A write that has taken this long is taken for a disk that hangs.
 const HUNG_TICKS: usize = 8 * ELECTION_TICKS + 4;
-/// A full follower takes entries for this long, by when its leader has heard. Otherwise those
+/// A full or clogged follower takes entries for this long, by when its leader has heard. Otherwise those
 /// already appended might not commit until there is room, and every fence would wait for them.
 const GRACE_TICKS: usize = ELECTION_TICKS / 2;
 
@@ -27,8 +27,9 @@ impl Health {
         !self.is_abdicating && self.writing < Some(HUNG_TICKS)
     }
 
-    pub fn takes_entries(&self) -> bool {
-        self.full < Some(GRACE_TICKS)
+    /// Given for how many ticks the member has been clogged.
+    pub fn takes_entries(&self, clogged: Option<usize>) -> bool {
+        self.full.max(clogged) < Some(GRACE_TICKS)
     }
 }
 
@@ -39,15 +40,23 @@ pub(crate) struct Condition {
     pub is_full: bool,
     /// It would rather not lead.
     pub declines: bool,
+    /// Its state machine is too far behind its log.
+    pub is_clogged: bool,
 }
 
 impl Condition {
     pub fn encode(self) -> u64 {
-        u64::from(self.is_in_doubt) | u64::from(self.is_full) << 1 | u64::from(self.declines) << 2
+        let flags = [self.is_in_doubt, self.is_full, self.declines, self.is_clogged];
+        (0..).zip(flags).map(|(bit, flag)| u64::from(flag) << bit).sum()
     }
 
     pub fn decode(bits: u64) -> Self {
-        Self { is_in_doubt: bits & 1 != 0, is_full: bits & 2 != 0, declines: bits & 4 != 0 }
+        let [is_in_doubt, is_full, declines, is_clogged] = [1, 2, 4, 8].map(|bit| bits & bit != 0);
+        Self { is_in_doubt, is_full, declines, is_clogged }
+    }
+
+    pub fn has_room(self) -> bool {
+        !self.is_full && !self.is_clogged
     }
 
     pub fn suits_a_leader(self) -> bool {

@@ -111,17 +111,23 @@ impl Lead {
         self.handover.holds_proposals() || raft.raft_log.applied < self.voters_change_at
     }
 
-    fn has_room(&self, raft: &Raft<Storage>) -> bool {
-        let with_room = voters(raft).filter(|voter| !self.followers.condition(*voter).is_full);
-        !self.condition.is_full && with_room.count() > voters(raft).count() / 2
+    /// Whether this member and a majority are in a condition that is `good`.
+    fn enough_are(&self, raft: &Raft<Storage>, good: fn(Condition) -> bool) -> bool {
+        let those = voters(raft).filter(|voter| good(self.followers.condition(*voter)));
+        good(self.condition) && those.count() > voters(raft).count() / 2
     }
 
     pub fn request(&mut self, raft: &mut Raft<Storage>, request: Request) {
         match request {
             _ if !self.held.is_empty() => self.held.push(request),
             Request::Propose(..) if self.holds_proposals(raft) => self.held.push(request),
-            Request::Propose(..) if !self.has_room(raft) => request.refuse(Failure::DiskFull),
-            Request::Propose(..) if self.uncommitted_bytes >= self.uncommitted_limit => {
+            Request::Propose(..) if !self.enough_are(raft, |it| !it.is_full) => {
+                request.refuse(Failure::DiskFull);
+            }
+            Request::Propose(..)
+                if self.uncommitted_bytes >= self.uncommitted_limit
+                    || !self.enough_are(raft, Condition::has_room) =>
+            {
                 request.refuse(Failure::Overloaded);
             }
             Request::Propose(data, reply) => {

@@ -19,6 +19,9 @@ pub struct Options {
     pub tail_bytes: usize,
     /// The same limit, in entries.
     pub tail_entries: u64,
+    /// Bytes of committed entries that a member keeps for a state machine that has not released them.
+    /// With more it is *clogged*, and takes no entries, as if its disk were full.
+    pub unreleased_bytes: usize,
     /// Bytes of one group that may wait for a majority before it refuses proposals.
     pub uncommitted_bytes: usize,
     /// Bytes of all groups that may wait in each of three places: for a majority, for the driver
@@ -42,6 +45,7 @@ impl Default for Options {
             election_timeout: Duration::from_millis(600),
             tail_bytes: 32 * MIB,
             tail_entries: 1 << 16,
+            unreleased_bytes: 512 * MIB,
             uncommitted_bytes: 64 * MIB,
             backlog_bytes: 256 * MIB,
             cache_bytes: 64 * MIB,

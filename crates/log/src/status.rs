@@ -27,8 +27,11 @@ pub struct Status {
     pub needs_checkpoint: Option<LogIndex>,
     /// What the member waits for, while it cannot be sure that its disk has forgotten nothing.
     pub doubt: Option<String>,
-    /// Whether its disk is full, so that its log may not grow beyond `last` for a long time.
+    /// Whether its disk is full or it is clogged, so that its log may not grow beyond `last` for a
+    /// long time.
     pub is_full: bool,
+    /// Whether it is half way to being clogged, so that the state machine should save what it has.
+    pub wants_release: bool,
     /// Whether it has stopped ticking. A change of this alone wakes no watcher.
     pub asleep: bool,
     /// Why the member has stopped for good, if it has. It then neither votes nor acknowledges.

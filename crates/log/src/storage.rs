@@ -155,6 +155,12 @@ impl Storage {
         (self.base() + too_early as u64).max(index.saturating_sub(entries))
     }
 
+    /// The bytes of the entries that it holds after `index`, up to `last`.
+    pub fn bytes_between(&self, index: u64, last: u64) -> u64 {
+        let ends = self.slot(index.max(self.base()) + 1).zip(self.slot(last));
+        ends.map_or(0, |(first, last)| last.end.saturating_sub(first.start))
+    }
+
     /// An entry without its data, which is enough to look for changes of membership.
     fn outline(&self, index: u64) -> raft::Result<Entry> {
         let term = raft::Storage::term(self, index)?;

@@ -17,7 +17,7 @@ use trefoil_fleet::{Demo, DemoOptions, Example};
 use crate::client::{Answer, Client};
 use crate::display::{self, Columns, count, counted};
 use crate::local::{self, LocalCluster, Plan};
-use crate::settings::{DEFAULT_BASE_PORT, Service, Settings};
+use crate::settings::{DEFAULT_BASE_PORT, Service, Tuning};
 use crate::signal::StopRequests;
 
 /// The rows of each answer that are shown.
@@ -58,7 +58,7 @@ pub async fn run(options: Options) -> Result<()> {
     let is_new = !dir.join("node-1").exists();
     let base_port = options.base_port.or_else(|| is_new.then(|| free_ports(options.nodes))?);
     let nodes = Some(options.nodes);
-    let plan = Plan { dir: dir.clone(), nodes, base_port, shared: Settings::default() };
+    let plan = Plan { dir: dir.clone(), nodes, base_port, tuning: Tuning::default() };
     let mut cluster = LocalCluster::start(plan).await?;
 
     let outcome = tokio::select! {

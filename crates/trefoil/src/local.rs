@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::{self, Client};
 use crate::display::{self, counted};
-use crate::settings::{DEFAULT_BASE_PORT, Ports, Service, Settings};
+use crate::settings::{DEFAULT_BASE_PORT, Ports, Service, Settings, Tuning};
 use crate::{claim, node};
 
 /// Replicas of a partition, and so the size of a cluster unless one is given.
@@ -43,7 +43,7 @@ pub struct Plan {
     /// The first node's PostgreSQL port.
     pub base_port: Option<u16>,
     /// Settings for every node that is new.
-    pub shared: Settings,
+    pub tuning: Tuning,
 }
 
 /// A running cluster. Its nodes are killed if it is dropped, and die if this process does.
@@ -225,18 +225,19 @@ impl Plan {
         let peer = |seed| Ok(ports_of(seed, base_port)?.of(Service::Peer).to_string());
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let postgres = ports_of(number, base_port)?.of(Service::Postgres);
-        Ok(self.shared.clone().or(Settings {
+        let threads = self.tuning.threads.or(NonZeroUsize::new(share_of_threads(cores, count)));
+        Ok(Settings {
             id: NonZeroU32::new(number.try_into()?),
             data_dir: Some("data".into()),
             listen: Some(postgres.ip()),
             base_port: Some(postgres.port()),
             join: (1..=count.min(SEEDS)).map(peer).collect::<Result<_>>()?,
-            threads: NonZeroUsize::new(share_of_threads(cores, count)),
             peers_file: Some("peers".into()),
             pid_file: Some("pid".into()),
             log_file: Some("log".into()),
+            tuning: Tuning { threads, ..self.tuning.clone() },
             ..Settings::default()
-        }))
+        })
     }
 }
 

@@ -55,7 +55,33 @@ pub struct Settings {
     #[arg(long, env = "TREFOIL_PEERS_FILE", value_name = "FILE")]
     pub peers_file: Option<PathBuf>,
 
-    /// Threads for queries [default: one for each core]
+    /// The rack or data centre that this node may fail together with. A partition's replicas are
+    /// kept in different zones.
+    #[arg(long, env = "TREFOIL_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
+
+    /// A folder that a reboot empties, for the mark by which a node knows that its disk is as it
+    /// left it. It must not be on the data disk [default: /dev/shm]
+    #[arg(long, env = "TREFOIL_MARK_DIR", value_name = "DIR")]
+    pub mark_dir: Option<PathBuf>,
+
+    /// A file to write the process id to at each start
+    #[arg(long, env = "TREFOIL_PID_FILE", value_name = "FILE")]
+    pub pid_file: Option<PathBuf>,
+
+    /// A file to append messages to, filtered by RUST_LOG [default: standard error]
+    #[arg(long, env = "TREFOIL_LOG_FILE", value_name = "FILE")]
+    pub log_file: Option<PathBuf>,
+
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub tuning: Tuning,
+}
+
+/// The settings that can be the same on every node, and so the ones that `up` takes too.
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Tuning {
+    /// Threads for queries [default: one for each core; under `up`, a share of them]
     #[arg(long, env = "TREFOIL_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
 
@@ -75,14 +101,14 @@ pub struct Settings {
     #[arg(long, env = "TREFOIL_LOG_TAIL", value_name = "SIZE")]
     pub log_tail: Option<Size>,
 
+    /// Log that a replica may have yet to flush. With more, it takes no writes until it has caught up
+    /// [default: 512MiB]
+    #[arg(long, env = "TREFOIL_LOG_LIMIT", value_name = "SIZE")]
+    pub log_limit: Option<Size>,
+
     /// How long a partition goes without a write before it is sealed and sleeps [default: 5m]
     #[arg(long, env = "TREFOIL_SEAL_AFTER", value_name = "TIME")]
     pub seal_after: Option<Span>,
-
-    /// The rack or data centre that this node may fail together with. A partition's replicas are
-    /// kept in different zones.
-    #[arg(long, env = "TREFOIL_ZONE", value_name = "NAME")]
-    pub zone: Option<String>,
 
     /// How long a node may be away before its replicas are rebuilt elsewhere [default: 5m]
     #[arg(long, env = "TREFOIL_GRACE", value_name = "TIME")]
@@ -97,19 +123,23 @@ pub struct Settings {
     /// [default: 1h]
     #[arg(long, env = "TREFOIL_SCRUB_INTERVAL", value_name = "TIME")]
     pub scrub_interval: Option<Span>,
+}
 
-    /// A folder that a reboot empties, for the mark by which a node knows that its disk is as it
-    /// left it. It must not be on the data disk [default: /dev/shm]
-    #[arg(long, env = "TREFOIL_MARK_DIR", value_name = "DIR")]
-    pub mark_dir: Option<PathBuf>,
-
-    /// A file to write the process id to at each start
-    #[arg(long, env = "TREFOIL_PID_FILE", value_name = "FILE")]
-    pub pid_file: Option<PathBuf>,
-
-    /// A file to append messages to, filtered by RUST_LOG [default: standard error]
-    #[arg(long, env = "TREFOIL_LOG_FILE", value_name = "FILE")]
-    pub log_file: Option<PathBuf>,
+impl Tuning {
+    fn or(self, fallback: Self) -> Self {
+        Self {
+            threads: self.threads.or(fallback.threads),
+            block_rows: self.block_rows.or(fallback.block_rows),
+            buffer: self.buffer.or(fallback.buffer),
+            query_memory: self.query_memory.or(fallback.query_memory),
+            log_tail: self.log_tail.or(fallback.log_tail),
+            log_limit: self.log_limit.or(fallback.log_limit),
+            seal_after: self.seal_after.or(fallback.seal_after),
+            grace: self.grace.or(fallback.grace),
+            copy_rate: self.copy_rate.or(fallback.copy_rate),
+            scrub_interval: self.scrub_interval.or(fallback.scrub_interval),
+        }
+    }
 }
 
 impl Settings {
@@ -130,6 +160,8 @@ impl Settings {
     pub fn read(file: &Path) -> Result<Self> {
         let cannot_read = || format!("cannot read {}", file.display());
         let text = std::fs::read_to_string(file).with_context(cannot_read)?;
+        // Only for its error, which can name the line. That of a flattened field cannot.
+        toml::from_str::<Tuning>(&text).with_context(cannot_read)?;
         let mut settings: Self = toml::from_str(&text).with_context(cannot_read)?;
         let folder = file.parent().unwrap_or(Path::new(""));
         settings.data_dir.get_or_insert_with(|| DEFAULT_DIR.into());
@@ -154,19 +186,11 @@ impl Settings {
             advertise: self.advertise.or(fallback.advertise),
             join: if self.join.is_empty() { fallback.join } else { self.join },
             peers_file: self.peers_file.or(fallback.peers_file),
-            threads: self.threads.or(fallback.threads),
-            block_rows: self.block_rows.or(fallback.block_rows),
-            buffer: self.buffer.or(fallback.buffer),
-            query_memory: self.query_memory.or(fallback.query_memory),
-            log_tail: self.log_tail.or(fallback.log_tail),
-            seal_after: self.seal_after.or(fallback.seal_after),
             zone: self.zone.or(fallback.zone),
-            grace: self.grace.or(fallback.grace),
-            copy_rate: self.copy_rate.or(fallback.copy_rate),
-            scrub_interval: self.scrub_interval.or(fallback.scrub_interval),
             mark_dir: self.mark_dir.or(fallback.mark_dir),
             pid_file: self.pid_file.or(fallback.pid_file),
             log_file: self.log_file.or(fallback.log_file),
+            tuning: self.tuning.or(fallback.tuning),
         }
     }
 
@@ -200,7 +224,8 @@ impl Settings {
         if let Some(peer) = join.iter().find(|peer| !has_port(peer)) {
             bail!("--join takes host:port, where the port is a node's base port + 3, not {peer}");
         }
-        ensure!(self.buffer != Some(Size(0)), "--buffer must be larger than nothing");
+        let tuning = &self.tuning;
+        ensure!(tuning.buffer != Some(Size(0)), "--buffer must be larger than nothing");
         Ok(Config {
             id: self.id.map(|id| NodeId(id.get())),
             data_dir: self.data_dir().to_owned(),
@@ -212,16 +237,17 @@ impl Settings {
             },
             join,
             peers_file: self.peers_file.clone(),
-            block_rows: self.block_rows.map(|rows| rows.get().into()),
-            buffer_bytes: self.buffer.map(|size| size.0.try_into()).transpose()?,
-            query_memory_bytes: self.query_memory.map(|size| size.0.try_into()).transpose()?,
-            threads: self.threads.map(NonZeroUsize::get),
-            log_tail_bytes: self.log_tail.map(|size| size.0),
-            seal_after: self.seal_after.map(|span| span.0),
+            block_rows: tuning.block_rows.map(|rows| rows.get().into()),
+            buffer_bytes: tuning.buffer.map(|size| size.0.try_into()).transpose()?,
+            query_memory_bytes: tuning.query_memory.map(|size| size.0.try_into()).transpose()?,
+            threads: tuning.threads.map(NonZeroUsize::get),
+            log_tail_bytes: tuning.log_tail.map(|size| size.0),
+            log_limit_bytes: tuning.log_limit.map(|size| size.0),
+            seal_after: tuning.seal_after.map(|span| span.0),
             zone: self.zone.clone(),
-            grace: self.grace.map(|span| span.0),
-            copy_rate: self.copy_rate.map(|size| size.0),
-            scrub_interval: self.scrub_interval.map(|span| span.0),
+            grace: tuning.grace.map(|span| span.0),
+            copy_rate: tuning.copy_rate.map(|size| size.0),
+            scrub_interval: tuning.scrub_interval.map(|span| span.0),
             mark_dir: self.mark_dir.clone(),
         })
     }

@@ -7,7 +7,7 @@ use anyhow::Result;
 
 use crate::display::{self, Columns, counted};
 use crate::local::{LocalCluster, Plan};
-use crate::settings::{DEFAULT_DIR, Service, Settings, Size, Span};
+use crate::settings::{DEFAULT_DIR, Service, Tuning};
 use crate::signal::StopRequests;
 
 #[derive(clap::Args)]
@@ -25,61 +25,15 @@ pub struct Options {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
 
-    /// Query threads of each new node [default: a share of this host's cores]
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZeroUsize>,
-
-    /// Query memory of each new node, such as 4GiB
-    #[arg(long, value_name = "SIZE")]
-    query_memory: Option<Size>,
-
-    /// Log that each new node keeps for a follower that is away
-    #[arg(long, value_name = "SIZE")]
-    log_tail: Option<Size>,
-
-    /// How long a node may be away before its replicas are rebuilt elsewhere [default: 5m]
-    #[arg(long, value_name = "TIME")]
-    grace: Option<Span>,
-
-    /// How long a partition goes without a write before it is sealed and sleeps [default: 5m]
-    #[arg(long, value_name = "TIME")]
-    seal_after: Option<Span>,
-
-    /// Bytes of replicas that each node sends, and receives, in a second [default: 128MiB]
-    #[arg(long, value_name = "SIZE")]
-    copy_rate: Option<Size>,
-
-    /// How often each node sets out to check all its files [default: 1h]
-    #[arg(long, value_name = "TIME")]
-    scrub_interval: Option<Span>,
+    #[command(flatten, next_help_heading = "Written into each new node's config.toml")]
+    tuning: Tuning,
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let Options {
-        nodes,
-        dir,
-        base_port,
-        threads,
-        query_memory,
-        log_tail,
-        grace,
-        seal_after,
-        copy_rate,
-        scrub_interval,
-    } = options;
-    let shared = Settings {
-        threads,
-        query_memory,
-        log_tail,
-        grace,
-        seal_after,
-        copy_rate,
-        scrub_interval,
-        ..Settings::default()
-    };
+    let Options { nodes, dir, base_port, tuning } = options;
     let mut stop = StopRequests::listen()?;
     let mut cluster =
-        LocalCluster::start(Plan { dir: dir.clone(), nodes, base_port, shared }).await?;
+        LocalCluster::start(Plan { dir: dir.clone(), nodes, base_port, tuning }).await?;
 
     let outcome = tokio::select! {
         // Ctrl-C reaches the nodes too. Their end is then no news.

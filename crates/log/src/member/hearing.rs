@@ -56,7 +56,7 @@ impl Member {
             // It cannot stand, so it must not get ahead of those who can.
             MsgAppend | MsgSnapshot if record.membership_in_doubt => return Ok(()),
             MsgAppend
-                if !context.health.takes_entries()
+                if !context.health.takes_entries(self.clogged)
                     && self.minds_room()
                     && message.entries.iter().any(|entry| !entry.data.is_empty()) =>
             {

@@ -80,6 +80,8 @@ pub(crate) struct Member {
     released: u64,
     /// So does the log of every member, as the leader last said.
     everyone_has: u64,
+    /// For how many ticks it has held more for the state machine than it may.
+    clogged: Option<usize>,
     /// The latest entry that is said to be committed. It may not have arrived yet.
     announced: LogPosition,
     /// Where the leader's log begins, if that is beyond this one, or a floor that no leader will send.
@@ -129,6 +131,7 @@ impl Member {
             is_fetching: false,
             released: 0,
             everyone_has: 0,
+            clogged: None,
             announced: LogPosition::default(),
             leaders_base: None,
             status: watch::Sender::default(),
@@ -182,7 +185,13 @@ impl Member {
             is_in_doubt: self.doubt.is_some() || self.saved_as_newcomer,
             is_full: context.health.full.is_some() && self.minds_room(),
             declines: !context.health.may_lead(),
+            is_clogged: self.clogged.is_some(),
         }
+    }
+
+    /// Only what is committed counts. The rest may have to be overwritten before anything can go.
+    fn unreleased_bytes(&self) -> usize {
+        self.raft.store().bytes_between(self.released, self.raft.raft_log.applied) as usize
     }
 
     fn is_first_in_line(&self, context: &Context) -> bool {
@@ -222,6 +231,7 @@ impl Member {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        self.clogged = self.clogged.map(|ticks| ticks + 1);
         if self.doze(context) {
             return;
         }
@@ -401,6 +411,9 @@ impl Member {
     pub fn finish_round(&mut self, context: &mut Context) -> Result<()> {
         self.apply()?;
         self.settle(context);
+        let is_clogged =
+            self.minds_room() && self.unreleased_bytes() > context.options.unreleased_bytes;
+        self.clogged = is_clogged.then(|| self.clogged.unwrap_or(0));
         self.is_eager &= !self.has_leader();
         if self.is_eager {
             self.stand(context);

@@ -15,6 +15,7 @@ impl Member {
         log.store.cache.set_readable(base, log.applied);
         let is_newcomer = log.store.record().is_newcomer;
         let doubt = self.doubt.as_ref().map(|doubt| doubt.describe(context.me, is_newcomer));
+        let wants_release = self.unreleased_bytes() > context.options.unreleased_bytes / 2;
         self.status.send_if_modified(|status| {
             (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());
             let members_changed =
@@ -27,7 +28,8 @@ impl Member {
             let leading = self.lead.as_ref().is_some_and(|lead| lead.is_established(raft));
             members_changed
                 | set(&mut status.doubt, doubt)
-                | set(&mut status.is_full, self.condition(context).is_full)
+                | set(&mut status.is_full, !self.condition(context).has_room())
+                | set(&mut status.wants_release, wants_release)
                 | set(&mut status.term, Term(raft.term))
                 | set(&mut status.leader, leader)
                 | set(&mut status.leading, leading)

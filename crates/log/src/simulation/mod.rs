@@ -102,6 +102,16 @@ fn the_promises_hold_when_surveys_do_not_wait_for_emptied_disks() {
 }
 
 #[test]
+fn the_promises_hold_when_members_keep_clogging() {
+    let weather = |seed| {
+        let mut weather = Weather::upheavals(seed);
+        weather.options.unreleased_bytes = 1000;
+        weather
+    };
+    on_all_cores(0..300, |seed| endure(seed, weather(seed)).unwrap());
+}
+
+#[test]
 fn the_checker_catches_an_old_disk_that_votes() {
     let caught = |seed| {
         let weather =

@@ -156,6 +156,37 @@ fn full_disks_refuse_proposals_but_not_fences_until_there_is_room() {
 }
 
 #[test]
+fn a_log_stops_growing_behind_a_stuck_state_machine_and_two_of_those_refuse_proposals() {
+    let stick = |world: &mut World, node: usize, is_stuck| {
+        world.nodes[node].replicas.get_mut(&THREE).unwrap().is_copying = is_stuck;
+    };
+    let end = |world: &World, node| world.status(node, THREE).unwrap().last.index;
+    on_all_cores(0..20, |seed| {
+        let mut weather = Weather::fair();
+        weather.options.unreleased_bytes = 10_000;
+        let mut world = World::new(seed, weather);
+        world.run_for(SECOND).unwrap();
+        stick(&mut world, 0, true);
+        world.expect_within(30 * SECOND, |it| it.leader(THREE).is_some_and(|node| node != 0));
+        world.run_for(SECOND).unwrap();
+        let (stuck, sound) = (end(&world, 0), end(&world, 1));
+        world.run_for(3 * SECOND).unwrap();
+        assert!(end(&world, 0) == stuck && end(&world, 1) > sound);
+
+        stick(&mut world, 1, true);
+        world.expect_within(30 * SECOND, |it| it.status(1, THREE).unwrap().is_full);
+        world.run_for(2 * SECOND).unwrap();
+        let last = end(&world, 2);
+        world.run_for(3 * SECOND).unwrap();
+        assert_eq!((end(&world, 2), world.checker.tally.unknown), (last, 0));
+
+        (0..2).for_each(|node| stick(&mut world, node, false));
+        world.calm_down().unwrap();
+        world.checker.finish().unwrap();
+    });
+}
+
+#[test]
 fn a_resting_group_falls_silent_again_after_a_restart_a_reboot_and_a_move() {
     tell(|world| {
         world.expect_silence();

@@ -69,6 +69,7 @@ impl Replica {
             let turn = next_turn(phase, Instant::now());
             while !workshop.buffers.wants_flush(&self.store)
                 && !self.awaits_flush.load(Ordering::Relaxed)
+                && !self.group.status().borrow().wants_release
                 && Instant::now() < turn
                 && tokio::time::timeout(FLUSH_WHEN_QUIET_FOR, progress.changed()).await.is_ok()
             {
