@@ -79,6 +79,21 @@ fn open_mark(path: &Path) -> Result<File> {
     Ok(File::options().create(true).write(true).truncate(false).open(path)?)
 }
 
+/// After a failed fsync the page cache may hold a batch that the disk never will, and would call it
+/// synced. So the files that were being written are read from the disk itself.
+#[cfg(target_os = "linux")]
+fn uncache_last_files(dir: &Path) -> Result<()> {
+    let files: Vec<_> = std::fs::read_dir(dir)?.flatten().map(|entry| entry.path()).collect();
+    for kind in ["raftlog", "rewrite"] {
+        if let Some(last) =
+            files.iter().filter(|file| file.extension() == Some(kind.as_ref())).max()
+        {
+            let _ = rustix::fs::fadvise(File::open(last)?, 0, None, rustix::fs::Advice::DontNeed);
+        }
+    }
+    Ok(())
+}
+
 impl Wal {
     pub fn open(dir: &Path, me: MemberId, options: &Options) -> Result<Self> {
         let not_text =
@@ -89,6 +104,8 @@ impl Wal {
         let file_bytes = (options.wal_bytes as u64 / FILES).max(4096);
         let mut reserve = Reserve::open(dir, file_bytes)?;
         reserve.make_room(Batch::default().bytes())?;
+        #[cfg(target_os = "linux")]
+        uncache_last_files(dir)?;
         let engine = Engine::open(Config {
             dir: dir.to_str().ok_or_else(not_text)?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,

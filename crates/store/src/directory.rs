@@ -6,9 +6,9 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trefoil_model::{Error, ErrorKind, Result};
@@ -19,6 +19,8 @@ use crate::wire::{Cursor, put_compressed};
 pub const MAGIC: [u8; 8] = *b"trefoil\x02";
 pub const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.next";
+/// Present while the manifest is one whose name failed to sync. It need not outlive the page cache.
+const UNSYNCED: &str = "unsynced";
 /// What reading a bad sector gives.
 const EIO: i32 = 5;
 
@@ -84,7 +86,7 @@ impl Drop for StoredFile {
 /// The directory that holds one replica.
 pub struct Directory {
     pub path: PathBuf,
-    poison: OnceLock<Error>,
+    poison: Mutex<Option<Error>>,
 }
 
 impl Directory {
@@ -104,7 +106,7 @@ impl Directory {
         }
         let highest = files.iter().map(|&(number, _)| number).max().unwrap_or(0);
         HIGHEST_NUMBER.fetch_max(highest, Ordering::Relaxed);
-        Ok((Self { path: path.into(), poison: OnceLock::new() }, files))
+        Ok((Self { path: path.into(), poison: Mutex::default() }, files))
     }
 
     /// Claims a name that no file has.
@@ -117,13 +119,18 @@ impl Directory {
 
     /// Fails if an earlier failure has left it unknown what the disk holds.
     pub fn check_healthy(&self) -> Result<()> {
-        self.poison.get().map_or(Ok(()), |error| Err(error.clone()))
+        self.poison.lock().clone().map_or(Ok(()), Err)
+    }
+
+    /// For when nothing is left that would rely on what was being written.
+    pub fn forget_poison(&self) {
+        *self.poison.lock() = None;
     }
 
     /// Makes a file or a directory durable.
     ///
     /// After a failed fsync the kernel may drop the pages and report success the next time, so a
-    /// failure poisons the directory: nothing more is written until it is opened again.
+    /// failure poisons the directory: nothing that is under way can be committed.
     pub fn sync(&self, file: &File, path: &Path) -> Result<()> {
         file.sync_all().map_err(|error| self.poisoned(path, &error))
     }
@@ -148,14 +155,28 @@ impl Directory {
             self.sync(&directory, &self.path)?;
         }
         fs::rename(&next, &manifest).map_err(self.full_or_poisoned(&manifest))?;
-        self.sync(&directory, &self.path)
+        let (synced, note) = (self.sync(&directory, &self.path), self.path.join(UNSYNCED));
+        let _ = if synced.is_ok() { fs::remove_file(note) } else { File::create(note).map(drop) };
+        synced
+    }
+
+    /// Makes the manifest that an earlier process left in place durable. If that process tried and
+    /// failed, another fsync would prove nothing, so it is written anew.
+    pub fn settle_manifest(&self) -> Result<()> {
+        if !self.path.join(UNSYNCED).exists() {
+            return self.sync(&File::open(&self.path).map_err(failed(&self.path))?, &self.path);
+        }
+        let manifest = self.path.join(MANIFEST);
+        self.replace_manifest(&fs::read(&manifest).map_err(unreadable(&manifest))?, false)
     }
 
     /// Makes the directory, if it is not there, and makes its name durable.
     pub fn establish(&self) -> Result<()> {
         fs::create_dir_all(&self.path).map_err(failed(&self.path))?;
         let parent = self.path.join("..");
-        self.sync(&File::open(&parent).map_err(failed(&parent))?, &parent)
+        let synced = self.sync(&File::open(&parent).map_err(failed(&parent))?, &parent);
+        // If it is new it is empty, and the next attempt must make it again.
+        synced.inspect_err(|_| _ = fs::remove_dir(&self.path))
     }
 
     fn full_or_poisoned(&self, path: &Path) -> impl Fn(io::Error) -> Error {
@@ -167,7 +188,7 @@ impl Directory {
 
     fn poisoned(&self, path: &Path, error: &io::Error) -> Error {
         let message = format!("{} could not be made durable: {error}", path.display());
-        self.poison.get_or_init(|| ErrorKind::Io.error(message)).clone()
+        self.poison.lock().get_or_insert(ErrorKind::Io.error(message)).clone()
     }
 }
 
@@ -232,6 +253,23 @@ mod tests {
         fs::write(&new.path, "rows").unwrap();
         drop(old);
         assert!(new.path.exists());
+    }
+
+    #[test]
+    fn a_manifest_whose_name_failed_to_sync_is_written_anew_and_not_synced_again() {
+        use std::os::unix::fs::MetadataExt;
+        let temp = tempfile::tempdir().unwrap();
+        let (directory, _) = Directory::open(temp.path()).unwrap();
+        directory.replace_manifest(b"files", false).unwrap();
+        let (manifest, note) = (temp.path().join(MANIFEST), temp.path().join(UNSYNCED));
+        let inode = || fs::metadata(&manifest).unwrap().ino();
+        let first = inode();
+        directory.settle_manifest().unwrap();
+        assert_eq!(inode(), first);
+
+        fs::write(&note, "").unwrap();
+        directory.settle_manifest().unwrap();
+        assert!(inode() != first && fs::read(&manifest).unwrap() == b"files" && !note.exists());
     }
 
     #[test]

@@ -74,9 +74,8 @@ impl Replica {
         };
 
         if has_manifest {
-            // A process that died may have left this manifest in place but not yet durable. It
-            // must be, before files are removed or the log is cut on the strength of it.
-            directory.sync(&fs::File::open(dir).map_err(failed(dir))?, dir)?;
+            // Before files are removed or the log is cut on the strength of it.
+            directory.settle_manifest()?;
         }
         let listed: HashSet<u64> = version.files().map(|file| file.number).collect();
         for (_, orphan) in files.iter().filter(|(number, _)| !listed.contains(number)) {
@@ -132,9 +131,16 @@ impl Replica {
         self.version().alarm.set(Some(Box::new(listener)));
     }
 
-    /// Whether a failed fsync has put an end to all writing, until the replica is opened again.
-    pub fn is_poisoned(&self) -> bool {
-        self.directory.check_healthy().is_err()
+    /// The failed fsync that has put an end to all writing, until the replica starts over.
+    pub fn poison(&self) -> Option<Error> {
+        self.directory.check_healthy().err()
+    }
+
+    /// Lets writing go on after a failed fsync, once all that was under way then has been given up.
+    /// The next commit names only files that were synced without an error, in a manifest written anew.
+    pub fn start_over(&self) {
+        let _idle = (self.merging.lock(), self.flushing.lock(), self.saved.lock());
+        self.directory.forget_poison();
     }
 
     /// The directory that it is in.

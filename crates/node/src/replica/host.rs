@@ -313,6 +313,7 @@ impl Host {
             finding: Default::default(),
             saving_finding: Default::default(),
             condemned: Default::default(),
+            poisoned: Default::default(),
             suspicion: Default::default(),
         });
         replica.meter_sorting();
@@ -332,8 +333,11 @@ impl Host {
             let auditing = running.keep_clearing_suspicion(&host.workshop);
             let all =
                 async { tokio::join!(store, leading, auditing, running.keep_dropping_marks()) };
-            stop.run_until_cancelled(all).await;
-            Ok(())
+            tokio::select! {
+                biased;
+                _ = stop.run_until_cancelled(all) => Ok(()),
+                fatal = running.keep_starting_over() => fatal,
+            }
         });
         Ok(replica)
     }

@@ -8,7 +8,7 @@
 //! - [strain] holds writers back when that falls behind;
 //! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
 //! - [damage] has that replace a store that is damaged, which [scrub] looks out for;
-//! - [retry] decides what each of these tasks does about a failure;
+//! - [retry] decides what each of these tasks does about a failure, and [unsynced] about a failed fsync;
 //! - [seal] seals the partition once it is quiet, and lets its group sleep;
 //! - [roster] changes who is in the group, when the steward says so;
 //! - [host] starts and removes replicas as the catalog says.
@@ -28,6 +28,7 @@ pub(crate) mod seal;
 mod strain;
 mod threshold;
 mod transfer;
+mod unsynced;
 pub(crate) mod upkeep;
 
 use std::collections::VecDeque;
@@ -94,6 +95,8 @@ pub(crate) struct Replica {
     saving_finding: Mutex<()>,
     /// Wakes the applying task when the store has been condemned.
     condemned: Notify,
+    /// Says that an fsync has failed.
+    poisoned: Notify,
     /// Asks for an audit.
     suspicion: Notify,
 }
@@ -112,7 +115,7 @@ impl Replica {
     pub async fn view(&self, fence: Option<Fence>, patience: Duration) -> Result<View> {
         let passed = |applied| fence.is_none_or(|fence| fence.is_passed_by(applied));
         // A query should turn to another replica at once, and not wait for somebody to make room.
-        let no_room = || self.unavailable("is behind, and its disk is full");
+        let no_room = || self.unavailable("is behind, and has no room for more");
         if self.is_out_of_room() && !passed(self.store.applied()) {
             return Err(no_room());
         }

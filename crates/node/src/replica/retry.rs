@@ -38,7 +38,7 @@ impl Replica {
             error = blocking(move || replica.store.check_manifest()).await.err().unwrap_or(error);
         }
         match error.kind {
-            _ if self.store.is_poisoned() => return Err(error),
+            _ if self.store.poison().is_some() => self.poisoned.notify_one(),
             ErrorKind::Corrupt => self.condemn(error),
             ErrorKind::DiskFull | ErrorKind::Io | ErrorKind::Unavailable if backoff.0.is_zero() => {
                 tracing::warn!("the replica of partition {} will keep trying: {error}", self.id);

@@ -112,7 +112,7 @@ impl Replica {
         }
     }
 
-    async fn remove_staging(&self) {
+    pub(super) async fn remove_staging(&self) {
         let dir = self.store.dir().to_owned();
         blocking(move || {
             for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
@@ -237,7 +237,9 @@ impl<'a> Transfer<'a> {
             self.replica.meter.lock().advance(bytes);
             receiving.take(bytes).await;
         }
-        Ok(blocking(move || file.sync_all()).await?)
+        // What failed to sync may read back whole, and a later attempt would keep it.
+        let path = self.staging.join(name);
+        Ok(blocking(move || file.sync_all().inspect_err(|_| _ = fs::remove_file(path))).await?)
     }
 }
 
