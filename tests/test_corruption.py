@@ -1,14 +1,12 @@
 """Damaged files are never served, and are repaired from the other replicas without an operator."""
 
-import shutil
-
 import psycopg
 import pytest
 
 from harness import Load, eventually, readings, wait_until
 from harness.readings import ORDERS, grid
 from test_sealing import sealed_cluster
-from test_verify import ROWS, faults, forge, load, segment_of
+from test_verify import ROWS, faults, load, segment_of, swap_in_forgery
 
 
 def flip(file):
@@ -164,16 +162,7 @@ def test_a_damaged_source_is_found_out_by_the_copy_and_repaired_too(cluster):
 
 
 def test_a_replica_that_the_other_two_outvote_is_replaced_without_a_verify(cluster, tmp_path):
-    forge(cluster, tmp_path / "forged")
-    replica = load(cluster, ROWS)
-    more = grid(range(200, 205))
-    for second in range(200, 205):
-        readings.copy(cluster, grid(range(second, second + 1)))
-    cluster.settle()
-    victim = cluster.node(replica.node)
-    victim.kill()
-    shutil.rmtree(cluster.folder_of(replica))
-    shutil.copytree(tmp_path / "forged", cluster.folder_of(replica))
-    victim.start(env={"TREFOIL_SCRUB_INTERVAL": "200ms"})
+    replica, rows = swap_in_forgery(cluster, tmp_path)
+    cluster.node(replica.node).start(env={"TREFOIL_SCRUB_INTERVAL": "200ms"})
     until_copied(cluster, replica)
-    assert_repaired(cluster, replica, "mismatch", ROWS + more)
+    assert_repaired(cluster, replica, "mismatch", rows)

@@ -110,6 +110,52 @@ def test_a_drained_node_holds_nothing_and_can_be_stopped(up):
         cluster.sql(f"DRAIN NODE {others[0].number}")
 
 
+def test_a_drain_that_is_called_off_gives_the_node_its_share_back(up):
+    cluster = up(nodes=4)
+    cluster.sql(readings.create(shards=8))
+    node = cluster.node(4)
+
+    def held():
+        return [r for r in cluster.replicas() if r.node == node.number]
+
+    with Load(cluster.nodes) as load:
+        load.advance()
+        share = len(held())
+        cluster.sql(f"DRAIN NODE {node.number}")
+        wait_until(lambda: len(held()) < share, "the drain is under way")
+        trefoil("drain", node.number, "--undo", "--url", cluster.url)
+        assert cluster.value(f"SELECT state FROM system.nodes WHERE node = {node.number}") == "up"
+        wait_until(lambda: sum(r.state == "ready" for r in held()) >= share - 1, "it has its share")
+        until_held_by(cluster, cluster.nodes)
+        load.advance()
+        assert load.failures() == 0
+    assert_sound(cluster, load)
+
+
+def test_nothing_is_moved_for_a_node_that_is_back_within_the_grace_time(up):
+    cluster = up(nodes=4, grace="1h")
+    cluster.sql(readings.create(shards=8))
+    victim = cluster.catalog_leader()
+    others = [node for node in cluster.nodes if node is not victim]
+
+    def placement():
+        return {(r.partition, r.node, r.layout) for r in cluster.replicas()}
+
+    with Load(others) as load:
+        load.advance()
+        before = placement(), voters(cluster)
+        victim.kill()
+        wait_until(lambda: f"node {victim.number} does not answer" in cluster.catalog_leader().log(), "it is missed")
+        # Far more rounds of planning than a rebuild takes to begin.
+        load.advance(batches=200)
+        assert placement() == before[0]
+        victim.start()
+        load.advance()
+    assert_sound(cluster, load)
+    assert (placement(), voters(cluster)) == before
+    assert not any("has built a replica" in log for log in cluster.logs().values())
+
+
 def test_a_single_node_becomes_redundant_when_two_more_join(up):
     cluster = up(nodes=1)
     cluster.sql(readings.create())
@@ -131,6 +177,35 @@ def test_replicas_of_a_partition_sit_in_different_zones(up):
     readings.copy(cluster, grid(2))
     cluster.settle()
     assert set(Counter((r.partition, zones[r.node]) for r in cluster.replicas()).values()) == {1}
+
+
+def test_a_lost_zone_costs_no_write_and_is_rebuilt_in_the_other_two_until_it_returns(unstarted):
+    cluster = unstarted(nodes=6, grace="2s").start()
+    zones = dict(zip(range(1, 7), "aabbcc"))
+    cluster.stop()
+    for node in cluster.nodes:
+        with (node.dir / "config.toml").open("a") as config:
+            print(f"zone = '{zones[node.number]}'", file=config)
+    cluster.start()
+    wait_until(lambda: dict(cluster.sql("SELECT node, zone FROM system.nodes")) == zones, "all have zones")
+    cluster.sql(readings.create(shards=6))
+    lost, others = cluster.nodes[:2], cluster.nodes[2:]
+
+    def is_spread():
+        replicas = cluster.replicas()
+        places = Counter((r.partition, zones[r.node]) for r in replicas if r.state == "ready")
+        return len(places) == len(replicas) == 18
+
+    with Load(others[::2]) as load:
+        load.advance()
+        assert is_spread()
+        cluster.kill(lost)
+        load.advance()
+        until_held_by(cluster, others)
+        for node in lost:
+            node.start()
+        wait_until(is_spread, "each partition is in three zones again")
+    assert_sound(cluster, load)
 
 
 def test_a_rolling_restart_fails_no_request_on_the_other_nodes(up):

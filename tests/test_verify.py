@@ -33,6 +33,20 @@ def forge(cluster, into):
     return segment
 
 
+def swap_in_forgery(cluster, tmp_path):
+    """Leaves a stopped node with a replica that is well formed and wrong. Returns it, and the true rows."""
+    forge(cluster, tmp_path / "forged")
+    replica = load(cluster, ROWS)
+    # The forged files must not claim a later place in the log than the real ones have reached.
+    for second in range(200, 205):
+        readings.copy(cluster, grid(range(second, second + 1)))
+    cluster.settle()
+    cluster.node(replica.node).kill()
+    shutil.rmtree(cluster.folder_of(replica))
+    shutil.copytree(tmp_path / "forged", cluster.folder_of(replica))
+    return replica, grid(205)
+
+
 def faults(cluster):
     findings = cluster.verify(check=False)
     return {(f["partition"], f["node"]): f["outcome"] for f in findings if f["outcome"] != "ok"}
@@ -100,17 +114,8 @@ def test_verify_finds_a_segment_that_is_well_formed_but_wrong(cluster, tmp_path)
 
 
 def test_verify_finds_a_replica_that_agrees_with_itself_but_not_with_its_peers(cluster, tmp_path):
-    forge(cluster, tmp_path / "forged")
-    replica = load(cluster, ROWS)
-    # The forged files must not claim a later place in the log than the real ones have reached.
-    for second in range(200, 205):
-        readings.copy(cluster, grid(range(second, second + 1)))
-    cluster.settle()
-    victim = cluster.node(replica.node)
-    victim.kill()
-    shutil.rmtree(cluster.folder_of(replica))
-    shutil.copytree(tmp_path / "forged", cluster.folder_of(replica))
-    victim.start()
+    replica, _ = swap_in_forgery(cluster, tmp_path)
+    cluster.node(replica.node).start()
     cluster.settle()
 
     assert faults(cluster)[replica.partition, replica.node] == "mismatch"

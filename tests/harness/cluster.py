@@ -133,12 +133,12 @@ class Cluster:
     def running(self):
         return [node for node in self.nodes if node.is_running()]
 
-    def start(self):
+    def start(self, env=None):
         """Runs `trefoil up`, which starts or resumes the cluster, until it says that it is ready."""
         options = {"nodes": len(self.nodes), "dir": self.dir, "base_port": self.base_port}
         flags = [f"--{k.replace('_', '-')}={v}" for k, v in (options | self.options).items()]
         earlier = len(self.output())
-        self.up = spawn("up", *flags, output=self.dir / "up.log")
+        self.up = spawn("up", *flags, output=self.dir / "up.log", env=env)
         self.processes.append(self.up)
 
         def is_ready():
