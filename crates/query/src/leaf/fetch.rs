@@ -32,6 +32,8 @@ use crate::bulk;
 use crate::failure::from_datafusion;
 
 const MAX_HELD_BYTES: usize = 8 << 20;
+/// With three replicas that are all behind, a query gives up after some ten seconds.
+const MOST_PASSES: u32 = 3;
 
 /// One lane of a leaf.
 pub(super) struct Fetch {
@@ -89,7 +91,7 @@ pub(super) fn by_node(
 impl Fetch {
     /// Returns the totals of each whole reply, if the scan is for those.
     ///
-    /// Ends, since each failed request rules out a replica, or passes one over for the only time.
+    /// Ends, since each failed request rules out a replica, or passes one over, as it may only so often.
     pub async fn run(&self, mut targets: Vec<Target>) -> Result<Vec<Totals>> {
         let (mut requests, mut totals) = (FuturesUnordered::new(), Vec::new());
         loop {
@@ -188,7 +190,7 @@ impl Fetch {
     /// Sends the scan to a node that has the first replica of each target.
     pub(super) fn ask(&self, node: NodeId, targets: &[Target]) -> BoxStream<'static, Piece> {
         let each =
-            targets.iter().map(|target| (target.partition, target.threshold, target.has_rival()));
+            targets.iter().map(|target| (target.partition, target.threshold, target.patience()));
         self.dispatcher.read(node, Read { scan: self.scan.clone(), partitions: each.collect() })
     }
 
@@ -232,8 +234,8 @@ impl Fetch {
         }
         for target in targets.iter_mut().filter(|target| partitions.contains(&target.partition)) {
             let failed = target.replicas.remove(0);
-            if behind.contains(&target.partition) {
-                target.replicas.push(Choice { passed_over: true, ..failed });
+            if behind.contains(&target.partition) && failed.passes < MOST_PASSES {
+                target.replicas.push(Choice { passes: failed.passes + 1, ..failed });
             }
             if target.replicas.is_empty() {
                 let partition = target.partition;

@@ -21,6 +21,7 @@ use super::weather::Weather;
 use super::wire;
 use crate::{Cluster, EngineOptions, Settings};
 
+const FIRST_WAIT: Duration = Duration::from_millis(300);
 const SUSPICION_CHECK: Duration = Duration::from_millis(50);
 const PROBE_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -45,14 +46,16 @@ pub(crate) struct Target {
 }
 
 impl Target {
-    /// Whether the first replica may be passed over if it is behind. Each is, at most once.
-    pub(super) fn has_rival(&self) -> bool {
-        self.replicas.len() > 1 && !self.replicas[0].passed_over
+    /// How long the first replica may take to reach the threshold, if another could be asked. It may be
+    /// cut off from its leader, or have no room for its log. When all are behind they take turns, since
+    /// nothing shows which will catch up.
+    pub(super) fn patience(&self) -> Option<Duration> {
+        (self.replicas.len() > 1).then(|| FIRST_WAIT * (self.replicas[0].passes + 1))
     }
 
     /// The replica that a hedge would go to.
     pub(super) fn stand_in(&self) -> Option<Choice> {
-        self.replicas[1..].iter().copied().find(|c| c.hedge_blocks.is_some() && !c.passed_over)
+        self.replicas[1..].iter().copied().find(|c| c.hedge_blocks.is_some() && c.passes == 0)
     }
 }
 
@@ -60,8 +63,8 @@ impl Target {
 pub(crate) struct Choice {
     pub node: NodeId,
     pub layout: usize,
-    /// Whether it has already been passed over once for being behind.
-    pub passed_over: bool,
+    /// How often it has been passed over for being behind.
+    pub passes: u32,
     /// The blocks that it would read as a hedge, if it may be one.
     pub hedge_blocks: Option<u64>,
 }
@@ -179,7 +182,7 @@ impl Dispatcher {
         let choice = |candidate: &Candidate| Choice {
             node: candidate.node,
             layout: candidate.layout,
-            passed_over: false,
+            passes: 0,
             hedge_blocks: candidate.hedge_blocks().filter(|_| settings.routing == Policy::Adaptive),
         };
         let mut targets = Vec::with_capacity(partitions.len());
@@ -256,7 +259,8 @@ impl Dispatcher {
     ) {
         let scan = Arc::new(Scan { stamp, filter: Filter::default(), work: Work::Probe });
         let (dispatcher, began) = (self.clone(), Instant::now());
-        let pieces = self.read(node, Read { scan, partitions: vec![(partition, threshold, true)] });
+        let pieces = self
+            .read(node, Read { scan, partitions: vec![(partition, threshold, Some(FIRST_WAIT))] });
         tokio::spawn(async move {
             let _ = tokio::time::timeout(PROBE_PATIENCE, pieces.count()).await;
             dispatcher.weather.note_probe(node, partition, wait_in(began.elapsed(), 0));

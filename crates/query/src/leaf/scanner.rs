@@ -33,9 +33,6 @@ use crate::plan::states::States;
 
 /// A scan gets a thread for each so many blocks, and is large if it could use two.
 const BLOCKS_PER_LANE: u64 = 128;
-/// How long a replica may take to reach its threshold while another could be asked. It may be cut off
-/// from its leader, or have no room for its log.
-const SHORT_WAIT: Duration = Duration::from_millis(300);
 
 /// Which rows to read, and what to make of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,8 +66,8 @@ pub(super) struct Fragment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Read {
     pub scan: Arc<Scan>,
-    /// Each partition's threshold, and whether another replica could be asked if this one is behind it.
-    pub partitions: Vec<(PartitionId, Threshold, bool)>,
+    /// Each partition's threshold, and how long to wait for it if another replica could be asked.
+    pub partitions: Vec<(PartitionId, Threshold, Option<Duration>)>,
 }
 
 /// A piece of the reply to a [`Read`]: any number of batches, and then how it ended.
@@ -257,8 +254,8 @@ impl Scanner {
         read: &Read,
         begin: impl Fn(View) -> Result<T>,
     ) -> Result<Vec<(PartitionId, T)>, Failure> {
-        let views = read.partitions.iter().map(|&(partition, threshold, has_rival)| async move {
-            let patience = if has_rival { SHORT_WAIT } else { Duration::MAX };
+        let views = read.partitions.iter().map(|&(partition, threshold, patience)| async move {
+            let patience = patience.unwrap_or(Duration::MAX);
             let view =
                 tokio::time::timeout(patience, self.cluster.view(partition, Some(threshold)));
             (partition, view.await)

@@ -53,6 +53,8 @@ pub struct World {
     pub no_majority: AtomicBool,
     /// The requests that are stuck in a [`Fault::Hang`].
     pub hanging: AtomicUsize,
+    /// How many have ever been, at each replica.
+    pub hangs: Mutex<HashMap<(PartitionId, NodeId), usize>>,
 }
 
 impl World {
@@ -127,6 +129,7 @@ impl Cluster for Node {
             Some(Fault::Fail(error)) => Err(error),
             Some(Fault::Panic) => panic!("a replica has a bug"),
             Some(Fault::Hang) => {
+                *self.world.hangs.lock().entry((partition, self.id)).or_default() += 1;
                 self.world.hanging.fetch_add(1, SeqCst);
                 let _hanging = Hanging(&self.world.hanging);
                 std::future::pending().await

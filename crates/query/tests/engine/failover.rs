@@ -94,6 +94,21 @@ async fn a_replica_that_never_reaches_its_fence_is_passed_over() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn replicas_that_are_all_behind_take_turns_and_a_suspect_is_not_waited_for() {
+    let cluster = TestCluster::with_readings(10).await;
+    let expected = cluster.rows(TOTALS).await;
+    cluster.link(2).freeze();
+    cluster.world.suspects.lock().insert(NodeId(2));
+    cluster.world.afflict(Fault::Hang, |_, _| true);
+    let (found, ()) = tokio::join!(cluster.rows(TOTALS), async {
+        let is_asked_again = || cluster.world.hangs.lock().values().any(|&hangs| hangs > 2);
+        until("a replica has been passed over twice", is_asked_again).await;
+        cluster.world.faults.lock().clear();
+    });
+    assert_eq!(found, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_lost_stage_is_run_again_at_the_same_snapshot() {
     let cluster = TestCluster::with_readings(10).await;
     let sql = "SELECT sensor, count(*), sum(value) FROM readings GROUP BY 1 ORDER BY 1";
