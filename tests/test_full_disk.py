@@ -20,6 +20,11 @@ PLENTY = 48
 
 
 @pytest.fixture
+def cluster(up):
+    return up(buffer="16MiB")
+
+
+@pytest.fixture
 def replicas(cluster):
     """Those of a table with one partition, the leader first."""
     cluster.sql(

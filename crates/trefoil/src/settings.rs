@@ -89,7 +89,7 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_BLOCK_ROWS", value_name = "N")]
     pub block_rows: Option<NonZeroU16>,
 
-    /// Rows that a replica gathers in memory before it writes a segment [default: 24MiB]
+    /// Rows that a replica gathers in memory before it writes a segment [default: 32MiB]
     #[arg(long, env = "TREFOIL_BUFFER", value_name = "SIZE")]
     pub buffer: Option<Size>,
 
