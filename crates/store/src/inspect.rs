@@ -140,6 +140,7 @@ fn describe(
     let columns = || order.iter().chain(&table.values).copied();
     let name = |column: usize| table.columns[column].name.clone();
 
+    let list = index.blocks.list(&segment.data.file.path)?;
     let (mut blocks, mut stored_rows) = (Vec::new(), Vec::new());
     segment.for_each_block(&mut RowSet::new(table), |rows| {
         let values = rows.values.iter().map(|cells| cells.clone().into_arrow());
@@ -153,7 +154,7 @@ fn describe(
         };
         let key = |row: usize| order.iter().filter_map(|&column| cell(row, column)).collect();
 
-        let block = &index.blocks[blocks.len()];
+        let block = &list[blocks.len()];
         blocks.push(BlockDescription {
             rows: block.rows.into(),
             bytes: block.extent.len.into(),

@@ -162,11 +162,11 @@ impl Lookup<'_> {
             let Some(time) = self.index.times_in(index.time) else { continue };
             let sieve = self.index.sieve(time);
             let mut blocks = sieve.pruner(self.version).blocks_of(&segment.data);
-            blocks
-                .retain(|&at| self.index.times_in(index.blocks[at as usize].bounds.time).is_some());
             if blocks.is_empty() {
                 continue;
             }
+            let list = index.blocks.list(&segment.data.file.path)?;
+            blocks.retain(|&at| self.index.times_in(list[at as usize].bounds.time).is_some());
             let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
             let mut marks = Vec::new();
             while reader.read(segment, &sieve, &mut found)? {

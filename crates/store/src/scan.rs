@@ -2,7 +2,7 @@
 //!
 //! A filter is resolved once, to a set of series. The block indexes then say which blocks could
 //! hold one of them in the time range. An estimate counts those blocks and a scan reads them, by
-//! the same code, so the router's figure is the true one.
+//! the same code, so the router's figure is the true one, unless a large segment has long been unused.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -56,7 +56,7 @@ impl Sieve {
     }
 
     pub fn pruner<'a>(&'a self, version: &'a Version) -> Pruner<'a> {
-        Pruner { sieve: self, version, ranks: Vec::new() }
+        Pruner { sieve: self, version, ranks: Vec::new(), is_estimate: false }
     }
 }
 
@@ -66,6 +66,8 @@ pub struct Pruner<'a> {
     version: &'a Version,
     /// The wanted ranks in each order met so far. There is one, unless some segments are foreign.
     ranks: Vec<SelectedRanks>,
+    /// Whether it had rather give too many than read a long list of them.
+    is_estimate: bool,
 }
 
 impl Pruner<'_> {
@@ -75,8 +77,9 @@ impl Pruner<'_> {
 
     /// The same for another range of time than the sieve's.
     pub fn blocks_in(&mut self, segment: &Segment, time: TimeRange) -> Vec<u32> {
-        match segment.index.time.overlaps(time) {
-            true => segment.blocks_matching(time, self.ranks_in(segment)),
+        let (Segment { index, file, .. }, is_estimate) = (segment, self.is_estimate);
+        match index.time.overlaps(time) {
+            true => index.blocks.matching(&file.path, time, self.ranks_in(segment), is_estimate),
             false => Vec::new(),
         }
     }
@@ -124,7 +127,7 @@ impl View {
         let version = &self.0;
         let sieve = Sieve::new(version, Life::NEVER, filter);
         let mut estimate = Estimate::default();
-        for piece in self.pieces(&sieve) {
+        for piece in self.pieces(Pruner { is_estimate: true, ..sieve.pruner(version) }) {
             let (blocks, rows) = match piece {
                 Piece::Chunk(at) => (1, version.buffer[at].data.len() as u64),
                 Piece::Segment(at, blocks) => {
@@ -132,9 +135,8 @@ impl View {
                     if *index.layout.order != *version.order {
                         estimate.unsorted_blocks += blocks.len() as u64;
                     }
-                    let all = &index.blocks;
-                    let rows = blocks.iter().map(|&block| u64::from(all[block as usize].rows));
-                    (blocks.len() as u64, rows.sum())
+                    let rows = blocks.len() as u64 * u64::from(index.blocks.most_rows);
+                    (blocks.len() as u64, rows.min(index.rows))
                 }
             };
             estimate.blocks += blocks;
@@ -181,7 +183,7 @@ impl View {
             morsel.blocks += blocks;
             morsel.pieces.push_back(piece);
         };
-        for piece in self.pieces(&scan.sieve) {
+        for piece in self.pieces(scan.sieve.pruner(&self.0)) {
             match piece {
                 Piece::Chunk(_) => add(piece, 1),
                 Piece::Segment(at, blocks) => {
@@ -201,8 +203,8 @@ impl View {
         outcome.inspect_err(|error| self.0.alarm.note(error))
     }
 
-    fn pieces<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = Piece> + 'a {
-        let mut pruner = sieve.pruner(&self.0);
+    fn pieces<'a>(&'a self, mut pruner: Pruner<'a>) -> impl Iterator<Item = Piece> + 'a {
+        let sieve = pruner.sieve;
         let segments = self.0.segments.iter().enumerate().filter_map(move |(at, segment)| {
             let blocks = pruner.blocks_of(&segment.data);
             (!blocks.is_empty()).then(|| {

@@ -1,7 +1,7 @@
 //! Segments: immutable files of rows in one layout's order.
 //!
 //! ```text
-//! magic | block ... | roster ... | page ... | stamps | index
+//! magic | block ... | roster ... | page ... | stamps | list of blocks | index
 //!
 //! block = spans' keys | spans' stamps | one section for each value column
 //! ```
@@ -10,6 +10,7 @@
 //! index stays in memory. A file is open only while someone reads it, and the rest is left to the
 //! operating system's cache.
 
+mod blocks;
 mod bounds;
 mod census;
 mod column;
@@ -37,7 +38,7 @@ use trefoil_exact::Digest;
 use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
 
 use crate::directory::{MAGIC, StoredFile, check_magic, corrupt, unreadable};
-use crate::series::SelectedRanks;
+use blocks::Blocks;
 use bounds::Bounds;
 use page::PAGE_RANKS;
 pub use periods::Periods;
@@ -46,9 +47,6 @@ pub use skim::Skimmed;
 pub use sort::Ranks;
 pub use summary::Summary;
 pub use write::{Outline, Writer};
-
-/// The blocks that the index can rule out at a stroke.
-const STRIPE_BLOCKS: usize = 32;
 
 /// A piece of a file, and its checksum.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -79,14 +77,6 @@ impl Extent {
     }
 }
 
-/// What the index knows of a block.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Block {
-    pub extent: Extent,
-    pub rows: u32,
-    pub bounds: Bounds,
-}
-
 /// All that is known of a segment without reading it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Index {
@@ -111,9 +101,7 @@ pub struct Index {
     pub ranks: u32,
     /// Above every series that has rows here.
     pub series_bound: u32,
-    pub blocks: Vec<Block>,
-    /// The bounds of each [`STRIPE_BLOCKS`] blocks.
-    stripes: Vec<Bounds>,
+    pub blocks: Blocks,
     pub periods: Periods,
     rosters: Vec<Extent>,
     /// The first and last series of each roster.
@@ -151,32 +139,16 @@ impl Segment {
         self.demand.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Checks again all that [`open`](Self::open) checked.
+    /// Checks again all that [`open`](Self::open) checked, and the list of blocks.
     pub fn check_index(&self) -> Result<()> {
-        read_index(&self.file.path, self.index_extent).map(drop)
-    }
-
-    /// The blocks that may have rows in `time` and, if given, with one of some ranks.
-    pub fn blocks_matching(&self, time: TimeRange, ranks: Option<&SelectedRanks>) -> Vec<u32> {
-        let stripes = self.index.stripes.iter().zip(self.index.blocks.chunks(STRIPE_BLOCKS));
-        let mut matching = Vec::new();
-        for (first, (stripe, blocks)) in (0..).step_by(STRIPE_BLOCKS).zip(stripes) {
-            if stripe.admit(time, ranks) {
-                let (mut found, mut count) = ([0; STRIPE_BLOCKS], 0);
-                for (at, block) in (first..).zip(blocks) {
-                    found[count] = at;
-                    count += usize::from(block.bounds.admit(time, ranks));
-                }
-                matching.extend_from_slice(&found[..count]);
-            }
-        }
-        matching
+        read_index(&self.file.path, self.index_extent)?.blocks.read(&self.file.path).map(drop)
     }
 }
 
 /// Checks every byte of a file against the checksum of its index, without decoding a row.
 pub fn check_bytes(path: &Path, index_extent: Extent) -> Result<()> {
     let Index { blocks, rosters, pages, stamps, .. } = read_index(path, index_extent)?;
+    let blocks = blocks.read(path)?;
     let file = File::open(path).map_err(unreadable(path))?;
     let mut extents =
         blocks.iter().map(|block| block.extent).chain(rosters).chain(pages).chain([stamps]);

@@ -26,7 +26,8 @@ const MAX_READ: u64 = 256 << 10;
 pub struct Reader {
     path: PathBuf,
     file: File,
-    blocks: std::vec::IntoIter<u32>,
+    /// Where the blocks that are yet to be read lie.
+    blocks: std::vec::IntoIter<Extent>,
     /// Bytes read ahead, and where in the file they begin.
     window: Vec<u8>,
     window_offset: u64,
@@ -45,6 +46,8 @@ pub struct Reader {
 impl Reader {
     /// For `blocks`, which are ascending positions in the index, and the values that `like` has.
     pub fn open(index: &Index, path: &Path, blocks: Vec<u32>, like: &RowSet) -> Result<Self> {
+        let list = index.blocks.list(path)?;
+        let blocks: Vec<Extent> = blocks.iter().map(|&at| list[at as usize].extent).collect();
         Ok(Self {
             path: path.into(),
             file: File::open(path).map_err(unreadable(path))?,
@@ -127,9 +130,8 @@ impl Reader {
 
     /// Reads the next block, decodes its spans, and reads the pages that they refer to.
     fn next_block(&mut self, index: &Index, is_wanted: impl Fn(u32) -> bool) -> Result<bool> {
-        let Some(at) = self.blocks.next() else { return Ok(false) };
-        let extent = index.blocks[at as usize].extent;
-        let start = self.fetch(index, extent)?;
+        let Some(extent) = self.blocks.next() else { return Ok(false) };
+        let start = self.fetch(extent)?;
         let end = start + extent.len as usize;
         extent.check(&self.window[start..end], &self.path)?;
 
@@ -157,11 +159,10 @@ impl Reader {
 
     /// Brings `extent` into the window, with the blocks that are wanted right after it, and says
     /// where it begins.
-    fn fetch(&mut self, index: &Index, extent: Extent) -> Result<usize> {
+    fn fetch(&mut self, extent: Extent) -> Result<usize> {
         if extent.end() + PADDING as u64 > self.window_offset + self.window.len() as u64 {
             let mut end = extent.end();
             for &next in self.blocks.as_slice() {
-                let next = index.blocks[next as usize].extent;
                 if next.offset != end || next.end() - extent.offset > MAX_READ {
                     break;
                 }

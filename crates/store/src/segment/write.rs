@@ -13,11 +13,12 @@ use foldhash::HashMap;
 use trefoil_exact::Digest;
 use trefoil_model::{Layout, Result, Stamp, TimeRange};
 
+use super::blocks::{Block, Blocks, STRIPE_BLOCKS};
 use super::census::Census;
 use super::page::{self, PAGE_RANKS};
 use super::sort::{Ranks, Run, Sorter};
 use super::spans::{self, Span};
-use super::{Block, Bounds, Extent, Index, Periods, Reader, STRIPE_BLOCKS, Segment, column};
+use super::{Bounds, Extent, Index, Periods, Reader, Segment, column};
 use crate::cells::Cells;
 use crate::directory::{Directory, Kind, MAGIC, StoredFile, failed};
 use crate::rowset::{Life, RowSet, range_of};
@@ -44,6 +45,7 @@ pub struct Writer<'a> {
     file: StoredFile,
     out: Output,
     index: Index,
+    blocks: Vec<Block>,
     census: Census,
     sorter: Sorter,
     /// The rows' stamps as they first appear, and the position of each.
@@ -67,6 +69,7 @@ impl<'a> Writer<'a> {
         Ok(Self {
             out: Output::create(&file.path)?,
             index: empty_index(&outline),
+            blocks: Vec::new(),
             census: Census::new(outline.periods, types),
             sorter: Sorter::default(),
             stamps: Vec::new(),
@@ -161,7 +164,7 @@ impl<'a> Writer<'a> {
             spans.iter().map(|span| [span.rank, span.rank + span.len - 1]),
             &self.outline.ranks.series,
         );
-        index.blocks.push(Block { extent, rows: rows.len() as u32, bounds });
+        self.blocks.push(Block { extent, rows: rows.len() as u32, bounds });
         index.rows += rows.len() as u64;
         spans.clear();
         rows.clear();
@@ -172,7 +175,7 @@ impl<'a> Writer<'a> {
     /// out. Its own digest is that of the rows as they read back from the file, so comparing the two
     /// with what went in checks the coding too.
     pub fn finish(mut self, directory: &Directory) -> Result<(Option<Segment>, Digest)> {
-        if self.index.blocks.is_empty() {
+        if self.blocks.is_empty() {
             return Ok((None, self.left_out));
         }
         self.write_pages()?;
@@ -193,8 +196,10 @@ impl<'a> Writer<'a> {
             let stretches = stretches.map(|ends| ends.map(|series| ranks.of[series as usize]));
             Bounds::new(times, stretches, &ranks.series)
         };
-        index.stripes = index.blocks.chunks(STRIPE_BLOCKS).map(stripe).collect();
-        index.time = range_of(index.stripes.iter().flat_map(|s| [s.time.first, s.time.last]));
+        let stripes: Vec<Bounds> = self.blocks.chunks(STRIPE_BLOCKS).map(stripe).collect();
+        index.time = range_of(stripes.iter().flat_map(|s| [s.time.first, s.time.last]));
+        let list = postcard::to_stdvec(&self.blocks).expect("plain data serialises");
+        index.blocks = Blocks::new(&self.blocks, stripes, out.put(|bytes| bytes.extend(list))?);
 
         out.file.flush().map_err(failed(&file.path))?;
         index.digest = read_back(&index, &file.path, self.dictionary, self.blank)?;
@@ -238,8 +243,7 @@ fn empty_index(outline: &Outline) -> Index {
         last_written: Life::ALWAYS,
         ranks: series.len() as u32,
         series_bound: series.iter().max().map_or(0, |id| id + 1),
-        blocks: Vec::new(),
-        stripes: Vec::new(),
+        blocks: Blocks::default(),
         periods: outline.periods,
         rosters: Vec::new(),
         roster_ends: Vec::new(),
