@@ -3,16 +3,16 @@
 //! None of this overlaps the measured phase, so it may take every core.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use crate::chance::Chance;
 use crate::check::{Answer, Exchange, Ledger, Span, Verdict, check};
 use crate::client::Pool;
-use crate::clock::{self, Micros};
+use crate::clock::{self, Micros, SECOND};
 use crate::conductor::Trial;
 use crate::data::Fleet;
 use crate::load::{Evidence, Kept};
@@ -20,10 +20,14 @@ use crate::traffic::{Key, Measure, Query, Scope};
 
 const TABLE_QUERIES_IN_FLIGHT: usize = 4;
 
+/// What a check is taken to cost while it runs, so that the cores do not all turn to one class.
+const DEPOSIT: Micros = SECOND;
+
 /// Gives the kept answers their verdicts, until there are none left or the time is up. Returns what
 /// is wrong with those that are.
 ///
-/// The classes of all the stages take turns, each with a random answer, so that a short check leaves none out.
+/// Some classes take a thousand times as long to check as others. So each class of each stage gets an
+/// equal share of the time, and spends it on its answers in a random order.
 pub fn check_answers(
     fleet: &Fleet,
     ledger: &Ledger,
@@ -32,16 +36,15 @@ pub fn check_answers(
 ) -> Vec<String> {
     let stages = trials.iter().flat_map(|trial| &trial.stages);
     let stages: Vec<_> = stages.map(|played| played.outcomes.kept.lock()).collect();
-    let mut answers: Vec<(usize, &Kept)> = vec![];
-    for (stage, kept) in stages.iter().enumerate() {
-        answers.extend(kept.iter().map(|kept| (stage, kept)));
+    let mut classes = BTreeMap::<_, Vec<&Kept>>::new();
+    for (stage, answers) in stages.iter().enumerate() {
+        answers
+            .iter()
+            .for_each(|kept| classes.entry((stage, kept.subject)).or_default().push(kept));
     }
-    Chance::new(0).dice().shuffle(&mut answers);
-    let mut turns = BTreeMap::<_, usize>::new();
-    answers.sort_by_cached_key(|(stage, kept)| {
-        *turns.entry((*stage, kept.subject)).and_modify(|turn| *turn += 1).or_default()
-    });
-    on_all_cores(&answers, clock::now() + clock::micros(allowed), |(_, kept)| {
+    classes.values_mut().for_each(|answers| Chance::new(0).dice().shuffle(answers));
+    let deadline = clock::now() + clock::micros(allowed);
+    on_all_cores(classes.into_values().collect(), deadline, |kept| {
         let (verdict, span, sql) = match &kept.evidence {
             Evidence::Panel(panel) => {
                 (check(fleet, ledger, panel), panel.span, panel.query.sql(fleet, panel.due))
@@ -86,7 +89,7 @@ pub async fn take_census(fleet: &Fleet, pool: &Pool) -> Result<Census> {
 
 /// Returns what is wrong.
 pub fn check_census(fleet: &Fleet, ledger: &Ledger, census: &Census) -> Vec<String> {
-    let mut wrong = on_all_cores(&census.sites, Micros::MAX, |site| {
+    let mut wrong = on_all_cores(vec![census.sites.iter().collect()], Micros::MAX, |site| {
         complaint(&check(fleet, ledger, site), site.span, &site.query.sql(fleet, site.due))
     });
     let answers =
@@ -104,19 +107,29 @@ fn complaint(verdict: &Verdict, span: Span, sql: &str) -> Option<String> {
     Some(format!("{why}; sent at {}: {sql}", clock::iso(span.sent)))
 }
 
-/// Takes the items in order until the deadline, and returns what `look` finds.
+/// Takes items until the deadline, each from the queue that has had the least time. Returns what
+/// `look` finds.
 fn on_all_cores<T: Sync>(
-    items: &[T],
+    queues: Vec<Vec<&T>>,
     deadline: Micros,
     look: impl Fn(&T) -> Option<String> + Sync,
 ) -> Vec<String> {
-    let next = AtomicUsize::new(0);
+    let queues = Mutex::new(queues.into_iter().map(|items| (0, items)).collect::<Vec<_>>());
+    let take = || {
+        let mut queues = queues.lock();
+        let waiting = queues.iter_mut().enumerate().filter(|(_, (_, items))| !items.is_empty());
+        let (queue, (spent, items)) = waiting.min_by_key(|(_, (spent, _))| *spent)?;
+        *spent += DEPOSIT;
+        Some((queue, items.pop()?))
+    };
     let work = || {
         let mut found = vec![];
-        while clock::now() < deadline
-            && let Some(item) = items.get(next.fetch_add(1, Ordering::Relaxed))
+        while let begun = clock::now()
+            && begun < deadline
+            && let Some((queue, item)) = take()
         {
             found.extend(look(item));
+            queues.lock()[queue].0 += clock::now() - begun - DEPOSIT;
         }
         found
     };

@@ -4,7 +4,7 @@
 const PRECISION: f64 = 1.1;
 
 /// The rates between which it looks, in panels a second.
-const LOWEST: f64 = 5.0;
+pub const LOWEST: f64 = 5.0;
 pub const HIGHEST: f64 = 100_000.0;
 
 #[derive(Clone, Copy, Default)]

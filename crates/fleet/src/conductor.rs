@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::capacity::Search;
+use crate::capacity::{LOWEST, Search};
 use crate::check::Ledger;
 use crate::client::{Cluster, Ingester, Pool, system};
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
@@ -119,7 +119,8 @@ impl Conductor<'_> {
             Trial { scenario, versus, stages: vec![], capacities: vec![], choices: vec![] };
 
         if scenario == Scenario::Capacity || scenario == Scenario::Overload && capacity.is_none() {
-            *capacity = Some(self.search(&clients, Mix::Usual, &mut trial).await?);
+            // With no panels at all, the stages that follow would seem to go perfectly.
+            *capacity = Some(self.search(&clients, Mix::Usual, &mut trial).await?.max(LOWEST));
         }
         for act in scenario.acts(setup, *capacity) {
             trial.stages.extend(self.act(&clients, &act).await?);
