@@ -144,14 +144,15 @@ impl Conductor<'_> {
     async fn search(&self, clients: &Clients, mix: Mix, trial: &mut Trial) -> Result<f64> {
         let mut search = Search::default();
         while let Some(rate) = search.next(self.setup.panel_rate) {
-            let probe = self.act(clients, &scenario::probe(self.setup, mix, rate)).await?;
+            let act = self.act(clients, &scenario::probe(self.setup, mix, rate)).await?;
+            let probe = act.into_iter().next().context("a probe has a stage")?;
             // A write's wait is known only once it has been saved.
             self.let_sites_catch_up().await;
-            let holds =
-                probe.iter().all(|p| StageReport::new(p, &self.writes.lock()).holds_targets);
+            let StageReport { holds_targets: holds, goodput, .. } =
+                StageReport::new(&probe, &self.writes.lock());
             eprintln!("  {rate} panels/s {}", if holds { "holds" } else { "does not hold" });
-            search.learn(rate, holds);
-            trial.stages.extend(probe);
+            search.learn(rate, holds, goodput);
+            trial.stages.push(probe);
         }
         let capacity = search.held.unwrap_or(0.0);
         trial.capacities.push((mix, capacity));

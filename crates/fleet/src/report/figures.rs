@@ -119,6 +119,10 @@ pub fn figures(
                     "p99 until refused, ms",
                     (refusals.count > 0).then_some(refusals.p99_ms),
                 ),
+                Figure::new(
+                    "once sent",
+                    (refusals.count > 0).then_some(main.refusals_once_sent.p99_ms),
+                ),
                 Figure::new("abandoned", (main.panels.misses - refusals.count) as f64).at_most(0.0),
                 recovery(named("after").0),
             ]

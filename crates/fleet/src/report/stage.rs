@@ -50,6 +50,8 @@ pub struct StageReport {
     pub goodput: f64,
     /// How long refused panels waited to be told so.
     pub refusals: Waits,
+    /// The same, from when they had a connection and were sent.
+    pub refusals_once_sent: Waits,
     /// The commonest reasons, each with its count.
     pub misses: Vec<(String, usize)>,
     pub live: Phase,
@@ -164,7 +166,8 @@ impl StageReport {
             kinds: Kind::ALL.map(|kind| class(Subject::Study(kind))).to_vec(),
             goodput: panels().filter(|panel| panel.is_on_target()).count() as f64
                 / clock::seconds(end - start),
-            refusals: refused.map(|panel| panel.done - panel.due).collect(),
+            refusals: refused.clone().map(|panel| panel.done - panel.due).collect(),
+            refusals_once_sent: refused.map(|panel| panel.done - panel.sent).collect(),
             misses,
             writes: write_waits,
             panels_per_cpu_second: live.node_cpu_seconds.map(|cpu| all.answered() as f64 / cpu),
