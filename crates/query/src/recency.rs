@@ -7,6 +7,9 @@
 //!
 //! The connection's own last snapshot is a candidate too. Otherwise a busy connection that had once
 //! taken a fresh stamp would stay ahead of every cut, by taking another for each query.
+//!
+//! One that was asked for after a statement arrived is not stale at all, for that statement. So a
+//! driver that sends `Parse` and `Execute` together pays for one stamp, and not for two.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,6 +22,9 @@ use crate::{Cluster, Cut, Settings, Snapshot};
 /// No snapshot is promised to stay readable for longer.
 const STALEST: Duration = Duration::from_secs(600);
 
+/// How long a fresh snapshot serves statements that had already arrived. It is their `now()`.
+const SHARED_FOR: Duration = Duration::from_millis(100);
+
 /// What a connection has seen and done, which its reads must not go back behind. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct Recency(Arc<Mutex<Floor>>);
@@ -30,6 +36,8 @@ struct Floor {
     /// When its last write ended. Any stamp that is asked for later is above all that it has saved.
     written: Option<Instant>,
     last_fresh: Option<Cut>,
+    /// When the statement that is running had arrived by.
+    arrived: Option<Instant>,
 }
 
 /// It is not a setting, though it travels with them.
@@ -42,6 +50,11 @@ impl PartialEq for Recency {
 impl Eq for Recency {}
 
 impl Recency {
+    /// To be called before each statement is run, with a moment at which the client had sent it.
+    pub(crate) fn note_arrival(&self, arrived: Instant) {
+        self.0.lock().arrived = Some(arrived);
+    }
+
     /// To be called when a write or a change to the catalog has ended, whatever its outcome.
     pub(crate) fn note_write(&self) {
         self.0.lock().written = Some(Instant::now());
@@ -52,6 +65,8 @@ impl Floor {
     /// The newest snapshot at hand that is young enough at `now`, and not below the floor.
     fn choose(&self, cut: Option<&Cut>, now: Instant, allowed: Duration) -> Option<Snapshot> {
         let is_fit = |cut: &&Cut| {
+            let is_fresh = self.arrived.is_some_and(|arrived| arrived < cut.asked);
+            let allowed = if is_fresh { allowed.max(SHARED_FOR) } else { allowed };
             now.duration_since(cut.asked) < allowed.min(STALEST)
                 && cut.snapshot.stamp >= self.read
                 && self.written.is_none_or(|written| written < cut.asked)
@@ -63,11 +78,10 @@ impl Floor {
 
 /// The snapshot for a query: the pinned one, an old one if that is allowed, or else a fresh one.
 pub(crate) async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snapshot> {
-    if settings.snapshot.is_none() && !settings.max_staleness.is_zero() {
+    if settings.snapshot.is_none() {
+        let cut = (!settings.max_staleness.is_zero()).then(|| cluster.cut()).flatten();
         let mut floor = settings.recency.0.lock();
-        if let Some(old) =
-            floor.choose(cluster.cut().as_ref(), Instant::now(), settings.max_staleness)
-        {
+        if let Some(old) = floor.choose(cut.as_ref(), Instant::now(), settings.max_staleness) {
             floor.read = old.stamp;
             return Ok(old);
         }
@@ -114,9 +128,31 @@ mod tests {
             (11, Some(12), Some(11), 13, 5, None),
         ] {
             let (written, last_fresh) = (written.map(at), last_fresh.map(cut));
-            let floor = Floor { read: Stamp(read), written, last_fresh };
+            let floor = Floor { read: Stamp(read), written, last_fresh, arrived: None };
             let snapshot = floor.choose(Some(&cut(10)), at(now), Duration::from_secs(allowed));
             assert_eq!(snapshot.map(|it| it.stamp.0), chosen, "{floor:?} at {now}");
+        }
+    }
+
+    #[test]
+    fn a_fresh_snapshot_is_used_again_only_for_a_statement_that_had_arrived_before_it() {
+        let start = Instant::now();
+        let at = |millis| start + Duration::from_millis(millis);
+        let snapshot = Snapshot { stamp: Stamp(7), catalog: Arc::default() };
+        for (arrived, written, now, is_used) in [
+            (9, None, 11, true),
+            (10, None, 11, false),
+            (11, None, 11, false),
+            (9, Some(11), 12, false),
+            (9, None, 500, false),
+        ] {
+            let floor = Floor {
+                read: Stamp(7),
+                written: written.map(at),
+                last_fresh: Some(Cut { snapshot: snapshot.clone(), asked: at(10) }),
+                arrived: Some(at(arrived)),
+            };
+            assert_eq!(floor.choose(None, at(now), Duration::ZERO).is_some(), is_used, "{floor:?}");
         }
     }
 }

@@ -8,6 +8,7 @@ mod meter;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
+use std::time::Instant;
 
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
@@ -135,7 +136,8 @@ impl FlightSqlService for Door {
         let start = async |session: &mut Session| {
             let statement = parse(literal::text(&ticket.statement_handle)?)?;
             if statement.is_query()
-                && let Outcome::Rows(answer) = session.execute(&statement, &[], &[]).await?
+                && let Outcome::Rows(answer) =
+                    session.execute(&statement, &[], &[], Instant::now()).await?
             {
                 return Ok(answer);
             }
@@ -203,7 +205,7 @@ async fn update(session: &mut Session, statement: &Statement) -> Result<i64> {
     if statement.is_about_the_connection() {
         return unsupported("a Flight SQL call has no settings and no transaction");
     }
-    match session.execute(statement, &[], &[]).await? {
+    match session.execute(statement, &[], &[], Instant::now()).await? {
         Outcome::Inserted(rows) => Ok(rows as i64),
         Outcome::Done(_) | Outcome::Deallocate(..) => Ok(0),
         Outcome::Rows(_) => unsupported("a query cannot be sent as an update"),

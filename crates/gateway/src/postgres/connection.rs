@@ -1,6 +1,7 @@
 //! One connection's conversation: the simple protocol, the extended one, and `COPY` in both.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use datafusion::common::ScalarValue;
 use pgwire::messages::copy::CopyInResponse;
@@ -234,7 +235,9 @@ impl<'a> Connection<'a> {
         prepared: Option<&Prepared>,
     ) -> Result<Option<Answer>> {
         let types = prepared.map_or(&[][..], |prepared| &prepared.signature.parameters);
-        let execute = self.session.execute(statement, parameters, types);
+        // Only a statement that was prepared first has a snapshot to share.
+        let arrived = prepared.map_or_else(Instant::now, |_| self.inbox.last_arrival());
+        let execute = self.session.execute(statement, parameters, types, arrived);
         let outcome = match statement.is_query() {
             true => supervise(execute, self.inbox.hung_up()).await?,
             false => execute.await?,

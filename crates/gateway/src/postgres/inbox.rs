@@ -4,6 +4,8 @@
 //! reported at once, and its bytes are then read and thrown away, so the connection stays usable.
 //! Every method can be dropped at any await and called again.
 
+use std::time::Instant;
+
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::AsyncReadExt;
 use tokio::net::tcp::OwnedReadHalf;
@@ -32,11 +34,24 @@ pub(super) struct Inbox {
     /// Covers the frame that is arriving, or else the one that was last handed out.
     memory: Reservation,
     handed_out: bool,
+    last_arrival: Instant,
 }
 
 impl Inbox {
     pub fn new(socket: OwnedReadHalf, memory: Reservation) -> Self {
-        Self { socket, buffer: BytesMut::new(), unwanted: 0, memory, handed_out: false }
+        Self {
+            socket,
+            buffer: BytesMut::new(),
+            unwanted: 0,
+            memory,
+            handed_out: false,
+            last_arrival: Instant::now(),
+        }
+    }
+
+    /// A moment by which every frame so far had arrived.
+    pub fn last_arrival(&self) -> Instant {
+        self.last_arrival
     }
 
     /// One of the messages that open a connection, which have no tag.
@@ -122,7 +137,10 @@ impl Inbox {
     async fn read(&mut self, wanted: usize) -> Result<()> {
         self.buffer.reserve(wanted.clamp(MIN_READ, MAX_READ));
         match self.socket.read_buf(&mut self.buffer).await {
-            Ok(1..) => Ok(()),
+            Ok(1..) => {
+                self.last_arrival = Instant::now();
+                Ok(())
+            }
             Ok(0) | Err(_) => Err(hung_up()),
         }
     }

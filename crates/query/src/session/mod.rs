@@ -11,6 +11,7 @@ mod variables;
 mod write;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
@@ -151,6 +152,7 @@ impl Session {
         declared: &[Option<DataType>],
     ) -> Result<Signature> {
         self.check_transaction(statement)?;
+        self.variables.settings.recency.note_arrival(Instant::now());
         let (engine, settings) = (&self.engine, &self.variables.settings);
         let as_declared =
             || declared.iter().map(|ty| ty.clone().unwrap_or(DataType::Utf8)).collect();
@@ -180,13 +182,16 @@ impl Session {
     }
 
     /// Runs a statement. `types` are those of its [`Signature`], to which `parameters` are cast.
+    /// `arrived` is a moment by which the client had asked for this.
     pub async fn execute(
         &mut self,
         statement: &Statement,
         parameters: &[ScalarValue],
         types: &[DataType],
+        arrived: Instant,
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
+        self.variables.settings.recency.note_arrival(arrived);
         let (engine, settings) = (&self.engine, &self.variables.settings);
         let outcome = match &*statement.0 {
             Command::Query(query) => {
