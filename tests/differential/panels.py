@@ -9,7 +9,7 @@ from random import Random
 from .calls import Calls
 from .queries import bound
 from .scalars import instant
-from .sql import Expr, as_group, commas, either, order_by
+from .sql import Expr, as_group, commas, either, order_by, quoted
 from .table import SECOND, Table
 from .trial import LAYOUTS, Trial
 
@@ -35,6 +35,9 @@ class Panel:
         calls = maker.one_of(
             *[[self._measure(maker) for _ in range(random.randint(1, 4))]] * 6,
             [self._measure(maker, "last")],
+            [self._measure(maker, "last"), Expr("max(time)", "time")],
+            [self._latest(maker), Expr(f"min({random.choice(self.tags)})", "text")],
+            [self._measure(maker, None, f" FILTER (WHERE {self._pick()})") for _ in range(2)],
             [Expr(f"count(DISTINCT {random.choice(self.tags)})", "int")],
             [] if keys else [Expr("count(*)", "int")],
         )
@@ -57,18 +60,31 @@ class Panel:
         chosen = random.sample(range(len(tags)), random.randint(0, min(2, len(tags))))
         return {at: sorted({one[at] for one in series}) for at in chosen}
 
-    def _measure(self, maker, name=None):
+    def _number(self):
         numbers = [c for c in self.table.values if c.type not in ("bool", "text")]
-        x = self.random.choice([Expr(c.name, c.type) for c in numbers])
+        return self.random.choice([Expr(c.name, c.type) for c in numbers])
+
+    def _pick(self):
+        tag, value = self.tags[0], self.random.choice(self.table.series)[0]
+        return f"{tag} = {quoted(value) if tag.type == 'text' else value}"
+
+    def _latest(self, maker):
+        x = self._number()
+        name, way, at = maker.one_of(("first_value", " DESC", 1), ("last_value", "", -1))
+        order = order_by([f"time{way}"], [x])
+        return Expr(either(f"{name}({x}{order})", f"(list({x}{order}))[{at}]"), x.type)
+
+    def _measure(self, maker, name=None, tail=""):
+        x = self._number()
         match name or maker.one_of("count", "sum", "avg", "avg", "min", "max", "last"):
             case "count":
-                return Expr(f"count({maker.one_of('*', x)})", "int")
+                return Expr(f"count({maker.one_of('*', x)}){tail}", "int")
             case "last":
-                return maker.at_end("last", x, self.time, "")
+                return maker.at_end("last", x, self.time, tail)
             case "min" | "max" as name:
-                return maker.extreme(name, x, "")
+                return maker.extreme(name, x, tail)
             case name:
-                return maker.total(name, x, "", "")
+                return maker.total(name, x, "", tail)
 
     def query(self, stamp, latest):
         """As it is asked at a snapshot whose rows reach the time `latest`."""

@@ -54,6 +54,8 @@ pub enum Measure {
     Max(usize),
     /// `last(column, time)`.
     Last(usize),
+    /// `max(time)`, which comes with the last value of any column.
+    LastTime(usize),
 }
 
 #[cfg(test)]

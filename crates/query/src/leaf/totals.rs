@@ -122,6 +122,7 @@ impl DisplayAs for TotalsExec {
             Measure::Min(column) => format!("min({})", name(column)),
             Measure::Max(column) => format!("max({})", name(column)),
             Measure::Last(column) => format!("last({})", name(column)),
+            Measure::LastTime(_) => format!("max({})", name(table.time)),
         };
         let measures: Vec<String> = grouping.measures.iter().map(measure).collect();
         let (keys, measures) = (keys.join(", "), measures.join(", "));

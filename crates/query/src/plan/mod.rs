@@ -11,7 +11,6 @@
 mod clock;
 pub(crate) mod edge;
 pub(crate) mod filter;
-mod grid;
 mod identity;
 pub(crate) mod logical;
 mod monotone;

@@ -121,6 +121,12 @@ impl Scope {
                     return None;
                 }
                 let time = self.time(time)?;
+                if let (0, 0, &ScalarValue::TimestampMicrosecond(Some(time), _)) =
+                    (length.months, length.days, &time)
+                {
+                    let by = length.nanoseconds / if *op == Operator::Plus { 1000 } else { -1000 };
+                    return self.time(self.now(Stamp(time + by)));
+                }
                 let shifted =
                     if *op == Operator::Plus { time.add_checked(by) } else { time.sub_checked(by) };
                 self.time(shifted.ok()?)?

@@ -22,6 +22,9 @@ const QUERIES: &[&str] = &[
     "SELECT turbine, (SELECT max(value) FROM readings r WHERE r.turbine = t.turbine
      AND value < (SELECT avg(value) FROM readings)) FROM (SELECT DISTINCT turbine FROM readings) t
      GROUP BY turbine HAVING turbine < (SELECT 3) ORDER BY 1",
+    "SELECT max(1), count(DISTINCT 2) FROM readings WHERE site = 'nowhere'",
+    "SELECT DISTINCT ON (site) site, time, turbine, value FROM readings WHERE sensor = 's2'
+     ORDER BY site, time DESC",
     "SELECT 1 FROM readings WHERE turbine = 3 AND sensor = 's1'",
     "SELECT * FROM readings WHERE value > 125 ORDER BY time, turbine, sensor",
     "SELECT date_bin('10 seconds', time) b, avg(value), count(value) FROM readings
@@ -188,6 +191,19 @@ async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
         ("extract(epoch from date_trunc('minute', time))", "count(*)", "Europe/Berlin", true),
         ("date_trunc('hour', time)", "max(value)", "+05:45", true),
         ("site", "count(DISTINCT turbine), count(DISTINCT sensor)", "+00:00", true),
+        ("turbine", "max(time), last(value, time)", "Europe/Berlin", true),
+        ("site", "first_value(value * turbine ORDER BY time DESC), max(sensor)", "+00:00", true),
+        (epoch, "last_value(time ORDER BY time) FILTER (WHERE turbine < 3)", "+00:00", true),
+        (
+            epoch,
+            "avg(value) FILTER (WHERE sensor = 's1'), sum(CASE WHEN sensor = 's7' THEN value END)",
+            "+00:00",
+            true,
+        ),
+        ("site", "first_value(value ORDER BY time)", "+00:00", false),
+        ("site", "last_value(value ORDER BY time) IGNORE NULLS", "+00:00", false),
+        ("site", "last(value, time) FILTER (WHERE value > 9)", "+00:00", false),
+        ("site", "count(value) FILTER (WHERE sensor = 's7')", "+00:00", false),
         ("date_trunc('hour', time)", "max(value)", "Europe/Berlin", false),
         ("time_bucket('1 day', time, 'Europe/Berlin')", "count(*)", "+00:00", false),
         (&format!("({epoch})::real"), "count(*)", "+00:00", false),
@@ -195,7 +211,7 @@ async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
         ("site", "count(DISTINCT turbine), count(*)", "+00:00", false),
         ("site", "sum(value::real)", "+00:00", false),
         ("site", "last(value, turbine)", "+00:00", false),
-        ("site", "avg(value) FILTER (WHERE turbine = 1)", "+00:00", false),
+        ("site", "avg(value) FILTER (WHERE turbine < 2)", "+00:00", false),
     ] {
         let sql = format!(
             "SELECT * FROM (SELECT {key}, {function} FROM readings r WHERE sensor < 's4' GROUP BY 1) a

@@ -95,7 +95,10 @@ impl View {
             parts: Part::all_for(&self.0.table, grouping)?,
             cache: cache.cloned(),
         };
-        let only_last = grouping.measures.iter().all(|measure| matches!(measure, Measure::Last(_)));
+        let only_last = grouping
+            .measures
+            .iter()
+            .all(|measure| matches!(measure, Measure::Last(_) | Measure::LastTime(_)));
         let planned = question.plan(cache.is_some() && only_last && grouping.grid.is_none());
         Ok(planned.map(|(sweep, strategy)| {
             let mut aggregation = Aggregation { question, sweep, strategy, blocks_wasted: 0 };

@@ -39,7 +39,7 @@ impl Part {
             Measure::Sum(column) | Measure::Mean(column) => (column, &[Kind::Count, Kind::Sum]),
             Measure::Min(column) => (column, &[Kind::Count, Kind::Least]),
             Measure::Max(column) => (column, &[Kind::Count, Kind::Greatest]),
-            Measure::Last(column) => (column, &[Kind::Last]),
+            Measure::Last(column) | Measure::LastTime(column) => (column, &[Kind::Last]),
         };
         match table.columns.get(column).map(|found| (table.role(column), found.ty.arrow())) {
             Some((ColumnRole::Value(value), ty)) if ty.is_numeric() => {

@@ -194,6 +194,11 @@ fn finish(
         (_, Some(Column::Least(keys) | Column::Greatest(keys))) => {
             from_keys(ty, present.map(|cell| cell.map(|at| keys[at])))?
         }
+        (Measure::LastTime(_), Some(Column::Lasts(lasts))) => {
+            let times: TimestampMicrosecondArray =
+                present.map(|cell| cell.map(|at| lasts[at].0)).collect();
+            Arc::new(times.with_data_type(ColumnType::Timestamp.arrow()))
+        }
         (_, Some(Column::Lasts(lasts))) => from_keys(ty, cells.iter().map(|&at| lasts[at].1))?,
         (_, Some(Column::Counts(_)) | None) => {
             Arc::new(Int64Array::from_iter_values(cells.iter().map(|&at| counts[at] as i64)))

@@ -27,6 +27,7 @@ use sum::Total;
 
 type Shared = LazyLock<Arc<AggregateUDF>>;
 
+pub static MAX: Shared = LazyLock::new(|| function(&["max"], Extreme::<true>));
 pub static FIRST: Shared = LazyLock::new(|| function(&["first"], AtExtreme::<false>));
 pub static LAST: Shared = LazyLock::new(|| function(&["last"], AtExtreme::<true>));
 pub static NTH: Shared = LazyLock::new(|| function(&["nth_value"], Ordered::Nth));
@@ -39,7 +40,7 @@ pub fn all() -> Vec<Arc<AggregateUDF>> {
         function(&["sum"], Total::Sum),
         function(&["avg", "mean"], Total::Mean),
         function(&["min"], Extreme::<false>),
-        function(&["max"], Extreme::<true>),
+        Arc::clone(&MAX),
         function(&["any_value"], Extreme::<false>),
         Arc::clone(&FIRST),
         Arc::clone(&LAST),

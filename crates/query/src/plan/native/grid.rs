@@ -35,7 +35,7 @@ impl Time<'_> {
     }
 
     /// The grid, if `key` is the start of its bucket.
-    fn start(&self, key: &Expr) -> Option<Grid> {
+    pub fn start(&self, key: &Expr) -> Option<Grid> {
         let Expr::ScalarFunction(call) = key else { return None };
         if let Some(bucket) = call.func.inner().downcast_ref::<Bucket>()
             && let [Expr::Literal(width, _), time, rest @ ..] = &call.args[..]
@@ -46,8 +46,7 @@ impl Time<'_> {
                 [Expr::Literal(third, _)] => Some(third),
                 _ => return None,
             };
-            let times = DataType::Timestamp(TimeUnit::Microsecond, Some(self.zone.into()));
-            let (width, origin) = bucket.even_grid(width, third, &times)?;
+            let (width, origin) = bucket.even_grid(width, third, &self.ty())?;
             return Some(Grid { width, origin });
         }
         match (call.name(), &call.args[..]) {
@@ -96,6 +95,10 @@ impl Time<'_> {
             }
             _ => None,
         }
+    }
+
+    pub fn ty(&self) -> DataType {
+        DataType::Timestamp(TimeUnit::Microsecond, Some(self.zone.into()))
     }
 
     fn is(&self, expr: &Expr) -> bool {
