@@ -1,8 +1,8 @@
 //! Views, and scans of them.
 //!
 //! A filter is resolved once, to a set of series. The block indexes then say which blocks could
-//! hold one of them in the time range. An estimate counts those blocks and a scan reads them, by
-//! the same code, so the router's figure is the true one, unless a large segment has long been unused.
+//! hold one of them in the time range. A scan reads those blocks. An estimate counts them, or
+//! where there are many thousands, a sample of them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,6 +22,8 @@ use crate::segment::{Reader, Segment};
 use crate::series::{SelectedRanks, Selection};
 use crate::version::Version;
 
+/// An estimate looks into about so many blocks' bounds, and judges any others by them.
+const ESTIMATED_BLOCKS: usize = 4096;
 /// The blocks in a morsel.
 const MORSEL_BLOCKS: usize = 64;
 /// A batch ends with the block that brings it to this many rows or bytes.
@@ -56,7 +58,7 @@ impl Sieve {
     }
 
     pub fn pruner<'a>(&'a self, version: &'a Version) -> Pruner<'a> {
-        Pruner { sieve: self, version, ranks: Vec::new(), is_estimate: false }
+        Pruner { sieve: self, version, ranks: Vec::new() }
     }
 }
 
@@ -66,8 +68,6 @@ pub struct Pruner<'a> {
     version: &'a Version,
     /// The wanted ranks in each order met so far. There is one, unless some segments are foreign.
     ranks: Vec<SelectedRanks>,
-    /// Whether it had rather give too many than read a long list of them.
-    is_estimate: bool,
 }
 
 impl Pruner<'_> {
@@ -77,9 +77,9 @@ impl Pruner<'_> {
 
     /// The same for another range of time than the sieve's.
     pub fn blocks_in(&mut self, segment: &Segment, time: TimeRange) -> Vec<u32> {
-        let (Segment { index, file, .. }, is_estimate) = (segment, self.is_estimate);
+        let Segment { index, file, .. } = segment;
         match index.time.overlaps(time) {
-            true => index.blocks.matching(&file.path, time, self.ranks_in(segment), is_estimate),
+            true => index.blocks.matching(&file.path, time, self.ranks_in(segment)),
             false => Vec::new(),
         }
     }
@@ -127,20 +127,27 @@ impl View {
         let version = &self.0;
         let sieve = Sieve::new(version, Life::NEVER, filter);
         let mut estimate = Estimate::default();
-        for piece in self.pieces(Pruner { is_estimate: true, ..sieve.pruner(version) }) {
-            let (blocks, rows) = match piece {
-                Piece::Chunk(at) => (1, version.buffer[at].data.len() as u64),
-                Piece::Segment(at, blocks) => {
-                    let index = &version.segments[at].data.index;
-                    if *index.layout.order != *version.order {
-                        estimate.unsorted_blocks += blocks.len() as u64;
-                    }
-                    let rows = blocks.len() as u64 * u64::from(index.blocks.most_rows);
-                    (blocks.len() as u64, rows.min(index.rows))
-                }
-            };
+        let (time, mut pruner) = (sieve.time, sieve.pruner(version));
+        let segments = version.segments.iter().map(|segment| &*segment.data);
+        let stripes: Vec<_> = (segments.filter(|segment| segment.index.time.overlaps(time)))
+            .map(|segment| (segment, segment.index.blocks.stripes(time, pruner.ranks_in(segment))))
+            .collect();
+        let all: usize = stripes.iter().flat_map(|(_, stripes)| stripes).map(|s| s.len()).sum();
+        for (segment @ Segment { index, file, .. }, stripes) in stripes {
+            let sample = (&stripes[..], all.div_ceil(ESTIMATED_BLOCKS).max(1));
+            let blocks = index.blocks.estimate(&file.path, sample, time, pruner.ranks_in(segment));
+            if blocks > 0 {
+                segment.note_demand();
+            }
+            if *index.layout.order != *version.order {
+                estimate.unsorted_blocks += blocks;
+            }
             estimate.blocks += blocks;
-            estimate.rows += rows;
+            estimate.rows += index.rows.min(blocks * u64::from(index.blocks.most_rows));
+        }
+        for chunk in version.buffer.iter().filter(|chunk| chunk.data.may_match(&sieve)) {
+            estimate.blocks += 1;
+            estimate.rows += chunk.data.len() as u64;
         }
 
         // Suppose that rows are spread evenly over the series, and over each segment's time.
@@ -183,7 +190,7 @@ impl View {
             morsel.blocks += blocks;
             morsel.pieces.push_back(piece);
         };
-        for piece in self.pieces(scan.sieve.pruner(&self.0)) {
+        for piece in self.pieces(&scan.sieve) {
             match piece {
                 Piece::Chunk(_) => add(piece, 1),
                 Piece::Segment(at, blocks) => {
@@ -203,8 +210,8 @@ impl View {
         outcome.inspect_err(|error| self.0.alarm.note(error))
     }
 
-    fn pieces<'a>(&'a self, mut pruner: Pruner<'a>) -> impl Iterator<Item = Piece> + 'a {
-        let sieve = pruner.sieve;
+    fn pieces<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = Piece> + 'a {
+        let mut pruner = sieve.pruner(&self.0);
         let segments = self.0.segments.iter().enumerate().filter_map(move |(at, segment)| {
             let blocks = pruner.blocks_of(&segment.data);
             (!blocks.is_empty()).then(|| {

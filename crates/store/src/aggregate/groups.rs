@@ -3,11 +3,14 @@
 use foldhash::HashMap;
 use trefoil_model::{ColumnRole, Tag};
 
+use crate::bitset::{BitSet, CountedBitSet};
 use crate::series::Selection;
 use crate::version::Version;
 
 /// Up to so many combinations of codes are looked up in a table, and more by hashing.
 const MAX_TABLE: usize = 1 << 16;
+/// A table has at most so many places for each series.
+const MAX_SPARSENESS: usize = 8;
 const UNSEEN: u32 = u32::MAX;
 
 /// The distinct values that some tags take among some series.
@@ -19,11 +22,18 @@ pub struct Groups {
     tags: Vec<usize>,
     /// The first series of each group.
     leaders: Vec<u32>,
-    /// The group of each series from `least` on. Empty if there is only one group.
-    of: Vec<u32>,
-    least: u32,
+    of: Lookup,
     /// How many series the dictionary had.
     pub series_bound: usize,
+}
+
+/// The group of each series.
+enum Lookup {
+    OnlyOne,
+    /// Of each from the first that is given on.
+    Table(u32, Vec<u32>),
+    /// Of each member in turn, where they are too far apart for a table to be worth filling.
+    Members(CountedBitSet, Vec<u32>),
 }
 
 impl Groups {
@@ -62,12 +72,19 @@ impl Groups {
             }
         }
 
-        let (least, mut of) = (ids.first().copied().unwrap_or(0), Vec::new());
-        if leaders.len() > 1 {
-            of = vec![0; (ids[ids.len() - 1] - least) as usize + 1];
-            ids.iter().zip(groups).for_each(|(id, group)| of[(id - least) as usize] = group);
-        }
-        Self { tags, leaders, of, least, series_bound: series.len() }
+        let of = match ids[..] {
+            [first, .., last] if leaders.len() > 1 => match (last - first) as usize + 1 {
+                len if len == ids.len() => Lookup::Table(first, groups),
+                len if len <= MAX_SPARSENESS * ids.len() => {
+                    let mut table = vec![0; len];
+                    ids.iter().zip(groups).for_each(|(id, of)| table[(id - first) as usize] = of);
+                    Lookup::Table(first, table)
+                }
+                _ => Lookup::Members(BitSet::of(last as usize + 1, ids).counted(), groups),
+            },
+            _ => Lookup::OnlyOne,
+        };
+        Self { tags, leaders, of, series_bound: series.len() }
     }
 
     pub fn len(&self) -> usize {
@@ -77,7 +94,11 @@ impl Groups {
     /// The group of one of the series that they were made for.
     #[inline]
     pub fn of(&self, series: u32) -> u32 {
-        self.of.get((series - self.least) as usize).copied().unwrap_or(0)
+        match &self.of {
+            Lookup::OnlyOne => 0,
+            Lookup::Table(first, groups) => groups[(series - first) as usize],
+            Lookup::Members(members, groups) => groups[members.before(series)],
+        }
     }
 
     /// The tags of each of these groups, end to end.

@@ -4,6 +4,7 @@
 //! bounds of each *stripe* of blocks, and the lists share one cache for the whole process.
 
 use std::fs::File;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -103,36 +104,55 @@ impl Blocks {
         list.filter(|list| list.len() == self.count).ok_or_else(|| malformed(path))
     }
 
-    /// The blocks that may have rows in `time` and, if given, with one of some ranks.
-    ///
-    /// Without the list, those are all the blocks of some stripes. So it is for an estimate, which
-    /// reads no long list, and if the list is damaged, which whoever reads the blocks will find.
+    /// The stripes that may have rows in `time` and, if given, with one of some ranks, each as its
+    /// blocks.
+    pub fn stripes(&self, time: TimeRange, ranks: Option<&SelectedRanks>) -> Vec<Range<usize>> {
+        let stripes = (0..).step_by(STRIPE_BLOCKS).zip(&self.stripes);
+        let matching = stripes.filter(|(_, stripe)| stripe.admit(time, ranks));
+        matching.map(|(first, _)| first..self.count.min(first + STRIPE_BLOCKS)).collect()
+    }
+
+    /// The blocks that may have such rows. If the list is damaged those are whole stripes, and
+    /// whoever reads them will find the damage.
     pub fn matching(
         &self,
         path: &Path,
         time: TimeRange,
         ranks: Option<&SelectedRanks>,
-        is_estimate: bool,
     ) -> Vec<u32> {
-        let (mut matching, mut list) = (Vec::new(), None);
-        let find_list = || match is_estimate && self.count > SHORT_LIST {
-            true => CACHE.peek(&self.key.0),
-            false => self.list(path).ok(),
+        let (stripes, mut matching) = (self.stripes(time, ranks), Vec::new());
+        let Some(list) = stripes.first().and_then(|_| self.list(path).ok()) else {
+            return stripes.into_iter().flatten().map(|at| at as u32).collect();
         };
-        let stripes = (0..).step_by(STRIPE_BLOCKS).zip(&self.stripes);
-        for (first, _) in stripes.filter(|(_, stripe)| stripe.admit(time, ranks)) {
-            let end = self.count.min(first + STRIPE_BLOCKS);
-            let Some(list) = list.get_or_insert_with(find_list) else {
-                matching.extend(first as u32..end as u32);
-                continue;
-            };
+        for stripe in stripes {
             let (mut found, mut count) = ([0; STRIPE_BLOCKS], 0);
-            for (at, block) in (first as u32..).zip(&list[first..end]) {
+            for (at, block) in (stripe.start as u32..).zip(&list[stripe]) {
                 found[count] = at;
                 count += usize::from(block.bounds.admit(time, ranks));
             }
             matching.extend_from_slice(&found[..count]);
         }
         matching
+    }
+
+    /// How many blocks of some [`stripes`](Self::stripes) match, judging by one stripe in `stride`.
+    /// No long list is read for this, and without it they are all counted.
+    pub fn estimate(
+        &self,
+        path: &Path,
+        (stripes, stride): (&[Range<usize>], usize),
+        time: TimeRange,
+        ranks: Option<&SelectedRanks>,
+    ) -> u64 {
+        let all: usize = stripes.iter().map(Range::len).sum();
+        let is_short = all > 0 && self.count <= SHORT_LIST;
+        let list = if is_short { self.list(path).ok() } else { CACHE.peek(&self.key.0) };
+        let Some(list) = list else { return all as u64 };
+        let (mut tried, mut found) = (0, 0);
+        for stripe in stripes.chunks(stride).map(|some| &list[some[some.len() / 2].clone()]) {
+            tried += stripe.len();
+            found += stripe.iter().filter(|block| block.bounds.admit(time, ranks)).count();
+        }
+        (all * found).div_ceil(tried.max(1)) as u64
     }
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use rand::prelude::*;
 use trefoil_exact::{Sum, quotient, rank};
 use trefoil_model::{
-    ColumnType, ErrorKind, Filter, Grid, Grouping, Measure, Result, Stamp, Table, TimeRange,
+    ColumnType, ErrorKind, Filter, Grid, Grouping, Measure, Result, Stamp, Table, Tag, TagSet,
+    TimeRange,
 };
 use trefoil_store::{Cache, Options, Replica, Totals, View};
 
@@ -360,6 +361,19 @@ fn totals_of_parts_merge_into_those_of_the_whole() {
     let merged = Totals::merge([(351, 600), (900, 999), (0, 20), (21, 350)].map(part).into());
     let expected = expected(&model, model.stamp(), &Filter::default(), &grouping);
     assert_eq!(rows(merged, &model.table, &grouping), expected);
+}
+
+#[test]
+fn series_that_lie_far_apart_find_their_groups() {
+    let (mut model, replica, _dir) = ten_minutes();
+    model.write(1, &(0..300).map(|series| reading(601, series, series as f64)).collect::<Vec<_>>());
+    model.catch_up(&replica);
+    let tags = [(1, TagSet::of([1, 70, 299].map(Tag::Integer)))].into();
+    let filter = Filter { tags, ..Filter::default() };
+    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Max(2)] };
+    let found = aggregate(&replica.view(), model.stamp(), &filter, &grouping, None).unwrap();
+    let expected = expected(&model, model.stamp(), &filter, &grouping);
+    assert_eq!(rows(found.0, &model.table, &grouping), expected);
 }
 
 #[test]
