@@ -87,6 +87,8 @@ pub enum Role {
     Bulk,
     /// Rare writes to old windows, which go quiet in between.
     Late,
+    /// Writes that it corrects through another node as soon as they show, with or without a reply.
+    Corrector,
     /// Reads of every kind.
     Reader,
     /// Fresh reads of all partitions, which show how long queries stall.

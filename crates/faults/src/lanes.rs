@@ -7,13 +7,14 @@
 //! - two *receipts*, new rows of value `2^n`. They are never replaced, so a lost write stays
 //!   lost, and their sum is the set of statements that are visible;
 //! - two *registers*, the same keys each time, of value `n`. These are corrections;
-//! - in a bulk lane, *ballast*: many rows whose sum depends on the order of adding.
+//! - in some lanes, *ballast*: many rows whose sum depends on the order of adding.
 //!
 //! The two of each pair are far apart in every layout, so that a torn write shows.
 //!
-//! A client goes on in a lane only once its last statement is known to be saved or refused.
-//! Otherwise it leaves the lane for good. So however late a write of unknown outcome lands, a
-//! cell's registers must hold the number of its last visible receipt, and checking needs no search.
+//! A client goes on in a lane only once its last statement is known to be saved or refused, or
+//! has been seen. Otherwise it leaves the lane for good. So however late a write of unknown outcome
+//! lands, a cell's registers must hold the number of its last visible receipt, and checking needs no
+//! search.
 
 use std::collections::{BTreeMap, HashSet};
 

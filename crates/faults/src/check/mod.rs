@@ -4,6 +4,7 @@
 
 mod answers;
 mod calls;
+mod retries;
 mod stalls;
 #[cfg(test)]
 mod tests;
@@ -74,6 +75,7 @@ pub fn check(history: &[Event]) -> Report {
     let mut report = Report { stalls: stalls::measure(history), ..Report::default() };
     answers::check(history, &mut report);
     calls::check(history, &mut report);
+    retries::check(history, &mut report);
     for event in history {
         let (violation, at, detail) = match event {
             Event::Died { node, at, how } => {

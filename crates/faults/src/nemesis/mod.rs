@@ -88,6 +88,8 @@ pub enum Kind {
     FillDisk,
     /// Set one node's clock wrong, by seconds or by years (needs libfaketime)
     SkewClock,
+    /// Lose replies to one node's larger requests, so that it retries writes that have landed
+    LoseReplies,
 }
 
 impl Kind {
@@ -115,14 +117,18 @@ impl<'a> Nemesis<'a> {
         Self { cluster, workload, patience, rng: SmallRng::seed_from_u64(seed) }
     }
 
-    /// Injects faults for `duration`, or until the cluster fails to become whole after one.
+    /// Injects faults for `duration` and for at least one round, or until the cluster fails to become
+    /// whole after one.
     pub async fn run(mut self, kinds: &[Kind], duration: Duration) -> Result<()> {
         let deadline = Instant::now() + duration;
         let harmless: Vec<_> =
             kinds.iter().filter(|k| !k.destroys() && **k != Kind::Rolling).collect();
         let mut round = Vec::new();
         self.wait(CALM).await;
-        while Instant::now() < deadline {
+        for turn in 0.. {
+            if turn >= kinds.len() && Instant::now() >= deadline {
+                break;
+            }
             if round.is_empty() {
                 round = kinds.to_vec();
                 round.shuffle(&mut self.rng);
@@ -235,6 +241,11 @@ impl<'a> Nemesis<'a> {
                 let delay = Duration::from_millis(self.rng.random_range(20..400));
                 self.cluster.network.set(&links(rest, hit), Condition::Slow(delay));
                 self.wait(HOLD).await;
+                self.cluster.network.heal();
+            }
+            Kind::LoseReplies => {
+                self.cluster.network.set(&links(rest, hit), Condition::LosesReplies);
+                self.wait(4_000..5_000).await;
                 self.cluster.network.heal();
             }
             Kind::Wipe | Kind::RollBack | Kind::RollBackReboot => {

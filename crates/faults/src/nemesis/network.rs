@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -23,6 +24,8 @@ use tokio::sync::watch;
 pub const ADVERTISED: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 const PACKET_BYTES: usize = 1400;
+/// Long enough for another node to serve a read and a write meanwhile.
+const LOST_REPLY_DELAY: Duration = Duration::from_millis(600);
 
 /// From one node to another.
 pub type Link = (usize, usize);
@@ -34,6 +37,9 @@ pub enum Condition {
     Narrow,
     /// Each read from the sender waits this long.
     Slow(Duration),
+    /// Half of the replies to requests of more than one packet are held up, and then lost with their
+    /// connections. Everything else flows, so the cluster goes on working.
+    LosesReplies,
     /// Connections that hold bytes back close instead of delivering them.
     Broken,
 }
@@ -84,13 +90,26 @@ impl Network {
         let from = tokio::task::spawn_blocking(move || owner(from, port, &pids)).await.ok()??;
         caller.set_nodelay(true).and(callee.set_nodelay(true)).ok()?;
         let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+        let asked_at_length = AtomicBool::new(false);
+        let request = |length| {
+            asked_at_length.fetch_or(length > PACKET_BYTES, Relaxed);
+            false
+        };
+        let reply = |_| asked_at_length.swap(false, Relaxed) && rand::random();
         tokio::select! {
-            ended = self.carry((from, to), from_caller, to_callee) => ended,
-            ended = self.carry((to, from), from_callee, to_caller) => ended,
+            ended = self.carry((from, to), from_caller, to_callee, request) => ended,
+            ended = self.carry((to, from), from_callee, to_caller, reply) => ended,
         }
     }
 
-    async fn carry(&self, link: Link, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> Option<()> {
+    /// `is_reply_to_lose` is told the length of each read.
+    async fn carry(
+        &self,
+        link: Link,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        is_reply_to_lose: impl Fn(usize) -> bool,
+    ) -> Option<()> {
         let mut links = self.links.subscribe();
         let mut buffer = vec![0; 256 << 10];
         loop {
@@ -99,6 +118,10 @@ impl Network {
             let condition = links.borrow().get(&link).copied();
             if let Some(Condition::Slow(delay)) = condition {
                 tokio::time::sleep(delay).await;
+            }
+            if is_reply_to_lose(length) && condition == Some(Condition::LosesReplies) {
+                tokio::time::sleep(LOST_REPLY_DELAY).await;
+                return None;
             }
             let open = links.wait_for(|links| match links.get(&link) {
                 Some(Condition::Cut) => false,

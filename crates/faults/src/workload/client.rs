@@ -1,7 +1,7 @@
 //! One client: it keeps to one node, makes one call at a time, and records each.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -20,7 +20,10 @@ use crate::lanes::{Lane, Scope, Statement};
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+const LOOK_EVERY: Duration = Duration::from_millis(30);
 const CELLS_IN_LANE: usize = 4;
+/// Makes a write larger than a packet, which is how the network tells it from stamps and pings.
+const CORRECTED_ROWS: u32 = 250;
 
 pub struct Client {
     workload: Arc<Workload>,
@@ -47,6 +50,7 @@ impl Client {
                     self.read(question).await?;
                     self.rest().await;
                 }
+                Role::Corrector => self.correct_lane().await?,
                 _ => self.write_lane().await?,
             }
         }
@@ -56,7 +60,7 @@ impl Client {
     async fn rest(&mut self) {
         let longest = match self.role {
             Role::Late => 5_000,
-            Role::Bulk => 200,
+            Role::Bulk | Role::Corrector => 200,
             _ => 40,
         };
         sleep(Duration::from_millis(self.rng.random_range(0..longest))).await;
@@ -106,6 +110,58 @@ impl Client {
             self.write(statement).await?;
             return Ok(false);
         }
+        self.sees(statement).await
+    }
+
+    /// Sends statements in pairs: the second goes through the next node once the first shows there.
+    /// If the first's own node has not heard that it landed, its retry comes after the correction.
+    async fn correct_lane(&mut self) -> Result<()> {
+        let lane = self.workload.open_lane(self.id);
+        let next_node = self.node % self.workload.nodes().len() + 1;
+        let mut partner = Self::new(&self.workload, self.role, next_node);
+        let own = cells(0..BUSY_WINDOWS);
+        let own: Vec<_> = own.choose_multiple(&mut self.rng, CELLS_IN_LANE).copied().collect();
+        for number in (0..STATEMENTS_IN_LANE).step_by(2) {
+            let cells = own.choose_multiple(&mut self.rng, 2).copied().collect();
+            let first = Statement { lane, number, cells, ballast: CORRECTED_ROWS, spoiled: false };
+            let has_ended = AtomicBool::new(false);
+            let write = async {
+                let outcome = self.write(&first).await;
+                has_ended.store(true, Ordering::Relaxed);
+                outcome
+            };
+            let last = match tokio::try_join!(write, partner.correct(&first, &has_ended))? {
+                (first, None) => first,
+                (_, Some(correction)) => correction,
+            };
+            if last == Outcome::Unknown || self.workload.stopping() {
+                break;
+            }
+            self.rest().await;
+        }
+        Ok(())
+    }
+
+    /// Sends the statement that follows `first`, if that shows by the time that it `has_ended`.
+    async fn correct(
+        &mut self,
+        first: &Statement,
+        has_ended: &AtomicBool,
+    ) -> Result<Option<Outcome>> {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let is_last_look = has_ended.load(Ordering::Relaxed);
+            if self.sees(first).await? {
+                let correction = Statement { number: first.number + 1, ..first.clone() };
+                return self.write(&correction).await.map(Some);
+            } else if is_last_look {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Whether a fresh read has all of the statement.
+    async fn sees(&mut self, statement: &Statement) -> Result<bool> {
         let answer = self.read_back(statement.lane, None, Snapshot::Fresh).await?;
         let seen = answer.map(|answer| answer.seen).unwrap_or_default();
         let landed = |cell: &Cell| {

@@ -96,7 +96,11 @@ impl Workload {
             [Role::Writer, Role::Writer, Role::Writer, Role::Reader, Role::Reader, Role::Watcher];
         let everywhere = self.nodes().flat_map(|node| each.map(|role| (role, node)));
         let others = [Role::Bulk, Role::Bulk, Role::Late].into_iter().zip(self.nodes().cycle());
-        let clients = everywhere.chain(others).map(|(role, node)| Client::new(self, role, node));
+        let correctors = self.nodes().map(|node| (Role::Corrector, node));
+        let clients = everywhere
+            .chain(others)
+            .chain(correctors)
+            .map(|(role, node)| Client::new(self, role, node));
         Ok(clients.map(Client::run).collect())
     }
 
