@@ -27,6 +27,11 @@ impl SimulatedDisk {
         let mut disk = self.0.lock();
         disk.reboots = disk.reboots.one_more();
     }
+
+    /// The voters of each group.
+    pub fn voters(&self) -> Vec<Vec<MemberId>> {
+        self.0.lock().groups.values().map(|(record, _)| record.membership.voters.clone()).collect()
+    }
 }
 
 impl Disk for SimulatedDisk {

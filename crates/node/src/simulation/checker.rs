@@ -111,6 +111,11 @@ impl Checker {
         chosen.map(|&(stamp, _)| stamp)
     }
 
+    pub fn stamps_read(&self, cell: Cell) -> BTreeSet<Stamp> {
+        let answers = &self.0.lock().answers;
+        answers.iter().filter(|answer| answer.cell == cell).map(|answer| answer.stamp).collect()
+    }
+
     pub fn answered(&self, answer: Answer) {
         let Answer { cell, stamp, began, node, ref content } = answer;
         tracing::debug!("node {node} answers for {cell:?} at {stamp}: {content:?}");

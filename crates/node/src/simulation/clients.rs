@@ -17,10 +17,10 @@ use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_model::{
-    Column, ColumnType, ErrorKind, Filter, NodeId, PartitionId, Result, Rows, Stamp, Table,
-    TableDefinition, Tag, Threshold,
+    Column, ColumnType, ErrorKind, Filter, NodeId, Result, Rows, Stamp, Table, TableDefinition, Tag,
 };
 use trefoil_query::{Cluster, Snapshot};
+use trefoil_store::View;
 
 use super::ambient;
 use super::checker::{Answer, Cell, Content};
@@ -44,6 +44,8 @@ enum Recency {
     Fresh,
     Pinned(Stamp),
     Stale,
+    /// Fresh, and then again at every stamp that the partition has ever been read at.
+    Audit,
 }
 
 #[derive(Clone, Copy)]
@@ -97,13 +99,16 @@ impl Clients {
     }
 
     pub fn start(self, tasks: &mut JoinSet<()>) {
-        let rest = ms(any(&[60, 200]));
-        (0..CLIENTS).for_each(|_| _ = tasks.spawn(self.keep_working(rest)));
+        let (rest, new_tables) = (ms(any(&[60, 200])), any(&[0.01, 0.01, 0.15]));
+        (0..CLIENTS).for_each(|_| _ = tasks.spawn(self.keep_working(rest, new_tables)));
     }
 
-    async fn keep_working(self, rest: Duration) {
+    async fn keep_working(self, rest: Duration, new_tables: f64) {
         loop {
-            let call = self.0.spawn(async move { _ = self.act().await });
+            let call = match rand::random_bool(new_tables) {
+                true => self.0.spawn(async move { _ = self.create_another_table().await }),
+                false => self.0.spawn(async move { _ = self.act().await }),
+            };
             let _ = timeout(IMPATIENCE, call).await;
             sleep(up_to(rest)).await;
         }
@@ -115,8 +120,7 @@ impl Clients {
         let some = partitions().take(among).choose_multiple(&mut rand::rng(), any(&[1, 1, 2]));
         let any_two = partitions().choose_multiple(&mut rand::rng(), 2);
         match rand::random_range(0..50) {
-            0 => self.create_another_table().await,
-            1..15 => self.write(some).await,
+            0..15 => self.write(some).await,
             15..25 => {
                 self.write(some.clone()).await?;
                 self.read(some, Recency::Fresh).await
@@ -138,7 +142,7 @@ impl Clients {
     }
 
     pub async fn read_everywhere(self) -> Option<()> {
-        self.read(partitions().collect(), Recency::Fresh).await
+        self.read(partitions().collect(), Recency::Audit).await
     }
 
     async fn on<T, F>(self, node: NodeId, work: impl FnOnce(Arc<RunningNode>) -> F) -> Option<T>
@@ -190,7 +194,7 @@ impl Clients {
         let prepare = |node: Arc<RunningNode>| async move {
             let began = Instant::now();
             let (Snapshot { stamp, catalog }, began) = match recency {
-                Recency::Fresh => (self.snapshot(&node, None).await?, Some(began)),
+                Recency::Fresh | Recency::Audit => (self.snapshot(&node, None).await?, Some(began)),
                 Recency::Pinned(stamp) => (self.snapshot(&node, Some(stamp)).await?, None),
                 Recency::Stale => {
                     let _lease = node.cluster.lease_cuts();
@@ -222,8 +226,20 @@ impl Clients {
             let (id, is_sealed) = (partition.id, partition.seal().is_some());
             let cell = Cell::Partition((partition.time.first, partition.shard));
             scans.extend(partition.nodes().map(|node| async move {
-                let content = self.on(node, |node| scan(node, id, threshold, stamp)).await?;
-                checker.answered(answer(cell, node, content));
+                let read = |replica: Arc<RunningNode>| async move {
+                    let view = replica.cluster.view(id, Some(threshold)).await.ok()?;
+                    checker.answered(answer(cell, node, scan(&view, stamp)?));
+                    if recency == Recency::Audit {
+                        for stamp in
+                            checker.stamps_read(cell).into_iter().filter(|&old| old < stamp)
+                        {
+                            let Some(content) = scan(&view, stamp) else { continue };
+                            checker.answered(Answer { cell, stamp, began: None, node, content });
+                        }
+                    }
+                    Some(())
+                };
+                self.on(node, read).await?;
                 checker.count_if(is_sealed, "answers from sealed partitions");
                 checker.count_if(recency == Recency::Stale, "stale answers");
                 checker.count_if(matches!(recency, Recency::Pinned(_)), "pinned answers");
@@ -234,13 +250,7 @@ impl Clients {
     }
 }
 
-async fn scan(
-    node: Arc<RunningNode>,
-    id: PartitionId,
-    threshold: Threshold,
-    at: Stamp,
-) -> Option<Content> {
-    let view = node.cluster.view(id, Some(threshold)).await.ok()?;
+fn scan(view: &View, at: Stamp) -> Option<Content> {
     let morsels = match view.scan(at, &Filter::default(), &[2, 3]) {
         // Wild clocks can move the horizon by years.
         Err(error) if error.kind == ErrorKind::SnapshotTooOld => return None,
@@ -256,7 +266,7 @@ async fn scan(
                 REGISTER => content.register.replace(value).is_none(),
                 _ => content.receipts.insert(key),
             };
-            assert!(is_first, "partition {id} has key {key} twice at {at}");
+            assert!(is_first, "a key came twice: {key} at {at}");
         }
     }
     Some(content)

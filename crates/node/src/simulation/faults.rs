@@ -8,19 +8,22 @@ use tokio::time::{Instant, sleep};
 use trefoil_model::PartitionId;
 use trefoil_query::Cluster;
 
-use super::machine::Machine;
+use super::machine::{Condition, Machine};
 use super::network::Traffic;
 use super::weather::{any, ms, up_to};
 use super::world::World;
 
-const EVERYTHING: [Traffic; 2] = [Traffic::Calls, Traffic::Packets];
+const EVERYTHING: [Traffic; 3] = [Traffic::Calls, Traffic::Control, Traffic::Entries];
+/// At a tick for each step, more than any election timeout.
+const HASTE: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     Crash,
     /// A crash that also loses the mark, so that every member is in doubt.
     Reboot,
-    CrashAll,
+    /// Every disk hangs and wild clocks leap ahead. Then all crash, and their clocks are right again.
+    PowerCut,
     /// At most one in a run, since nothing is promised of two lost disks.
     Wipe,
     Pause,
@@ -29,8 +32,16 @@ enum Fault {
     Deaf,
     /// One direction between two nodes.
     CutOneLink,
-    /// Its log is cut off and its time stands still, so it claims a lead long after losing it.
+    /// It is sent heartbeats but no entries, so its replicas fall far behind.
+    Starve,
+    /// Its heartbeats get out but its entries do not, so it leads and commits nothing.
+    BlackHole,
+    /// Its log is cut off and its time stands still, while the others' races. So it is replaced at once,
+    /// and goes on claiming the lead to those who can still call it.
     Delude,
+    /// Every log's time races for a moment, which brings elections everywhere.
+    Haste,
+    StallDisk,
     Sluggish,
     SkewClock,
     /// With SIGTERM.
@@ -42,8 +53,8 @@ impl World {
     pub async fn keep_striking(&'static self) {
         use Fault::*;
         let all = [
-            Crash, Reboot, CrashAll, Wipe, Pause, Isolate, Unheard, Deaf, CutOneLink, Delude,
-            Sluggish, SkewClock, Stop, Drain,
+            Crash, Reboot, PowerCut, Wipe, Pause, Isolate, Unheard, Deaf, CutOneLink, Starve,
+            BlackHole, Delude, Haste, StallDisk, Sluggish, SkewClock, Stop, Drain,
         ];
         // Each storm leaves most kinds out, so that the rest come often enough to meet.
         let mut kinds = all.into_iter().choose_multiple(&mut rand::rng(), any(&[3, 5, 8]));
@@ -71,6 +82,10 @@ impl World {
         &self.machines[rand::random_range(0..self.machines.len())]
     }
 
+    fn afflict_all(&self, change: impl Fn(&mut Condition)) {
+        self.machines.iter().for_each(|machine| change(&mut machine.condition.lock()));
+    }
+
     async fn strike(&'static self, fault: Fault, victim: &'static Machine, lasting: Duration) {
         tracing::info!("{fault:?} strikes node {} for {lasting:?}", victim.id);
         let until = Some(Instant::now() + lasting);
@@ -89,13 +104,20 @@ impl World {
                 }
                 victim.crash(&self.checker);
                 (fault == Fault::Reboot).then(|| victim.reboot());
-                (fault == Fault::Wipe).then(|| victim.wipe());
-                self.checker.count_if(fault == Fault::Wipe, "wipes");
+                if fault == Fault::Wipe {
+                    victim.wipe();
+                    self.wiped.set(victim.id).expect("it is the only one");
+                    self.checker.count("wipes", 1);
+                }
                 sleep(lasting).await;
                 victim.start(false);
             }
-            Fault::CrashAll => {
+            Fault::PowerCut => {
+                let leap = if self.setup.all_clocks_are_wild { any(&[0, 60_000]) } else { 0 };
+                self.afflict_all(|it| (it.stalled_until, it.skew_millis) = (until, leap));
+                sleep(lasting / 10).await;
                 self.machines.iter().for_each(|machine| machine.crash(&self.checker));
+                self.afflict_all(|it| *it = Condition::default());
                 self.machines.iter().filter(|_| rand::random()).for_each(Machine::reboot);
                 sleep(lasting / 10).await;
                 self.machines.iter().for_each(|machine| machine.start(false));
@@ -110,10 +132,18 @@ impl World {
                     self.cut((victim.id, other, traffic), lasting);
                 }
             }
+            Fault::Starve => cut(&[Traffic::Entries], false, true),
+            Fault::BlackHole => cut(&[Traffic::Entries], true, false),
             Fault::Delude => {
-                cut(&[Traffic::Packets], true, true);
+                cut(&[Traffic::Control, Traffic::Entries], true, true);
+                for other in self.machines.iter().filter(|_| rand::random()) {
+                    self.cut((other.id, victim.id, Traffic::Dials), lasting);
+                }
                 victim.condition.lock().timeless_until = until;
+                self.afflict_all(|it| it.hasty_until = Some(Instant::now() + HASTE));
             }
+            Fault::Haste => self.afflict_all(|it| it.hasty_until = Some(Instant::now() + HASTE)),
+            Fault::StallDisk => victim.condition.lock().stalled_until = until,
             Fault::Sluggish => victim.condition.lock().sluggish_until = until,
             Fault::SkewClock => {
                 let skew = 10i64.pow(rand::random_range(2..12)) * any(&[-1, 1]);

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use trefoil_catalog::{Addresses, Applicant, Catalog};
+use trefoil_catalog::{Addresses, Applicant, Catalog, REPLICAS};
 use trefoil_log::{Log, SimulatedDisk, SteppedLog};
 use trefoil_model::{MemberId, NodeId, Result};
 
@@ -61,6 +61,10 @@ pub(super) struct Condition {
     pub paused_until: Option<Instant>,
     /// Its log gets no ticks, so a leader does not notice that it has lost its followers.
     pub timeless_until: Option<Instant>,
+    /// Its log gets a tick at every step, so its followers soon give up on their leaders.
+    pub hasty_until: Option<Instant>,
+    /// No fsync of its log ends.
+    pub stalled_until: Option<Instant>,
     /// Its jobs are slow, so its replicas trail their logs.
     pub sluggish_until: Option<Instant>,
     is_syncing: bool,
@@ -166,6 +170,13 @@ impl Machine {
         std::fs::remove_dir_all(&self.dir).expect("the machine has run");
     }
 
+    /// Whether its log has a group that could not spare `lost`, being short of a voter already.
+    pub(super) fn cannot_spare(&self, lost: NodeId) -> bool {
+        let lost = MemberId { node: lost, incarnation: 0 };
+        let groups = self.log_disk.lock().voters();
+        groups.iter().any(|voters| voters.len() < REPLICAS && voters.contains(&lost))
+    }
+
     async fn boot(&'static self, may_found: bool, vitals: &Vitals) -> Result<()> {
         let setup = world().setup;
         let address = |machine: &Self| format!("machine-{}", machine.id);
@@ -228,8 +239,9 @@ impl Machine {
     async fn drive(&self, mut log: SteppedLog) -> Result<()> {
         let (mut next_tick, mut synced_at) = (Instant::now(), None);
         loop {
-            let now = Instant::now();
-            if now >= next_tick && !lasts(self.condition.lock().timeless_until) {
+            let (now, condition) = (Instant::now(), *self.condition.lock());
+            let is_due = now >= next_tick || lasts(condition.hasty_until);
+            if is_due && !lasts(condition.timeless_until) {
                 next_tick = now + log.tick_every;
                 log.tick();
             }
@@ -237,7 +249,7 @@ impl Machine {
             if log.is_syncing() {
                 synced_at.get_or_insert_with(|| now + up_to(world().weather().fsync));
             }
-            if synced_at.take_if(|at| now >= *at).is_some() {
+            if synced_at.take_if(|at| now >= *at && !lasts(condition.stalled_until)).is_some() {
                 log.sync();
             }
             self.condition.lock().is_syncing = log.is_syncing();

@@ -126,8 +126,13 @@ fn the_promises_hold_in_every_storm() {
     assert_eq!(failures.len(), 0, "seeds that failed");
 
     let storms = outcomes.len() as u64;
+    let total =
+        |what: &str| outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum::<u64>();
+    let excused = total("runs left to an operator");
+    println!("{excused:>9} runs left to an operator");
+    assert!(excused <= storms.div_ceil(100), "so many cannot all have lost a second replica");
     for (what, in_ten) in COVERAGE {
-        let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
+        let times = total(what);
         println!("{times:>9} {what}");
         let are_few = storms < SEEDS_BY_DEFAULT.end;
         assert!(are_few || times * 10 >= in_ten * storms, "the storms had too few {what}");

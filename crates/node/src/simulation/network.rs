@@ -14,14 +14,20 @@ use trefoil_model::{MemberId, NodeId};
 
 use super::weather::{ms, up_to};
 use super::world::{World, world};
-use crate::net::call::NoReply;
+use crate::net::call::{Call, NoReply};
+use crate::net::peers::Ping;
 
 const STRAGGLE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Traffic {
     Calls,
-    Packets,
+    /// New calls, which fail at once while this is cut.
+    Dials,
+    /// The log's small packets: heartbeats, votes, acknowledgements and fences.
+    Control,
+    /// The log's large ones.
+    Entries,
 }
 
 /// One kind of traffic, from one node to another.
@@ -32,14 +38,18 @@ impl World {
         self.cuts.lock().insert(link, Instant::now() + lasting);
     }
 
+    fn is_cut_until(&self, link: Link) -> Option<Instant> {
+        self.cuts.lock().get(&link).copied().filter(|&heals| heals > Instant::now())
+    }
+
     /// Takes as long as a message does, and says whether it arrives.
     async fn travel(&self, link @ (.., traffic): Link, bytes: usize) -> bool {
         let weather = self.weather();
         let straggles = rand::random_bool(weather.straggling);
         sleep(up_to(if straggles { STRAGGLE } else { weather.latency })).await;
-        let heals = self.cuts.lock().get(&link).copied().filter(|&heals| heals > Instant::now());
+        let heals = self.is_cut_until(link);
         let loss = if heals.is_some() { 0.9 } else { weather.loss };
-        if traffic == Traffic::Packets && rand::random_bool(loss) {
+        if traffic != Traffic::Calls && rand::random_bool(loss) {
             return false;
         }
         if let Some(heals) = heals {
@@ -57,9 +67,13 @@ impl World {
         name: &str,
         call: Bytes,
     ) -> Result<Bytes, NoReply> {
+        if self.is_cut_until((from, to, Traffic::Dials)).is_some() {
+            return Err(NoReply::unsent("connection refused"));
+        }
         let (name, weather) = (name.to_owned(), self.weather());
         self.checker.count_if(name == "borrow-checkpoint", "checkpoints asked for");
-        let breaks = rand::random_bool(weather.loss);
+        let breaks =
+            rand::random_bool(if name == Ping::NAME { weather.loss } else { weather.breakage });
         let exchange = async move {
             if breaks && rand::random() {
                 sleep(up_to(STRAGGLE)).await;
@@ -101,10 +115,11 @@ impl World {
 pub struct Socket(pub NodeId);
 
 impl Transport for Socket {
-    fn send(&self, to: NodeId, _: Lane, packet: Bytes) {
+    fn send(&self, to: NodeId, lane: Lane, packet: Bytes) {
+        let traffic = if lane == Lane::Bulk { Traffic::Entries } else { Traffic::Control };
         let (world, from) = (world(), self.0);
         world.spawn(async move {
-            if world.travel((from, to, Traffic::Packets), packet.len()).await
+            if world.travel((from, to, traffic), packet.len()).await
                 && let Some(node) = world.machine(to).node()
             {
                 node.log.receive(packet);

@@ -23,15 +23,17 @@ pub struct Weather {
     pub fsync: Duration,
     /// How long a job for another thread, such as applying or flushing, waits for its turn.
     pub job: Duration,
-    /// The chance for a packet to be lost, and for a call's connection to break.
+    /// The chance for a packet or a ping to be lost.
     pub loss: f64,
+    /// The chance for any other call's connection to break.
+    pub breakage: f64,
     /// The chance for any message to arrive seconds late.
     pub straggling: f64,
 }
 
 impl Weather {
     pub fn fair() -> Self {
-        Self { latency: ms(1), fsync: ms(1), job: ms(1), loss: 0.0, straggling: 0.0 }
+        Self { latency: ms(1), fsync: ms(1), job: ms(1), loss: 0.0, breakage: 0.0, straggling: 0.0 }
     }
 
     pub fn stormy() -> Self {
@@ -40,6 +42,7 @@ impl Weather {
             fsync: ms(any(&[2, 20, 100])),
             job: ms(any(&[1, 10, 100])),
             loss: any(&[0.0, 0.005, 0.03]),
+            breakage: any(&[0.0, 0.02, 0.2]),
             straggling: any(&[0.0, 0.002, 0.01]),
         }
     }

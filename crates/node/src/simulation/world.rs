@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -43,6 +44,7 @@ pub struct World {
     pub cuts: Mutex<BTreeMap<Link, Instant>>,
     /// The node that was last seen to lead each group.
     pub leaders: Mutex<BTreeMap<PartitionId, NodeId>>,
+    pub wiped: OnceLock<NodeId>,
     weather: Mutex<Weather>,
     /// A checksum of when each message arrived, and how long it was.
     arrivals: Mutex<crc32fast::Hasher>,
@@ -73,13 +75,14 @@ pub fn run(seed: u64, dir: &Path) -> Tally {
         checker: Checker::default(),
         cuts: Mutex::default(),
         leaders: Mutex::default(),
+        wiped: OnceLock::new(),
         weather: Weather::fair().into(),
         arrivals: Mutex::default(),
         runtime: runtime.handle().clone(),
     }));
     WORLD.set(Some(world));
 
-    let story = world.spawn(world.story());
+    let story = world.spawn(async { _ = world.story().await });
     while !story.is_finished() {
         ambient::advance(STEP);
         run_what_is_ready(&runtime);
@@ -109,9 +112,9 @@ impl World {
         arrivals.update(&bytes.to_le_bytes());
     }
 
-    async fn story(&'static self) {
+    async fn story(&'static self) -> Option<()> {
         self.machines.iter().for_each(|machine| machine.start(machine.id == NodeId(1)));
-        self.insist("a catalog with all its voters", || self.has_formed()).await;
+        self.insist("a catalog with all its voters", || self.has_formed()).await?;
         let clients = Clients::create_table(self).await;
 
         let weather = Weather::stormy();
@@ -128,24 +131,33 @@ impl World {
         *self.weather.lock() = Weather::fair();
         self.cuts.lock().clear();
         self.machines.iter().for_each(|machine| machine.start(false));
-        self.insist("a write to every partition", || clients.write_everywhere()).await;
-        self.insist("a read of every replica", || clients.read_everywhere()).await;
-        self.insist("equal digests", || self.digests_agree()).await;
-        self.count_what_the_catalog_shows(&self.machines[0].node().unwrap().cluster.catalog());
+        self.insist("a write to every partition", || clients.write_everywhere()).await?;
+        self.insist("a read of every replica", || clients.read_everywhere()).await?;
+        self.insist("equal digests", || self.digests_agree()).await?;
+        self.count_what_the_catalog_shows(&self.machines[0].node()?.cluster.catalog());
+        Some(())
     }
 
-    async fn insist<F: Future<Output = Option<()>>>(&self, what: &str, attempt: impl Fn() -> F) {
+    /// Repeats an attempt until it succeeds, unless the cluster has a right to wait for an operator.
+    async fn insist<F>(&self, what: &str, attempt: impl Fn() -> F) -> Option<()>
+    where
+        F: Future<Output = Option<()>>,
+    {
         let attempts = async {
             while attempt().await.is_none() {
                 sleep(ms(100)).await;
             }
         };
-        if timeout(PATIENCE, attempts).await.is_err() {
-            for machine in &self.machines {
-                tracing::info!("node {}: {:#?}", machine.id, self.report(machine).await);
-            }
-            panic!("no recovery: waited in vain for {what}");
+        if timeout(PATIENCE, attempts).await.is_ok() {
+            return Some(());
         }
+        for machine in &self.machines {
+            tracing::info!("node {}: {:#?}", machine.id, self.report(machine).await);
+        }
+        let was_second_loss = |&lost: &NodeId| self.machines.iter().any(|it| it.cannot_spare(lost));
+        assert!(self.wiped.get().is_some_and(was_second_loss), "no recovery: waited for {what}");
+        self.checker.count("runs left to an operator", 1);
+        None
     }
 
     async fn report(&self, machine: &Machine) -> Option<NodeReport> {
