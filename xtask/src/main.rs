@@ -2,7 +2,7 @@
 //!
 //! `test` runs the Rust tests and then the tests in `tests/`, which drive real processes from
 //! Python. Whatever those need is installed under `target/`, and nothing anywhere else. It ends
-//! with a short run of `faults`, the fault test in `crates/faults`.
+//! with two short runs of `faults`, the fault test in `crates/faults`.
 //!
 //! `peers` is a benchmark and no test. It has packages of its own, since ClickHouse is large.
 
@@ -10,6 +10,7 @@ use std::env;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 
@@ -30,6 +31,10 @@ const PROFILE: &str = "checked";
 /// A folder under `target/`, and the list of the Python packages that it holds.
 const TEST_PACKAGES: (&str, &str) = ("venv", "tests/requirements.txt");
 const PEERS_PACKAGES: (&str, &str) = ("peers-venv", "tests/peers/requirements.txt");
+
+/// One round of faults that the default run leaves out.
+const SECOND_RUN: &str = "--seed 2 --base-port 20100 --duration 1s \
+    --faults wipe,roll-back,corrupt-segment,corrupt-manifest,corrupt-log,lose-replies";
 
 const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \
                             (on Debian or Ubuntu: apt install python3-venv)";
@@ -64,7 +69,7 @@ fn test(pytest_arguments: &[String]) -> Result<()> {
         .args(pytest_arguments)
         .current_dir(root().join("tests"))
         .env("TREFOIL_BIN", server()?))?;
-    if pytest_arguments.is_empty() { faults(&[]) } else { Ok(()) }
+    if pytest_arguments.is_empty() { short_fault_runs() } else { Ok(()) }
 }
 
 fn differential(arguments: &[String]) -> Result<()> {
@@ -87,14 +92,31 @@ fn peers(arguments: &[String]) -> Result<()> {
         .env("TREFOIL_TAPE", built.join("trefoil-tape")))
 }
 
+/// A fault run mostly waits, so a second cluster beside the first costs no time.
+fn short_fault_runs() -> Result<()> {
+    let mut second = fault_test(&Vec::from_iter(SECOND_RUN.split_whitespace().map(String::from)))?;
+    let second = thread::spawn(move || second.output());
+    let first = faults(&[]);
+    let second = second.join().expect("it only waits")?;
+    eprint!("\nMeanwhile, with {SECOND_RUN}:\n{}", String::from_utf8_lossy(&second.stderr));
+    print!("{}", String::from_utf8_lossy(&second.stdout));
+    ensure!(second.status.success(), "`cargo xtask faults {SECOND_RUN}` failed");
+    first
+}
+
 fn faults(arguments: &[String]) -> Result<()> {
+    run(&mut fault_test(arguments)?)
+}
+
+fn fault_test(arguments: &[String]) -> Result<Command> {
     run(cargo("build").args(["--package", "trefoil-faults"]))?;
     let mut command = Command::new(target().join(PROFILE).join("trefoil-faults"));
     let starts_no_server = ["--url", "--check", "--binary", "--help", "-h"];
     if !arguments.iter().any(|given| starts_no_server.iter().any(|flag| given.starts_with(flag))) {
         command.env("TREFOIL_BIN", server()?);
     }
-    run(command.args(arguments))
+    command.args(arguments);
+    Ok(command)
 }
 
 fn stalls(rounds: &str) -> Result<()> {

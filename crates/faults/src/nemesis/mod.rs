@@ -31,12 +31,14 @@ pub use self::disk::remove;
 use self::network::{Condition, Link};
 use crate::health;
 use crate::history::{Event, Fault, seconds};
-use crate::workload::Workload;
+use crate::workload::{Workload, persist};
 
 /// Milliseconds that a fault lasts: mostly long enough for an election, and for writes after it.
 const HOLD: Range<u64> = 1_000..5_000;
 /// Milliseconds between faults.
 const CALM: Range<u64> = 1_000..3_000;
+/// Replies are lost until this many writes have been corrected while they waited for one.
+const CHANCES_TO_UNDO: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Kind {
@@ -245,7 +247,9 @@ impl<'a> Nemesis<'a> {
             }
             Kind::LoseReplies => {
                 self.cluster.network.set(&links(rest, hit), Condition::LosesReplies);
-                self.wait(4_000..5_000).await;
+                let enough = self.workload.overtaken(node) + CHANCES_TO_UNDO;
+                persist(self.patience, async || Ok(self.workload.overtaken(node) >= enough))
+                    .await?;
                 self.cluster.network.heal();
             }
             Kind::Wipe | Kind::RollBack | Kind::RollBackReboot => {

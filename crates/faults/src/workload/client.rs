@@ -117,7 +117,7 @@ impl Client {
     /// If the first's own node has not heard that it landed, its retry comes after the correction.
     async fn correct_lane(&mut self) -> Result<()> {
         let lane = self.workload.open_lane(self.id);
-        let next_node = self.node % self.workload.nodes().len() + 1;
+        let (node, next_node) = (self.node, self.node % self.workload.nodes().len() + 1);
         let mut partner = Self::new(&self.workload, self.role, next_node);
         let own = cells(0..BUSY_WINDOWS);
         let own: Vec<_> = own.choose_multiple(&mut self.rng, CELLS_IN_LANE).copied().collect();
@@ -130,7 +130,14 @@ impl Client {
                 has_ended.store(true, Ordering::Relaxed);
                 outcome
             };
-            let last = match tokio::try_join!(write, partner.correct(&first, &has_ended))? {
+            let correct = async {
+                let outcome = partner.correct(&first, &has_ended).await?;
+                if outcome == Some(Outcome::Saved) && !has_ended.load(Ordering::Relaxed) {
+                    *partner.workload.overtaken.lock().entry(node).or_default() += 1;
+                }
+                Ok(outcome)
+            };
+            let last = match tokio::try_join!(write, correct)? {
                 (first, None) => first,
                 (_, Some(correction)) => correction,
             };

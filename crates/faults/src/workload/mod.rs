@@ -39,6 +39,8 @@ pub struct Workload {
     open_lanes: Mutex<BTreeMap<usize, Lane>>,
     /// Snapshots to read again: the latest ones, and a sample of all that may still be pinned.
     pins: Mutex<[VecDeque<(Instant, i64, Scope)>; 2]>,
+    /// For each node, how many writes through it were corrected before it had answered them.
+    overtaken: Mutex<BTreeMap<usize, usize>>,
     lanes: AtomicU32,
     clients: AtomicUsize,
     connections: AtomicU64,
@@ -62,6 +64,7 @@ impl Workload {
             urls: Mutex::new(urls),
             open_lanes: Mutex::default(),
             pins: Mutex::default(),
+            overtaken: Mutex::default(),
             lanes: AtomicU32::new(0),
             clients: AtomicUsize::new(0),
             connections: AtomicU64::new(0),
@@ -144,6 +147,10 @@ impl Workload {
             }
         }
         Ok(None)
+    }
+
+    pub fn overtaken(&self, node: usize) -> usize {
+        self.overtaken.lock().get(&node).copied().unwrap_or(0)
     }
 
     fn stopping(&self) -> bool {
