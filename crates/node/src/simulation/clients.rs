@@ -17,7 +17,8 @@ use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_model::{
-    Column, ColumnType, ErrorKind, Filter, NodeId, Result, Rows, Stamp, Table, TableDefinition, Tag,
+    Column, ColumnType, ErrorKind, Filter, NodeId, Result, Rows, Stamp, Table, TableDefinition,
+    Tag, Threshold,
 };
 use trefoil_query::{Cluster, Snapshot};
 use trefoil_store::View;
@@ -33,6 +34,7 @@ const WINDOW: Duration = Duration::from_secs(3600);
 const WINDOWS: i64 = 3;
 const SHARDS: u32 = 2;
 const REGISTER: i64 = -1;
+const LAST_STAMP: Stamp = Stamp(i64::MAX - 1);
 const CLIENTS: usize = 6;
 /// A client leaves a call to itself after this long, so that one slow node does not idle them all.
 const IMPATIENCE: Duration = Duration::from_millis(400);
@@ -228,7 +230,13 @@ impl Clients {
             scans.extend(partition.nodes().map(|node| async move {
                 let read = |replica: Arc<RunningNode>| async move {
                     let view = replica.cluster.view(id, Some(threshold)).await.ok()?;
-                    checker.answered(answer(cell, node, scan(&view, stamp)?));
+                    let content = scan(&view, stamp)?;
+                    let all = || scan(&view, LAST_STAMP).expect("it is above any horizon").receipts;
+                    self.0.laggards.note(id, view.position(), all);
+                    if let Threshold::Fence(fence) = threshold {
+                        self.0.laggards.check(id, fence, &content.receipts);
+                    }
+                    checker.answered(answer(cell, node, content));
                     if recency == Recency::Audit {
                         for stamp in
                             checker.stamps_read(cell).into_iter().filter(|&old| old < stamp)

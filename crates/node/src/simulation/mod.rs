@@ -24,6 +24,7 @@ mod ambient;
 mod checker;
 mod clients;
 mod faults;
+mod laggards;
 mod machine;
 mod network;
 mod weather;
@@ -36,6 +37,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, thread};
 
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
 
 use self::checker::Tally;
 pub(crate) use self::machine::here;
@@ -64,16 +66,17 @@ const SEED: &str = "TREFOIL_SIMULATED_SEED";
 const DISKS: &str = "TREFOIL_SIMULATED_DISKS";
 
 /// Runs a seed in a process of its own, since tokio numbers things for a whole process.
-fn endure(seed: u64) -> Result<Tally, String> {
+fn endure(seed: u64, prepare: fn(&mut Command)) -> Result<Tally, String> {
     // Stores fsync, which costs nothing in memory.
     let disks = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-    let output = Command::new(env::current_exe().unwrap())
+    let mut command = Command::new(env::current_exe().unwrap());
+    command
         .args(["--exact", "simulation::the_promises_hold_in_every_storm", "--nocapture"])
         .env(SEED, seed.to_string())
         .env(DISKS, disks.path())
-        .stderr(Stdio::inherit())
-        .output()
-        .unwrap();
+        .stderr(Stdio::inherit());
+    prepare(&mut command);
+    let output = command.output().unwrap();
     let said = String::from_utf8_lossy(&output.stdout);
     let told = |prefix| said.lines().filter_map(move |line| line.strip_prefix(prefix));
     if !output.status.success() {
@@ -87,7 +90,11 @@ fn endure(seed: u64) -> Result<Tally, String> {
 /// The other side of [`endure`]. The first panic, in whichever task, ends the process.
 fn endure_here(seed: u64, disks: String) {
     if let Ok(filter) = EnvFilter::try_from_default_env() {
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+        // Reading a clock would move it, and make another run of this one.
+        let time: fn(&mut Writer) -> _ =
+            |out| write!(out, "{:>9.3}", ambient::elapsed().as_secs_f64());
+        let log = tracing_subscriber::fmt().with_env_filter(filter).with_timer(time);
+        log.with_writer(std::io::stderr).init();
     }
     std::panic::set_hook(Box::new(|panic| {
         let (what, place) = (panic.payload_as_str().unwrap_or_default(), panic.location().unwrap());
@@ -98,11 +105,13 @@ fn endure_here(seed: u64, disks: String) {
     tally.iter().for_each(|(what, times)| println!("\ncounted: {times} {what}"));
 }
 
-fn endure_all(seeds: Range<u64>) -> Vec<Result<Tally, String>> {
+fn endure_all(seeds: Range<u64>, prepare: fn(&mut Command)) -> Vec<Result<Tally, String>> {
     let next = AtomicU64::new(seeds.start);
     let share = || {
         let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        mine.take_while(|seed| seeds.contains(seed)).map(endure).collect::<Vec<_>>()
+        mine.take_while(|seed| seeds.contains(seed))
+            .map(|seed| endure(seed, prepare))
+            .collect::<Vec<_>>()
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);
     thread::scope(|scope| {
@@ -120,7 +129,7 @@ fn the_promises_hold_in_every_storm() {
         let (from, to) = range.split_once("..").expect("a range, such as 17..18");
         from.parse().unwrap()..to.parse().unwrap()
     });
-    let outcomes = endure_all(seeds);
+    let outcomes = endure_all(seeds, |_| {});
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     failures.iter().for_each(|failure| println!("{failure}"));
     assert_eq!(failures.len(), 0, "seeds that failed");
@@ -140,8 +149,10 @@ fn the_promises_hold_in_every_storm() {
 }
 
 #[test]
-fn a_seed_replays_exactly() {
-    let [once, again] = [(); 2].map(|()| BTreeSet::from_iter(endure_all(0..8)));
+fn a_seed_replays_exactly_also_with_its_log_turned_on() {
+    let once = BTreeSet::from_iter(endure_all(0..8, |_| {}));
+    let logged = |command: &mut Command| _ = command.env("RUST_LOG", "debug").stderr(Stdio::null());
+    let again = BTreeSet::from_iter(endure_all(0..8, logged));
     assert_eq!(once, again);
     let checksums = once.iter().flatten().map(|tally| tally["checksum"]);
     assert_eq!(BTreeSet::from_iter(checksums).len(), 8, "each seed is another storm");

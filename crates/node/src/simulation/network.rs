@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trefoil_log::{Lane, Transport};
 use trefoil_model::{MemberId, NodeId};
 
-use super::weather::{ms, up_to};
+use super::weather::{any, ms, up_to};
 use super::world::{World, world};
 use crate::net::call::{Call, NoReply};
 use crate::net::peers::Ping;
@@ -46,7 +46,7 @@ impl World {
     async fn travel(&self, link @ (.., traffic): Link, bytes: usize) -> bool {
         let weather = self.weather();
         let straggles = rand::random_bool(weather.straggling);
-        sleep(up_to(if straggles { STRAGGLE } else { weather.latency })).await;
+        sleep(up_to(if straggles { STRAGGLE / any(&[1, 10, 30]) } else { weather.latency })).await;
         let heals = self.is_cut_until(link);
         let loss = if heals.is_some() { 0.9 } else { weather.loss };
         if traffic != Traffic::Calls && rand::random_bool(loss) {

@@ -27,7 +27,7 @@ pub struct Weather {
     pub loss: f64,
     /// The chance for any other call's connection to break.
     pub breakage: f64,
-    /// The chance for any message to arrive seconds late.
+    /// The chance for any message to arrive late, by up to seconds.
     pub straggling: f64,
 }
 
@@ -43,7 +43,7 @@ impl Weather {
             job: ms(any(&[1, 10, 100])),
             loss: any(&[0.0, 0.005, 0.03]),
             breakage: any(&[0.0, 0.02, 0.2]),
-            straggling: any(&[0.0, 0.002, 0.01]),
+            straggling: any(&[0.0, 0.005, 0.05]),
         }
     }
 }

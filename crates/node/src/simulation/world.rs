@@ -17,6 +17,7 @@ use trefoil_query::{Cluster, NodeReport};
 use super::ambient;
 use super::checker::{Checker, Tally};
 use super::clients::Clients;
+use super::laggards::Laggards;
 use super::machine::Machine;
 use super::network::Link;
 use super::weather::{Setup, Weather, ms};
@@ -40,6 +41,7 @@ pub struct World {
     pub setup: Setup,
     pub machines: Vec<Machine>,
     pub checker: Checker,
+    pub laggards: Laggards,
     /// When each link that has been cut heals.
     pub cuts: Mutex<BTreeMap<Link, Instant>>,
     /// The node that was last seen to lead each group.
@@ -73,6 +75,7 @@ pub fn run(seed: u64, dir: &Path) -> Tally {
         setup,
         machines: (1..=setup.nodes).map(machine).collect(),
         checker: Checker::default(),
+        laggards: Laggards::default(),
         cuts: Mutex::default(),
         leaders: Mutex::default(),
         wiped: OnceLock::new(),
