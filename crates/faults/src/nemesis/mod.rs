@@ -107,6 +107,8 @@ pub struct Nemesis<'a> {
     workload: Arc<Workload>,
     patience: Duration,
     rng: SmallRng,
+    /// The faults that have been set as a trap so far.
+    traps: Vec<Kind>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -116,7 +118,7 @@ impl<'a> Nemesis<'a> {
         patience: Duration,
         seed: u64,
     ) -> Self {
-        Self { cluster, workload, patience, rng: SmallRng::seed_from_u64(seed) }
+        Self { cluster, workload, patience, rng: SmallRng::seed_from_u64(seed), traps: Vec::new() }
     }
 
     /// Injects faults for `duration` and for at least one round, or until the cluster fails to become
@@ -314,9 +316,10 @@ impl<'a> Nemesis<'a> {
 
     /// Makes a node forget what it has acknowledged.
     ///
-    /// Two times in three this is set as a trap. A third node is cut off meanwhile, so that some
-    /// writes are saved by the victim and one witness alone. The witness is then down when the
-    /// victim returns. If the victim votes, it and the third node elect a leader without them.
+    /// The first time, and then two times in three, this is set as a trap. A third node is cut off
+    /// meanwhile, so that some writes are saved by the victim and one witness alone. The witness is
+    /// then down when the victim returns. If the victim votes, it and the third node elect a leader
+    /// without them.
     async fn forget(&mut self, kind: Kind, nodes: &[usize]) -> Result<String> {
         let (victim, witness, behind) = (nodes[0], nodes[1], nodes[2]);
         let (data, copy) =
@@ -328,7 +331,8 @@ impl<'a> Nemesis<'a> {
             disk::copy(&data, &copy)?;
             self.cluster.signal(victim, Signal::CONT)?;
         }
-        let trap = self.rng.random_ratio(2, 3);
+        let trap = self.rng.random_ratio(2, 3) || !self.traps.contains(&kind);
+        self.traps.extend(trap.then_some(kind));
         let cut = if trap { both_ways(&[behind], nodes) } else { Vec::new() };
         self.cluster.network.set(&cut, Condition::Cut);
         self.wait(3_000..5_000).await;
