@@ -144,6 +144,10 @@ impl Clients {
     }
 
     pub async fn read_everywhere(self) -> Option<()> {
+        self.read(partitions().collect(), Recency::Fresh).await
+    }
+
+    pub async fn read_all_again(self) -> Option<()> {
         self.read(partitions().collect(), Recency::Audit).await
     }
 

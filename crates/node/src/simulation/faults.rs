@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use trefoil_model::PartitionId;
 use trefoil_query::Cluster;
@@ -49,33 +48,64 @@ enum Fault {
     Drain,
 }
 
+/// One fault of a storm, and when it comes.
+pub struct Strike {
+    at: Duration,
+    fault: Fault,
+    aim: Aim,
+    lasting: Duration,
+}
+
+enum Aim {
+    CatalogLeader,
+    /// The leader of the group with this place among all, counting round.
+    Leader(usize),
+    Machine(usize),
+}
+
+/// Drawn before any node runs, so that a seed has the same faults again once a bug has been fixed.
+pub fn schedule(storm: Duration) -> Vec<Strike> {
+    use Fault::*;
+    let all = [
+        Crash, Reboot, PowerCut, Wipe, Pause, Isolate, Unheard, Deaf, CutOneLink, Starve,
+        BlackHole, Delude, Haste, StallDisk, Sluggish, SkewClock, Stop, Drain,
+    ];
+    // Each storm leaves most kinds out, so that the rest come often enough to meet.
+    let mut kinds = all.into_iter().choose_multiple(&mut rand::rng(), any(&[3, 5, 8]));
+    let (gap, longest) = (ms(any(&[1000, 2500, 4000])), ms(any(&[1000, 3000, 9000])));
+    let strike = |at| {
+        let (fault, place) = (any(&kinds), rand::random_range(0..60));
+        kinds.retain(|&kind| (kind, fault) != (Wipe, Wipe));
+        let aim = match rand::random_range(0..4) {
+            0 => Aim::CatalogLeader,
+            1 => Aim::Leader(place),
+            _ => Aim::Machine(place),
+        };
+        Strike { at, fault, aim, lasting: up_to(longest) }
+    };
+    let times = std::iter::successors(Some(up_to(gap)), |&at| Some(at + up_to(gap)));
+    times.take_while(|&at| at < storm).map(strike).collect()
+}
+
 impl World {
-    pub async fn keep_striking(&'static self) {
-        use Fault::*;
-        let all = [
-            Crash, Reboot, PowerCut, Wipe, Pause, Isolate, Unheard, Deaf, CutOneLink, Starve,
-            BlackHole, Delude, Haste, StallDisk, Sluggish, SkewClock, Stop, Drain,
-        ];
-        // Each storm leaves most kinds out, so that the rest come often enough to meet.
-        let mut kinds = all.into_iter().choose_multiple(&mut rand::rng(), any(&[3, 5, 8]));
-        let (gap, longest) = (ms(any(&[1000, 2500, 4000])), ms(any(&[1000, 3000, 9000])));
-        let mut under_way = JoinSet::new();
-        loop {
-            sleep(up_to(gap)).await;
-            let fault = any(&kinds);
-            kinds.retain(|&kind| (kind, fault) != (Wipe, Wipe));
-            under_way.spawn(self.strike(fault, self.choose_victim(), up_to(longest)));
+    /// A fault that has begun runs its course, even past the end of the storm.
+    pub fn unleash(&'static self, schedule: Vec<Strike>) {
+        for Strike { at, fault, aim, lasting } in schedule {
+            self.spawn(async move {
+                sleep(at).await;
+                self.strike(fault, self.victim(aim), lasting).await;
+            });
         }
     }
 
-    fn choose_victim(&self) -> &Machine {
-        let (leaders, rng) = (self.leaders.lock(), &mut rand::rng());
-        let leader = match rand::random_range(0..4) {
-            0 => leaders.get(&PartitionId::CATALOG),
-            1 => leaders.values().choose(rng),
-            _ => None,
+    fn victim(&self, aim: Aim) -> &Machine {
+        let leaders = self.leaders.lock();
+        let leader = match aim {
+            Aim::CatalogLeader => leaders.get(&PartitionId::CATALOG),
+            Aim::Leader(place) => leaders.values().cycle().nth(place),
+            Aim::Machine(place) => return &self.machines[place % self.machines.len()],
         };
-        leader.map_or_else(|| self.any_machine(), |&leader| self.machine(leader))
+        leader.map_or(&self.machines[0], |&leader| self.machine(leader))
     }
 
     pub fn any_machine(&self) -> &Machine {

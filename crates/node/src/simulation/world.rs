@@ -17,6 +17,7 @@ use trefoil_query::{Cluster, NodeReport};
 use super::ambient;
 use super::checker::{Checker, Tally};
 use super::clients::Clients;
+use super::faults::{self, Strike};
 use super::laggards::Laggards;
 use super::machine::Machine;
 use super::network::Link;
@@ -70,6 +71,7 @@ pub fn run_what_is_ready(runtime: &Runtime) {
 pub fn run(seed: u64, dir: &Path) -> Tally {
     ambient::take_over(seed);
     let (setup, runtime) = (Setup::draw(), new_runtime());
+    let (weather, faults) = (Weather::stormy(), faults::schedule(STORM));
     let machine = |id: u32| Machine::new(NodeId(id), dir.join(id.to_string()));
     let world: &World = Box::leak(Box::new(World {
         setup,
@@ -85,7 +87,7 @@ pub fn run(seed: u64, dir: &Path) -> Tally {
     }));
     WORLD.set(Some(world));
 
-    let story = world.spawn(async { _ = world.story().await });
+    let story = world.spawn(async move { _ = world.story(weather, faults).await });
     while !story.is_finished() {
         ambient::advance(STEP);
         run_what_is_ready(&runtime);
@@ -115,17 +117,16 @@ impl World {
         arrivals.update(&bytes.to_le_bytes());
     }
 
-    async fn story(&'static self) -> Option<()> {
+    async fn story(&'static self, weather: Weather, faults: Vec<Strike>) -> Option<()> {
         self.machines.iter().for_each(|machine| machine.start(machine.id == NodeId(1)));
         self.insist("a catalog with all its voters", || self.has_formed()).await?;
         let clients = Clients::create_table(self).await;
 
-        let weather = Weather::stormy();
         tracing::info!("a storm begins: {:?}, {weather:?}", self.setup);
         *self.weather.lock() = weather;
         self.machines.iter().for_each(|machine| _ = self.spawn(self.keep_watching(machine)));
         let mut tasks = JoinSet::new();
-        tasks.spawn(self.keep_striking());
+        self.unleash(faults);
         clients.start(&mut tasks);
         sleep(STORM).await;
         tasks.shutdown().await;
@@ -136,6 +137,7 @@ impl World {
         self.machines.iter().for_each(|machine| machine.start(false));
         self.insist("a write to every partition", || clients.write_everywhere()).await?;
         self.insist("a read of every replica", || clients.read_everywhere()).await?;
+        self.insist("every earlier snapshot", || clients.read_all_again()).await?;
         self.insist("equal digests", || self.digests_agree()).await?;
         self.count_what_the_catalog_shows(&self.machines[0].node()?.cluster.catalog());
         Some(())
