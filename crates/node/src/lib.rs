@@ -224,6 +224,7 @@ fn take_part(
     vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone(), me));
+    vitals.spawn("the disk", renew::keep_disowning(copy.clone(), peers.clone()));
     vitals.spawn("the disk", renew::discard_former(disk.clone(), copy, me));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());

@@ -13,7 +13,9 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Catalog;
 use trefoil_log::Log;
@@ -22,10 +24,12 @@ use trefoil_model::{Error, ErrorKind, MemberId, Result};
 use crate::catalog::copy::CatalogCopy;
 use crate::disk::{Disk, remove_dir_if_present};
 use crate::net::call::{Call, Handlers};
+use crate::net::peers::Peers;
 use crate::threads::blocking;
 use crate::{Config, join};
 
 const FILE: &str = "retired";
+const DISOWN_EVERY: Duration = Duration::from_millis(500);
 const FORMER: &str = "former-";
 const STATE: [&str; 6] = ["identity", "disk", "catalog", "voter", "log", "replicas"];
 
@@ -85,6 +89,27 @@ impl Call for Emptied {
 
 pub(crate) fn serve(log: &Arc<Log>, handlers: &mut Handlers) {
     handlers.serve(log, |log, Emptied(member)| async move { log.note_emptied(member) });
+}
+
+/// Tells the catalog's voters that this node's earlier disks are gone, while any of those has a vote.
+///
+/// They were told when this node joined. But a power cut makes them forget, and may come before they
+/// have saved a catalog that has this node. They would then wait for the old disk for ever.
+pub(crate) async fn keep_disowning(copy: Arc<CatalogCopy>, peers: Arc<Peers>) -> Result<()> {
+    loop {
+        let catalog = copy.get();
+        let voters = || catalog.voters.iter().chain(&catalog.leaving_voters);
+        let is_former =
+            |old: &&MemberId| old.node == peers.me.node && old.incarnation < peers.me.incarnation;
+        let news: Vec<_> = voters().filter(is_former).map(|&old| Emptied(old)).collect();
+        if news.is_empty() {
+            return Ok(());
+        }
+        for news in &news {
+            join_all(voters().map(|voter| peers.call(voter.node, news))).await;
+        }
+        tokio::time::sleep(DISOWN_EVERY).await;
+    }
 }
 
 /// Tells the log of each member whose name the catalog has given to a later disk, and fails once
