@@ -129,7 +129,7 @@ impl Leaders {
     {
         let deadline = Instant::now() + PATIENCE;
         let (mut maybe_done, mut pause) = (false, Duration::ZERO);
-        let mut node = self.guess(electorate);
+        let (mut node, mut round) = (self.guess(electorate), Vec::new());
         loop {
             let mut hint = None;
             let mut reply = self.peers.call(node, call).await;
@@ -153,7 +153,7 @@ impl Leaders {
                 return Err(Unconfirmed { maybe_done, error: electorate.has_no_leader() });
             }
             let hint = hint.filter(|&leader| !self.peers.is_suspect(leader));
-            node = electorate.next(node, hint);
+            node = electorate.next(&mut round, node, hint);
             if !pause.is_zero() {
                 tokio::time::sleep(pause).await;
             }
@@ -177,10 +177,18 @@ impl Electorate {
     }
 
     /// Whom to ask after `asked`: whom it named, or else the next member in turn.
-    fn next(&self, asked: NodeId, hint: Option<NodeId>) -> NodeId {
-        let after = self.nodes.iter().skip_while(|&&node| node != asked).nth(1);
-        let in_turn = after.or(self.nodes.first()).copied().unwrap_or(asked);
-        hint.filter(|&leader| leader != asked && self.nodes.contains(&leader)).unwrap_or(in_turn)
+    ///
+    /// Nobody is asked twice in a `round`. A member that has been dropped names the same leader for
+    /// ever, and following it each time could go round in a circle that leaves the real one out.
+    fn next(&self, round: &mut Vec<NodeId>, asked: NodeId, hint: Option<NodeId>) -> NodeId {
+        round.push(asked);
+        if self.nodes.iter().all(|node| round.contains(node)) {
+            *round = vec![asked];
+        }
+        let after = self.nodes.iter().skip_while(|&&node| node != asked);
+        let named = hint.iter().filter(|leader| self.nodes.contains(leader));
+        let mut candidates = named.chain(after).chain(&self.nodes).copied();
+        candidates.find(|node| !round.contains(node)).unwrap_or(asked)
     }
 
     fn has_no_leader(&self) -> Error {
@@ -201,7 +209,19 @@ mod tests {
         for (asked, hint, next) in
             [(4, None, 2), (6, None, 4), (4, Some(6), 6), (2, Some(2), 6), (2, Some(9), 6)]
         {
-            assert_eq!(electorate.next(NodeId(asked), hint.map(NodeId)), NodeId(next));
+            let chosen = electorate.next(&mut Vec::new(), NodeId(asked), hint.map(NodeId));
+            assert_eq!(chosen, NodeId(next));
         }
+    }
+
+    #[test]
+    fn a_member_that_keeps_naming_a_former_leader_keeps_nobody_from_being_asked() {
+        let nodes = [2, 1, 3, 5].map(NodeId).into();
+        let (electorate, mut round) = (Electorate { group: PartitionId(1), nodes }, Vec::new());
+        let next = |&asked: &NodeId| {
+            Some(electorate.next(&mut round, asked, (asked == NodeId(5)).then_some(NodeId(3))))
+        };
+        let asked = std::iter::successors(Some(NodeId(3)), next).take(8).map(|node| node.0);
+        assert_eq!(Vec::from_iter(asked), [3, 5, 2, 1, 3, 5, 2, 1]);
     }
 }
