@@ -28,7 +28,7 @@ use crate::plan::statement::{self, Admitted, Wanted};
 use crate::plan::states::{States, ZoneStates};
 use crate::stages::Stages;
 use crate::system::{Queries, System};
-use crate::template::{Declaration, Key, PlanCache, Template};
+use crate::template::{Declaration, Key, PlanCache, Shape, Template};
 use crate::{Cluster, Query, Settings, Snapshot, recency};
 
 /// How long the `system` tables wait for a current catalog, before making do with this node's.
@@ -133,22 +133,33 @@ impl Engine {
                 return Ok(prepared);
             }
 
-            let admitted = statement::admit(query.tree()?)?;
-            let (mut plan, snapshot) = self.plan(admitted, declared, &states, settings).await?;
-            let planner = Planner::new(&states, &self.system, snapshot.as_ref());
-            let parameters = parameters::infer(&plan, declared).map_err(from_datafusion)?;
-            let types: Vec<_> = parameters.iter().cloned().map(Some).collect();
-            if types != declared {
-                plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
-            }
-            let plan = planner.analyze(plan).map_err(from_datafusion)?;
-            let prepared = PreparedQuery { parameters, schema: admitted.wanted.schema(&plan) };
-            if let Some(declaration) = declaration {
-                self.plans.describe(declaration, &plan, &prepared);
-            }
-            Ok(prepared)
+            Box::pin(self.describe(query, declared, declaration, &states, settings)).await
         })
         .await
+    }
+
+    async fn describe(
+        &self,
+        query: &Query,
+        declared: &[Option<DataType>],
+        declaration: Option<Declaration>,
+        states: &ZoneStates,
+        settings: &Settings,
+    ) -> Result<PreparedQuery> {
+        let admitted = statement::admit(query.tree()?)?;
+        let (mut plan, snapshot) = self.plan(admitted, declared, states, settings).await?;
+        let planner = Planner::new(states, &self.system, snapshot.as_ref());
+        let parameters = parameters::infer(&plan, declared).map_err(from_datafusion)?;
+        let types: Vec<_> = parameters.iter().cloned().map(Some).collect();
+        if types != declared {
+            plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
+        }
+        let plan = planner.analyze(plan).map_err(from_datafusion)?;
+        let prepared = PreparedQuery { parameters, schema: admitted.wanted.schema(&plan) };
+        if let Some(declaration) = declaration {
+            self.plans.describe(declaration, &plan, &prepared);
+        }
+        Ok(prepared)
     }
 
     /// Takes a snapshot and starts a query (or an `EXPLAIN` of one). It need not be prepared first.
@@ -161,42 +172,50 @@ impl Engine {
         let states = self.states.in_zone(&settings.time_zone)?;
         let running = Arc::new(self.system.queries.begin(&query.text));
         let answer = contain(async {
+            let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
+            let keyed = shape.and_then(|it| Some((it, Key::new(it, &states.zone, &parameters)?)));
             let pass = Arc::new(self.admission.enter(Form::of(&query.text)).await?);
-            let execution = |snapshot, wanted| Execution {
+            let mut execution = Execution {
                 engine: self.clone(),
-                states: states.clone(),
+                states,
                 settings: settings.clone(),
-                snapshot,
-                wanted,
+                snapshot: None,
+                wanted: Wanted::Rows,
                 running: running.clone(),
                 pass,
                 native: true,
             };
-            let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
-            let cached =
-                shape.and_then(|shape| Some((shape, Key::new(shape, &states.zone, &parameters)?)));
-            if let Some((shape, key)) = &cached
+            if let Some((shape, key)) = &keyed
                 && let Some(template) = self.plans.template(key)
-                && let snapshot = self.snapshot(settings).await?
-                && let Some(bound) = template.bind(shape, &parameters, &snapshot)
+                && let snapshot = execution.snapshot.insert(self.snapshot(settings).await?)
+                && let Some(bound) = template.bind(shape, &parameters, snapshot)
             {
                 running.note_cached();
-                return template.answer(bound, execution(Some(snapshot), Wanted::Rows)).await;
-            }
-
-            let (admitted, types) =
-                (statement::admit(query.tree()?)?, parameters::types_of(&parameters));
-            let (plan, snapshot) = self.plan(admitted, &types, &states, settings).await?;
-            let plan = parameters::bind(plan, &parameters).map_err(from_datafusion)?;
-            if let (Some((shape, key)), Some(snapshot)) = (cached, &snapshot) {
-                let planner = Planner::new(&states, &self.system, Some(snapshot));
-                self.plans
-                    .note(key, snapshot, || Template::build(shape, &parameters, &planner, &states));
+                return template.answer(bound, execution).await;
             }
             // On the heap, so that a run from a template does not carry its state about.
-            Box::pin(execution(snapshot, admitted.wanted).answer(plan)).await
+            Box::pin(self.run_in_full(query, &parameters, keyed, execution)).await
         });
         answer.await.inspect_err(|error| running.finish(Some(error)))
+    }
+
+    async fn run_in_full(
+        &self,
+        query: &Query,
+        parameters: &[ScalarValue],
+        keyed: Option<(&Shape, Key)>,
+        execution: Execution,
+    ) -> Result<Answer> {
+        let Execution { states, settings, .. } = &execution;
+        let (admitted, types) =
+            (statement::admit(query.tree()?)?, parameters::types_of(parameters));
+        let (plan, snapshot) = self.plan(admitted, &types, states, settings).await?;
+        let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
+        if let (Some((shape, key)), Some(snapshot)) = (keyed, &snapshot) {
+            let planner = Planner::new(states, &self.system, Some(snapshot));
+            self.plans.note(key, snapshot, || Template::build(shape, parameters, &planner, states));
+        }
+        Execution { snapshot, wanted: admitted.wanted, ..execution }.answer(plan).await
     }
 
     async fn snapshot(&self, settings: &Settings) -> Result<Snapshot> {

@@ -92,8 +92,11 @@ fn arrow(error: &ArrowError) -> Error {
 }
 
 /// Runs a part of one query, so that a panic in it fails that query alone.
-pub(crate) async fn contain<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    AssertUnwindSafe(work).catch_unwind().await.unwrap_or_else(|panic| Err(panicked(&*panic)))
+///
+/// It is no `async fn`, which would hold room for `work` twice, and be copied about at that size.
+pub(crate) fn contain<T>(work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+    let caught = AssertUnwindSafe(work).catch_unwind();
+    caught.map(|outcome| outcome.unwrap_or_else(|panic| Err(panicked(&*panic))))
 }
 
 fn panicked(panic: &(dyn Any + Send)) -> Error {

@@ -5,10 +5,11 @@
 //! panel waits only for the first estimates of its shape. After that, one that finds them ageing
 //! goes ahead with them, and has them renewed on the side.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;

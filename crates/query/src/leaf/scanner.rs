@@ -13,9 +13,9 @@ use bytes::Bytes;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::physical_plan::ExecutionPlan;
-use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trefoil_model::{
@@ -168,9 +168,11 @@ impl Scanner {
 
     /// Runs a scan, until it ends or the stream is dropped.
     pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
-        async fn end(work: impl Future<Output = Result<Summary, Failure>>) -> Piece {
-            let end = contain(async { Ok(work.await) }).await;
-            Piece::End(end.unwrap_or_else(|panic| Err(panic.into())))
+        fn end(
+            work: impl Future<Output = Result<Summary, Failure>>,
+        ) -> impl Future<Output = Piece> {
+            contain(work.map(Ok))
+                .map(|end| Piece::End(end.unwrap_or_else(|panic| Err(panic.into()))))
         }
         match read.scan.work.clone() {
             Work::Totals { grouping, shortcuts } => {

@@ -29,7 +29,7 @@ use variables::Variables;
 pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Reservation};
 use write::{Load, Progress, insert};
 
-use crate::{Answer, CutLease, Engine};
+use crate::{Answer, CutLease, Engine, Query};
 
 /// One client's connection.
 pub struct Session {
@@ -166,7 +166,8 @@ impl Session {
                 (engine.prepare(query, declared, settings).await?.parameters, None)
             }
             Command::InsertValues(target, values) => {
-                (insert::parameter_types(engine, settings, target, values, declared).await?, None)
+                let types = insert::parameter_types(engine, settings, target, values, declared);
+                (Box::pin(types).await?, None)
             }
             // Some drivers lose their place in the protocol if a COPY fails only when it is executed.
             Command::CopyIn(target, _) => {
@@ -192,12 +193,27 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
         self.variables.settings.recency.note_arrival(arrived);
+        match &*statement.0 {
+            Command::Query(query) => self.query(query, coerce(parameters, types)?).await,
+            // On the heap, so that a query does not carry the state of a write about.
+            command => Box::pin(self.command(command, parameters, types)).await,
+        }
+    }
+
+    async fn query(&self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Outcome> {
+        let query = &current_setting::fill(query, &self.variables)?;
+        self.engine.run(query, parameters, &self.variables.settings).await.map(Outcome::Rows)
+    }
+
+    async fn command(
+        &mut self,
+        command: &Command,
+        parameters: &[ScalarValue],
+        types: &[DataType],
+    ) -> Result<Outcome> {
         let (engine, settings) = (&self.engine, &self.variables.settings);
-        let outcome = match &*statement.0 {
-            Command::Query(query) => {
-                let query = &current_setting::fill(query, &self.variables)?;
-                Outcome::Rows(engine.run(query, coerce(parameters, types)?, settings).await?)
-            }
+        let outcome = match command {
+            Command::Query(_) => unreachable!("a query is not a command"),
             Command::CopyOut(query, format) => {
                 let answer = engine.run(query, coerce(parameters, types)?, settings).await?;
                 Outcome::CopyOut(answer, format.clone())
