@@ -47,10 +47,13 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
     let ledger = Mutex::new(Ledger::new(first_second, setup.sites));
     let (pace, writes) = (Pace::new(setup.sites), Mutex::new(vec![]));
     let record = |Receipt { site, deliveries, withheld, saved }: Receipt, is_timed: bool| {
-        ledger.lock().sites[site].record(saved.span, &deliveries, &withheld);
         let timed = deliveries.iter().filter(|_| is_timed && saved.rows > 0);
-        let due = timed.map(|delivery| pace.release(delivery.due)).collect();
-        writes.lock().push(Write { saved, due });
+        let due: Vec<_> = timed.map(|delivery| pace.release(delivery.due)).collect();
+        let written = &mut ledger.lock().sites[site];
+        let free = written.spans.last().map_or(0, |last| last.done);
+        written.record(saved.span, &deliveries, &withheld);
+        let lag = due.first().map_or(0, |&due| saved.span.sent - due.max(free));
+        writes.lock().push(Write { saved, due, lag });
     };
     let ingester = Arc::new(Ingester::new(cluster.clone(), fleet.clone(), setup.ingest)?);
     let mut writers = Writers::new(fleet.clone(), ingester.clone(), first_second);

@@ -24,10 +24,9 @@ use tonic::transport::{Channel, Endpoint};
 use super::CONNECT_TIMEOUT;
 use crate::data::{Fleet, MODELS, REGIONS, Rows};
 
-/// Connects when it is first used, and again whenever its connection breaks.
-pub fn channel(address: &str) -> Result<Channel> {
+pub fn endpoint(address: &str) -> Result<Endpoint> {
     let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
-    Ok(endpoint.connect_timeout(CONNECT_TIMEOUT).tcp_nodelay(true).connect_lazy())
+    Ok(endpoint.connect_timeout(CONNECT_TIMEOUT).tcp_nodelay(true))
 }
 
 pub fn encode(fleet: &Fleet, site: usize, rows: Rows) -> Result<Vec<FlightData>> {
@@ -70,8 +69,8 @@ fn tag(keys: UInt16Array, names: impl IntoIterator<Item: AsRef<str>>) -> Result<
     Ok(Arc::new(DictionaryArray::try_new(keys, names)?))
 }
 
-pub async fn send(channel: &Channel, messages: &[FlightData]) -> Result<(), Status> {
-    let mut client = FlightServiceClient::new(channel.clone());
+pub async fn send(channel: Channel, messages: &[FlightData]) -> Result<(), Status> {
+    let mut client = FlightServiceClient::new(channel);
     let mut results = client.do_put(stream::iter(messages.to_owned())).await?.into_inner();
     results.message().await?.ok_or_else(|| Status::unknown("the ingest ended with no result"))?;
     // Hanging up before the trailers would reset the stream, which servers count against a client.

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use arrow_flight::FlightData;
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use tonic::transport::Channel;
+use tonic::transport::{Channel, Endpoint};
 
 use super::{Cluster, Failure, Pool, Request, Trip, copy, flight};
 use crate::check::Span;
@@ -24,7 +26,9 @@ pub struct Ingester {
     cluster: Arc<Cluster>,
     fleet: Arc<Fleet>,
     protocol: Ingest,
-    channels: Vec<Channel>,
+    endpoints: Vec<Endpoint>,
+    /// By site and node. On a shared connection, sites would wait for one another's bytes.
+    channels: Mutex<HashMap<(usize, usize), Channel>>,
     pool: Pool,
 }
 
@@ -47,10 +51,10 @@ enum Payload {
 
 impl Ingester {
     pub fn new(cluster: Arc<Cluster>, fleet: Arc<Fleet>, protocol: Ingest) -> Result<Self> {
-        let channels = cluster.nodes.iter().map(|node| flight::channel(&node.flight));
-        let channels = channels.collect::<Result<_>>()?;
+        let endpoints = cluster.nodes.iter().map(|node| flight::endpoint(&node.flight));
+        let endpoints = endpoints.collect::<Result<_>>()?;
         let pool = Pool::new(cluster.clone(), COPY_CONNECTIONS);
-        Ok(Self { cluster, fleet, protocol, channels, pool })
+        Ok(Self { cluster, fleet, protocol, endpoints, channels: Mutex::default(), pool })
     }
 
     pub fn nodes(&self) -> usize {
@@ -66,7 +70,7 @@ impl Ingester {
         // A batch is empty when all of its site's turbines are silent.
         while rows > 0
             && let node = self.cluster.route(site + (refused + unknown) as usize)
-            && let Err(Failure { sqlstate, message }) = self.attempt(node, &payload).await
+            && let Err(Failure { sqlstate, message }) = self.attempt(site, node, &payload).await
         {
             let name = &self.fleet.sites[site].name;
             match sqlstate.as_deref() {
@@ -101,10 +105,18 @@ impl Ingester {
         tokio::task::spawn_blocking(encode).await?
     }
 
-    async fn attempt(&self, node: usize, payload: &Payload) -> Result<(), Failure> {
+    /// Connects when it is first used, and again whenever its connection breaks.
+    fn channel(&self, site: usize, node: usize) -> Channel {
+        let mut channels = self.channels.lock();
+        channels.entry((site, node)).or_insert_with(|| self.endpoints[node].connect_lazy()).clone()
+    }
+
+    async fn attempt(&self, site: usize, node: usize, payload: &Payload) -> Result<(), Failure> {
         let attempt = async {
             match payload {
-                Payload::Flight(messages) => flight::send(&self.channels[node], messages).await?,
+                Payload::Flight(messages) => {
+                    flight::send(self.channel(site, node), messages).await?
+                }
                 Payload::Copy(data) => {
                     let request = Request::Copy(copy::STATEMENT, data);
                     self.pool.query_node(node, request, &mut Trip::default()).await?;

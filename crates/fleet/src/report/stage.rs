@@ -28,6 +28,8 @@ pub struct Write {
     pub saved: Saved,
     /// When each of its batches was due. Those of history are not timed.
     pub due: Vec<Micros>,
+    /// How long the driver took to make and send it, once it was due and its site was free.
+    pub lag: Micros,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -60,6 +62,7 @@ pub struct StageReport {
     /// Answered panels over all of the nodes' CPU time, whatever else that went on.
     pub panels_per_cpu_second: Option<f64>,
     pub driver_lag: Waits,
+    pub driver_lag_of_writes: Waits,
     /// How long panels then waited in the driver for a connection.
     pub connection_waits: Waits,
     pub windows: Vec<Window>,
@@ -132,6 +135,8 @@ impl StageReport {
             writes.iter().flat_map(|w| w.due.iter().map(|&due| (due, w.saved.span.done - due)));
         let batches: Vec<_> = batches.filter(|(due, _)| (*start..*end).contains(due)).collect();
         let write_waits: Waits = batches.iter().map(|&(_, wait)| wait).collect();
+        let is_due =
+            |write: &&Write| write.due.first().is_some_and(|due| (start..end).contains(&due));
         let live = Phase::new(writes, &played.usage);
         let windows = by_window(*start..*end, panels().map(|panel| (panel.due, panel)));
         let windows = windows.into_iter().zip(by_window(*start..*end, batches.into_iter()));
@@ -172,6 +177,7 @@ impl StageReport {
             writes: write_waits,
             panels_per_cpu_second: live.node_cpu_seconds.map(|cpu| all.answered() as f64 / cpu),
             driver_lag: panels().map(|panel| panel.begun - panel.due).collect(),
+            driver_lag_of_writes: writes.iter().filter(is_due).map(|write| write.lag).collect(),
             connection_waits: panels().map(|panel| panel.sent - panel.begun).collect(),
             windows: windows.enumerate().map(window).collect(),
             panels: all,

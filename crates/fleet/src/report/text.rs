@@ -70,6 +70,7 @@ impl Display for StageReport {
             writeln!(f, "{:<15}{}", "all studies", self.studies)?;
         }
         writeln!(f, "{:<15}{}{:>40}", "writes", self.writes, milliseconds(WRITE_TARGET))?;
+        writeln!(f, "{:<15}{}", "driver's part", self.driver_lag_of_writes)?;
         if self.classes.iter().any(|class| !class.window_filled) {
             writeln!(f, "* the history does not fill the window of some or all of these")?;
         }
