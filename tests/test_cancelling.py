@@ -23,8 +23,10 @@ def busy_nodes(cluster):
     return sum((b[0] - a[0]) / (b[1] - a[1]) > 0.1 for a, b in zip(before, read()))
 
 
-def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up):
-    cluster = up(threads=2, block_rows=64)
+def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up, monkeypatch):
+    # A scan can stop only between blocks.
+    monkeypatch.setenv("TREFOIL_BLOCK_ROWS", "64")
+    cluster = up(threads=2)
     cluster.sql(readings.create())
     cluster.sql(f"""
         INSERT INTO readings
