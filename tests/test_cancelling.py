@@ -23,10 +23,14 @@ def busy_nodes(cluster):
     return sum((b[0] - a[0]) / (b[1] - a[1]) > 0.1 for a, b in zip(before, read()))
 
 
-def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up, monkeypatch):
-    # A scan can stop only between blocks.
-    monkeypatch.setenv("TREFOIL_BLOCK_ROWS", "64")
+def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up):
     cluster = up(threads=2)
+    cluster.stop()
+    for node in cluster.nodes:
+        # A scan can stop only between blocks.
+        config = node.dir / "config.toml"
+        config.write_text(config.read_text() + "block_rows = 64\n")
+    cluster.start()
     cluster.sql(readings.create())
     cluster.sql(f"""
         INSERT INTO readings

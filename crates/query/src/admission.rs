@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_router::{Budget, Class, Form, Gate, Ticket, Verdict, query_cost, revise};
+use trefoil_router::{Budget, Class, Form, Gate, Ticket, Verdict, query_cost, read_time, revise};
 
-use crate::leaf::{Route, Tally};
+use crate::leaf::{Purpose, Route, Tally};
 
 const MAX_FORMS: usize = 1 << 14;
 const TICK: Duration = Duration::from_millis(5);
@@ -35,8 +35,7 @@ pub(crate) struct Pass {
 struct PassState {
     class: Class,
     place: Option<Place>,
-    /// The partitions of its scans so far, and what each scan has read.
-    partitions: usize,
+    /// What each of its scans has done.
     tallies: Vec<Arc<Tally>>,
 }
 
@@ -53,10 +52,10 @@ impl Admission {
     /// Waits until a statement may be planned, or refuses it.
     pub async fn enter(self: &Arc<Self>, form: Form) -> Result<Pass> {
         let predicted = self.costs.lock().get(&form).copied();
-        let cost = predicted.unwrap_or(query_cost(0, 0));
+        let cost = predicted.unwrap_or(query_cost(Duration::ZERO));
         let class = Class::of(cost);
         let place = Some(self.lobby(class).enter(cost).await?);
-        let state = Mutex::new(PassState { class, place, partitions: 0, tallies: Vec::new() });
+        let state = Mutex::new(PassState { class, place, tallies: Vec::new() });
         Ok(Pass { admission: self.clone(), form, predicted, state })
     }
 
@@ -69,20 +68,18 @@ impl Admission {
 }
 
 impl Pass {
-    /// Its class so far.
-    pub fn class(&self) -> Class {
-        self.state.lock().class
+    /// What the router should know of it.
+    pub fn purpose(&self) -> Purpose {
+        Purpose::Run(self.state.lock().class, self.predicted)
     }
 
     /// Waits until these scans may run, and gives their class. A plan that has `much_left` to do
     /// above its leaves is an analyst's, however little it reads.
     pub async fn proceed(&self, routes: &[Arc<Route>], much_left: bool) -> Result<Class> {
-        let partitions = routes.iter().map(|route| route.targets.len()).sum();
-        let estimated = || query_cost(partitions, routes.iter().map(|r| r.chosen_blocks).sum());
+        let estimated = || query_cost(read_time(routes.iter().map(|r| r.chosen_blocks).sum()));
         let cost = self.predicted.unwrap_or_else(estimated);
         {
             let mut state = self.state.lock();
-            state.partitions += partitions;
             state.tallies.extend(routes.iter().map(|route| route.tally.clone()));
             if state.class == Class::Analyst || !much_left && Class::of(cost) == Class::Panel {
                 return Ok(state.class);
@@ -99,8 +96,7 @@ impl Pass {
         let mut state = self.state.lock();
         state.place = None;
         if is_complete {
-            let blocks = state.tallies.iter().map(|tally| tally.get().blocks).sum();
-            let cost = query_cost(state.partitions, blocks);
+            let cost = query_cost(state.tallies.iter().map(|tally| tally.get().work).sum());
             let mut costs = self.admission.costs.lock();
             if costs.len() >= MAX_FORMS {
                 costs.clear();

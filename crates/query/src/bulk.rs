@@ -19,6 +19,7 @@ use trefoil_model::{ErrorKind, Result};
 use trefoil_router::Class;
 
 use crate::failure::contain;
+use crate::meter::Meter;
 
 /// How far a producer may run ahead of its consumer.
 const ITEMS_AHEAD: usize = 2;
@@ -89,7 +90,10 @@ impl Bulk {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let stopping = |_| Err(ErrorKind::Unavailable.error("the node is stopping"));
-        let task = self.handle(class).spawn(contain(work));
+        let (meter, work) = (Meter::current(), Box::pin(contain(work)));
+        let task = self.handle(class).spawn(async move {
+            if let Some(meter) = meter { meter.measure(work).await } else { work.await }
+        });
         AbortOnDropHandle::new(task).await.unwrap_or_else(stopping)
     }
 }

@@ -174,7 +174,8 @@ impl Engine {
         let answer = contain(async {
             let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
             let keyed = shape.and_then(|it| Some((it, Key::new(it, &states.zone, &parameters)?)));
-            let pass = Arc::new(self.admission.enter(Form::of(&query.text)).await?);
+            let form = Form::of(&query.text, (settings.shortcuts, &settings.layout));
+            let pass = Arc::new(self.admission.enter(form).await?);
             let mut execution = Execution {
                 engine: self.clone(),
                 states,

@@ -127,7 +127,7 @@ impl Execution {
     async fn attempt(&self, plan: &LogicalPlan) -> Result<Attempt> {
         let scans = table::scans(plan).map_err(from_datafusion)?;
         let is_explained = self.wanted != Wanted::Rows;
-        let purpose = if is_explained { Purpose::Explain } else { Purpose::Run(self.pass.class()) };
+        let purpose = if is_explained { Purpose::Explain } else { self.pass.purpose() };
         let mut routes = Vec::new();
         for table::PlannedScan { table, filter, .. } in &scans {
             let dispatcher = &self.engine.dispatcher;

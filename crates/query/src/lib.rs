@@ -13,6 +13,7 @@ mod explain;
 mod failure;
 mod leaf;
 mod memory;
+mod meter;
 mod plan;
 mod query;
 mod recency;

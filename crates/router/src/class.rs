@@ -5,7 +5,7 @@
 //! the prediction for a statement is what those of the same [`Form`] have really cost of late, and
 //! that is known before it is planned, which is when refusing it saves the most.
 
-use std::hash::{DefaultHasher, Hasher};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 /// The most that a panel is expected to cost.
@@ -35,9 +35,11 @@ impl Class {
 pub struct Form(u64);
 
 impl Form {
-    /// The form of a statement. Intervals are kept, since an hour does not cost what a month does.
-    pub fn of(sql: &str) -> Self {
+    /// The form of a statement, under those `settings` that change its cost. Intervals are kept, since
+    /// an hour does not cost what a month does.
+    pub fn of(sql: &str, settings: impl Hash) -> Self {
         let (mut hasher, mut is_interval) = (DefaultHasher::new(), false);
+        settings.hash(&mut hasher);
         for (index, piece) in sql.as_bytes().split(|&byte| byte == b'\'').enumerate() {
             if index % 2 == 0 {
                 piece
@@ -72,7 +74,7 @@ mod tests {
     #[test]
     fn a_form_forgets_constants_but_not_the_size_of_an_interval() {
         let form = |site, above, span| {
-            Form::of(&format!("SELECT s = '{site}' AND v > {above} AND t > INTERVAL '{span}'"))
+            Form::of(&format!("SELECT s = '{site}' AND v > {above} AND t > INTERVAL '{span}'"), ())
         };
         for (case, other, alike) in [
             ("other constants", form("the south", "-31.5", "2 hours"), true),

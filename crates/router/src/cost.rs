@@ -12,9 +12,10 @@ use crate::Class;
 
 /// About how long one block takes to read.
 const BLOCK_TIME: Duration = Duration::from_micros(50);
-/// About what a query costs besides its blocks: once, and for each partition.
-const QUERY_TIME: Duration = Duration::from_micros(500);
-const PARTITION_TIME: Duration = Duration::from_micros(50);
+/// About what a query costs besides its replicas' work.
+const QUERY_TIME: Duration = Duration::from_micros(300);
+/// Another replica has the same summaries, but has nothing cached at first.
+const MAX_DISCOUNT: u64 = 16;
 /// With so many scans for each thread, no large one would end in time to be of use to a panel.
 const SWAMPED_AT: u64 = 32;
 
@@ -66,9 +67,15 @@ pub fn read_time(blocks: u64) -> Duration {
     BLOCK_TIME * u32::try_from(blocks).unwrap_or(u32::MAX)
 }
 
-/// The processor time, on all nodes together, of a query that reads so much.
-pub fn query_cost(partitions: usize, blocks: u64) -> Duration {
-    QUERY_TIME + PARTITION_TIME * partitions as u32 + read_time(blocks)
+/// The processor time, on all nodes together, of a query whose replicas do so much `work`.
+pub fn query_cost(work: Duration) -> Duration {
+    QUERY_TIME + work
+}
+
+/// How many times less than its blocks suggest a scan should cost any replica, if queries like it
+/// have `cost` so much on their best ones. That is what summaries and caches save them.
+pub(crate) fn discount(blocks: u64, cost: Duration) -> u64 {
+    (read_time(blocks).div_duration_f64(cost.max(QUERY_TIME)) as u64).clamp(1, MAX_DISCOUNT)
 }
 
 /// The predicted time to read `blocks` on a node with this load, from a replica that is so late.

@@ -48,9 +48,9 @@ impl Budget {
         match class {
             // A panel should be answered in 100 ms. The patience outlasts an election and its wake.
             Class::Panel => Self {
-                cost: ms(5) * threads as u32,
+                cost: ms(10) * threads as u32,
                 at_least: threads.max(2),
-                lease: ms(100),
+                lease: ms(50),
                 brief: ms(40),
                 patience: ms(3_000),
             },

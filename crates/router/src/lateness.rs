@@ -1,24 +1,21 @@
 //! Which replicas are late, judged by the clock of the node that asks them.
 //!
 //! A replica may be behind its log, or on a node that is slow, paused or far away. It cannot always
-//! tell, and the asker need not know which: it times each reply, less the reading that it reports.
+//! tell, and the asker need not know which: it times each reply, less the work that it reports.
 //! A replica is *late* by as much as its recent waits exceed what is tolerated, and that follows the
 //! median of all replicas. So nobody is late on a cluster that is slow or overloaded as a whole,
 //! where moving queries to worse layouts would only add to the work.
 
 use std::time::Duration;
 
-use crate::read_time;
-
 const MEDIANS_TOLERATED: u32 = 3;
 /// A longer wait counts as this, so that a replica which has recovered is soon trusted again.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
-/// Blocks differ, and a replica must not look late because it was given slow ones.
-const READING_ALLOWANCE: u32 = 4;
 
-/// The wait in a reply that took `elapsed`, and read so many blocks.
-pub fn wait_in(elapsed: Duration, blocks: u64) -> Duration {
-    elapsed.saturating_sub(read_time(blocks) * READING_ALLOWANCE).min(LONGEST_WAIT)
+/// The wait in a reply that took `elapsed`, and so much processor time.
+pub fn wait_in(elapsed: Duration, work: Duration) -> Duration {
+    // On a busy node, work takes longer than it needs. A replica must not look late for having much.
+    elapsed.saturating_sub(2 * work).min(LONGEST_WAIT)
 }
 
 /// The running median of all replicas' waits.
@@ -69,19 +66,21 @@ mod tests {
     #[test]
     fn a_replica_is_late_only_while_it_keeps_waiting_longer_than_the_others() {
         let recovered = [&[9_000; 50][..], &[1; 15]].concat();
-        for (case, others, own, blocks, is_late) in [
+        for (case, others, own, work, is_late) in [
             ("prompt", 1, &[1, 5, 1, 7][..], 0, false),
             ("a hiccup", 1, &[1, 1, 25], 0, false),
             ("slow", 1, &[25, 25], 0, true),
             ("seconds behind", 1, &[3_000], 0, true),
-            ("it had much to read", 1, &[90, 90, 90], 1_000, false),
+            ("it had much to read", 1, &[90, 90, 90], 45, false),
             ("all are slow", 40, &[60, 90, 70, 90], 0, false),
             ("recovered", 1, &recovered, 0, false),
         ] {
             let (mut usual, mut recent) =
                 (UsualWait::new(Duration::from_millis(8)), RecentWait::default());
             (0..500).for_each(|_| usual.note(Duration::from_millis(others)));
-            own.iter().for_each(|&ms| recent.note(wait_in(Duration::from_millis(ms), blocks)));
+            own.iter().for_each(|&ms| {
+                recent.note(wait_in(Duration::from_millis(ms), Duration::from_millis(work)))
+            });
             assert_eq!(!recent.lateness(usual).is_zero(), is_late, "{case}");
         }
     }

@@ -19,4 +19,4 @@ pub use gate::{Budget, Gate, Ticket, Verdict};
 pub use hedge::{Allowance, hedge_delay};
 pub use lateness::{RecentWait, UsualWait, wait_in};
 pub use rank::{Candidate, Policy, rank};
-pub use shape::Shape;
+pub use shape::{Agreement, Shape};

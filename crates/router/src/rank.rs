@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::NodeId;
 
-use crate::cost::{Load, finish_time, read_time};
+use crate::cost::{Load, discount, finish_time, read_time};
 
 /// Estimates that differ by less than one part in so many are a tie, which the layouts' order breaks.
 const TIE: u64 = 16;
@@ -49,14 +49,11 @@ pub struct Candidate {
     pub lateness: Duration,
     /// Whether it, or its node, has lately failed to answer.
     pub suspect: bool,
+    /// The blocks that it should take as a hedge, if [`rank`] finds it fit to be one.
+    pub hedge_blocks: Option<u64>,
 }
 
 impl Candidate {
-    /// The blocks that it would read as a hedge, if it is fit to be one.
-    pub fn hedge_blocks(&self) -> Option<u64> {
-        self.blocks.filter(|_| !self.suspect && self.lateness.is_zero())
-    }
-
     fn is_doubtful(&self) -> (bool, bool) {
         (self.suspect, self.blocks.is_none())
     }
@@ -71,8 +68,11 @@ impl Candidate {
 ///
 /// Under every policy suspects come last, behind those that gave no estimate. An estimate may have
 /// been made for other constants, so a partition that had nothing to read is given the blocks of one
-/// that had.
-pub fn rank(policy: Policy, turn: u64, partitions: &mut [Vec<Candidate>]) {
+/// that had. `cost` is what such queries have lately cost, if that is known.
+pub fn rank(policy: Policy, turn: u64, cost: Option<Duration>, partitions: &mut [Vec<Candidate>]) {
+    let fewest = |all: &Vec<Candidate>| all.iter().filter_map(|one| one.blocks).min();
+    let blocks = partitions.iter().filter_map(fewest).fold(0, u64::saturating_add);
+    let discount = cost.map_or(1, |cost| discount(blocks, cost));
     fill_in_empty(partitions);
     for candidates in partitions.iter_mut().filter(|candidates| !candidates.is_empty()) {
         // Each sort is stable, so the order so far settles whatever its key leaves open.
@@ -81,11 +81,16 @@ pub fn rank(policy: Policy, turn: u64, partitions: &mut [Vec<Candidate>]) {
             Policy::Adaptive => {
                 let home = home(candidates);
                 candidates.sort_by_key(|candidate| {
-                    let blocks = candidate.weight();
+                    let blocks = candidate.weight().div_ceil(discount);
                     let toll = LEAST_GAIN.0 + read_time(blocks / LEAST_GAIN.1);
                     let toll = if Some(candidate.node) == home { Duration::ZERO } else { toll };
                     finish_time(blocks, candidate.load, candidate.lateness) + toll
                 });
+                for one in
+                    candidates.iter_mut().filter(|one| !one.suspect && one.lateness.is_zero())
+                {
+                    one.hedge_blocks = one.blocks.map(|blocks| blocks / discount);
+                }
             }
             Policy::FewestBlocks => candidates.sort_by_key(|candidate| candidate.blocks),
             Policy::RoundRobin => {
@@ -171,22 +176,32 @@ mod tests {
         ] {
             let mut partitions = [replicas([200, 50, 10])];
             change(&mut partitions[0][0]);
-            rank(policy, turn, &mut partitions);
+            rank(policy, turn, None, &mut partitions);
             assert_eq!(layouts(&partitions[0]), expected, "{case} under {policy:?}");
+        }
+    }
+
+    #[test]
+    fn a_scan_that_shortcuts_make_cheap_leaves_a_late_replica_sooner() {
+        for (cost_ms, expected) in [(None, 2), (Some(10), 2), (Some(1), 1)] {
+            let mut partitions = [replicas([9_000, 4_000, 200])];
+            partitions[0][0].lateness = Duration::from_millis(50);
+            rank(Adaptive, 0, cost_ms.map(Duration::from_millis), &mut partitions);
+            assert_eq!(partitions[0][0].layout, expected, "{cost_ms:?}");
         }
     }
 
     #[test]
     fn each_partition_has_its_own_best_and_an_empty_one_follows_the_rest() {
         let mut partitions = [replicas([90, 80, 5]), replicas([3, 9, 4]), replicas([0, 0, 0])];
-        rank(Adaptive, 0, &mut partitions);
+        rank(Adaptive, 0, None, &mut partitions);
         assert_eq!(partitions.map(|candidates| candidates[0].layout), [2, 0, 2]);
     }
 
     #[test]
     fn a_complete_tie_goes_to_the_first_layout() {
         let mut partitions = [replicas([7, 7, 7])];
-        rank(Adaptive, 5, &mut partitions);
+        rank(Adaptive, 5, None, &mut partitions);
         assert_eq!(layouts(&partitions[0]), [0, 1, 2]);
     }
 }

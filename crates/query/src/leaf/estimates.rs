@@ -12,67 +12,82 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use trefoil_catalog::Partition;
-use trefoil_model::{Estimate, Filter, NodeId, PartitionId, Stamp};
-use trefoil_router::{Class, Shape};
+use trefoil_model::{Estimate, Filter, NodeId, PartitionId, Stamp, TableId};
+use trefoil_router::{Agreement, Class, Shape};
 
 use super::route::{Dispatcher, Purpose};
 use super::wire;
 
 /// The longest wait for any estimate, and the one that `EXPLAIN` allows them all.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// When estimates are renewed: those of all a partition's replicas, and those of some.
-const LONG_LIFE: Duration = Duration::from_secs(10);
-const SHORT_LIFE: Duration = Duration::from_secs(2);
-/// How long they may be used meanwhile, if nobody has wanted them renewed.
-const LONGEST_LIFE: Duration = Duration::from_secs(120);
-const MAX_REMEMBERED: usize = 1 << 16;
+const MAX_MEMORIES: usize = 1 << 17;
+const MAX_AGREEMENTS: usize = 1 << 12;
+
+/// When estimates are renewed.
+#[derive(Clone, Copy)]
+struct Life {
+    usual: Duration,
+    /// If a replica is missing from them or still sorting.
+    unsettled: Duration,
+}
+
+/// A general shape's estimates are used by many queries. An exact one's may serve only one panel, and
+/// renewing them at each refresh would cost as much as the refresh.
+const GENERAL: Life = Life { usual: Duration::from_secs(10), unsettled: Duration::from_secs(2) };
+const EXACT: Life = Life { usual: Duration::from_secs(180), unsettled: Duration::from_secs(25) };
+/// After so many usual lives in which nobody has wanted them, estimates are not used at all.
+const MAX_LIVES: u32 = 10;
 
 /// The estimates of those of a partition's replicas that gave one.
 pub(super) type ByNode = BTreeMap<NodeId, Estimate>;
 
-type Key = (PartitionId, Arc<Shape>);
-
+#[derive(Clone)]
 struct Memory {
-    estimates: ByNode,
-    learnt: Instant,
-    renew_at: Instant,
+    estimates: Arc<[(NodeId, Estimate)]>,
+    /// When they were last asked for.
+    asked: Instant,
 }
 
-#[derive(Default)]
-pub(super) struct Remembered(Mutex<HashMap<Key, Memory>>);
+pub(super) struct Remembered {
+    memories: Cache<(PartitionId, Shape), Memory>,
+    agreements: Cache<(TableId, Shape), Agreement>,
+}
+
+impl Default for Remembered {
+    fn default() -> Self {
+        Self { memories: Cache::new(MAX_MEMORIES), agreements: Cache::new(MAX_AGREEMENTS) }
+    }
+}
 
 impl Remembered {
-    /// What is remembered, and whether the caller is to renew it.
-    fn recall(&self, key: &Key, now: Instant) -> Option<(ByNode, bool)> {
-        let mut remembered = self.0.lock();
-        let memory = remembered.get_mut(key).filter(|memory| now - memory.learnt < LONGEST_LIFE)?;
-        let is_due = now > memory.renew_at;
-        if is_due {
-            memory.renew_at = now + SHORT_LIFE;
-        }
-        Some((memory.estimates.clone(), is_due))
-    }
-
     /// Remembers `fresh`, after filling its gaps from older estimates: a replica that was late to
     /// answer once should not lose its queries to one that reads twenty times as much.
-    fn learn(&self, partition: &Partition, shape: &Arc<Shape>, fresh: &mut ByNode, now: Instant) {
-        let is_complete = fresh.len() == partition.replicas.len();
-        let renew_at = now + if is_complete { LONG_LIFE } else { SHORT_LIFE };
-
-        let mut remembered = self.0.lock();
-        if remembered.len() >= MAX_REMEMBERED {
-            remembered.clear();
+    fn keep(&self, key: (PartitionId, Shape), fresh: &mut ByNode, asked: Instant) {
+        let old = self.memories.peek(&key).map(|old| old.estimates).unwrap_or_default();
+        // An old figure for no rows would look better than it is.
+        for &(node, old) in old.iter().filter(|(_, old)| old.matching_rows > 0) {
+            fresh.entry(node).or_insert(old);
         }
-        let key = (partition.id, shape.clone());
-        for (&node, &old) in remembered.get(&key).iter().flat_map(|old| &old.estimates) {
-            // An old figure for no rows would look better than it is.
-            if old.matching_rows > 0 {
-                fresh.entry(node).or_insert(old);
+        let estimates = fresh.iter().map(|(&node, &estimate)| (node, estimate)).collect();
+        self.memories.insert(key, Memory { estimates, asked });
+    }
+
+    fn note_agreement(&self, general: Shape, partitions: &[Arc<Partition>], fresh: &[ByNode]) {
+        let mut blocks = Vec::new();
+        for (partition, known) in partitions.iter().zip(fresh) {
+            for replica in &partition.replicas {
+                let estimate = known.get(&replica.member.node);
+                let Some(estimate) = estimate.filter(|it| it.unsorted_blocks == 0) else { return };
+                blocks.resize(blocks.len().max(replica.layout + 1), 0);
+                blocks[replica.layout] += estimate.blocks;
             }
         }
-        remembered.insert(key, Memory { estimates: fresh.clone(), learnt: now, renew_at });
+        let key = (partitions[0].table, general);
+        let mut agreement = self.agreements.peek(&key).unwrap_or_default();
+        agreement.note(&blocks);
+        self.agreements.insert(key, agreement);
     }
 }
 
@@ -85,49 +100,84 @@ impl Dispatcher {
         stamp: Stamp,
         purpose: Purpose,
     ) -> Vec<ByNode> {
-        let (shape, now) = (Arc::new(Shape::of(filter, stamp)), Instant::now());
-        match purpose {
-            Purpose::Explain => return self.ask(partitions, filter, PATIENCE).await,
-            Purpose::Run(Class::Analyst) => return self.learn(partitions, filter, &shape).await,
-            Purpose::Run(Class::Panel) => {}
-        }
-        let mut due = Vec::new();
-        let recall = |partition: &Arc<Partition>| {
-            let (estimates, is_due) =
-                self.remembered.recall(&(partition.id, shape.clone()), now)?;
-            due.extend(is_due.then(|| partition.clone()));
-            Some(estimates)
+        let table = match (purpose, partitions.first()) {
+            (Purpose::Explain, _) | (_, None) => {
+                return self.ask(partitions, filter, PATIENCE).await;
+            }
+            (Purpose::Run(Class::Analyst, _), _) => {
+                return self.ask(partitions, filter, self.estimate_grace).await;
+            }
+            (Purpose::Run(Class::Panel, _), Some(first)) => first.table,
         };
+        let (shapes @ (exact, general), now) = (Shape::of(filter, stamp), Instant::now());
+        let is_shared =
+            self.remembered.agreements.get(&(table, general)).is_some_and(Agreement::holds);
+        let (shape, life) = if is_shared { (general, GENERAL) } else { (exact, EXACT) };
+
+        let mut due = Vec::new();
+        let recall =
+            |partition: &Arc<Partition>| self.recall(partition, shape, life, now, &mut due);
         let mut recalled: Vec<_> = partitions.iter().map(recall).collect();
         // A partition that lacked the last value cost nothing in any layout, which says nothing of
         // the next value. The router has it follow the others, so one of those must have had rows.
         if recalled.iter().flatten().flat_map(ByNode::values).all(|e| e.matching_rows == 0) {
             recalled.fill(None);
         } else if !due.is_empty() {
-            let (dispatcher, filter, shape) = (self.clone(), filter.clone(), shape.clone());
-            tokio::spawn(async move { dispatcher.learn(&due, &filter, &shape).await });
+            let (dispatcher, filter) = (self.clone(), filter.clone());
+            tokio::spawn(async move { dispatcher.learn(&due, &filter, shapes).await });
         }
         let unknown = partitions.iter().zip(&recalled).filter(|(_, known)| known.is_none());
         let unknown: Vec<_> = unknown.map(|(partition, _)| partition.clone()).collect();
-        let mut fresh = self.learn(&unknown, filter, &shape).await.into_iter();
+        let mut fresh = self.learn(&unknown, filter, shapes).await.into_iter();
         recalled
             .into_iter()
             .map(|known| known.or_else(|| fresh.next()).unwrap_or_default())
             .collect()
     }
 
+    /// What is remembered of a partition. If the caller is to renew that, it is added to `due`.
+    fn recall(
+        &self,
+        partition: &Arc<Partition>,
+        shape: Shape,
+        life: Life,
+        now: Instant,
+        due: &mut Vec<Arc<Partition>>,
+    ) -> Option<ByNode> {
+        let memory = self.remembered.memories.get(&(partition.id, shape))?;
+        let (known, age) =
+            (ByNode::from_iter(memory.estimates.iter().copied()), now - memory.asked);
+        let is_unsettled = |node| match known.get(&node) {
+            Some(estimate) => estimate.unsorted_blocks > 0,
+            None => !self.is_suspect(node),
+        };
+        if age > life.usual * MAX_LIVES {
+            return None;
+        }
+        if age > shape.spread(life.usual)
+            || age > life.unsettled && partition.nodes().any(is_unsettled)
+        {
+            self.remembered.memories.insert((partition.id, shape), Memory { asked: now, ..memory });
+            due.push(partition.clone());
+        }
+        Some(known)
+    }
+
     async fn learn(
         &self,
         partitions: &[Arc<Partition>],
         filter: &Filter,
-        shape: &Arc<Shape>,
+        (exact, general): (Shape, Shape),
     ) -> Vec<ByNode> {
         if partitions.is_empty() {
             return Vec::new();
         }
         let mut fresh = self.ask(partitions, filter, self.estimate_grace).await;
-        for (partition, estimates) in partitions.iter().zip(&mut fresh) {
-            self.remembered.learn(partition, shape, estimates, Instant::now());
+        self.remembered.note_agreement(general, partitions, &fresh);
+        let now = Instant::now();
+        for (partition, known) in partitions.iter().zip(&mut fresh) {
+            self.remembered.keep((partition.id, exact), known, now);
+            self.remembered.keep((partition.id, general), known, now);
         }
         fresh
     }

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
@@ -125,7 +125,8 @@ impl Fetch {
         let mut totals = Vec::new();
         for Reply { node, layouts, summary, mut held } in replies {
             self.dispatcher.weather.note_loads(node, summary.loads);
-            self.tally.add(Reading { blocks: summary.blocks, layouts, interrupted: false });
+            let Summary { blocks, work, .. } = summary;
+            self.tally.add(Reading { blocks, work, layouts, interrupted: false });
             self.pass_on(&mut held).await;
             totals.extend(summary.totals);
         }
@@ -142,11 +143,11 @@ impl Fetch {
         let is_trusted = |replica: &Choice| !self.dispatcher.is_suspect(replica.node);
         let can_go_elsewhere =
             targets.iter().all(|target| target.replicas[1..].iter().any(is_trusted));
-        let note_wait = |elapsed, blocks| {
+        let note_wait = |elapsed, work| {
             let partitions = targets.iter().map(|target| target.partition);
             // An analyst's request waits for the processor by design.
             if bulk::class() == Class::Panel {
-                self.dispatcher.weather.note_wait(node, partitions, wait_in(elapsed, blocks));
+                self.dispatcher.weather.note_wait(node, partitions, wait_in(elapsed, work));
             }
         };
         let (asked, began) = ([node], Instant::now());
@@ -158,7 +159,7 @@ impl Fetch {
                 piece = pieces.next() => piece,
                 replies = &mut hedge, if !held.is_streaming() => {
                     // What has been outwaited for so long will, on average, take as long again.
-                    note_wait(2 * began.elapsed(), 0);
+                    note_wait(2 * began.elapsed(), Duration::ZERO);
                     return Ok(replies);
                 }
                 silent = self.dispatcher.suspicion(&asked), if can_give_up => {
@@ -175,9 +176,11 @@ impl Fetch {
                 Some(Piece::End(end)) => {
                     match &end {
                         Ok(summary) if !held.is_streaming() => {
-                            note_wait(began.elapsed(), summary.blocks)
+                            note_wait(began.elapsed(), summary.work)
                         }
-                        Err(failure) if !failure.behind.is_empty() => note_wait(began.elapsed(), 0),
+                        Err(failure) if !failure.behind.is_empty() => {
+                            note_wait(began.elapsed(), Duration::ZERO)
+                        }
                         _ => {}
                     }
                     return Ok(vec![Reply::new(node, targets, end?, std::mem::take(held))]);

@@ -12,7 +12,7 @@ use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_model::{
     Error, ErrorKind, Filter, NodeId, PartitionId, Result, Stamp, Table, Threshold, TimeRange,
 };
-use trefoil_router::{Candidate, Class, Policy, rank, wait_in};
+use trefoil_router::{Candidate, Class, rank, wait_in};
 
 use super::estimates::{ByNode, Remembered};
 use super::scanner::{Piece, Read, Scan, Scanner, Work};
@@ -72,8 +72,8 @@ pub(crate) struct Choice {
 /// What a scan is routed for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
-    /// A query of this class. An analyst's is dear enough to be worth estimates of its own.
-    Run(Class),
+    /// A query of this class, with its predicted cost. An analyst's is worth estimates of its own.
+    Run(Class, Option<Duration>),
     /// `EXPLAIN`, which waits for every replica's estimate.
     Explain,
 }
@@ -165,7 +165,10 @@ impl Dispatcher {
 
         let mut blocks = vec![Vec::new(); table.layouts.len()];
         self.weather.note_loads(self.cluster.node(), self.scanner.loads());
-        let class = if let Purpose::Run(class) = purpose { class } else { Class::Panel };
+        let (class, cost) = match purpose {
+            Purpose::Run(class, cost) => (class, cost),
+            Purpose::Explain => (Class::Panel, None),
+        };
         let mut candidates = Vec::with_capacity(partitions.len());
         for ((partition, known), &threshold) in partitions.iter().zip(&estimates).zip(&thresholds) {
             let all = self.candidates(partition, known, class, |node| {
@@ -177,13 +180,13 @@ impl Dispatcher {
             }
             candidates.push(all);
         }
-        rank(settings.routing, self.turns.fetch_add(1, Relaxed), &mut candidates);
+        rank(settings.routing, self.turns.fetch_add(1, Relaxed), cost, &mut candidates);
 
         let choice = |candidate: &Candidate| Choice {
             node: candidate.node,
             layout: candidate.layout,
             passes: 0,
-            hedge_blocks: candidate.hedge_blocks().filter(|_| settings.routing == Policy::Adaptive),
+            hedge_blocks: candidate.hedge_blocks,
         };
         let mut targets = Vec::with_capacity(partitions.len());
         for ((partition, threshold), candidates) in
@@ -263,7 +266,11 @@ impl Dispatcher {
             .read(node, Read { scan, partitions: vec![(partition, threshold, Some(FIRST_WAIT))] });
         tokio::spawn(async move {
             let _ = tokio::time::timeout(PROBE_PATIENCE, pieces.count()).await;
-            dispatcher.weather.note_probe(node, partition, wait_in(began.elapsed(), 0));
+            dispatcher.weather.note_probe(
+                node,
+                partition,
+                wait_in(began.elapsed(), Duration::ZERO),
+            );
         });
     }
 }

@@ -1,8 +1,8 @@
 //! The replicas' side of a leaf: estimates scans, and runs them.
 //!
-//! A small scan runs at once, on the thread that received it. A large one moves to the *bulk*
-//! threads, where it takes turns with the other large ones, so that however many of those there are,
-//! the threads that serve panels and sockets stay free.
+//! A small scan for totals runs at once, on the thread that received it. A large one moves to the
+//! *bulk* threads, and so does any fragment, whose expressions may cost anything. There they take
+//! turns, so that however many of them there are, the threads that serve panels and sockets stay free.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,6 +29,7 @@ use super::{aggregations, fragment};
 use crate::Cluster;
 use crate::bulk::{self, Bulk};
 use crate::failure::{contain, from_datafusion};
+use crate::meter::Meter;
 use crate::plan::states::States;
 
 /// A scan gets a thread for each so many blocks, and is large if it could use two.
@@ -81,6 +82,8 @@ pub(super) enum Piece<Batch = RecordBatch> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Summary {
     pub blocks: u64,
+    /// The processor time that it took.
+    pub work: Duration,
     pub loads: Loads,
     /// Of all its partitions together, if they were asked for.
     pub totals: Option<Totals>,
@@ -146,6 +149,10 @@ impl Scanner {
         Loads { panels, analysts }
     }
 
+    fn summary(&self, blocks: u64, totals: Option<Totals>) -> Summary {
+        Summary { blocks, work: Duration::ZERO, loads: self.loads(), totals }
+    }
+
     fn backlog(&self) -> &Arc<Backlog> {
         &self.backlogs[bulk::class() as usize]
     }
@@ -171,8 +178,11 @@ impl Scanner {
         fn end(
             work: impl Future<Output = Result<Summary, Failure>>,
         ) -> impl Future<Output = Piece> {
-            contain(work.map(Ok))
-                .map(|end| Piece::End(end.unwrap_or_else(|panic| Err(panic.into()))))
+            let (meter, work) = (Meter::default(), Box::pin(contain(work.map(Ok))));
+            async move {
+                let end = meter.measure(work).await.unwrap_or_else(|panic| Err(panic.into()));
+                Piece::End(end.map(|summary| Summary { work: meter.total(), ..summary }))
+            }
         }
         match read.scan.work.clone() {
             Work::Totals { grouping, shortcuts } => {
@@ -181,11 +191,11 @@ impl Scanner {
             }
             Work::Probe => stream::once(end(async move {
                 self.open(&read, |_| Ok(())).await?;
-                Ok(Summary { blocks: 0, loads: self.loads(), totals: None })
+                Ok(self.summary(0, None))
             }))
             .boxed(),
             Work::Fragment(fragment) => {
-                bulk::produce(&tokio::runtime::Handle::current(), |pieces| async move {
+                bulk::produce(&self.bulk.handle(bulk::class()).clone(), |pieces| async move {
                     let _ = pieces.send(end(self.run(&read, &fragment, &pieces)).await).await;
                 })
             }
@@ -209,7 +219,7 @@ impl Scanner {
         let bulk = (lanes > 1).then_some((&*self.bulk, lanes.min(self.states.threads)));
         let (totals, blocks) =
             aggregations::run(begun, self.backlog(), self.memory(), bulk).await?;
-        Ok(Summary { blocks, loads: self.loads(), totals: Some(totals) })
+        Ok(self.summary(blocks, Some(totals)))
     }
 
     async fn run(
@@ -226,7 +236,7 @@ impl Scanner {
         let morsels = Arc::new(Morsels::new(morsels.collect(), self.backlog().clone()));
         if morsels.count == 0 && !fragment.needs_empty_input {
             drop(morsels);
-            return Ok(Summary { blocks: 0, loads: self.loads(), totals: None });
+            return Ok(self.summary(0, None));
         }
         let lanes = self.lanes_for(morsels.blocks)?;
         let is_large = lanes > 1;
@@ -247,7 +257,7 @@ impl Scanner {
         // This scan is over, and must not count in the load that its own reply reports.
         let blocks = morsels.blocks_taken.load(Relaxed);
         drop((plan, morsels));
-        Ok(Summary { blocks, loads: self.loads(), totals: None })
+        Ok(self.summary(blocks, None))
     }
 
     /// Waits for each replica to reach its threshold, and has `begin` plan its part.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reading {
     pub blocks: u64,
+    /// The processor time of the replicas.
+    pub work: Duration,
     /// The layouts that were read, by position.
     pub layouts: BTreeSet<usize>,
     /// Whether a replica was lost after some of its rows had been used, so that only starting the
@@ -30,6 +33,7 @@ impl Tally {
     pub(super) fn add(&self, reading: Reading) {
         let mut sum = self.0.lock();
         sum.blocks += reading.blocks;
+        sum.work += reading.work;
         sum.layouts.extend(reading.layouts);
         sum.interrupted |= reading.interrupted;
     }

@@ -38,7 +38,7 @@ use tail::Tail;
 
 use crate::execution::Execution;
 use crate::failure::from_datafusion;
-use crate::leaf::{FEW_GROUPS, Purpose};
+use crate::leaf::FEW_GROUPS;
 use crate::plan::logical::Planner;
 use crate::plan::statement::{self, Wanted};
 use crate::plan::states::ZoneStates;
@@ -166,10 +166,8 @@ async fn run_tail(
     now: ScalarValue,
     Execution { engine, settings, running, pass, .. }: &Execution,
 ) -> Result<Option<Option<RecordBatch>>> {
-    let route = engine
-        .dispatcher
-        .route(entry, filter, snapshot.stamp, settings, Purpose::Run(pass.class()))
-        .await?;
+    let route =
+        engine.dispatcher.route(entry, filter, snapshot.stamp, settings, pass.purpose()).await?;
     if !native::holds_for(&tail.grouping, route.times()) {
         return Ok(None);
     }

@@ -1,0 +1,47 @@
+//! The processor time that a scan uses, on however many threads.
+//!
+//! Blocks are all that is known of a scan beforehand, but they say little of what it did cost: a
+//! page of summaries, a block of one sensor and a block under a regular expression are each one.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// A sum of processor time. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct Meter(Arc<AtomicU64>);
+
+tokio::task_local! {
+    static CURRENT: Meter;
+}
+
+impl Meter {
+    /// That of the work which is being measured here, for the parts that it hands to other threads.
+    pub fn current() -> Option<Self> {
+        CURRENT.try_with(Self::clone).ok()
+    }
+
+    /// Runs `work`, and adds the time of each of its turns.
+    pub async fn measure<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(CURRENT.scope(self.clone(), work));
+        poll_fn(|context| {
+            let (began, poll) = (thread_nanos(), work.as_mut().poll(context));
+            self.0.fetch_add(thread_nanos().saturating_sub(began), Relaxed);
+            poll
+        })
+        .await
+    }
+
+    pub fn total(&self) -> Duration {
+        Duration::from_nanos(self.0.load(Relaxed))
+    }
+}
+
+fn thread_nanos() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
