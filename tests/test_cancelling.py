@@ -1,6 +1,7 @@
 """A query that is cancelled, times out or loses its client stops using every node's processors."""
 
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -15,12 +16,14 @@ QUERIES = {
 }
 
 
-def busy_nodes(cluster):
-    """How many nodes use over a tenth of a core for the next moment."""
-    read = lambda: cluster.sql("SELECT cpu_seconds, uptime_seconds FROM system.nodes ORDER BY node")
-    before = read()
-    time.sleep(0.3)
-    return sum((b[0] - a[0]) / (b[1] - a[1]) > 0.1 for a, b in zip(before, read()))
+def is_scanning(node):
+    """Whether one of its threads for large work wants a processor, now and a moment later."""
+
+    def running():
+        stats = (task.read_text() for task in Path(f"/proc/{node.pid}/task").glob("*/stat"))
+        return any("(analyst) R" in stat or "(bulk) R" in stat for stat in stats)
+
+    return running() and not time.sleep(0.1) and running()
 
 
 def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up):
@@ -48,7 +51,7 @@ def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up):
                     connection.execute(QUERIES[distribute])
             else:
                 connection.pgconn.send_query(QUERIES[distribute].encode())
-                wait_until(lambda: busy_nodes(cluster) == 3, "every node is at work")
+                wait_until(lambda: all(map(is_scanning, cluster.nodes)), "every node is at work")
                 connection.cancel_safe() if ending == "cancel" else connection.close()
-            wait_until(lambda: busy_nodes(cluster) == 0, f"all are idle after a {ending}")
+            wait_until(lambda: not any(map(is_scanning, cluster.nodes)), f"idle after a {ending}")
             connection.close()

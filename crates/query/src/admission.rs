@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_router::{Budget, Class, Form, Gate, Ticket, Verdict, query_cost, read_time, revise};
+use trefoil_router::{
+    Budget, Class, Form, Gate, Kind, Ticket, Verdict, guessed_cost, query_cost, revise,
+};
 
 use crate::leaf::{Purpose, Route, Tally};
 
@@ -21,7 +23,8 @@ const TICK: Duration = Duration::from_millis(5);
 pub(crate) struct Admission {
     panels: Arc<Lobby>,
     analysts: Arc<Lobby>,
-    costs: Mutex<HashMap<Form, Duration>>,
+    /// What the queries of each form have cost, and the kind of the last one.
+    costs: Mutex<HashMap<Form, (Duration, Kind)>>,
 }
 
 /// One query's dealings with [`Admission`].
@@ -34,6 +37,7 @@ pub(crate) struct Pass {
 
 struct PassState {
     class: Class,
+    kind: Kind,
     place: Option<Place>,
     /// What each of its scans has done.
     tallies: Vec<Arc<Tally>>,
@@ -51,11 +55,11 @@ impl Admission {
 
     /// Waits until a statement may be planned, or refuses it.
     pub async fn enter(self: &Arc<Self>, form: Form) -> Result<Pass> {
-        let predicted = self.costs.lock().get(&form).copied();
-        let cost = predicted.unwrap_or(query_cost(Duration::ZERO));
-        let class = Class::of(cost);
+        let known = self.costs.lock().get(&form).copied();
+        let (cost, kind) = known.unwrap_or((query_cost(Duration::ZERO), Kind::Totals));
+        let (class, predicted) = (Class::of(kind, cost), known.map(|_| cost));
         let place = Some(self.lobby(class).enter(cost).await?);
-        let state = Mutex::new(PassState { class, place, tallies: Vec::new() });
+        let state = Mutex::new(PassState { class, kind, place, tallies: Vec::new() });
         Ok(Pass { admission: self.clone(), form, predicted, state })
     }
 
@@ -73,15 +77,15 @@ impl Pass {
         Purpose::Run(self.state.lock().class, self.predicted)
     }
 
-    /// Waits until these scans may run, and gives their class. A plan that has `much_left` to do
-    /// above its leaves is an analyst's, however little it reads.
-    pub async fn proceed(&self, routes: &[Arc<Route>], much_left: bool) -> Result<Class> {
-        let estimated = || query_cost(read_time(routes.iter().map(|r| r.chosen_blocks).sum()));
-        let cost = self.predicted.unwrap_or_else(estimated);
+    /// Waits until these scans, of a plan of this kind, may run, and gives their class.
+    pub async fn proceed(&self, routes: &[Arc<Route>], kind: Kind) -> Result<Class> {
+        let guess = || guessed_cost(kind, routes.iter().map(|route| route.chosen_blocks).sum());
+        let cost = self.predicted.unwrap_or_else(guess);
         {
             let mut state = self.state.lock();
+            state.kind = kind;
             state.tallies.extend(routes.iter().map(|route| route.tally.clone()));
-            if state.class == Class::Analyst || !much_left && Class::of(cost) == Class::Panel {
+            if state.class == Class::Analyst || Class::of(kind, cost) == Class::Panel {
                 return Ok(state.class);
             }
             (state.class, state.place) = (Class::Analyst, None);
@@ -101,7 +105,8 @@ impl Pass {
             if costs.len() >= MAX_FORMS {
                 costs.clear();
             }
-            costs.entry(self.form).and_modify(|old| *old = revise(*old, cost)).or_insert(cost);
+            let revised = costs.get(&self.form).map_or(cost, |&(old, _)| revise(old, cost));
+            costs.insert(self.form, (revised, state.kind));
         }
     }
 }

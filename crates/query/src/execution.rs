@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
-use trefoil_router::Class;
+use trefoil_router::{Class, Kind};
 
 use crate::admission::Pass;
 use crate::explain::{self, Analysis};
@@ -144,9 +144,16 @@ impl Execution {
         let plan = table::with_routes(plan.clone(), scans, &routes).map_err(from_datafusion)?;
 
         let (plan, mut size) = self.size(plan).map_err(from_datafusion)?;
+        let kind = match size {
+            Size::Narrow if table::scans(&plan).map_err(from_datafusion)?.is_empty() => {
+                Kind::Totals
+            }
+            Size::Narrow => Kind::Rows,
+            Size::Wide | Size::Staged => Kind::Shuffle,
+        };
         let class = match self.wanted {
             Wanted::Plan => Class::Panel,
-            _ => self.pass.proceed(&routes, size != Size::Narrow).await?,
+            _ => self.pass.proceed(&routes, kind).await?,
         };
         let workers = if size == Size::Staged { self.engine.stages.workers() } else { Vec::new() };
         if workers.len() == 1 {

@@ -8,8 +8,6 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-/// The most that a panel is expected to cost.
-const PANEL_COST: Duration = Duration::from_millis(100);
 /// The weight of the newest query in a prediction, if it was cheaper than predicted, and if dearer.
 const WEIGHTS: (f64, f64) = (0.5, 0.25);
 
@@ -23,10 +21,26 @@ pub enum Class {
     Analyst,
 }
 
+/// What a query's plan makes of the rows that it reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Groups that the replicas total by themselves, and so can summarise and cache: a chart.
+    Totals,
+    /// Anything else that leaves little to do after the replicas.
+    Rows,
+    /// A large join, sort or grouping.
+    Shuffle,
+}
+
 impl Class {
-    /// The class of a query that is predicted to keep one thread busy for so long.
-    pub fn of(cost: Duration) -> Self {
-        if cost > PANEL_COST { Self::Analyst } else { Self::Panel }
+    /// The class of a query that is predicted to take so much processor time.
+    ///
+    /// A chart of a whole fleet is dear, and somebody is watching it all the same.
+    pub fn of(kind: Kind, cost: Duration) -> Self {
+        match (kind, cost.as_millis()) {
+            (Kind::Totals, ..1_000) | (Kind::Rows, ..100) => Self::Panel,
+            _ => Self::Analyst,
+        }
     }
 }
 
@@ -96,7 +110,7 @@ mod tests {
             ("grown for good", &[1, 900, 900, 900, 900], Class::Analyst),
         ] {
             let predicted = costs.iter().map(|&ms| Duration::from_millis(ms)).reduce(revise);
-            assert_eq!(Class::of(predicted.unwrap()), expected, "{case}");
+            assert_eq!(Class::of(Kind::Rows, predicted.unwrap()), expected, "{case}");
         }
     }
 }

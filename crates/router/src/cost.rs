@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Class;
+use crate::{Class, Kind};
 
 /// About how long one block takes to read.
 const BLOCK_TIME: Duration = Duration::from_micros(50);
@@ -63,13 +63,18 @@ impl Loads {
 }
 
 /// How long one thread takes to read so many blocks.
-pub fn read_time(blocks: u64) -> Duration {
+pub(crate) fn read_time(blocks: u64) -> Duration {
     BLOCK_TIME * u32::try_from(blocks).unwrap_or(u32::MAX)
 }
 
 /// The processor time, on all nodes together, of a query whose replicas do so much `work`.
 pub fn query_cost(work: Duration) -> Duration {
     QUERY_TIME + work
+}
+
+/// The same, guessed from the blocks that it covers, for a query unlike any before it.
+pub fn guessed_cost(kind: Kind, blocks: u64) -> Duration {
+    query_cost(read_time(if kind == Kind::Totals { blocks / MAX_DISCOUNT } else { blocks }))
 }
 
 /// How many times less than its blocks suggest a scan should cost any replica, if queries like it

@@ -1,8 +1,9 @@
 //! Admission: which queries start now, which wait, and which are refused.
 //!
-//! A gate lets in queries until their predicted costs add up to its budget. That bounds how long
-//! each of them takes once the processors are saturated, whether they are many and cheap or few
-//! and dear. The rest stand in a short *line*, cheapest first.
+//! Running queries share the processors evenly, so while one does its work each of the others does
+//! at most as much. A gate lets a query in if all that adds up to no more than its budget. This
+//! bounds how long it takes once the processors are saturated, and a few dear queries keep no cheap
+//! one out. The rest stand in a short *line*, cheapest first.
 //!
 //! Whoever does not fit in the line, or stands there for too long, is *set aside*. What that means
 //! depends on why the gate is full, which only time can tell:
@@ -29,7 +30,7 @@ const MAX_BACKLOG: usize = 8192;
 /// The limits of one gate.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
-    /// What the running queries may cost together, and those in line as much again.
+    /// What may be done while a query runs. Those in line may cost as much again.
     pub cost: Duration,
     /// So many may run, and so many stand in line, whatever they cost.
     pub at_least: usize,
@@ -182,9 +183,7 @@ impl Gate {
             let in_backlog =
                 || self.backlog.values().next().map(|&(ticket, cost, _)| (ticket, cost));
             let Some((ticket, cost)) = in_line.or_else(in_backlog) else { return };
-            let is_full = self.running.each.len() >= self.budget.at_least
-                && self.running.cost + cost > self.budget.cost;
-            if is_full {
+            if !self.has_room_for(cost) {
                 return;
             }
             self.line.remove(&ticket);
@@ -192,6 +191,12 @@ impl Gate {
             self.running.insert(ticket, cost, now);
             self.verdicts.push((ticket, Verdict::Admitted));
         }
+    }
+
+    fn has_room_for(&self, cost: Duration) -> bool {
+        let room = self.budget.cost.max(cost * self.budget.at_least as u32) - cost;
+        let meanwhile = || self.running.each.values().map(|&(other, _)| other.min(cost));
+        self.running.cost <= room || meanwhile().sum::<Duration>() <= room
     }
 
     fn set_aside(&mut self, ticket: Ticket, now: Instant) {

@@ -10,7 +10,8 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{UsualWait, read_time};
+use crate::UsualWait;
+use crate::cost::read_time;
 
 /// Hedges may have one part in so many of the threads' time...
 const SHARE: u32 = 20;

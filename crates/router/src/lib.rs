@@ -13,8 +13,8 @@ mod lateness;
 mod rank;
 mod shape;
 
-pub use class::{Class, Form, revise};
-pub use cost::{Load, Loads, query_cost, read_time};
+pub use class::{Class, Form, Kind, revise};
+pub use cost::{Load, Loads, guessed_cost, query_cost};
 pub use gate::{Budget, Gate, Ticket, Verdict};
 pub use hedge::{Allowance, hedge_delay};
 pub use lateness::{RecentWait, UsualWait, wait_in};

@@ -1,27 +1,21 @@
-//! Asking replicas what a scan would cost, and remembering it for scans of the same shape.
+//! Remembering what replicas have said a scan would cost, for scans of the same shape.
 //!
 //! Only a replica knows the orders that its segments really have. Asking costs a round trip to
 //! every node, though, and no answer is worth waiting long for: a poor choice is only slower. So a
 //! panel waits only for the first estimates of its shape. After that, one that finds them ageing
 //! goes ahead with them, and has them renewed on the side.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use quick_cache::sync::Cache;
 use trefoil_catalog::Partition;
 use trefoil_model::{Estimate, Filter, NodeId, PartitionId, Stamp, TableId};
 use trefoil_router::{Agreement, Class, Shape};
 
+use super::inquiry::{ByNode, PATIENCE};
 use super::route::{Dispatcher, Purpose};
-use super::wire;
 
-/// The longest wait for any estimate, and the one that `EXPLAIN` allows them all.
-const PATIENCE: Duration = Duration::from_secs(1);
 const MAX_MEMORIES: usize = 1 << 17;
 const MAX_AGREEMENTS: usize = 1 << 12;
 
@@ -39,9 +33,6 @@ const GENERAL: Life = Life { usual: Duration::from_secs(10), unsettled: Duration
 const EXACT: Life = Life { usual: Duration::from_secs(180), unsettled: Duration::from_secs(25) };
 /// After so many usual lives in which nobody has wanted them, estimates are not used at all.
 const MAX_LIVES: u32 = 10;
-
-/// The estimates of those of a partition's replicas that gave one.
-pub(super) type ByNode = BTreeMap<NodeId, Estimate>;
 
 #[derive(Clone)]
 struct Memory {
@@ -62,6 +53,21 @@ impl Default for Remembered {
 }
 
 impl Remembered {
+    fn learn(
+        &self,
+        (exact, general): (Shape, Shape),
+        partitions: &[Arc<Partition>],
+        mut fresh: Vec<ByNode>,
+    ) -> Vec<ByNode> {
+        self.note_agreement(general, partitions, &fresh);
+        let now = Instant::now();
+        for (partition, known) in partitions.iter().zip(&mut fresh) {
+            self.keep((partition.id, exact), known, now);
+            self.keep((partition.id, general), known, now);
+        }
+        fresh
+    }
+
     /// Remembers `fresh`, after filling its gaps from older estimates: a replica that was late to
     /// answer once should not lose its queries to one that reads twenty times as much.
     fn keep(&self, key: (PartitionId, Shape), fresh: &mut ByNode, asked: Instant) {
@@ -102,10 +108,10 @@ impl Dispatcher {
     ) -> Vec<ByNode> {
         let table = match (purpose, partitions.first()) {
             (Purpose::Explain, _) | (_, None) => {
-                return self.ask(partitions, filter, PATIENCE).await;
+                return self.inquire(partitions, filter).wait(PATIENCE).await;
             }
             (Purpose::Run(Class::Analyst, _), _) => {
-                return self.ask(partitions, filter, self.estimate_grace).await;
+                return self.inquire(partitions, filter).wait(self.estimate_grace).await;
             }
             (Purpose::Run(Class::Panel, _), Some(first)) => first.table,
         };
@@ -124,11 +130,11 @@ impl Dispatcher {
             recalled.fill(None);
         } else if !due.is_empty() {
             let (dispatcher, filter) = (self.clone(), filter.clone());
-            tokio::spawn(async move { dispatcher.learn(&due, &filter, shapes).await });
+            tokio::spawn(async move { dispatcher.learn(due, &filter, shapes).await });
         }
         let unknown = partitions.iter().zip(&recalled).filter(|(_, known)| known.is_none());
         let unknown: Vec<_> = unknown.map(|(partition, _)| partition.clone()).collect();
-        let mut fresh = self.learn(&unknown, filter, shapes).await.into_iter();
+        let mut fresh = self.learn(unknown, filter, shapes).await.into_iter();
         recalled
             .into_iter()
             .map(|known| known.or_else(|| fresh.next()).unwrap_or_default())
@@ -163,75 +169,25 @@ impl Dispatcher {
         Some(known)
     }
 
+    /// Asks, and remembers. Answers that come too late for this query still serve the next.
     async fn learn(
-        &self,
-        partitions: &[Arc<Partition>],
+        self: &Arc<Self>,
+        partitions: Vec<Arc<Partition>>,
         filter: &Filter,
-        (exact, general): (Shape, Shape),
+        shapes: (Shape, Shape),
     ) -> Vec<ByNode> {
         if partitions.is_empty() {
             return Vec::new();
         }
-        let mut fresh = self.ask(partitions, filter, self.estimate_grace).await;
-        self.remembered.note_agreement(general, partitions, &fresh);
-        let now = Instant::now();
-        for (partition, known) in partitions.iter().zip(&mut fresh) {
-            self.remembered.keep((partition.id, exact), known, now);
-            self.remembered.keep((partition.id, general), known, now);
+        let mut inquiry = self.inquire(&partitions, filter);
+        let fresh = inquiry.wait(self.estimate_grace).await;
+        let fresh = self.remembered.learn(shapes, &partitions, fresh);
+        if !inquiry.is_over() {
+            let dispatcher = self.clone();
+            tokio::spawn(async move {
+                dispatcher.remembered.learn(shapes, &partitions, inquiry.wait(PATIENCE).await);
+            });
         }
         fresh
-    }
-
-    /// Fresh estimates, from each partition's quickest replicas, that are not worth remembering.
-    pub(super) async fn passing_estimates(
-        &self,
-        partitions: &[Arc<Partition>],
-        filter: &Filter,
-    ) -> Vec<ByNode> {
-        self.ask(partitions, filter, Duration::ZERO).await
-    }
-
-    /// One call to each node that is not suspect, for all its replicas among `partitions`.
-    async fn ask(
-        &self,
-        partitions: &[Arc<Partition>],
-        filter: &Filter,
-        grace: Duration,
-    ) -> Vec<ByNode> {
-        let mut by_node = BTreeMap::<NodeId, Vec<usize>>::new();
-        for (index, partition) in partitions.iter().enumerate() {
-            for replica in &partition.replicas {
-                by_node.entry(replica.member.node).or_default().push(index);
-            }
-        }
-        by_node.retain(|&node, _| !self.is_suspect(node));
-        let call = async |(node, indexes): (NodeId, Vec<usize>)| {
-            let ids: Vec<_> = indexes.iter().map(|&index| partitions[index].id).collect();
-            let reply = match node == self.cluster.node() {
-                true => Ok(self.scanner.estimate(&ids, filter).await),
-                false => wire::estimate(&*self.cluster, node, ids, filter.clone()).await,
-            };
-            (node, indexes, reply)
-        };
-        let mut calls = FuturesUnordered::new();
-        for asked in by_node {
-            calls.push(call(asked));
-        }
-
-        let mut found = vec![ByNode::new(); partitions.len()];
-        let mut deadline = tokio::time::Instant::now() + PATIENCE.max(grace);
-        while let Ok(Some((node, indexes, reply))) =
-            tokio::time::timeout_at(deadline, calls.next()).await
-        {
-            let Ok(reply) = reply else { continue };
-            self.weather.note_loads(node, reply.loads);
-            for (index, estimate) in indexes.into_iter().zip(reply.replicas) {
-                found[index].extend(estimate.map(|estimate| (node, estimate)));
-            }
-            if found.iter().all(|estimates| !estimates.is_empty()) {
-                deadline = deadline.min(tokio::time::Instant::now() + grace);
-            }
-        }
-        found
     }
 }

@@ -15,6 +15,7 @@ mod exec;
 mod fetch;
 mod fragment;
 mod hedge;
+mod inquiry;
 mod morsels;
 mod pushdown;
 mod route;

@@ -14,7 +14,8 @@ use trefoil_model::{
 };
 use trefoil_router::{Candidate, Class, rank, wait_in};
 
-use super::estimates::{ByNode, Remembered};
+use super::estimates::Remembered;
+use super::inquiry::ByNode;
 use super::scanner::{Piece, Read, Scan, Scanner, Work};
 use super::tally::{Tallies, Tally};
 use super::weather::Weather;
@@ -109,7 +110,7 @@ impl Route {
     /// About how many of the table's rows would pass another filter.
     pub async fn estimate_rows(&self, filter: &Filter) -> u64 {
         let partitions = self.entry.partitions_matching(filter);
-        matching_rows(&self.dispatcher.passing_estimates(&partitions, filter).await)
+        matching_rows(&self.dispatcher.inquire(&partitions, filter).wait(Duration::ZERO).await)
     }
 }
 
@@ -181,6 +182,15 @@ impl Dispatcher {
             candidates.push(all);
         }
         rank(settings.routing, self.turns.fetch_add(1, Relaxed), cost, &mut candidates);
+
+        for ranked in &candidates {
+            if ranked.iter().any(|other| other.blocks < ranked[0].blocks) {
+                tracing::trace!(
+                    ?ranked,
+                    "the replica that is chosen may not read the fewest blocks"
+                );
+            }
+        }
 
         let choice = |candidate: &Candidate| Choice {
             node: candidate.node,

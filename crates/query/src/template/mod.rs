@@ -30,6 +30,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, Volatility, lit};
 use futures::StreamExt;
 use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Result, Table};
+use trefoil_router::Kind;
 
 use binding::{Arguments, Scope};
 pub(crate) use cache::{Declaration, Key, PlanCache};
@@ -172,7 +173,7 @@ async fn run_tail(
         return Ok(None);
     }
     running.note_plan(Some(snapshot.stamp), std::slice::from_ref(&route));
-    let class = pass.proceed(std::slice::from_ref(&route), false).await?;
+    let class = pass.proceed(std::slice::from_ref(&route), Kind::Totals).await?;
     let (tail, bulk) = (tail.clone(), engine.bulk.clone());
     let work = async move {
         let Some(groups) = route.groups(&tail.grouping, &tail.schema).await? else {

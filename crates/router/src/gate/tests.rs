@@ -90,6 +90,15 @@ fn the_dearest_are_refused_first() {
 }
 
 #[test]
+fn dear_queries_that_fill_the_budget_keep_out_only_their_like() {
+    let (now, mut gate) = (Instant::now(), Gate::new(Budget::of(Class::Panel, THREADS)));
+    (0..THREADS + 1).for_each(|_| _ = gate.arrive(500 * MS, now));
+    assert_eq!(gate.verdicts().count(), THREADS);
+    (0..20).for_each(|_| _ = gate.arrive(MS, now));
+    assert_eq!(gate.verdicts().count(), 20);
+}
+
+#[test]
 fn queries_that_are_stuck_or_have_gone_away_keep_nobody_out() {
     let (start, budget) = (Instant::now(), Budget { at_least: 2, ..Budget::of(Class::Analyst, 1) });
     let mut gate = Gate::new(budget);
