@@ -27,7 +27,10 @@ We had expected the rows to be the problem, and planned to vectorise the generat
 | --- | --- | --- |
 | 1,200 panels and 5 studies a second | 4.54M | 0.74 |
 | no panels | 4.60M | 0.52 |
-| no panels, catching up after an outage | 8.1M, all that the cluster took | 0.89 |
+| no panels, catching up after an outage | 8.1M | 0.89 |
+
+Twice the rate was not reached on that machine, where the nodes got under four cores. The report has since shown
+the driver's own part of a write's wait: in a later try, 33 ms of a median of 1,088.
 
 Generating readings was 11% of the first. It was left as it is, and the checker goes on using the same code.
 
