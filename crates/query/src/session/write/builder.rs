@@ -301,6 +301,29 @@ impl RowsBuilder {
         &self.table.columns[self.targets[position].0].name
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.times.is_empty()
+    }
+
+    /// Whether the column at this position of the statement is part of the key.
+    #[inline]
+    pub fn is_key(&self, position: usize) -> bool {
+        !matches!(self.targets[position].1, ColumnRole::Value(_))
+    }
+
+    /// Adds the same field of the key as the row above has.
+    #[inline]
+    pub fn repeat(&mut self, position: usize) {
+        match self.targets[position].1 {
+            ColumnRole::Time => self.times.push(self.times[self.times.len() - 1]),
+            ColumnRole::Tag(tag) => {
+                let codes = &mut self.tags[tag].column.codes;
+                codes.push(codes[codes.len() - 1]);
+            }
+            ColumnRole::Value(_) => unreachable!("only fields of the key are repeated"),
+        }
+    }
+
     /// About the memory that the rows take, apart from the bytes of their text.
     pub fn fixed_bytes(&self) -> usize {
         const DICTIONARY_ENTRY: usize = 80;

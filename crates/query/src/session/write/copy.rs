@@ -229,6 +229,22 @@ mod tests {
     }
 
     #[test]
+    fn a_binary_row_that_begins_like_the_last_keeps_what_differs() {
+        let later: Option<&[u8]> = Some(&(1 - POSTGRES_EPOCH).to_be_bytes());
+        let keys: [(_, &[u8]); 5] =
+            [(EPOCH, b"ab"), (EPOCH, b"ab"), (EPOCH, b"ac"), (later, b"ac"), (later, b"a")];
+        let rows = keys.map(|(time, key)| [time, Some(key), None]);
+        let data = binary(&rows.each_ref().map(|row| &row[..]));
+        for piece in 1..=data.len() {
+            let rows = decode("BINARY", &data, piece).unwrap();
+            assert_eq!(
+                (rows.times, &rows.tags[0].codes[..]),
+                (vec![0, 0, 0, 1, 1], &[0, 0, 1, 1, 2][..])
+            );
+        }
+    }
+
+    #[test]
     fn an_error_names_its_line_and_column() {
         use ErrorKind::*;
         let check = |options: &str, data: &[u8], kind, place: &str| {
