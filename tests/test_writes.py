@@ -137,3 +137,25 @@ def test_dropping_a_table_frees_its_name_on_every_node(cluster):
     readings.insert(cluster.node(1), [row(value=7.0)])
     assert_every_layout_holds(cluster, [row(value=7.0)])
     cluster.verify()
+
+
+def test_old_rows_sent_again_stay_out_of_the_log_unless_one_has_changed_since(cluster):
+    def logged():
+        """The bytes of a node's log, whose files are set aside ahead as zeros."""
+        files = (cluster.node(1).data / "log").glob("*.raftlog")
+        return sum(len(file.read_bytes().rstrip(b"\0")) for file in files)
+
+    cluster.sql(readings.create(shards=1))
+    rows = grid(400)
+    readings.copy(cluster, rows)
+    cluster.settle()
+    before = logged()
+    assert before > 4 * len(rows)
+    readings.copy(cluster, rows)
+    cluster.settle()
+    assert logged() - before < len(rows)
+
+    for changed in [0, len(rows) // 2, len(rows) - 1]:
+        readings.insert(cluster, [rows[changed]._replace(value=-1.0)])
+        readings.copy(cluster, rows)
+        assert_every_layout_holds(cluster, rows)

@@ -1,4 +1,4 @@
-//! A node's three sets of threads.
+//! A node's sets of threads.
 //!
 //! Heartbeats, stamps and fences must never wait for a scan or a sort, or a heavy query would cause
 //! an election. So each kind of work has a runtime to itself. (The log's driver has its own threads.)
@@ -15,6 +15,8 @@ pub(crate) struct Threads {
     pub control: Handle,
     /// Clients and queries.
     pub queries: Handle,
+    /// Flushes. The allocator keeps memory for each thread, so few should ever need that much.
+    pub flushing: Handle,
     /// Merges and audits, at a lower priority than everything else.
     pub background: Handle,
     runtimes: Vec<Runtime>,
@@ -29,20 +31,22 @@ impl Threads {
         };
         let control = runtime("control", (cores / 4).clamp(2, 4)).build()?;
         let queries = runtime("query", cores).thread_stack_size(STACK_BYTES).build()?;
+        let flushing = runtime("flush", 1).build()?;
         let background = runtime("background", 1).on_thread_start(step_aside).build()?;
         Ok(Self {
             control: control.handle().clone(),
             queries: queries.handle().clone(),
+            flushing: flushing.handle().clone(),
             background: background.handle().clone(),
-            runtimes: vec![control, queries, background],
+            runtimes: vec![control, queries, flushing, background],
         })
     }
 
     /// Has one runtime stand in for them all.
     #[cfg(all(test, target_os = "linux"))]
     pub fn only(runtime: &Handle) -> Self {
-        let [control, queries, background] = [(); 3].map(|()| runtime.clone());
-        Self { control, queries, background, runtimes: Vec::new() }
+        let [control, queries, flushing, background] = [(); 4].map(|()| runtime.clone());
+        Self { control, queries, flushing, background, runtimes: Vec::new() }
     }
 }
 

@@ -17,6 +17,7 @@ use crate::catalog::client::CatalogClient;
 use crate::net::call::MAX_MESSAGE_BYTES;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
 use crate::replica::lead::Save;
+use crate::replica::repeats::may_be_repeats;
 use crate::threads::blocking;
 
 const WRITES_AT_ONCE: usize = 256;
@@ -48,11 +49,11 @@ impl Writer {
 
         let total = rows.len();
         let writes = if total < ENCODE_IN_PLACE_BELOW {
-            encode(&entry, rows)?
+            encode(&entry, rows, now)?
         } else {
-            blocking(move || encode(&entry, rows)).await?
+            blocking(move || encode(&entry, rows, now)).await?
         };
-        let save = |(partition, count, rows)| self.clone().save(partition, count, rows);
+        let save = |part| self.clone().save(part);
         let outcomes = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
         outcome_of_statement(outcomes.collect().await, total)
     }
@@ -104,29 +105,34 @@ impl Writer {
     }
 
     /// Returns the number of rows saved.
-    async fn save(
-        self: Arc<Self>,
-        partition: Arc<Partition>,
-        count: usize,
-        rows: EncodedRows,
-    ) -> Result<usize, Unconfirmed> {
+    async fn save(self: Arc<Self>, part: Part) -> Result<usize, Unconfirmed> {
+        let Part { partition, count, rows, may_be_repeats } = part;
         let id = self.ledger.lock().begin();
-        let save = Save { partition: partition.id, id, rows };
+        let save = Save { partition: partition.id, id, rows, may_be_repeats };
         let outcome = self.leaders.ask(&Electorate::from(&*partition), &save).await;
         self.ledger.lock().settle(id);
         outcome.map(|()| count)
     }
 }
 
-/// One write for each partition: where it goes, how many rows it has, and the rows.
-fn encode(entry: &TableEntry, rows: Rows) -> Result<Vec<(Arc<Partition>, usize, EncodedRows)>> {
+/// The rows of a statement that fall in one partition.
+struct Part {
+    partition: Arc<Partition>,
+    count: usize,
+    rows: EncodedRows,
+    may_be_repeats: bool,
+}
+
+fn encode(entry: &TableEntry, rows: Rows, now: Stamp) -> Result<Vec<Part>> {
     let partitions = |window: i64| &entry.windows[&window].partitions;
     let write = |((window, shard), rows): ((i64, u32), Rows)| {
         let encoded = rows.encode()?;
         if encoded.size() > MAX_MESSAGE_BYTES / 2 {
             return Err(ErrorKind::TooLarge.error("the statement's rows are too large for the log"));
         }
-        Ok((partitions(window)[shard as usize].clone(), rows.len(), encoded))
+        let partition = partitions(window)[shard as usize].clone();
+        let may_be_repeats = may_be_repeats(&rows, now);
+        Ok(Part { partition, count: rows.len(), rows: encoded, may_be_repeats })
     };
     let split = rows.split(&entry.table, |window| partitions(window).len() as u32);
     split.into_iter().map(write).collect()

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use trefoil_exact::Digest;
 use trefoil_model::{ErrorKind, Result, Rows, Stamp, Table, WriteId};
 
+use crate::View;
 use crate::buffer::Chunk;
 use crate::changes::Touches;
 use crate::lookup::{Findings, look_up};
@@ -70,12 +71,7 @@ impl Applier {
             return Ok(change);
         }
 
-        let mut rows = RowSet::new(&version.table);
-        rows.series = version.dictionary.intern(&write.rows);
-        rows.times.clone_from(&write.rows.times);
-        for (cells, array) in rows.values.iter_mut().zip(&write.rows.values) {
-            cells.extend_from_arrow(array);
-        }
+        let rows = row_set(&version.table, &write.rows, version.dictionary.intern(&write.rows));
 
         let suspects = self.suspects(&rows, version.dictionary.len());
         change.found = look_up(version, &rows, &suspects, write.stamp)?;
@@ -146,6 +142,32 @@ impl Change {
     }
 }
 
+impl View {
+    /// Whether writing `rows` now would change nothing. It takes as long as applying them would if
+    /// so, and next to no time if their last is new.
+    pub fn holds(&self, rows: &Rows) -> Result<bool> {
+        let version = &self.0;
+        check_shape(&version.table, rows)?;
+        let holds = |rows: &Rows| {
+            let Some(series) = version.dictionary.find(rows) else { return Ok(false) };
+            let all: Vec<u32> = (0..rows.len() as u32).collect();
+            let found = look_up(version, &row_set(&version.table, rows, series), &all, Life::NEVER);
+            found.map(|found| !found.dropped.contains(&false))
+        };
+        let last = rows.slice(rows.len().saturating_sub(1)..rows.len());
+        let outcome = holds(&last).and_then(|has_last| Ok(has_last && holds(rows)?));
+        outcome.inspect_err(|error| version.alarm.note(error))
+    }
+}
+
+fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
+    let mut set = RowSet { series, times: rows.times.clone(), ..RowSet::new(table) };
+    for (cells, array) in set.values.iter_mut().zip(&rows.values) {
+        cells.extend_from_arrow(array);
+    }
+    set
+}
+
 /// Cuts `rows` into blocks, leaving out those that are `dropped`, if that says anything.
 fn into_blocks(rows: RowSet, dropped: &[bool], block_rows: usize) -> Vec<RowSet> {
     let kept = rows.len() - dropped.iter().filter(|&&is_dropped| is_dropped).count();
@@ -177,7 +199,10 @@ fn check(table: &Table, last: Stamp, write: &Write) -> Result<()> {
         let message = format!("a write stamped {} follows one stamped {last}", write.stamp);
         return Err(ErrorKind::Internal.error(message));
     }
-    let rows = &write.rows;
+    check_shape(table, &write.rows)
+}
+
+fn check_shape(table: &Table, rows: &Rows) -> Result<()> {
     let tags_fit = rows.tags.len() == table.tags.len()
         && rows.tags.iter().all(|tag| {
             let highest = tag.codes.iter().copied().max();

@@ -102,6 +102,7 @@ impl Cells {
     }
 
     /// Whether a cell is bit for bit the same as one of `other`.
+    #[inline]
     pub fn same(&self, row: usize, other: &Self, other_row: usize) -> bool {
         self.is_null(row) == other.is_null(other_row)
             && match self.ty {

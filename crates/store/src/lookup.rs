@@ -89,6 +89,24 @@ impl Index {
         (found == time).then_some(row as usize)
     }
 
+    /// For each row, whether a later one has its key. All but the first of those are suspects.
+    fn losers(&self, rows: &RowSet, suspects: &[u32]) -> Vec<bool> {
+        let mut losers = vec![false; rows.len()];
+        for ends in self.starts.windows(2) {
+            let pairs = self.entries[ends[0] as usize..ends[1] as usize].windows(2);
+            pairs
+                .filter(|pair| pair[0].0 == pair[1].0)
+                .for_each(|it| losers[it[0].1 as usize] = true);
+        }
+        if suspects.len() < rows.len() {
+            for row in self.at_suspect_times(&rows.times).flatten() {
+                let winner = self.winner(rows.times[row], rows.series[row]);
+                losers[row] = winner.is_some_and(|winner| winner != row);
+            }
+        }
+        losers
+    }
+
     /// The least range that holds those of the suspects' times that are in `time`, if any are.
     fn times_in(&self, time: TimeRange) -> Option<TimeRange> {
         let later = &self.times[self.times.partition_point(|&at| at < time.first)..];
@@ -130,11 +148,7 @@ pub fn look_up(
         return Ok(Findings::default());
     }
     let index = Index::new(rows, suspects);
-    // Of rows with one key, all but the first are suspects, so the last is among them.
-    let mut dropped = vec![false; rows.len()];
-    for row in index.at_suspect_times(&rows.times).flatten() {
-        dropped[row] = index.winner(rows.times[row], rows.series[row]).is_some_and(|it| it != row);
-    }
+    let dropped = index.losers(rows, suspects);
     let findings = Findings { dropped, ..Findings::default() };
     let mut lookup = Lookup { version, rows, stamp, index, findings };
     lookup.search_buffer();
@@ -180,11 +194,23 @@ impl Lookup<'_> {
     /// Holds stored rows against the write, clears them, and returns marks for those it replaces.
     fn compare(&mut self, found: &mut RowSet) -> Vec<Mark> {
         let (findings, mut replaced) = (&mut self.findings, Vec::new());
-        for old in self.index.at_suspect_times(&found.times).flatten() {
-            match self.index.winner(found.times[old], found.series[old]) {
-                Some(new) if self.rows.same_values(new, found, old) => findings.dropped[new] = true,
-                Some(_) => replaced.push(old),
-                None => {}
+        for run in self.index.at_suspect_times(&found.times) {
+            // Stored rows often lie as they were sent, and the next is then found without a search.
+            // Of rows with the key of a live one, only the winner has not been dropped.
+            let (rows, time, mut next) = (self.rows, found.times[run.start], usize::MAX);
+            for (old, &series) in run.clone().zip(&found.series[run]) {
+                let is_next = rows.series.get(next) == Some(&series)
+                    && rows.times[next] == time
+                    && !findings.dropped[next];
+                let Some(new) = is_next.then_some(next).or_else(|| self.index.winner(time, series))
+                else {
+                    continue;
+                };
+                match rows.same_values(new, found, old) {
+                    true => findings.dropped[new] = true,
+                    false => replaced.push(old),
+                }
+                next = new + 1;
             }
         }
         findings.removed.0 += replaced.len() as u64;

@@ -156,6 +156,7 @@ impl RowSet {
     }
 
     /// Whether a row's values are bit for bit those of a row of `other`.
+    #[inline]
     pub fn same_values(&self, row: usize, other: &Self, other_row: usize) -> bool {
         self.values.iter().zip(&other.values).all(|(own, other)| own.same(row, other, other_row))
     }

@@ -57,6 +57,11 @@ impl Rows {
         partitions.into_iter().map(|(partition, rows)| (partition, self.take(rows))).collect()
     }
 
+    /// Some consecutive rows.
+    pub fn slice(&self, rows: Range<usize>) -> Self {
+        self.take(std::iter::once(rows.start as u32..rows.end as u32).collect())
+    }
+
     fn take(&self, ranges: Vec<Range<u32>>) -> Self {
         let rows: Vec<u32> = ranges.into_iter().flatten().collect();
         let times = rows.iter().map(|&row| self.times[row as usize]).collect();

@@ -44,6 +44,8 @@ pub(crate) struct Workshop {
     pub(super) merges: Pool,
     /// Held for a merge that is in no hurry.
     pub(super) leisure: Semaphore,
+    /// Looking up writes that may be repeats.
+    pub(super) comparisons: Pool,
     pub(super) copies: Semaphore,
     /// The peer that each of those is from.
     pub(super) sources: Mutex<Vec<NodeId>>,
@@ -71,9 +73,10 @@ impl Workshop {
             sizes: trefoil_store::Options::default(),
             buffers: Buffers::default(),
             // Writes wait for flushes, so these keep the normal priority.
-            flushes: Pool::new(&threads.control, slots),
+            flushes: Pool::new(&threads.flushing, slots),
             merges: Pool::new(&threads.background, slots),
             leisure: Semaphore::new(1),
+            comparisons: Pool::new(&threads.background, slots.min(2)),
             copies: Semaphore::new(COPIES_AT_ONCE),
             sources: Mutex::default(),
             apply_delay: Mutex::default(),

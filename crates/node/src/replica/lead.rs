@@ -32,7 +32,11 @@ use crate::net::leaders::{Rebuff, leading_term};
 
 const QUEUE: usize = 1024;
 /// The encoded rows that a leader admits ahead of what its own store has applied.
-const UNAPPLIED_BYTES: usize = 16 << 20;
+const UNAPPLIED_BYTES: usize = 8 << 20;
+/// Writes of this size and more have an allowance of their own, and a smaller one. So the small ones
+/// pass those that wait, and have little to wait for once they are in the log.
+const LARGE_WRITE: usize = 256 << 10;
+const UNAPPLIED_LARGE_BYTES: usize = 2 << 20;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// Once to find the partition sealed, once more after reopening it, and one to spare.
@@ -44,6 +48,8 @@ pub(crate) struct Save {
     pub partition: PartitionId,
     pub id: WriteId,
     pub rows: EncodedRows,
+    /// Whether the leader should first see if they are [repeats](super::repeats).
+    pub may_be_repeats: bool,
 }
 
 impl Call for Save {
@@ -110,7 +116,11 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         let replica = host.member_of(save.partition)?;
         leading_term(&replica.group)?;
         replica.hold_back(&host.workshop.peers).await.map_err(Rebuff::Refused)?;
-        replica.save(save.id, save.rows).await
+        let rows = match save.may_be_repeats {
+            true => replica.unless_held(save.rows, &host.workshop).await,
+            false => save.rows,
+        };
+        replica.save(save.id, rows).await
     });
     handlers.serve(host, |host, Mark(partition)| async move {
         let group = &host.member_of(partition)?.group;
@@ -137,6 +147,7 @@ pub(super) struct PendingWrite {
 pub(super) struct Inbox {
     requests: mpsc::Sender<Request>,
     unapplied_bytes: Arc<Semaphore>,
+    unapplied_large_bytes: Arc<Semaphore>,
     last_activity: Mutex<Instant>,
 }
 
@@ -144,7 +155,9 @@ impl Inbox {
     pub fn new() -> (Self, mpsc::Receiver<Request>) {
         let (requests, waiting) = mpsc::channel(QUEUE);
         let unapplied_bytes = Semaphore::new(UNAPPLIED_BYTES).into();
-        (Self { requests, unapplied_bytes, last_activity: Instant::now().into() }, waiting)
+        let unapplied_large_bytes = Semaphore::new(UNAPPLIED_LARGE_BYTES).into();
+        let last_activity = Instant::now().into();
+        (Self { requests, unapplied_bytes, unapplied_large_bytes, last_activity }, waiting)
     }
 
     /// Puts off sealing.
@@ -161,8 +174,12 @@ impl Replica {
     async fn save(self: Arc<Self>, id: WriteId, rows: EncodedRows) -> Result<(), Rebuff> {
         // Damaged rows would stop every replica that tried to apply them.
         rows.check().map_err(Rebuff::Refused)?;
-        let size = rows.size().min(UNAPPLIED_BYTES) as u32;
-        let admission = self.inbox.unapplied_bytes.clone().acquire_many_owned(size);
+        let allowance = match rows.size() < LARGE_WRITE {
+            true => &self.inbox.unapplied_bytes,
+            false => &self.inbox.unapplied_large_bytes,
+        };
+        let size = rows.size().min(UNAPPLIED_LARGE_BYTES) as u32;
+        let admission = allowance.clone().acquire_many_owned(size);
         let Ok(Ok(share)) = tokio::time::timeout(ADMISSION_TIMEOUT, admission).await else {
             let full = format!("partition {} cannot keep up with its writes", self.id);
             return Err(Rebuff::Refused(ErrorKind::Overloaded.error(full)));

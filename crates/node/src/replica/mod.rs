@@ -1,6 +1,7 @@
 //! A running replica: a store, its member of the partition's Raft group, and the tasks between them.
 //!
 //! - [lead] stamps writes and appends them, and places fences, while this member leads;
+//! - [repeats] keeps rows that it holds already out of the log;
 //! - [apply] feeds committed entries to the store;
 //! - [threshold] has a query wait until the store holds all that it must see;
 //! - [upkeep] flushes and merges, and lets the log go behind what is flushed, within the node's
@@ -21,6 +22,7 @@ pub(crate) mod host;
 pub(crate) mod lead;
 mod lend;
 mod pace;
+pub(crate) mod repeats;
 mod retry;
 pub(crate) mod roster;
 pub(crate) mod scrub;

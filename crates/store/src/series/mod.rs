@@ -127,6 +127,11 @@ impl Dictionary {
         ids
     }
 
+    /// The series of each row, unless one is new.
+    pub fn find(&self, rows: &Rows) -> Option<Vec<u32>> {
+        Some(self.read().find(rows)).filter(|ids| !ids.contains(&UNKNOWN))
+    }
+
     /// The order of at least the first `series` series in a layout.
     pub fn ranking(&self, order: &[usize], series: usize) -> Arc<Ranking> {
         let usable = |ranking: &&Arc<Ranking>| ranking.order == order && ranking.len() >= series;

@@ -37,7 +37,8 @@ fn run_history(seed: u64) {
         let at = random.rng.random_range(0..3);
         match random.rng.random_range(0..100) {
             0..30 => random.write(&mut model),
-            30..45 => model.catch_up(&replicas[at]),
+            30..35 => model.catch_up(&replicas[at]),
+            35..45 => catch_up_foreseeing(&model, &replicas[at]),
             45..62 => {
                 model.apply(&replicas[at], random.rng.random_range(0..=model.log.len()));
                 model.apply(&replicas[at], model.log.len().saturating_sub(1));
@@ -78,6 +79,20 @@ fn run_history(seed: u64) {
         model.check_all(&replica.view());
     }
     assert_alike(&model, &replicas);
+}
+
+/// Catches up, and checks that the replica can tell beforehand which writes will change nothing.
+fn catch_up_foreseeing(model: &Model, replica: &Replica) {
+    for at in replica.applied().index.0 as usize..model.log.len() {
+        let (write, before) = (&model.log[at], replica.view());
+        model.apply(replica, at + 1);
+        let is_retry = write.id.sequence != at as u64;
+        if !is_retry {
+            let after = replica.view();
+            assert_eq!(before.holds(&write.rows).unwrap(), before.digest() == after.digest());
+            assert!(after.holds(&write.rows).unwrap());
+        }
+    }
 }
 
 fn assert_alike(model: &Model, replicas: &[Replica]) {

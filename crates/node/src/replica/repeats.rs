@@ -1,0 +1,44 @@
+//! Keeping what a source sends again out of the log.
+//!
+//! A replica applies one entry at a time, and looks up every old row. So a source that sends hours
+//! again would keep all three busy, and queries would wait for the fresh rows behind it. Instead the
+//! leader looks up a large write of old rows first, on a background thread. If the partition holds
+//! every one of them already, the write is logged without its rows.
+//!
+//! Such a write takes effect at the lookup, which comes after a fence and so after every write that
+//! was acknowledged before this one began. Whatever lands between the lookup and the entry was
+//! concurrent with it, and counts as later. The entry still records the write's id, so that a copy
+//! which was delayed cannot undo a correction. If even one row differs, the write is logged whole:
+//! part of it cannot take effect earlier than the rest.
+
+use std::time::Duration;
+
+use trefoil_model::{EncodedRows, Result, Rows, Stamp};
+
+use super::Replica;
+use super::host::Workshop;
+
+/// Fewer rows than this are applied too soon to matter, and newer ones are seldom repeats.
+const LEAST_ROWS: usize = 4096;
+const LEAST_AGE: Duration = Duration::from_secs(60);
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Whether rows that are written at `now` are worth looking up before they are logged.
+pub(crate) fn may_be_repeats(rows: &Rows, now: Stamp) -> bool {
+    let old = now.minus(LEAST_AGE).0;
+    rows.len() >= LEAST_ROWS && rows.times.last().is_some_and(|&time| time < old)
+}
+
+impl Replica {
+    /// No rows, if these would change nothing. Otherwise, or if that cannot be told, the same rows.
+    pub(super) async fn unless_held(&self, rows: EncodedRows, workshop: &Workshop) -> EncodedRows {
+        let Ok(fence) = self.committed_fence().await else { return rows };
+        let Ok(view) = self.view(Some(fence), CATCH_UP_PATIENCE).await else { return rows };
+        let sent = rows.clone();
+        let compare = move || -> Result<Option<EncodedRows>> {
+            let rows = sent.decode()?;
+            view.holds(&rows)?.then(|| rows.slice(0..0).encode()).transpose()
+        };
+        workshop.comparisons.run(compare).await.ok().flatten().unwrap_or(rows)
+    }
+}
