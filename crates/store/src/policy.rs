@@ -21,6 +21,8 @@ const SPELL: i64 = 300_000_000;
 /// A merge must make even its largest input this much larger, as a fraction, which bounds how often
 /// a row is rewritten. Three equal segments qualify, and two do not.
 const GROWTH: (u64, u64) = (5, 2);
+/// The same for a small slice that is settled: that is cheap, and likely to be its last merge.
+const LAST_GROWTH: (u64, u64) = (9, 8);
 const MAX_INPUTS: usize = 128;
 /// A merge of up to this share of the largest segment is cheap enough to need no other reason.
 const CHEAP_SHARE: u64 = 64;
@@ -121,7 +123,8 @@ impl Situation {
         for mut rest in grouped(0..segments.len(), |at| slice(at).first) {
             let (slice, bytes) = (slice(rest[0]), self.bytes(&rest));
             if is_settled(slice) && bytes <= self.max_bytes {
-                self.take_merges(&mut rest, self.max_bytes, &mut due);
+                let growth = if bytes <= cheap { LAST_GROWTH } else { GROWTH };
+                self.take_merges(&mut rest, self.max_bytes, growth, &mut due);
                 continue;
             }
             // What crosses spells has only the slice for its home, and so has all of a small slice.
@@ -136,12 +139,12 @@ impl Situation {
             let (mut left_over, due_before) = (Vec::new(), due.len());
             for mut family in grouped(rest.into_iter(), family) {
                 let limit = if is_settled(home(family[0])) { self.max_bytes } else { cheap };
-                self.take_merges(&mut family, limit, &mut due);
+                self.take_merges(&mut family, limit, GROWTH, &mut due);
                 left_over.extend(family);
             }
             // Corrections that came too late for their spells.
             if is_settled(slice) && due.len() == due_before {
-                self.take_merges(&mut left_over, cheap, &mut due);
+                self.take_merges(&mut left_over, cheap, GROWTH, &mut due);
             }
         }
         due
@@ -149,14 +152,20 @@ impl Situation {
 
     /// Moves merges of at most `limit` bytes from `family` to `due`: each time, as many of the
     /// smallest as are worth merging. Those of like size are taken in order of time.
-    fn take_merges(&self, family: &mut Vec<usize>, limit: u64, due: &mut Vec<Vec<usize>>) {
+    fn take_merges(
+        &self,
+        family: &mut Vec<usize>,
+        limit: u64,
+        growth: (u64, u64),
+        due: &mut Vec<Vec<usize>>,
+    ) {
         let bytes = |at: usize| self.segments[at].bytes.max(self.max_bytes / TINY_SHARE).max(1);
         family.sort_by_key(|&at| (bytes(at).ilog2(), self.segments[at].time.first));
         loop {
             let (mut total, mut largest, mut count) = (0, 0, 0);
             for (taken, &at) in (1..=MAX_INPUTS).zip(&*family) {
                 (total, largest) = (total + bytes(at), largest.max(bytes(at)));
-                if total <= limit && total * GROWTH.1 >= largest * GROWTH.0 {
+                if total <= limit && total * growth.1 >= largest * growth.0 {
                     count = taken;
                 }
             }
@@ -184,6 +193,8 @@ fn grouped<K: Ord>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::cuts::{Cut, cut};
+    use crate::rowset::range_of;
 
     const SECOND: i64 = 1_000_000;
     /// So a merge of 1,000 is cheap, and 15 is tiny.
@@ -219,7 +230,7 @@ mod tests {
             ("until it is settled", &[3000; 12], 300, 3900, 0..12),
             ("a slice too large for one segment", &[20_000; 12], 300, 9999, 0..0),
             ("a trickle crosses spells", &[20, 20, 20], 300, 900, 0..3),
-            ("nothing crosses slices", &[20, 20, 20], 1800, 99_999, 0..0),
+            ("nothing crosses slices", &[20, 20, 20], 3600, 99_999, 0..0),
         ] {
             assert_eq!(next(&in_a_row(sizes, seconds, front)), Vec::from_iter(expected), "{case}");
         }
@@ -262,13 +273,60 @@ mod tests {
     #[test]
     fn only_what_merging_would_remove_is_a_backlog() {
         for (sizes, front, expected) in [
-            (&[100, 100][..], 9999, 0),
+            (&[100, 100][..], 60, 0),
             (&[50_000; 50], 9999, 0),
             (&[2000; 50], 599, 0),
             (&[2000; 50], 1500, 36),
             (&[300; 9], 270, 6),
         ] {
             assert_eq!(in_a_row(sizes, 30, front).backlog(), expected, "{sizes:?}");
+        }
+    }
+
+    /// How often a row is written, and the most segments that there are, over a day of flushes every
+    /// 30 s. One row in 10,000 is up to five minutes late.
+    fn a_day(rows_a_second: usize) -> (f64, usize) {
+        let mut situation = Situation { max_bytes: 64 << 20, ..in_a_row(&[], 0, 0) };
+        let (mut written, mut most) = (0, 0);
+        for now in (17..86_400).step_by(30) {
+            let late = (now - 300..now - 30).step_by(10).map(|at| (at, rows_a_second / 1000 + 1));
+            let all = late.chain((now - 30..now).map(|at| (at, rows_a_second)));
+            let instants: Vec<_> = all.map(|(second, rows)| (second * SECOND, rows)).collect();
+            for Cut { time, rows, stray } in cut(&instants, situation.slice, usize::MAX) {
+                let (bytes, rows) = (rows as u64, rows as u64);
+                situation.segments.push(Candidate {
+                    time,
+                    stray,
+                    bytes,
+                    rows,
+                    ..Default::default()
+                });
+                written += rows;
+            }
+            situation.front = now * SECOND;
+            most = most.max(situation.segments.len());
+            while let Some(mut inputs) = situation.next_merge() {
+                let bytes = situation.bytes(&inputs);
+                inputs.sort_unstable();
+                let inputs: Vec<_> =
+                    inputs.iter().rev().map(|&at| situation.segments.remove(at)).collect();
+                let time = range_of(inputs.iter().flat_map(|it| [it.time.first, it.time.last]));
+                let stray = inputs.iter().all(|input| input.stray);
+                situation.segments.push(Candidate { time, stray, bytes, rows: bytes, ..inputs[0] });
+                written += bytes;
+            }
+        }
+        (written as f64 / (86_400 * rows_a_second) as f64, most)
+    }
+
+    #[test]
+    fn over_a_day_rows_are_written_seldom_and_segments_stay_few() {
+        for (rows_a_second, writings, segments) in
+            [(200_000, 2.01, 330), (75_000, 2.01, 330), (10_000, 4.0, 70), (100, 8.0, 70)]
+        {
+            let found = a_day(rows_a_second);
+            println!("{rows_a_second} rows a second: {found:?}");
+            assert!(found.0 <= writings && found.1 <= segments, "{rows_a_second}: {found:?}");
         }
     }
 
