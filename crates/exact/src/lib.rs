@@ -11,6 +11,7 @@ mod digest;
 mod dyadic;
 mod moments;
 mod order;
+mod scaled;
 mod sketch;
 mod sum;
 mod wide;

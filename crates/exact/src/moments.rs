@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::dyadic::Dyadic;
 use crate::order::canonical;
+use crate::scaled::{self, Scaled};
 use crate::wide::{Number, Wide};
 
 /// What a sum of squared deviations is divided by.
@@ -59,6 +60,19 @@ impl Moments {
             }
             Value::Special(special) => self.special += special,
         }
+    }
+
+    /// Adds many values, several times faster than one by one.
+    pub fn add_all(&mut self, values: impl Iterator<Item = f64>) {
+        let rows = values.map(|value| [value]);
+        scaled::split(self, rows, |own, rows| own.add_column(&rows, 0), |own, [x]| own.add(x));
+    }
+
+    #[inline]
+    fn add_column<const N: usize>(&mut self, scaled: &Scaled<N>, at: usize) {
+        self.count += scaled.rows.len() as u64;
+        self.sum.add_scaled(scaled.sum(at));
+        self.squares.add_scaled(scaled.products(at, at));
     }
 
     /// Adds all that was added to `other`.
@@ -135,6 +149,16 @@ impl Comoments {
         if let (Value::Finite(x), Value::Finite(y)) = (x, y) {
             self.products.add_product(x, y);
         }
+    }
+
+    /// Adds many pairs, several times faster than one by one.
+    pub fn add_all(&mut self, pairs: impl Iterator<Item = [f64; 2]>) {
+        let add_scaled = |own: &mut Self, scaled: Scaled<2>| {
+            own.x.add_column(&scaled, 0);
+            own.y.add_column(&scaled, 1);
+            own.products.add_scaled(scaled.products(0, 1));
+        };
+        scaled::split(self, pairs, add_scaled, |own, [x, y]| own.add(x, y));
     }
 
     /// Adds all that was added to `other`.

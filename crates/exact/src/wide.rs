@@ -55,11 +55,20 @@ impl Wide {
     #[inline]
     pub fn add_product(&mut self, x: Number, y: Number) {
         let product = u128::from(x.magnitude) * u128::from(y.magnitude);
-        let exponent = x.exponent + y.exponent;
+        self.add_wide(x.negative != y.negative, product, x.exponent + y.exponent);
+    }
+
+    /// Adds an integer times two to an exponent.
+    pub fn add_scaled(&mut self, (integer, exponent): (i128, i32)) {
+        self.add_wide(integer < 0, integer.unsigned_abs(), exponent);
+    }
+
+    #[inline]
+    fn add_wide(&mut self, negative: bool, magnitude: u128, exponent: i32) {
         let shift = (exponent & 63) as u32;
-        let (low, high) = (product << shift, (product >> 64) << shift);
+        let (low, high) = (magnitude << shift, (magnitude >> 64) << shift);
         let digits = [low as u64, (low >> 64) as u64, (high >> 64) as u64];
-        self.add_digits(x.negative != y.negative, exponent >> 6, digits);
+        self.add_digits(negative, exponent >> 6, digits);
     }
 
     #[inline]

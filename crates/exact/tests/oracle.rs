@@ -76,7 +76,32 @@ fn sum_of(values: &[f64]) -> Sum {
     sum
 }
 
+fn statistics(of: &Comoments) -> Vec<Option<u64>> {
+    let of_one = |of: &Moments| [of.mean(), of.variance(Divisor::One), Some(of.count() as f64)];
+    let all = [of_one(of.x()), of_one(of.y()), [of.covariance(Divisor::One), of.slope(), None]];
+    all.as_flattened().iter().map(|it| it.map(f64::to_bits)).collect()
+}
+
 proptest! {
+    #[test]
+    fn moments_added_many_at_once_are_those_added_one_by_one(
+        mut xs in lists(400),
+        ys in lists(400),
+        odd in prop::sample::select(&[0.0, -0.0, 5e-324, 1e300, f64::INFINITY, f64::NAN][..]),
+    ) {
+        xs.insert(xs.len() / 2, odd);
+        let pairs = || xs.iter().zip(ys.iter().cycle()).map(|(&x, &y)| [x, y]);
+        let (mut one_by_one, mut at_once) = (Comoments::default(), Comoments::default());
+        pairs().for_each(|[x, y]| one_by_one.add(x, y));
+        at_once.add_all(pairs());
+        prop_assert_eq!(statistics(&at_once), statistics(&one_by_one));
+
+        let mut alone = Moments::default();
+        alone.add_all(xs.iter().copied());
+        let variance = |of: &Moments| of.variance(Divisor::One).map(f64::to_bits);
+        prop_assert_eq!(variance(&alone), variance(one_by_one.x()));
+    }
+
     #[test]
     fn sums_and_means_are_rounded_once_however_they_were_added(
         values in prop_oneof![lists(5), lists(2500)],
@@ -120,6 +145,10 @@ proptest! {
             piece.iter().for_each(|&(x, y)| part.add(x, y));
             got.merge(&shipped(&part));
         }
+
+        let mut at_once = Comoments::default();
+        at_once.add_all(pairs.iter().map(|&(x, y)| [x, y]));
+        prop_assert_eq!(statistics(&at_once), statistics(&got));
 
         let n = whole(pairs.len());
         let (xs, ys): (Vec<f64>, Vec<f64>) = pairs.iter().copied().unzip();

@@ -26,6 +26,8 @@ pub trait Fold: Debug + Send + Sync + 'static {
     type Rows;
     /// Whether a state grows with the rows that are added to it.
     const GROWS: bool = false;
+    /// Whether [`add_picked`](Self::add_picked) repays dealing a batch's rows out by group.
+    const PICKS: bool = false;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows>;
 
@@ -39,6 +41,11 @@ pub trait Fold: Debug + Send + Sync + 'static {
     /// Adds neighbouring rows, for aggregates that can do better than one at a time.
     fn add_run(&self, state: &mut Self::State, rows: &Self::Rows, run: Range<usize>) {
         run.for_each(|row| self.add(state, rows, row));
+    }
+
+    /// Adds rows from anywhere in a batch.
+    fn add_picked(&self, state: &mut Self::State, rows: &Self::Rows, picks: &[u32]) {
+        picks.iter().for_each(|&row| self.add(state, rows, row as usize));
     }
 
     fn merge(&self, state: &mut Self::State, other: &Self::State);
@@ -142,6 +149,27 @@ impl<F: Fold> Grouped<F> {
         self.heap_bytes = heap_bytes;
     }
 
+    /// Adds all of each group's wanted rows at once.
+    fn add_by_group(&mut self, rows: &F::Rows, groups: &[usize], wanted: Option<NullBuffer>) {
+        let mut ends = vec![0; self.states.len()];
+        for_each_stretch(wanted.clone(), groups.len(), |stretch| {
+            groups[stretch].iter().for_each(|&group| ends[group] += 1);
+        });
+        let count = ends.iter_mut().fold(0, |before, it| before + std::mem::replace(it, before));
+        let mut picks = vec![0; count];
+        for_each_stretch(wanted, groups.len(), |stretch| {
+            for (row, &group) in stretch.clone().zip(&groups[stretch]) {
+                picks[ends[group]] = row as u32;
+                ends[group] += 1;
+            }
+        });
+        let mut start = 0;
+        for (state, end) in self.states.iter_mut().zip(ends) {
+            let picks = &picks[std::mem::replace(&mut start, end)..end];
+            tracked::<F>(&mut self.heap_bytes, state, |it| self.fold.add_picked(it, rows, picks));
+        }
+    }
+
     fn take(&mut self, emit_to: EmitTo) -> Vec<F::State> {
         let states = emit_to.take_needed(&mut self.states);
         self.heap_bytes -= states.iter().map(F::heap_bytes).sum::<usize>();
@@ -182,9 +210,12 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
     ) -> Result<()> {
         self.states.resize_with(group_count, Default::default);
         let rows = self.fold.read(args)?;
-        for_each_stretch(wanted(self.fold.nulls(args), filter), groups.len(), |stretch| {
-            self.add_stretch(&rows, groups, stretch);
-        });
+        let wanted = wanted(self.fold.nulls(args), filter);
+        if F::PICKS && group_count * STRIDE <= groups.len() {
+            self.add_by_group(&rows, groups, wanted);
+        } else {
+            for_each_stretch(wanted, groups.len(), |it| self.add_stretch(&rows, groups, it));
+        }
         Ok(())
     }
 

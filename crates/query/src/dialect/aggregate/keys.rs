@@ -11,13 +11,13 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trefoil_exact::{greatest_rank, least_rank, rank, unrank};
 
 /// Turns one type's values into keys and back. Equal keys are equal values, bit for bit.
 pub trait Keys: Debug + Send + Sync + 'static {
-    type Key: Clone + Debug + Ord + Send + Sync + Serialize + DeserializeOwned;
+    type Key: Clone + Debug + Ord + Send + Sync + Listed;
     type Column;
 
     fn read(&self, array: &ArrayRef) -> Result<Self::Column>;
@@ -50,6 +50,32 @@ pub trait Keys: Debug + Send + Sync + 'static {
     #[inline]
     fn heap_bytes(_key: &Self::Key) -> usize {
         0
+    }
+}
+
+/// A key of which a state may hold very many.
+pub trait Listed: Serialize + DeserializeOwned {
+    fn write_list<S: Serializer>(keys: &[Self], to: S) -> Result<S::Ok, S::Error> {
+        keys.serialize(to)
+    }
+
+    fn read_list<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Self>, D::Error> {
+        Vec::deserialize(from)
+    }
+}
+
+impl Listed for Box<[u8]> {}
+
+/// As plain bytes. A float's rank would take ten as a varint, and far longer.
+impl Listed for i64 {
+    fn write_list<S: Serializer>(keys: &[Self], to: S) -> Result<S::Ok, S::Error> {
+        let bytes: Vec<[u8; 8]> = keys.iter().map(|key| key.to_le_bytes()).collect();
+        to.serialize_bytes(bytes.as_flattened())
+    }
+
+    fn read_list<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Self>, D::Error> {
+        let (keys, _) = <&[u8]>::deserialize(from)?.as_chunks();
+        Ok(keys.iter().copied().map(Self::from_le_bytes).collect())
     }
 }
 

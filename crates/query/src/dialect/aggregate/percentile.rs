@@ -13,7 +13,7 @@ use trefoil_exact::{Sketch, interpolate, rank, unrank};
 
 use super::fold::{Accumulators, Fold};
 use super::function::{Definition, Order, constant};
-use super::keys::{Keys, with_keys};
+use super::keys::{Keys, Listed, with_keys};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Method {
@@ -100,28 +100,33 @@ struct Continuous(Place);
 
 impl Fold for Continuous {
     /// The ranks of the values.
-    type State = Vec<i64>;
+    type State = Kept<i64>;
     type Rows = ScalarBuffer<f64>;
     const GROWS: bool = true;
+    const PICKS: bool = true;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
         Ok(doubles(args))
     }
 
-    fn add(&self, ranks: &mut Vec<i64>, rows: &Self::Rows, row: usize) {
-        ranks.push(rank(rows[row]));
+    fn add(&self, kept: &mut Kept<i64>, rows: &Self::Rows, row: usize) {
+        kept.keys.push(rank(rows[row]));
     }
 
-    fn add_run(&self, ranks: &mut Vec<i64>, rows: &Self::Rows, run: Range<usize>) {
-        ranks.extend(rows[run].iter().copied().map(rank));
+    fn add_run(&self, kept: &mut Kept<i64>, rows: &Self::Rows, run: Range<usize>) {
+        kept.keys.extend(rows[run].iter().copied().map(rank));
     }
 
-    fn merge(&self, ranks: &mut Vec<i64>, other: &Vec<i64>) {
-        ranks.extend(other);
+    fn add_picked(&self, kept: &mut Kept<i64>, rows: &Self::Rows, picks: &[u32]) {
+        kept.keys.extend(picks.iter().map(|&row| rank(rows[row as usize])));
     }
 
-    fn finish(&self, states: &mut [Vec<i64>]) -> Result<ArrayRef> {
-        let results = states.iter_mut().map(|ranks| {
+    fn merge(&self, kept: &mut Kept<i64>, other: &Kept<i64>) {
+        kept.keys.extend_from_slice(&other.keys);
+    }
+
+    fn finish(&self, states: &mut [Kept<i64>]) -> Result<ArrayRef> {
+        let results = states.iter_mut().map(|Kept { keys: ranks, .. }| {
             let position = self.0.fraction * ranks.len().checked_sub(1)? as f64;
             let [from, to] = [position.floor(), position.ceil()]
                 .map(|index| unrank(*self.0.select(ranks, index as usize)));
@@ -130,8 +135,8 @@ impl Fold for Continuous {
         Ok(Arc::new(results.collect::<Float64Array>()))
     }
 
-    fn heap_bytes(ranks: &Vec<i64>) -> usize {
-        ranks.capacity() * size_of::<i64>()
+    fn heap_bytes(kept: &Kept<i64>) -> usize {
+        kept.keys.capacity() * size_of::<i64>()
     }
 }
 
@@ -140,7 +145,9 @@ struct Discrete<K>(K, Place);
 
 /// Keys, and the memory that they point to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound = "K: Listed")]
 struct Kept<K> {
+    #[serde(serialize_with = "K::write_list", deserialize_with = "K::read_list")]
     keys: Vec<K>,
     heap_bytes: usize,
 }
@@ -155,6 +162,7 @@ impl<K: Keys> Fold for Discrete<K> {
     type State = Kept<K::Key>;
     type Rows = K::Column;
     const GROWS: bool = true;
+    const PICKS: bool = true;
 
     fn read(&self, args: &[ArrayRef]) -> Result<K::Column> {
         self.0.read(&args[0])
@@ -164,6 +172,12 @@ impl<K: Keys> Fold for Discrete<K> {
         let key = K::key(column, row);
         kept.heap_bytes += K::heap_bytes(&key);
         kept.keys.push(key);
+    }
+
+    fn add_picked(&self, kept: &mut Self::State, column: &K::Column, picks: &[u32]) {
+        let start = kept.keys.len();
+        kept.keys.extend(picks.iter().map(|&row| K::key(column, row as usize)));
+        kept.heap_bytes += kept.keys[start..].iter().map(K::heap_bytes).sum::<usize>();
     }
 
     fn merge(&self, kept: &mut Self::State, other: &Self::State) {

@@ -1,5 +1,6 @@
 //! Variance, deviation, covariance, correlation and regression, from exact moments.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array};
@@ -72,6 +73,7 @@ impl Definition for Spread {
 impl Fold for Spread {
     type State = Moments;
     type Rows = Numbers;
+    const PICKS: bool = true;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Numbers> {
         Ok(Numbers::of(&args[0]))
@@ -80,6 +82,14 @@ impl Fold for Spread {
     #[inline]
     fn add(&self, moments: &mut Moments, rows: &Numbers, row: usize) {
         moments.add(rows.get(row));
+    }
+
+    fn add_run(&self, moments: &mut Moments, rows: &Numbers, run: Range<usize>) {
+        add_values(moments, rows, run);
+    }
+
+    fn add_picked(&self, moments: &mut Moments, rows: &Numbers, picks: &[u32]) {
+        add_values(moments, rows, picks.iter().map(|&row| row as usize));
     }
 
     fn merge(&self, moments: &mut Moments, other: &Moments) {
@@ -97,6 +107,22 @@ impl Fold for Spread {
     #[inline]
     fn heap_bytes(moments: &Moments) -> usize {
         moments.heap_bytes()
+    }
+}
+
+fn add_values(moments: &mut Moments, values: &Numbers, rows: impl Iterator<Item = usize>) {
+    match values {
+        Numbers::Doubles(values) => moments.add_all(rows.map(|row| values[row])),
+        _ => rows.for_each(|row| moments.add(values.get(row))),
+    }
+}
+
+fn add_pairs(moments: &mut Comoments, [y, x]: &[Numbers; 2], rows: impl Iterator<Item = usize>) {
+    match (x, y) {
+        (Numbers::Doubles(x), Numbers::Doubles(y)) => {
+            moments.add_all(rows.map(|it| [x[it], y[it]]))
+        }
+        _ => rows.for_each(|row| moments.add(x.get(row), y.get(row))),
     }
 }
 
@@ -140,6 +166,7 @@ impl Definition for Relation {
 impl Fold for Relation {
     type State = Comoments;
     type Rows = [Numbers; 2];
+    const PICKS: bool = true;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
         Ok([Numbers::of(&args[0]), Numbers::of(&args[1])])
@@ -152,6 +179,14 @@ impl Fold for Relation {
     #[inline]
     fn add(&self, moments: &mut Comoments, [y, x]: &Self::Rows, row: usize) {
         moments.add(x.get(row), y.get(row));
+    }
+
+    fn add_run(&self, moments: &mut Comoments, rows: &Self::Rows, run: Range<usize>) {
+        add_pairs(moments, rows, run);
+    }
+
+    fn add_picked(&self, moments: &mut Comoments, rows: &Self::Rows, picks: &[u32]) {
+        add_pairs(moments, rows, picks.iter().map(|&row| row as usize));
     }
 
     fn merge(&self, moments: &mut Comoments, other: &Comoments) {
