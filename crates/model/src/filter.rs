@@ -14,6 +14,29 @@ pub struct Filter {
     pub time: TimeRange,
     /// The values wanted of each restricted tag, by the column's position in the table.
     pub tags: BTreeMap<usize, TagSet>,
+    /// Limits on values. These only prune: a scan may still give rows that lie outside them.
+    pub bands: Vec<Band>,
+}
+
+/// Says that a row is wanted only if one of its values is not null, and lies between two *keys*.
+///
+/// The key of an integer is itself, and that of a float is its rank among all doubles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Band {
+    /// Which of the table's values it limits.
+    pub value: usize,
+    /// The least key in the band.
+    pub least: i64,
+    /// The greatest key in the band.
+    pub greatest: i64,
+}
+
+impl Band {
+    /// Whether it has any of the keys from `least` to `greatest`.
+    #[inline]
+    pub fn overlaps(self, least: i64, greatest: i64) -> bool {
+        self.least.max(least) <= self.greatest.min(greatest)
+    }
 }
 
 /// The microseconds from `first` to `last`, both included. The default is all of time.

@@ -12,7 +12,7 @@ mod stamp;
 mod table;
 
 pub use error::{Error, ErrorKind, Result};
-pub use filter::{Filter, TagRange, TagSet, TimeRange};
+pub use filter::{Band, Filter, TagRange, TagSet, TimeRange};
 pub use grouping::{Grid, Grouping, Measure};
 pub use id::{
     Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold, WriteId,

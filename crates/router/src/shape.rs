@@ -86,7 +86,7 @@ mod tests {
     fn shapes(now: i64, seconds: i64, column: usize, values: &[&str]) -> (Shape, Shape) {
         let time = TimeRange { first: now - seconds * 1_000_000, last: i64::MAX };
         let set = TagSet::of(values.iter().map(|&value| Tag::from(value)));
-        Shape::of(&Filter { time, tags: [(column, set)].into() }, Stamp(now))
+        Shape::of(&Filter { time, tags: [(column, set)].into(), ..Filter::default() }, Stamp(now))
     }
 
     #[test]

@@ -125,7 +125,7 @@ impl Index {
         let end = self.first + self.starts.len() as u32 - 1;
         let has_one = |&id: &u32| self.of_series(id).iter().any(|entry| time.contains(entry.0));
         let series = Selection::of(end as usize, (self.first..end).filter(has_one).collect());
-        Sieve { stamp: Life::NEVER, time, series: Some(series) }
+        Sieve { stamp: Life::NEVER, time, series: Some(series), ..Sieve::ALL }
     }
 }
 

@@ -239,7 +239,7 @@ impl Plots<'_> {
         let ids = &self.ranks.series[plot.ranks.start as usize..plot.ranks.end as usize];
         let series = (ids.len() < self.ranks.series.len())
             .then(|| Selection::of(self.ranks.of.len(), ids.to_vec()));
-        let sieve = Sieve { stamp: self.rewriter.stamp, time: plot.time, series };
+        let sieve = Sieve { stamp: self.rewriter.stamp, time: plot.time, series, ..Sieve::ALL };
 
         self.rows.clear();
         self.rows.reserve_with_lives(expected + expected / 4);

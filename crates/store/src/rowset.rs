@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
+use trefoil_model::{Band, ColumnType, Stamp, Table, TimeRange};
 
-use crate::cells::{Cells, remove_at};
+use crate::cells::{Cells, key, remove_at};
 
 /// When a row was written, and when it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,7 +131,32 @@ impl RowSet {
         }
     }
 
-    /// The same for consecutive rows, which can be copied whole.
+    /// Appends the rows of `other`, which has the same values, whose cells lie in those of the
+    /// bands that limit one of them. A null's cell is zero.
+    pub fn extend_in_bands(&mut self, other: &Self, bands: &[Band]) {
+        let mut rows: Option<Vec<usize>> = None;
+        for band in bands {
+            let Some(cells) = other.values.iter().find(|it| it.value == band.value) else {
+                continue;
+            };
+            let passes = |&row: &usize| {
+                let key = key(cells.ty, cells.bits[row]);
+                band.overlaps(key, key)
+            };
+            match &mut rows {
+                Some(rows) => rows.retain(passes),
+                None => rows = Some((0..other.len()).filter(passes).collect()),
+            }
+        }
+        let rows = rows.unwrap_or_else(|| (0..other.len()).collect());
+        self.series.extend(rows.iter().map(|&row| other.series[row]));
+        self.times.extend(rows.iter().map(|&row| other.times[row]));
+        for (cells, others) in self.values.iter_mut().zip(&other.values) {
+            cells.extend(others, rows.iter().copied());
+        }
+    }
+
+    /// As [`extend`](Self::extend), for consecutive rows, which can be copied whole.
     pub fn extend_by_range(&mut self, other: &Self, rows: Range<usize>) {
         self.series.extend_from_slice(&other.series[rows.clone()]);
         self.times.extend_from_slice(&other.times[rows.clone()]);

@@ -11,8 +11,8 @@ use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, TimestampMicroseco
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use trefoil_model::{
-    Audit, ColumnRole, ColumnType, Error, ErrorKind, Estimate, Filter, LogPosition, Result, Stamp,
-    TimeRange,
+    Audit, Band, ColumnRole, ColumnType, Error, ErrorKind, Estimate, Filter, LogPosition, Result,
+    Stamp, TimeRange,
 };
 
 use crate::audit::{audit, check_manifest};
@@ -38,18 +38,22 @@ pub struct Sieve {
     pub time: TimeRange,
     /// and belong to one of these series, if any are named.
     pub series: Option<Selection>,
+    /// Rows outside these may be left out.
+    pub bands: Vec<Band>,
 }
 
 impl Sieve {
     /// Every row that is live now.
     pub const ALL: Self = Self {
+        bands: Vec::new(),
         stamp: Life::NEVER,
         time: TimeRange { first: i64::MIN, last: i64::MAX },
         series: None,
     };
 
     pub fn new(version: &Version, stamp: Stamp, filter: &Filter) -> Self {
-        Self { stamp, time: filter.time, series: Selection::matching(&version.dictionary, filter) }
+        let series = Selection::matching(&version.dictionary, filter);
+        Self { stamp, time: filter.time, series, bands: filter.bands.clone() }
     }
 
     #[inline]
@@ -165,7 +169,8 @@ impl View {
         estimate
     }
 
-    /// Plans a scan of the rows that were live at `stamp` and pass `filter`, exactly.
+    /// Plans a scan of the rows that were live at `stamp` and pass `filter`: exactly, but
+    /// for its bands.
     ///
     /// `columns` are positions in the table, in any order, possibly none. Batches have the
     /// matching projection of [`Table::arrow_schema`](trefoil_model::Table::arrow_schema).
@@ -276,8 +281,8 @@ pub struct Morsel {
     scan: Arc<Scan>,
     blocks: usize,
     pieces: VecDeque<Piece>,
-    /// The position of the segment that is being read, and its reader.
-    reading: Option<(usize, Reader)>,
+    /// The position of the segment that is being read, its reader, and any narrower sieve for it.
+    reading: Option<(usize, Reader, Option<Sieve>)>,
     /// A guess at the size of the next.
     last_batch_rows: usize,
 }
@@ -289,27 +294,51 @@ impl Morsel {
     }
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        let mut rows = self.scan.blank.emptied();
+        if self.scan.sieve.bands.is_empty() {
+            rows.reserve(self.last_batch_rows);
+            self.fill(&mut rows)?;
+            self.last_batch_rows = rows.len();
+        } else {
+            // Few rows may pass, and only those need their tags.
+            let mut all = rows.emptied();
+            while rows.len() < BATCH_ROWS / 4 && rows.bytes() < BATCH_BYTES {
+                all.clear();
+                self.fill(&mut all)?;
+                if all.len() == 0 {
+                    break;
+                }
+                rows.extend_in_bands(&all, &self.scan.sieve.bands);
+            }
+        }
+        (rows.len() > 0).then(|| self.scan.batch(rows)).transpose()
+    }
+
+    /// Reads blocks until there are rows for a batch, or no more.
+    fn fill(&mut self, rows: &mut RowSet) -> Result<()> {
         let Scan { version, sieve, blank, .. } = &*self.scan;
-        let mut rows = blank.emptied();
-        rows.reserve(self.last_batch_rows);
         while rows.len() < BATCH_ROWS && rows.bytes() < BATCH_BYTES {
-            if let Some((at, reader)) = &mut self.reading
-                && reader.read(&version.segments[*at], sieve, &mut rows)?
+            if let Some((at, reader, narrower)) = &mut self.reading
+                && reader.read(&version.segments[*at], narrower.as_ref().unwrap_or(sieve), rows)?
             {
                 continue;
             }
             self.reading = None;
             match self.pieces.pop_front() {
-                Some(Piece::Chunk(at)) => version.buffer[at].read(sieve, &mut rows),
-                Some(Piece::Segment(at, blocks)) => {
-                    let Segment { index, file, .. } = &*version.segments[at].data;
-                    self.reading = Some((at, Reader::open(index, &file.path, blocks, blank)?));
+                Some(Piece::Chunk(at)) => version.buffer[at].read(sieve, rows),
+                Some(Piece::Segment(at, mut blocks)) => {
+                    let segment = &*version.segments[at].data;
+                    let narrower = segment.narrow(version, sieve, &mut blocks)?;
+                    if !blocks.is_empty() {
+                        let reader =
+                            Reader::open(&segment.index, &segment.file.path, blocks, blank)?;
+                        self.reading = Some((at, reader, narrower));
+                    }
                 }
                 None => break,
             }
         }
-        self.last_batch_rows = rows.len();
-        (rows.len() > 0).then(|| self.scan.batch(rows)).transpose()
+        Ok(())
     }
 }
 

@@ -21,6 +21,7 @@ pub(crate) use aggregate::MAX;
 pub(crate) use rewrite::{standalone, times};
 pub(crate) use scalar::bucket::Bucket;
 pub(crate) use scalar::epoch;
+pub(crate) use scalar::float::CANONICAL;
 
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
 ///

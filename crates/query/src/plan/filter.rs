@@ -13,8 +13,8 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Like, Operator, TryCast};
 use trefoil_model::{Filter, Table, Tag, TimeRange};
 
-use super::monotone;
 use super::tag_set::{Cut, Intervals, Side};
+use super::{band, monotone};
 
 const NO_TIME: TimeRange = TimeRange { first: i64::MAX, last: i64::MIN };
 
@@ -29,7 +29,8 @@ pub(crate) fn split(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, 
         all = all.and(cover);
     }
     let tags = all.tags.into_iter().map(|(column, set)| (column, set.into())).collect();
-    (Filter { time: all.time, tags }, residual)
+    let bands = residual.iter().filter_map(|predicate| band::of(table, predicate)).collect();
+    (Filter { time: all.time, tags, bands }, residual)
 }
 
 /// A box that holds all the rows which pass a predicate.

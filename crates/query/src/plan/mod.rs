@@ -8,6 +8,7 @@
 //! 4. Aggregates that the store can work out by itself become [`native`] leaves.
 //! 5. The replicas' estimates give the plan's [`size`], which picks the [`states`] to plan it with.
 
+mod band;
 mod clock;
 pub(crate) mod edge;
 pub(crate) mod filter;

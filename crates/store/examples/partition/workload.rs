@@ -98,7 +98,11 @@ fn queries(fleet: &Fleet, now: i64) -> Vec<Query> {
     let query = |name, seconds: i64, tags: &[(&str, &[&str])], columns: &[&str]| {
         let set = |values: &[&str]| TagSet::of(values.iter().map(|&value| value.into()));
         let tags = tags.iter().map(|&(tag, values)| (position(tag), set(values))).collect();
-        let filter = Filter { time: TimeRange { first: now - seconds * SECOND, last: now }, tags };
+        let filter = Filter {
+            time: TimeRange { first: now - seconds * SECOND, last: now },
+            tags,
+            bands: Vec::new(),
+        };
         let (has, value) = (|name| columns.contains(&name), position("value"));
         let columns: Vec<usize> = columns.iter().map(|&name| position(name)).collect();
         let width = if has("sensor") { 10 * SECOND } else { 60 * SECOND };

@@ -238,7 +238,12 @@ impl Sweep {
         let segment = &version.segments[segment];
         let (index, path) = (&segment.data.index, &segment.data.file.path);
         let series = Some(Selection::of(index.series_bound as usize, series.collect()));
-        let sieve = Sieve { stamp: self.sieve.stamp, time: index.periods.time(period), series };
+        let sieve = Sieve {
+            stamp: self.sieve.stamp,
+            time: index.periods.time(period),
+            series,
+            ..Sieve::ALL
+        };
         let blocks = sieve.pruner(version).blocks_of(&segment.data);
         self.blocks += blocks.len() as u64;
         self.blocks_read += blocks.len() as u64;

@@ -16,6 +16,7 @@ mod census;
 mod column;
 mod frame;
 mod hidden;
+mod narrow;
 mod page;
 mod periods;
 mod picks;

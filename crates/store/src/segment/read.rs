@@ -70,6 +70,9 @@ impl Reader {
         if sieve.stamp < index.last_written && self.stamps.is_empty() {
             self.read_stamps(index)?;
         }
+        if sieve.series.is_none() && self.slots.series.capacity() == 0 {
+            self.slots.reserve(index.ranks as usize);
+        }
         if !self.next_block(index, |series| sieve.wants(series))? {
             return Ok(false);
         }

@@ -65,6 +65,17 @@ impl Slots {
         }
     }
 
+    /// Makes room for so many slots, all with entries.
+    pub fn reserve(&mut self, slots: usize) {
+        self.entries_before.reserve(slots);
+        self.series.reserve(slots);
+        self.slots.reserve(slots);
+        for column in &mut self.columns {
+            column.bits_before.reserve(slots);
+            column.entries.reserve(slots);
+        }
+    }
+
     /// The entries of a span's rows, once it has been placed.
     #[inline]
     pub fn entries_of(&self, span: &Span) -> Range<u32> {

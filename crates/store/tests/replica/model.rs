@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::datatypes::*;
+use trefoil_exact::rank;
 use trefoil_model::{
-    Column, ColumnRole, ColumnType, Filter, LogIndex, LogPosition, Result, Rows, Stamp, Table,
-    TableDefinition, Tag, TagColumn, Term, WriteId,
+    Band, Column, ColumnRole, ColumnType, Filter, LogIndex, LogPosition, Result, Rows, Stamp,
+    Table, TableDefinition, Tag, TagColumn, Term, WriteId,
 };
 use trefoil_store::{Checkpoint, Options, Replica, View, Write};
 
@@ -157,6 +158,38 @@ impl Model {
         let estimate = view.estimate(filter);
         assert_eq!(estimate.blocks, morsels.iter().map(|morsel| morsel.blocks()).sum::<u64>());
         assert!(estimate.rows >= found.len() as u64 && estimate.blocks <= estimate.total_blocks);
+        self.check_bands(view, stamp, filter, columns, &expected);
+    }
+
+    /// Checks that a band on one value loses no row within it, and lets in none that a scan
+    /// without it lacks. Its end is the key of one of the rows.
+    fn check_bands(
+        &self,
+        view: &View,
+        stamp: Stamp,
+        filter: &Filter,
+        columns: &[usize],
+        all: &[Row],
+    ) {
+        // Every third column, to save time: which ones changes with the rows.
+        for (at, &column) in columns.iter().enumerate().skip(all.len() / 3 % 3).step_by(3) {
+            let ColumnRole::Value(value) = self.table.role(column) else { continue };
+            let key = |row: &Row| {
+                row[at].integer().map(|bits| match self.table.columns[column].ty {
+                    ColumnType::Float64 => rank(f64::from_bits(bits as u64)),
+                    ColumnType::Float32 => rank(f32::from_bits(bits as u32).into()),
+                    _ => bits,
+                })
+            };
+            let Some(end) = all.get(all.len() / 2).and_then(key) else { continue };
+            let (least, greatest) = [(end, end), (end, i64::MAX), (i64::MIN, end)][all.len() % 3];
+            let filter = Filter { bands: vec![Band { value, least, greatest }], ..filter.clone() };
+            let found = scan(&self.table, view, stamp, &filter, columns).unwrap();
+            let is_within =
+                |row: &&Row| key(row).is_some_and(|key| (least..=greatest).contains(&key));
+            assert!(found.iter().filter(is_within).eq(all.iter().filter(is_within)), "{filter:?}");
+            assert!(found.iter().all(|row| all.binary_search(row).is_ok()), "{filter:?}");
+        }
     }
 
     /// Checks all of a view as it is now.

@@ -1,0 +1,71 @@
+//! Ruling out series and blocks by their summaries, for a scan that limits a value.
+//!
+//! A search for readings above a limit finds them in few series, and in few of their minutes. The
+//! summaries say which.
+
+use trefoil_model::{Band, Result};
+
+use super::Segment;
+use super::blocks::Block;
+use super::skim::Skimmed;
+use crate::cells::Cells;
+use crate::rowset::range_of;
+use crate::scan::Sieve;
+use crate::series::Selection;
+use crate::version::Version;
+
+impl Segment {
+    /// Drops those of `blocks` that have no row within the sieve's bands, and returns a sieve of
+    /// only the series that may have one. There is none if summaries cannot tell.
+    pub fn narrow(
+        &self,
+        version: &Version,
+        sieve: &Sieve,
+        blocks: &mut Vec<u32>,
+    ) -> Result<Option<Sieve>> {
+        if sieve.bands.is_empty() || !self.is_summarised_at(sieve.stamp) {
+            return Ok(None);
+        }
+        let (index, periods) = (&self.index, self.index.periods);
+        let ranking = version.dictionary.ranking(&index.layout.order, index.series_bound as usize);
+        let ranks_of = |ends: [u32; 2]| ends.map(|series| ranking.ranks[series as usize]);
+        let list = index.blocks.list(&self.file.path)?;
+        let bounds = || blocks.iter().map(|&block| list[block as usize].bounds);
+
+        let time = range_of(bounds().flat_map(|it| [it.time.first, it.time.last]));
+        let time = time.intersect(sieve.time);
+        let reach = bounds().flat_map(|it| it.series).flat_map(ranks_of);
+        let (lowest, highest) = (reach.clone().min(), reach.max());
+        let mut rosters = self.rosters_matching(sieve.pruner(version).ranks_in(self));
+        rosters.retain(|&at| {
+            let [first, last] = ranks_of(index.roster_ends[at]);
+            Some(first) <= highest && Some(last) >= lowest
+        });
+
+        // The rank and the period of each summary that reaches into every band.
+        let mut found: Vec<(u32, usize)> = Vec::new();
+        let columns = sieve.bands.iter().map(|band| Cells::new(&version.table, band.value));
+        let within = periods.of(time.first)..periods.of(time.last) + 1;
+        let note = |Skimmed { series, period, summaries, .. }: Skimmed| {
+            let mut pairs = sieve.bands.iter().zip(&*summaries);
+            if pairs.all(|(band, it): (&Band, _)| band.overlaps(it.least, it.greatest)) {
+                found.push((ranking.ranks[series as usize], period));
+            }
+        };
+        self.skim(&mut rosters, within, sieve, &columns.collect::<Vec<_>>(), note)?;
+        found.sort_unstable();
+
+        let has_any = |Block { bounds, .. }: &Block| {
+            let own = periods.of(bounds.time.first)..=periods.of(bounds.time.last);
+            bounds.series.map(ranks_of).into_iter().any(|[first, last]| {
+                let from = &found[found.partition_point(|it| it.0 < first)..];
+                from.iter().take_while(|it| it.0 <= last).any(|it| own.contains(&it.1))
+            })
+        };
+        blocks.retain(|&block| has_any(&list[block as usize]));
+        found.dedup_by_key(|it| it.0);
+        let series = found.iter().map(|it| ranking.series[it.0 as usize]).collect();
+        let series = Some(Selection::of(index.series_bound as usize, series));
+        Ok(Some(Sieve { stamp: sieve.stamp, time: sieve.time, series, bands: Vec::new() }))
+    }
+}
