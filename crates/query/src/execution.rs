@@ -22,6 +22,7 @@ use crate::admission::Pass;
 use crate::explain::{self, Analysis};
 use crate::failure::{contain, from_datafusion};
 use crate::leaf::{FEW_GROUPS, Purpose, Route, TotalsExec};
+use crate::operators::with_stand_ins;
 use crate::plan::edge::Edge;
 use crate::plan::logical::Planner;
 use crate::plan::size::{self, Size};
@@ -170,6 +171,7 @@ impl Execution {
             }
         };
         let plan = state.query_planner().create_physical_plan(&plan, state).await;
+        let plan = if size == Size::Staged { plan } else { plan.and_then(with_stand_ins) };
         Ok(Attempt { routes, size, class, workers, plan: plan.map_err(from_datafusion)?, task })
     }
 

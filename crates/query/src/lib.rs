@@ -14,6 +14,7 @@ mod failure;
 mod leaf;
 mod memory;
 mod meter;
+mod operators;
 mod plan;
 mod query;
 mod recency;

@@ -11,7 +11,7 @@ mod rewrite;
 mod scalar;
 mod series;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::sync::Arc;
 

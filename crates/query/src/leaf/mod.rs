@@ -10,6 +10,7 @@
 //! the same route and the same fetch, and the scanner runs the store's [`aggregations`] for it.
 
 mod aggregations;
+mod batches;
 mod estimates;
 mod exec;
 mod fetch;

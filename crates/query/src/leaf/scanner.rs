@@ -30,6 +30,7 @@ use crate::Cluster;
 use crate::bulk::{self, Bulk};
 use crate::failure::{contain, from_datafusion};
 use crate::meter::Meter;
+use crate::operators::with_stand_ins;
 use crate::plan::states::States;
 
 /// A scan gets a thread for each so many blocks, and is large if it could use two.
@@ -244,6 +245,7 @@ impl Scanner {
 
         let task = self.states.in_zone(&fragment.zone)?.task.clone();
         let plan = fragment::decode(&fragment.operators, &task, Some(morsels.clone()), lanes)
+            .and_then(with_stand_ins)
             .map_err(from_datafusion)?;
         let lane = |lane| run_lane(plan.clone(), lane, task.clone(), pieces.clone());
         let outcome = if is_large {

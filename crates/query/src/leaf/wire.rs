@@ -1,15 +1,10 @@
 //! The calls between a leaf and the nodes that it reads from.
 //!
-//! Messages are postcard, and batches within them an Arrow IPC stream. A failed call always means
+//! Messages are postcard, with [`batches`] within them. A failed call always means
 //! that the node could not be reached: whatever it has to say itself comes as a message.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringViewArray};
-use arrow::buffer::Buffer;
-use arrow::error::ArrowError;
-use arrow::ipc::reader::StreamDecoder;
-use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
@@ -17,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Error, ErrorKind, Filter, NodeId, PartitionId, Result};
 use trefoil_wire::Service;
 
+use super::batches;
 use super::route::Dispatcher;
 use super::scanner::{Estimates, Piece, Read};
 use super::tally::{Reading, TallyId};
@@ -51,24 +47,15 @@ pub(super) async fn estimate(
 
 pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream<'static, Piece> {
     let replies = call(cluster, node, &Call::Read(read));
-    let mut decoder = StreamDecoder::new();
+    let mut decoder = batches::Decoder::default();
     let mut decode = move |reply: Result<Reply>| match reply? {
-        Reply::Piece(Piece::Batch(bytes)) => decode_batch(&mut decoder, bytes).map(Piece::Batch),
+        Reply::Piece(Piece::Batch(bytes)) => {
+            decoder.decode(bytes).map_err(from_arrow).map(Piece::Batch)
+        }
         Reply::Piece(Piece::End(end)) => Ok(Piece::End(end)),
         Reply::Estimates(_) => Err(ErrorKind::Internal.error("estimates came unasked")),
     };
     replies.map(move |reply| decode(reply).unwrap_or_else(failed)).boxed()
-}
-
-fn decode_batch(decoder: &mut StreamDecoder, bytes: Bytes) -> Result<RecordBatch> {
-    // A batch without columns has an empty body. The decoder notices that such a body is complete
-    // only when it is shown a further byte, which it does not take.
-    for mut buffer in [Buffer::from(bytes), Buffer::from([0u8])] {
-        if let Some(batch) = decoder.decode(&mut buffer).map_err(from_arrow)? {
-            return Ok(batch);
-        }
-    }
-    Err(ErrorKind::Internal.error("a message holds no batch"))
 }
 
 pub(super) async fn report(
@@ -120,9 +107,10 @@ impl Dispatcher {
                 stream::iter(estimates.await.map(Reply::Estimates)).boxed()
             }
             Call::Read(read) => {
-                let mut writer = None;
+                let mut encoder = batches::Encoder::default();
                 let encode = move |piece| match piece {
-                    Piece::Batch(batch) => encode(&mut writer, &batch)
+                    Piece::Batch(batch) => encoder
+                        .encode(&batch)
                         .map_or_else(|error| failed(from_arrow(error)), Piece::Batch),
                     Piece::End(end) => Piece::End(end),
                 };
@@ -134,33 +122,4 @@ impl Dispatcher {
             }
         }
     }
-}
-
-/// The next part of an IPC stream: one batch, after the schema if it is the first.
-fn encode(
-    writer: &mut Option<StreamWriter<Vec<u8>>>,
-    batch: &RecordBatch,
-) -> Result<Bytes, ArrowError> {
-    // IPC sends the whole of every buffer that a string view points into.
-    let compact = |column: &ArrayRef| -> ArrayRef {
-        match (column.as_string_view_opt(), column.as_binary_view_opt()) {
-            (Some(text), _) if is_sparse(text) => Arc::new(text.gc()),
-            (_, Some(binary)) => Arc::new(binary.gc()),
-            _ => column.clone(),
-        }
-    };
-    let columns = batch.columns().iter().map(compact).collect();
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    let batch = RecordBatch::try_new_with_options(batch.schema(), columns, &options)?;
-    let writer = match writer {
-        Some(writer) => writer,
-        None => writer.insert(StreamWriter::try_new(Vec::new(), batch.schema_ref())?),
-    };
-    writer.write(&batch)?;
-    Ok(std::mem::take(writer.get_mut()).into())
-}
-
-/// Rows that share a few tags are smaller as they are than with a copy of the tag for each.
-fn is_sparse(text: &StringViewArray) -> bool {
-    text.data_buffers().iter().map(Buffer::len).sum::<usize>() > text.total_buffer_bytes_used()
 }

@@ -11,7 +11,7 @@ use super::table::{GroupedTable, UserTable};
 use crate::Distribute;
 
 /// From this many rows on, more threads repay the cost of repartitioning.
-const WIDE_ROWS: u64 = 200_000;
+const WIDE_ROWS: u64 = 1_000_000;
 /// From this many rows on, more nodes repay the cost of shipping stages and shuffling.
 const STAGED_ROWS: u64 = 4_000_000;
 /// Guesses, for want of statistics: the values of a tag, and the buckets of time in a chart.

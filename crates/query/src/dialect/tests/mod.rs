@@ -4,6 +4,6 @@ mod aggregates;
 mod buckets;
 mod classification;
 mod floats;
-mod shuffle;
+pub mod shuffle;
 mod ties;
 mod windows;

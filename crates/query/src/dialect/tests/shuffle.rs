@@ -65,6 +65,7 @@ pub fn context(config: SessionConfig) -> SessionContext {
 }
 
 /// One run. Odd seeds pass the plan through its encoding, as a plan for another node would.
+/// Even ones give it stand-ins.
 pub async fn run(rows: &RecordBatch, sql: &str, seed: usize) -> Result<RecordBatch> {
     let (partitions, batch) = [(1, 8192), (3, 7), (4, 2), (2, 50)][seed % 4];
     let mut config = SessionConfig::new().with_target_partitions(partitions).with_batch_size(batch);
@@ -88,6 +89,8 @@ pub async fn run(rows: &RecordBatch, sql: &str, seed: usize) -> Result<RecordBat
     let mut plan = context.sql(sql).await?.create_physical_plan().await?;
     if seed % 2 == 1 {
         plan = physical_plan_from_bytes(&physical_plan_to_bytes(plan)?, &context.task_ctx())?;
+    } else {
+        plan = crate::operators::with_stand_ins(plan)?;
     }
     let schema = plan.schema();
     Ok(concat_batches(&schema, &collect(plan, context.task_ctx()).await?)?)

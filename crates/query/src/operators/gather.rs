@@ -1,0 +1,114 @@
+//! Runs an operator on all of its input at once, if that is small, and its original if it is not.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::compute::{concat, take, take_record_batch};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::utils::memory::get_record_batch_memory_size;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+
+use super::names::{NULL, Names};
+use super::{Batches, Plan, StandIn, over};
+
+/// Work on gathered rows does not yield its thread, so they are kept to a fraction of a second's.
+pub(super) const MAX_ROWS: usize = 1 << 20;
+/// Rows are held as they came and in one piece, with some words for each.
+const COPIES: usize = 2;
+const WORK_BYTES_PER_ROW: usize = 48;
+
+type Output = BoxStream<'static, Result<RecordBatch>>;
+
+/// One lane of `original`, which has one input. `work` is given at least one row.
+pub(super) fn run(
+    original: &Plan,
+    lane: usize,
+    task: Arc<TaskContext>,
+    work: impl FnOnce(RecordBatch) -> Result<Output> + Send + 'static,
+) -> Result<Batches> {
+    let (original, schema) = (original.clone(), original.schema());
+    let mut input = original.children()[0].execute(lane, task.clone())?;
+    let output = async move {
+        let consumer = MemoryConsumer::new(original.name()).with_can_spill(true);
+        let memory = consumer.register(task.memory_pool());
+        let (mut batches, mut rows) = (Vec::new(), 0);
+        while let Some(batch) = input.try_next().await? {
+            let bytes = COPIES * get_record_batch_memory_size(&batch)
+                + WORK_BYTES_PER_ROW * batch.num_rows();
+            rows += batch.num_rows();
+            batches.push(batch);
+            if rows > MAX_ROWS || memory.try_grow(bytes).is_err() {
+                let again = stream::iter(batches).map(Ok).chain(input).boxed();
+                return Ok(resume(&original, again)?.execute(lane, task)?.boxed());
+            }
+        }
+        if rows == 0 {
+            return Ok(stream::empty().boxed());
+        }
+        let output = work(in_one_piece(input.schema(), batches)?)?;
+        Result::<Output>::Ok(output.inspect(move |_| _ = memory.size()).boxed())
+    };
+    Ok(Box::pin(RecordBatchStreamAdapter::new(schema, stream::once(output).try_flatten())))
+}
+
+/// Whether these columns can be put [`in_one_piece`] again and again.
+pub(super) fn suits(schema: &Schema) -> bool {
+    let hides_views = |ty: &DataType| ty.is_nested() || *ty == DataType::BinaryView;
+    !schema.fields().iter().any(|field| hides_views(field.data_type()))
+}
+
+/// Concatenates at least one batch. Long texts are stored afresh, each once: otherwise the result
+/// would list every buffer of every batch, and each batch that is taken from it would too.
+pub(super) fn in_one_piece(
+    schema: SchemaRef,
+    mut batches: Vec<RecordBatch>,
+) -> Result<RecordBatch> {
+    if batches.len() == 1 {
+        return Ok(batches.swap_remove(0));
+    }
+    let rows = batches.iter().map(RecordBatch::num_rows).sum();
+    let column = |at: usize| {
+        let pieces: Vec<&dyn Array> = batches.iter().map(|batch| &**batch.column(at)).collect();
+        let texts = pieces.iter().filter_map(|piece| piece.as_string_view_opt());
+        if texts.clone().all(|texts| texts.data_buffers().is_empty()) {
+            return concat(&pieces);
+        }
+        let (mut names, mut numbers) = (Names::default(), Vec::with_capacity(rows));
+        texts.for_each(|texts| numbers.extend(names.learn(texts)));
+        let has_nulls = pieces.iter().any(|piece| piece.null_count() > 0);
+        let nulls = has_nulls.then(|| numbers.iter().map(|&number| number != NULL).collect());
+        take(&names.to_array(), &UInt32Array::new(numbers.into(), nulls), None)
+    };
+    let columns = (0..schema.fields().len()).map(column).collect::<Result<_, _>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
+}
+
+/// These of the rows, in batches of `size`.
+pub(super) fn in_order(
+    order: UInt32Array,
+    rows: RecordBatch,
+    size: usize,
+) -> impl Stream<Item = Result<RecordBatch>> {
+    stream::iter((0..order.len()).step_by(size)).then(move |start| {
+        let batch = take_record_batch(&rows, &order.slice(start, size.min(order.len() - start)));
+        tokio::task::consume_budget().map(|()| Ok(batch?))
+    })
+}
+
+/// The original, over one lane of its input that has already begun.
+fn resume(original: &Plan, input: Output) -> Result<Plan> {
+    let input = Mutex::new(Some(input));
+    let replay = StandIn::plan(original.children()[0].clone(), move |plan, _, _| {
+        let input = input.lock().take();
+        let input = input.ok_or_else(|| internal_datafusion_err!("a lane was run twice"))?;
+        Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), input)))
+    });
+    over(original, vec![replay])
+}
