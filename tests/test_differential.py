@@ -42,7 +42,8 @@ def test_refreshed_panels_give_the_oracles_answer_from_summaries_and_caches(unst
 
 
 def test_a_snapshot_has_one_answer_while_one_replica_is_seconds_behind_and_another_merges(unstarted):
-    cluster = trial.start(unstarted())
+    first, *others = trial.NODES
+    cluster = trial.start(unstarted(), [first | {"buffer": "1KiB"}, *others])
     merging, _, held = cluster.nodes
     run = trial.Trial([node.url for node in cluster.nodes], seed=1, sizes=[8000])
     random, problems = Random(1), []

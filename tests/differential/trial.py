@@ -213,10 +213,10 @@ def _contrast(encode, query, answers):
     return "\n".join(lines)
 
 
-def start(cluster):
+def start(cluster, nodes=NODES):
     """Starts a cluster of three nodes that are unlike one another."""
     cluster.start().stop()
-    for node, settings in zip(cluster.nodes, NODES, strict=True):
+    for node, settings in zip(cluster.nodes, nodes, strict=True):
         file = node.dir / "config.toml"
         shared = re.sub(r"(?m)^threads = .*\n", "", file.read_text())
         file.write_text(shared + "".join(f"{name} = {value!r}\n" for name, value in settings.items()))
