@@ -205,9 +205,9 @@ fn check(table: &Table, last: Stamp, write: &Write) -> Result<()> {
 fn check_shape(table: &Table, rows: &Rows) -> Result<()> {
     let tags_fit = rows.tags.len() == table.tags.len()
         && rows.tags.iter().all(|tag| {
-            let highest = tag.codes.iter().copied().max();
+            let bound = tag.dictionary.len() as u32;
             tag.codes.len() == rows.len()
-                && highest.is_none_or(|code| (code as usize) < tag.dictionary.len())
+                && tag.codes.iter().fold(true, |all, &code| all & (code < bound))
         });
     let values_fit = rows.values.len() == table.values.len()
         && rows.values.iter().zip(&table.values).all(|(array, &column)| {
