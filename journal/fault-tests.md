@@ -37,7 +37,7 @@ nodes, on a machine that was shared and overloaded. The same binary with no bug 
 | Queries skip the fence | default faults, seed 1 | `MissedWrite` before the first fault; also `TwoAnswers`, `NotACut`, `TooStale` |
 | A wiped node keeps its identity, and votes | `--faults wipe`, seed 1 | `MissedWrite`, `TwoAnswers`, `NotACut`, from the first wipe that was set as a trap |
 | A write of unknown outcome is reported as refused | default faults, seed 1 | `RefusedButVisible` |
-| The log does not recognise a retried write | default faults, seed 1 | **not caught** |
+| The log does not recognise a retried write | default faults, seed 1 | **not caught**, until [replies were lost](#a-retry-that-comes-too-late) |
 
 Only the first row was run with today's default faults; the others were run before `black-hole`
 was added, and the fence and the wipe also before `flap` slowed its links.
@@ -51,7 +51,29 @@ then killed. A plain wipe proved nothing either. It takes the trap: a third node
 the only other holder of the writes down.
 
 The last bug shows only if a first attempt lands after both its retry and a later correction. The
-checker knows that pattern (`CorrectionUndone`, in its unit tests), but no run has produced it.
+checker knows that pattern (`CorrectionUndone`, in its unit tests), but no run produced it.
+
+## A retry that comes too late
+
+That was the wrong order to wait for. The first attempt need not be late: it is enough that it lands, its reply is lost,
+and the *retry* comes after a correction. No client did that, since each waited for its reply. So
+there is now a client on each node that watches for its write through the next node, and corrects it
+there as soon as it shows.
+
+| fault | with the bug planted |
+| --- | --- |
+| Everything sent to one node is held for 0.1 s, and a quarter of it is lost with its connection | Caught by one read, in one run of four. The whole cluster's writes stalled for 5 to 7 s, each time, so hardly anything could be corrected. |
+| `lose-replies`: only replies to requests of more than a packet are held, for 0.6 s, and half are lost | `CorrectionUndone` with each of seeds 1, 2 and 3, from one fault of under 5 s. Other nodes stalled for 0.2 s. |
+
+The proxy knows nothing of the protocol: size alone tells a write from a stamp or a ping. The fault now
+lasts until three writes have been overtaken, and a run in which none was is `Vacuous`.
+
+The stalls of the first attempt are a finding of their own, and were not traced: a node that is flaky, and
+not away, can hold up the others for as long as it stays so.
+
+With the same change CI gained a second cluster, for a wipe, a roll-back and three kinds of corruption. Side
+by side, on a shared machine at a load average of about 80, the two runs took 100 s and 89 s. That seed set
+neither the wipe nor the roll-back as a trap, so the first of each now always is one.
 
 ## What it found
 

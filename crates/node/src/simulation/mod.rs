@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | threads | a runtime for each `machine`, stepped in turn on one thread |
 //! | clocks and entropy | `ambient` |
-//! | TCP and HTTP/2 | `network` |
+//! | connections | `network` |
 //! | the write-ahead log's files | [`trefoil_log::SimulatedDisk`] |
 //!
 //! So it cannot show a race between two threads, a fault of the connections' own code, or a crash in
