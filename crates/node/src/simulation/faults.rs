@@ -15,6 +15,8 @@ use super::world::World;
 const EVERYTHING: [Traffic; 3] = [Traffic::Calls, Traffic::Control, Traffic::Entries];
 /// At a tick for each step, more than any election timeout.
 const HASTE: Duration = Duration::from_millis(40);
+/// How long a power cut waits for a wiped node to be admitted.
+const ADMISSION_STEPS: usize = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -112,6 +114,21 @@ impl World {
         &self.machines[rand::random_range(0..self.machines.len())]
     }
 
+    /// The worst moment, since the others may not yet have saved that its old disk is gone.
+    async fn cut_power_once_admitted(&'static self, wiped: &Machine) {
+        for _ in 0..ADMISSION_STEPS {
+            if wiped.node().is_some() {
+                for machine in &self.machines {
+                    machine.crash(&self.checker);
+                    machine.reboot();
+                    machine.start(false);
+                }
+                return;
+            }
+            sleep(Duration::from_micros(1)).await;
+        }
+    }
+
     fn afflict_all(&self, change: impl Fn(&mut Condition)) {
         self.machines.iter().for_each(|machine| change(&mut machine.condition.lock()));
     }
@@ -141,6 +158,9 @@ impl World {
                 }
                 sleep(lasting).await;
                 victim.start(false);
+                if fault == Fault::Wipe && rand::random() {
+                    self.cut_power_once_admitted(victim).await;
+                }
             }
             Fault::PowerCut => {
                 let leap = if self.setup.all_clocks_are_wild { any(&[0, 60_000]) } else { 0 };
