@@ -42,6 +42,8 @@ be held to about 120 writes a second on that replica.
 Each series' last time is not saved. A reopened replica takes the last time of all its segments for every
 series, which is safe and makes more suspects until the series pass it.
 
+[Ingest](ingest.md) has since made lookups cheaper, and keeps large resends out of the log altogether.
+
 ## Marks name keys, not positions
 
 A scan would like a mark to be a row number. But a flush or a merge takes up to a second, writes go on

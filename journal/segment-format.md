@@ -118,3 +118,4 @@ A merge takes neighbours in time, and only if its output is 2.5 times its larges
 for 200 to 300 ns a row in all. Merges sort in memory, which is simple and serves re-sorting too, but caps a
 segment at 3.5 million rows: six minutes of this partition, and under a minute of one with 75,000 series.
 Summaries by the minute will want a streaming merge there. The format does not stand in its way.
+[That has since been built.](merging.md)

@@ -52,9 +52,17 @@ impl Applier {
     /// For a replica with nothing in its buffer.
     pub fn new(version: &Version, writers: Writers) -> Self {
         // The last time of each series is not saved. Any later time is as safe, and costs only
-        // some lookups until the series has passed it.
-        let last = version.segments.iter().map(|segment| segment.data.index.time.last).max();
-        let last_times = vec![last.unwrap_or(i64::MIN); version.dictionary.len()];
+        // some lookups until the series has passed it. But one clock may be an hour ahead, so a
+        // segment that reaches into the future speaks only for its own series, if they can be read.
+        let (mut last_times, mut of_all) = (vec![i64::MIN; version.dictionary.len()], i64::MIN);
+        for segment in version.segments.iter() {
+            let last = segment.data.index.time.last;
+            let raise = |id: u32| last_times[id as usize] = last_times[id as usize].max(last);
+            if last <= version.flushed.stamp.0 || segment.data.for_each_series(raise).is_err() {
+                of_all = of_all.max(last);
+            }
+        }
+        last_times.iter_mut().for_each(|last| *last = of_all.max(*last));
         Self { writers, frozen: 0, last_times }
     }
 

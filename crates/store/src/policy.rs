@@ -34,6 +34,8 @@ const MARKED_SHARE: u64 = 32;
 const EXPIRED_SHARE: u64 = 8;
 /// Marks are in memory and in every manifest. Beyond this many, the most marked segment is rewritten.
 const MAX_MARKS: u64 = 1 << 16;
+/// Beyond those, each so many count as a segment of the backlog, so that writers feel them.
+const MARKS_PER_SEGMENT: u64 = 1 << 15;
 /// Re-sorting a copy can take hours, so it gives way to merging once that is this far behind.
 const BACKLOG_BEFORE_SORTING: u64 = 16;
 
@@ -102,16 +104,22 @@ impl Situation {
                 segment.marks * MARKED_SHARE > segment.rows
                     || segment.expired_rows * EXPIRED_SHARE > segment.rows
             });
-            let too_many = segments.iter().map(|segment| segment.marks).sum::<u64>() > MAX_MARKS;
+            let too_many = self.excess_marks() > 0;
             let marked = those(|segment| segment.marks > 0).filter(|_| too_many);
             let most_marked = marked.min_by_key(|&at| segments[at].rows / segments[at].marks);
             worn.max_by_key(|&at| segments[at].time.last).or(most_marked).map(|at| vec![at])
         })
     }
 
-    /// How many fewer segments there would be after one round of the merges that are due.
+    /// How many fewer segments there would be after one round of the merges that are due, and some
+    /// more if there are too many marks.
     pub fn backlog(&self) -> u64 {
-        self.due().iter().map(|inputs| inputs.len() as u64 - 1).sum()
+        let fewer: u64 = self.due().iter().map(|inputs| inputs.len() as u64 - 1).sum();
+        fewer + self.excess_marks() / MARKS_PER_SEGMENT
+    }
+
+    fn excess_marks(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.marks).sum::<u64>().saturating_sub(MAX_MARKS)
     }
 
     /// Merges that are worth doing now, no two of which share a segment.
@@ -281,6 +289,13 @@ mod tests {
         ] {
             assert_eq!(in_a_row(sizes, 30, front).backlog(), expected, "{sizes:?}");
         }
+    }
+
+    #[test]
+    fn a_flood_of_corrections_is_a_backlog() {
+        let mut situation = in_a_row(&[1000], 30, 0);
+        situation.segments[0].marks = MAX_MARKS + 70 * MARKS_PER_SEGMENT;
+        assert_eq!(situation.backlog(), 70);
     }
 
     /// How often a row is written, and the most segments that there are, over a day of flushes every

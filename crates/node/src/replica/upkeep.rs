@@ -22,7 +22,7 @@ const FLUSH_EVERY: Duration = Duration::from_secs(30);
 /// After so long without a flush, merging stops waiting for late rows.
 const AT_REST_AFTER: Duration = Duration::from_secs(60);
 /// The backlog of merges, in segments, from which a replica does not wait for its turn.
-const HURRY_FROM: u64 = 24;
+const HURRY_FROM: u64 = 48;
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Has a node flush its replicas of these partitions, up to the fences, and finish merging them.
