@@ -16,8 +16,9 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
-use futures::StreamExt;
-use futures::stream::{BoxStream, FuturesUnordered};
+use futures::future::{BoxFuture, try_join_all};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
 use trefoil_model::{ErrorKind, NodeId, Result};
 use trefoil_router::{Class, wait_in};
@@ -92,21 +93,22 @@ impl Fetch {
     /// Returns the totals of each whole reply, if the scan is for those.
     ///
     /// Ends, since each failed request rules out a replica, or passes one over, as it may only so often.
-    pub async fn run(&self, mut targets: Vec<Target>) -> Result<Vec<Totals>> {
-        let (mut requests, mut totals) = (FuturesUnordered::new(), Vec::new());
-        loop {
-            for target in &mut targets {
-                // The route may be older than the suspicion.
-                target.replicas.sort_by_key(|replica| self.dispatcher.is_suspect(replica.node));
-            }
-            for (node, targets) in by_node(targets) {
-                requests.push(self.request(node, targets));
-            }
-            let Some(reply) = requests.next().await else { return Ok(totals) };
-            let (more, unread) = reply?;
-            totals.extend(more);
-            targets = unread;
+    pub fn run(&self, mut targets: Vec<Target>) -> BoxFuture<'_, Result<Vec<Totals>>> {
+        for target in &mut targets {
+            // The route may be older than the suspicion.
+            target.replicas.sort_by_key(|replica| self.dispatcher.is_suspect(replica.node));
         }
+        let read = move |(node, targets)| async move {
+            let (mut totals, unread) = self.request(node, targets).await?;
+            totals.extend(self.run(unread).await?);
+            Ok(totals)
+        };
+        // This node's own part runs on this thread, so the other requests must have left by then.
+        let mut requests = Vec::from_iter(by_node(targets));
+        requests.sort_by_key(|(node, _)| *node == self.dispatcher.cluster.node());
+        // Not `FuturesUnordered`, which yields after each pass, and so wakes a second thread in vain.
+        let all = try_join_all(requests.into_iter().map(read));
+        all.map_ok(|totals| totals.into_iter().flatten().collect()).boxed()
     }
 
     /// Reads `targets` from `node`, and returns their totals, or those to ask for again.
