@@ -59,6 +59,12 @@ impl Log {
         }
     }
 
+    /// The driver's thread, on which to read the packets of [`Lane::Control`]. Nothing that takes long
+    /// may run there. A stepped log has none.
+    pub fn runtime(&self) -> Option<&tokio::runtime::Handle> {
+        self.threads.runtime.as_ref()
+    }
+
     /// Takes a packet from a peer, and checks it on the caller's thread. It is dropped if it is
     /// damaged, is for another incarnation of this node, or finds the inbox full; and so are
     /// messages for groups that are not running here.

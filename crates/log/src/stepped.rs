@@ -4,11 +4,11 @@
 //! not. Given the same seed and the same calls, the log does the same.
 
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
+use tokio::sync::mpsc::UnboundedReceiver;
 use trefoil_model::{MemberId, PartitionId, Result};
 
 use crate::disk::{Batch, Disk, Record};
@@ -47,7 +47,7 @@ impl Disk for SimulatedDisk {
 /// The driver of a [`Log`] that moves only when it is told to. Dropping it is a loss of power.
 pub struct SteppedLog {
     driver: Driver,
-    events: Receiver<Event>,
+    events: UnboundedReceiver<Event>,
     disk: Arc<SimulatedDisk>,
     transport: Arc<dyn Transport>,
     unsynced: Option<Batch>,
@@ -90,7 +90,7 @@ impl SteppedLog {
 
     /// Takes all that waits in the inbox, and sends what comes of it. Fails if the log has.
     pub fn run_round(&mut self) -> Result<()> {
-        for event in self.events.try_iter() {
+        while let Ok(event) = self.events.try_recv() {
             match event {
                 Event::Input(input, _permit) => self.driver.handle(input),
                 Event::Failed(error) => return Err(error),

@@ -3,14 +3,21 @@
 //! The driver's thread does nothing that takes long. Four others do: one writes batches, one reads
 //! old entries, one deletes old files, and one copies entries into packets. If any of them fails or
 //! panics (raft-engine panics on a failed fsync), the driver stops every group, for good.
+//!
+//! The driver's thread waits in a runtime, so that it can wait for its peers' small packets too. No
+//! other thread then stands between it and a heartbeat.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
 use crate::budget::Permit;
@@ -38,7 +45,7 @@ pub(crate) enum Event {
 
 /// The way to the driver. Senders bound what they put in with a budget, or by waiting for an answer.
 #[derive(Clone)]
-pub(crate) struct Inbox(Sender<Event>);
+pub(crate) struct Inbox(UnboundedSender<Event>);
 
 impl Inbox {
     /// Says whether the driver was still there.
@@ -60,6 +67,8 @@ pub(crate) fn closed() -> Error {
 pub(crate) struct Threads {
     pub inbox: Inbox,
     pub failure: watch::Receiver<Option<Error>>,
+    /// The driver's own.
+    pub runtime: Option<Handle>,
     handles: Vec<JoinHandle<()>>,
 }
 
@@ -74,10 +83,10 @@ struct Outlets {
 
 impl Threads {
     /// No threads yet, and the driver's ends of the inbox and of the news of its failure.
-    pub fn none() -> (Self, Receiver<Event>, watch::Sender<Option<Error>>) {
-        let (inbox, events) = mpsc::channel();
+    pub fn none() -> (Self, UnboundedReceiver<Event>, watch::Sender<Option<Error>>) {
+        let (inbox, events) = unbounded_channel();
         let (report, failure) = watch::channel(None);
-        (Self { inbox: Inbox(inbox), failure, handles: Vec::new() }, events, report)
+        (Self { inbox: Inbox(inbox), failure, runtime: None, handles: Vec::new() }, events, report)
     }
 
     pub fn spawn(
@@ -122,10 +131,14 @@ impl Threads {
 
         let reboots = wal.reboots()?;
         let outlets = Outlets { transport, batches, reads, bulk, _purger };
+        let (started, start) = mpsc::channel();
         threads.assist("log-driver", move |_| {
+            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let _ = started.send(runtime.handle().clone());
             let mut driver = Driver::new(me, options, reboots, rand::random());
-            let failure = without_panic(|| drive(&mut driver, &events, &outlets, tick)).err();
-            drop(events);
+            let failure =
+                without_panic(|| runtime.block_on(drive(&mut driver, events, &outlets, tick)))
+                    .err();
             if let Some(error) = &failure {
                 tracing::error!("the log has failed, and all its groups stop: {error}");
             }
@@ -133,6 +146,7 @@ impl Threads {
             driver.stop(&failure.unwrap_or_else(closed));
             Ok(())
         })?;
+        threads.runtime = Some(start.recv().map_err(|_| closed())?);
         Ok(threads)
     }
 
@@ -192,16 +206,21 @@ fn write(wal: &Wal, queue: &Receiver<Batch>, inbox: &Inbox, patience: Duration) 
     }
 }
 
-fn drive(
+async fn drive(
     driver: &mut Driver,
-    events: &Receiver<Event>,
+    mut events: UnboundedReceiver<Event>,
     outlets: &Outlets,
     tick: Duration,
 ) -> Result<()> {
-    let mut next_tick = Instant::now() + tick;
+    let (mut next_tick, mut round) = (pin!(tokio::time::sleep(tick)), Vec::new());
     loop {
-        let first = events.recv_timeout(next_tick.saturating_duration_since(Instant::now()));
-        for event in first.into_iter().chain(events.try_iter()).take(INPUTS_PER_ROUND) {
+        tokio::select! {
+            biased;
+            1.. = events.recv_many(&mut round, INPUTS_PER_ROUND) => {}
+            () = &mut next_tick => {}
+        }
+        let is_flooded = round.len() == INPUTS_PER_ROUND;
+        for event in round.drain(..) {
             match event {
                 Event::Input(input, _permit) => driver.handle(input),
                 Event::Failed(error) => return Err(error),
@@ -209,9 +228,9 @@ fn drive(
             }
         }
         let now = Instant::now();
-        if now >= next_tick {
+        if now >= next_tick.deadline() {
             // Missed ticks are not made up for: the silence was this process's, not its peers'.
-            next_tick = now + tick;
+            next_tick.as_mut().reset(now + tick);
             driver.handle(Input::Tick);
         }
 
@@ -226,6 +245,10 @@ fn drive(
                 }
                 Lane::Bulk => drop(outlets.bulk.try_send(packet)),
             }
+        }
+        if is_flooded {
+            // The sockets must have their turn.
+            tokio::task::yield_now().await;
         }
     }
 }

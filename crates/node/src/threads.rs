@@ -11,7 +11,8 @@ use tokio::task::JoinHandle;
 use trefoil_query::STACK_BYTES;
 
 pub(crate) struct Threads {
-    /// Peers, stamps and fences: many small tasks that never compute for long.
+    /// Peers, stamps and fences: many small tasks that never compute for long. One thread is
+    /// plenty, and a second would be woken in vain for most of them.
     pub control: Handle,
     /// Clients and queries.
     pub queries: Handle,
@@ -29,7 +30,7 @@ impl Threads {
             builder.enable_all().thread_name(name).worker_threads(workers);
             builder
         };
-        let control = runtime("control", (cores / 4).clamp(2, 4)).build()?;
+        let control = runtime("control", 1).build()?;
         let queries = runtime("query", cores).thread_stack_size(STACK_BYTES).build()?;
         let flushing = runtime("flush", 1).build()?;
         let background = runtime("background", 1).on_thread_start(step_aside).build()?;

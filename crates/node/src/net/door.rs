@@ -69,7 +69,7 @@ impl Door {
         assert_eq!(*self.cluster.get_or_init(|| cluster), cluster);
     }
 
-    /// Serves `calls` and the log on this runtime, and the engine on the threads of each class.
+    /// Serves `calls` on this runtime, and the log and the engine on their own.
     pub fn serve(
         &self,
         peers: Arc<Peers>,
@@ -135,7 +135,10 @@ impl Door {
         let (stream, control) = (stream.into_std()?, Handle::current());
         let (runtime, service): (_, Arc<dyn Service>) = match lane {
             Lane::Control | Lane::Stamps | Lane::Bulk => (&control, lanes.calls.clone()),
-            Lane::Heartbeats | Lane::Entries => (&control, lanes.packets.clone()),
+            Lane::Heartbeats => {
+                (lanes.packets.0.runtime().unwrap_or(&control), lanes.packets.clone())
+            }
+            Lane::Entries => (&control, lanes.packets.clone()),
             Lane::Panels => (&lanes.panel_threads, lanes.engine.leaf_service()),
             Lane::Analysts => (lanes.engine.analysts_runtime(), lanes.engine.leaf_service()),
             Lane::Stages => return lanes.stages.send(stream).await.map_err(io::Error::other),
