@@ -49,6 +49,10 @@ pub(crate) enum Lane {
 
 impl Lane {
     pub const COUNT: usize = Self::Stages as usize + 1;
+
+    pub fn carries_packets(self) -> bool {
+        matches!(self, Self::Heartbeats | Self::Entries)
+    }
 }
 
 /// The first thing said on a connection.

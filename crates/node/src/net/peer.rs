@@ -37,7 +37,7 @@ pub(super) struct Peer {
     pub is_used: AtomicBool,
     /// Whether it has been sent a request since its last reply.
     pub owes_reply: AtomicBool,
-    callers: [OnceLock<Caller>; Lane::COUNT],
+    callers: [OnceLock<(Lane, Caller)>; Lane::COUNT],
     pub stages: Mutex<Option<Channel>>,
     /// Its clock at the last ping, and when that was.
     clock: Mutex<Option<(Stamp, Instant)>>,
@@ -71,7 +71,7 @@ impl Peer {
     }
 
     pub fn caller(&self, lane: Lane, create: impl FnOnce() -> Caller) -> &Caller {
-        self.callers[lane as usize].get_or_init(create)
+        &self.callers[lane as usize].get_or_init(|| (lane, create())).1
     }
 
     /// What its clock says by now, if it answers pings.
@@ -93,18 +93,22 @@ impl Peer {
         let reading = answer.ok().flatten();
         *self.clock.lock() = reading.map(|reading| (reading, Instant::now()));
 
-        // TCP backs off for a long time on a link that was cut. New connections do not. Packets are
-        // sent to a suspect too, so theirs may be stuck again by the time that it is back.
+        // TCP backs off for a long time on a link that was cut. New connections do not. Packets go to
+        // a suspect too, so theirs are renewed only once it is back: a peer that is merely slow to take
+        // connections must not be sent more and more of them.
         if reading.is_none() {
-            self.callers.iter().filter_map(OnceLock::get).for_each(Caller::hang_up);
+            self.hang_up(|lane| !lane.carries_packets());
             *self.stages.lock() = None;
         } else if had_failed {
-            let packets =
-                [Lane::Heartbeats, Lane::Entries].map(|lane| &self.callers[lane as usize]);
-            packets.into_iter().filter_map(OnceLock::get).for_each(Caller::hang_up);
+            self.hang_up(Lane::carries_packets);
         }
         self.owes_reply.store(false, Relaxed);
         self.set_suspect(reading.is_none());
+    }
+
+    fn hang_up(&self, is_meant: impl Fn(Lane) -> bool) {
+        let open = self.callers.iter().filter_map(OnceLock::get);
+        open.filter(|(lane, _)| is_meant(*lane)).for_each(|(_, caller)| caller.hang_up());
     }
 
     fn set_suspect(&self, silent: bool) {
