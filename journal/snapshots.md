@@ -18,6 +18,8 @@ Only the last was built. The others fail a promise, which no measurement would c
 | an epoch that closes every few seconds, as in C-Store | A client does not see its own write until its epoch closes, and one slow partition holds everybody back. |
 | **a stamp from the catalog's leader, and a fence on each partition read** | Two round trips to leaders before each query, and each leader makes one to its followers. |
 
+[Later](round-trips.md), the stamp came to take one round trip and to make most fences needless.
+
 ## How it is built
 
 The rules are few, and each lives in one place:
@@ -25,10 +27,11 @@ The rules are few, and each lives in one place:
 | rule | where |
 | --- | --- |
 | Stamps increase across leaders | `catalog/src/stamps.rs`: a logged ceiling, renewed ahead of need |
-| A stamp is newer than everything before its request | `node/src/catalog/oracle.rs` confirms the lead for each batch; `client.rs` never shares a request that has already left |
+| A stamp is newer than everything before its request | `node/src/catalog/witness.rs`, or else `oracle.rs`, confirms the lead for each request; `client.rs` never shares a request that has already left |
 | A partition's log is in stamp order, and a stamp stays in its term | `node/src/replica/lead.rs`: one task, one batch at a time |
 | A fence is behind every write that was waiting for a stamp | the same task |
-| A replica answers only past the fence | `Fence::is_passed_by` |
+| A query is told of the last write that it must see | `catalog/src/ledger.rs` |
+| A replica answers only past that write, or past a fence | `node/src/replica/threshold.rs` |
 | Only rows stamped at or before the query count | `View::scan` in `store` |
 
 ## What building it added

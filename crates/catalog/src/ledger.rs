@@ -38,8 +38,16 @@ impl Ledger {
         Self { floor, ..Self::default() }
     }
 
-    /// Notes that a partition has been given a stamp for a write.
-    pub fn note(&mut self, partition: PartitionId, stamp: Stamp) {
+    /// Notes that consecutive stamps from `first` on went to writes: so many to each partition in turn.
+    pub fn note_writes(&mut self, first: Stamp, counts: &[(PartitionId, u32)]) {
+        let mut last = Stamp(first.0 - 1);
+        for &(partition, count) in counts.iter().filter(|&&(_, count)| count > 0) {
+            last.0 += i64::from(count);
+            self.note(partition, last);
+        }
+    }
+
+    fn note(&mut self, partition: PartitionId, stamp: Stamp) {
         let last = self.by_partition.entry(partition).or_insert(stamp);
         self.by_stamp.remove(last);
         *last = stamp.max(*last);
@@ -92,6 +100,14 @@ mod tests {
         ] {
             assert_eq!(ledger.threshold(PartitionId(partition), Stamp(query)), threshold);
         }
+    }
+
+    #[test]
+    fn each_partition_of_a_batch_is_noted_at_the_last_of_its_stamps() {
+        let mut ledger = Ledger::default();
+        ledger.note_writes(Stamp(10), &[(PartitionId(1), 3), (PartitionId(2), 2)]);
+        let thresholds = [1, 2].map(|id| ledger.threshold(PartitionId(id), Stamp(99)));
+        assert_eq!(thresholds, [Stamp(12), Stamp(14)].map(Threshold::Write));
     }
 
     #[test]

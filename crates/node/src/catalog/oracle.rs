@@ -284,11 +284,7 @@ impl Reign {
         let total = counts.iter().try_fold(0, |total: u32, &(_, count)| total.checked_add(count));
         let too_many = || Rebuff::Refused(ErrorKind::Overloaded.error("too many writes at once"));
         let first = self.issue(total.ok_or_else(too_many)?, time).await?;
-        let mut last = Stamp(first.0 - 1);
-        for (partition, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
-            last.0 += i64::from(count);
-            self.ledger.note(partition, last);
-        }
+        self.ledger.note_writes(first, &counts);
         Ok(first)
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Catalog;
+use trefoil_log::Status;
 use trefoil_model::{MemberId, NodeId, Term};
 
 use super::copy::Update;
@@ -63,13 +64,15 @@ impl Call for Testify {
 }
 
 pub(super) fn serve(voter: &Arc<Voter>, handlers: &mut Handlers) {
-    // A member's status shows a term before any vote in that term has left it.
     handlers.serve(voter, |voter, Testify| async move {
-        let status = voter.group()?.status();
-        let status = status.borrow();
-        (status.doubt.is_none() && status.stopped.is_none())
-            .then_some((voter.peers.me, status.term))
+        let term = latest_term(&voter.group()?.status().borrow())?;
+        Some((voter.peers.me, term))
     });
+}
+
+/// A member's status shows a term before any vote in that term has left it.
+fn latest_term(status: &Status) -> Option<Term> {
+    (status.doubt.is_none() && status.stopped.is_none()).then_some(status.term)
 }
 
 /// One task's way to stamps.
@@ -149,6 +152,13 @@ mod tests {
             let testimony: Vec<_> = testimony.into_iter().map(|(by, t)| (by, Term(t))).collect();
             assert_eq!(claim.is_borne_out_by(&testimony), holds, "{testimony:?}");
         }
+    }
+
+    #[test]
+    fn a_voter_that_may_have_forgotten_a_term_is_no_witness() {
+        let sound = Status { term: Term(7), ..Status::default() };
+        assert_eq!(latest_term(&sound), Some(Term(7)));
+        assert_eq!(latest_term(&Status { doubt: Some("rebooted".into()), ..sound }), None);
     }
 
     #[test]
