@@ -4,6 +4,7 @@
 //! cargo run --release -p trefoil-store --example partition -- --help
 //! ```
 
+mod live;
 mod rebuild;
 mod workload;
 
@@ -18,7 +19,8 @@ use cpu_time::ThreadTime;
 use trefoil_model::{Filter, Layout, LogIndex, LogPosition, Stamp, Term, TimeRange, WriteId};
 use trefoil_store::{Cache, Options, Replica, View, Write};
 
-use crate::workload::{Query, Workload};
+use crate::live::Live;
+use crate::workload::{Query, SECOND, Workload};
 
 const RESENT_WRITES: usize = 24;
 const REFRESH: i64 = 10_000_000;
@@ -56,6 +58,14 @@ struct Arguments {
     /// Run each query this many times, and show the quickest
     #[arg(long, default_value_t = 5)]
     repeats: usize,
+    /// Instead of scanning, have dashboards refresh during so many of the last seconds
+    #[arg(long)]
+    live: Option<i64>,
+    /// The panels a second of the whole fleet, and the partitions like this one that it has
+    #[arg(long, default_value_t = 300.0)]
+    panel_rate: f64,
+    #[arg(long, default_value_t = 12)]
+    shards: usize,
     /// Only apply, flush and merge
     #[arg(long)]
     load_only: bool,
@@ -76,8 +86,15 @@ fn main() -> Result<()> {
         let options = Options { block_rows: arguments.block_rows, ..Options::default() };
         let replica =
             Replica::open(dir.path(), Arc::clone(&workload.table), layout.clone(), options)?;
-        load(&replica, layout, &workload, Duration::from_secs(arguments.flush_seconds))?;
-        if arguments.load_only {
+        let end = workload.writes[workload.writes.len() - 1].stamp.0;
+        let Arguments { seed, panel_rate, shards, .. } = arguments;
+        let live =
+            |seconds| Live::new(&workload.fleet, seed, panel_rate, shards, end - seconds * SECOND);
+        let (mut live, age) =
+            (arguments.live.map(live), Duration::from_secs(arguments.flush_seconds));
+        load(&replica, layout, &workload, age, live.as_mut())?;
+        live.iter().for_each(|live| live.print(shards));
+        if arguments.load_only || live.is_some() {
             continue;
         }
         if arguments.rebuild {
@@ -128,11 +145,18 @@ fn quickest<T>(repeats: usize, work: impl Fn() -> Result<T>) -> Result<(Duration
     Ok((least, outcome))
 }
 
-fn load(replica: &Replica, layout: &Layout, workload: &Workload, age: Duration) -> Result<()> {
+fn load(
+    replica: &Replica,
+    layout: &Layout,
+    workload: &Workload,
+    age: Duration,
+    mut live: Option<&mut Live>,
+) -> Result<()> {
     let [mut applying, mut flushing, mut merging] = [Duration::ZERO; 3];
     let mut flushed = workload.writes[0].stamp;
     for (index, write) in (1..).zip(&workload.writes) {
         let position = LogPosition { index: LogIndex(index), term: Term(1) };
+        live.iter_mut().try_for_each(|live| live.refresh(replica, write.stamp))?;
         timed(&mut applying, || replica.apply(position, Some(write)))?;
         if replica.wants_flush() || write.stamp >= flushed.plus(age) {
             flushed = write.stamp;

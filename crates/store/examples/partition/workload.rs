@@ -13,7 +13,7 @@ use trefoil_store::Write;
 
 use crate::Arguments;
 
-const SECOND: i64 = 1_000_000;
+pub const SECOND: i64 = 1_000_000;
 /// A midnight.
 const START: i64 = 20_833 * 86_400;
 const COLUMNS: [&str; 7] = ["time", "region", "site", "model", "turbine", "sensor", "value"];
@@ -27,6 +27,7 @@ pub struct Query {
 }
 
 pub struct Workload {
+    pub fleet: Fleet,
     pub table: Arc<Table>,
     pub writes: Vec<Write>,
     pub queries: Vec<Query>,
@@ -44,12 +45,20 @@ impl Workload {
                 let sequence = writes.len() as u64;
                 let id = WriteId { writer: 1, sequence, settled_below: sequence };
                 let jitter = (sequence.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 54) as i64;
-                writes.push(Write { id, stamp: Stamp(now + site as i64 * 1024 + jitter), rows });
+                writes.push(Write {
+                    id,
+                    stamp: Stamp(now + site as i64 * SECOND / arguments.sites as i64 + jitter),
+                    rows,
+                });
             }
         }
         let queries = queries(&fleet, (START + arguments.seconds) * SECOND);
-        Ok(Self { table: Arc::new(table()?), writes, queries })
+        Ok(Self { fleet, table: Arc::new(table()?), writes, queries })
     }
+}
+
+pub fn position(name: &str) -> usize {
+    COLUMNS.iter().position(|&other| other == name).expect("a column")
 }
 
 fn table() -> Result<Table> {
@@ -94,7 +103,6 @@ fn rows(fleet: &Fleet, at: usize, outbox: &mut Outbox, now: i64) -> Rows {
 }
 
 fn queries(fleet: &Fleet, now: i64) -> Vec<Query> {
-    let position = |name: &str| COLUMNS.iter().position(|&other| other == name).expect("a column");
     let query = |name, seconds: i64, tags: &[(&str, &[&str])], columns: &[&str]| {
         let set = |values: &[&str]| TagSet::of(values.iter().map(|&value| value.into()));
         let tags = tags.iter().map(|&(tag, values)| (position(tag), set(values))).collect();
