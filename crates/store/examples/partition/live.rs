@@ -35,8 +35,9 @@ struct Panel {
 }
 
 impl Live {
-    /// `fleet` is one of so many `shards`, which together get `rate` panels a second.
-    pub fn new(fleet: &Fleet, seed: u64, rate: f64, shards: usize, began: i64) -> Self {
+    /// `fleet` is one of so many `shards`, which together get `rate` panels a second. Only those of
+    /// classes whose names begin with `only` are run.
+    pub fn new(fleet: &Fleet, seed: u64, rate: f64, shards: usize, began: i64, only: &str) -> Self {
         let mut panels = Vec::new();
         for dashboard in traffic::dashboards(fleet, seed, rate) {
             for (class, query) in &dashboard.panels {
@@ -47,7 +48,7 @@ impl Live {
                     Class::RegionModel => shards.div_ceil(8),
                     _ => shards,
                 };
-                if dashboard.number % share == 0 {
+                if dashboard.number % share == 0 && class.name().starts_with(only) {
                     let (filter, grouping) = (filter(fleet, query), grouping(query));
                     let window = query.window.map(|window| window.seconds * SECOND);
                     panels.push(Panel {
