@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{Mutex, MutexGuard};
 use trefoil_model::{Error, ErrorKind, PartitionId};
 use trefoil_store::{Aggregation, Totals};
 
@@ -14,9 +15,36 @@ use super::scanner::Failure;
 use crate::bulk::Bulk;
 use crate::failure::from_datafusion;
 
+/// Unrelated aggregations may share one, and then wait for nothing, but seldom.
+const TURNSTILES: usize = 1 << 12;
+/// The query ahead may be one that its client has stopped reading.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+
 /// The error that has a query planned again without the store's help. No client sees it.
 pub(super) fn too_many() -> Error {
     ErrorKind::TooLarge.error("an aggregate has too many groups for the store")
+}
+
+/// Lets aggregations that would fill the same tiles through one at a time.
+///
+/// A hundred dashboards may show one panel. When it is cold, on a new node or after another is lost,
+/// all that arrive before the first has ended would each do all the work. That slows the first, so
+/// that still more arrive, and a busy node never gets warm.
+pub(super) struct Turnstiles(Box<[Mutex<()>]>);
+
+impl Default for Turnstiles {
+    fn default() -> Self {
+        Self(std::iter::repeat_with(Mutex::default).take(TURNSTILES).collect())
+    }
+}
+
+impl Turnstiles {
+    async fn pass(&self, aggregation: &mut Aggregation) -> Option<MutexGuard<'_, ()>> {
+        let turnstile = &self.0[aggregation.kin()? as usize % TURNSTILES];
+        let held = tokio::time::timeout(MAX_WAIT, turnstile.lock()).await;
+        aggregation.reconsider();
+        aggregation.kin().and(held.ok())
+    }
 }
 
 /// The totals of all, and the blocks that were read. Given `bulk` threads and a number of lanes,
@@ -24,6 +52,7 @@ pub(super) fn too_many() -> Error {
 pub(super) async fn run(
     all: Vec<(PartitionId, Aggregation)>,
     backlog: &Arc<Backlog>,
+    turnstiles: &Arc<Turnstiles>,
     pool: &Arc<dyn MemoryPool>,
     bulk: Option<(&Bulk, usize)>,
 ) -> Result<(Totals, u64), Failure> {
@@ -32,6 +61,7 @@ pub(super) async fn run(
     let job = |(partition, aggregation): (_, Aggregation)| Job {
         share: Share::new(backlog, 0, aggregation.blocks()),
         memory: memory.clone(),
+        turnstiles: turnstiles.clone(),
         partition,
         aggregation,
     };
@@ -56,10 +86,12 @@ struct Job {
     aggregation: Aggregation,
     share: Share,
     memory: Arc<MemoryReservation>,
+    turnstiles: Arc<Turnstiles>,
 }
 
 impl Job {
     async fn finish(mut self) -> Result<(Totals, u64), Failure> {
+        let _turn = self.turnstiles.pass(&mut self.aggregation).await;
         self.memory.try_grow(self.aggregation.bytes()).map_err(from_datafusion)?;
         let (expected, mut turn_began) = (self.share.blocks, Instant::now());
         loop {

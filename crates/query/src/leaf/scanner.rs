@@ -24,8 +24,9 @@ use trefoil_model::{
 use trefoil_router::{Class, Load, Loads};
 use trefoil_store::{Cache, Totals, View};
 
+use super::aggregations::{self, Turnstiles};
+use super::fragment;
 use super::morsels::{Backlog, Morsels};
-use super::{aggregations, fragment};
 use crate::Cluster;
 use crate::bulk::{self, Bulk};
 use crate::failure::{contain, from_datafusion};
@@ -120,6 +121,7 @@ pub(crate) struct Scanner {
     bulk: Arc<Bulk>,
     /// That of panels, and that of analysts.
     backlogs: [Arc<Backlog>; 2],
+    turnstiles: [Arc<Turnstiles>; 2],
     cache: Cache,
 }
 
@@ -130,7 +132,8 @@ impl Scanner {
         bulk: Arc<Bulk>,
         cache: Cache,
     ) -> Self {
-        Self { cluster, states, bulk, backlogs: Default::default(), cache }
+        let (backlogs, turnstiles) = Default::default();
+        Self { cluster, states, bulk, backlogs, turnstiles, cache }
     }
 
     pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
@@ -217,9 +220,10 @@ impl Scanner {
         let begun = self.open(read, begin).await?;
         let blocks: u64 = begun.iter().map(|(_, aggregation)| aggregation.blocks()).sum();
         let lanes = self.lanes_for(blocks)?;
+        let turnstiles = &self.turnstiles[bulk::class() as usize];
         let bulk = (lanes > 1).then_some((&*self.bulk, lanes.min(self.states.threads)));
         let (totals, blocks) =
-            aggregations::run(begun, self.backlog(), self.memory(), bulk).await?;
+            aggregations::run(begun, self.backlog(), turnstiles, self.memory(), bulk).await?;
         Ok(self.summary(blocks, Some(totals)))
     }
 

@@ -88,8 +88,16 @@ fn main() -> Result<()> {
             Replica::open(dir.path(), Arc::clone(&workload.table), layout.clone(), options)?;
         let end = workload.writes[workload.writes.len() - 1].stamp.0;
         let Arguments { seed, panel_rate, shards, .. } = arguments;
-        let live =
-            |seconds| Live::new(&workload.fleet, seed, panel_rate, shards, end - seconds * SECOND, &arguments.query);
+        let live = |seconds| {
+            Live::new(
+                &workload.fleet,
+                seed,
+                panel_rate,
+                shards,
+                end - seconds * SECOND,
+                &arguments.query,
+            )
+        };
         let (mut live, age) =
             (arguments.live.map(live), Duration::from_secs(arguments.flush_seconds));
         load(&replica, layout, &workload, age, live.as_mut())?;

@@ -23,8 +23,10 @@ mod sweep;
 mod tiles;
 mod totals;
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use trefoil_model::{Filter, Grid, Grouping, Measure, Result, Stamp, TimeRange};
 
 use crate::View;
@@ -69,8 +71,8 @@ enum Strategy {
     Whole,
     /// The sweep has covered the times after `earlier`, in so many rounds.
     Backwards { earlier: TimeRange, rounds: usize },
-    /// The sweep covers those of the tiles that were not found in the cache.
-    Tiled { key: Key, tiles: Vec<(Tile, Option<Arc<Slab>>)> },
+    /// The sweep covers those of the tiles that were not among the slabs `found` in the cache.
+    Tiled { key: Key, found: Option<Arc<Slabs>>, tiles: Vec<(Tile, Option<Arc<Slab>>)> },
 }
 
 impl View {
@@ -136,17 +138,18 @@ impl Question {
         if buckets_in(time, grid) > most_intervals {
             return None;
         }
-        if let Some((slabs, key)) = cached
+        if let Some((found, key)) = cached
             && let tiles = tiles::cover(filter.time, time, stamp.0, is_crowded)
             && buckets_in(tiles::span(tiles.iter().copied()), grid)
                 .saturating_add(tiles.len() as u64)
                 <= most_intervals
         {
-            let valid =
-                |slabs: Arc<Slabs>| slabs.valid_at(self.effective_stamp(), version, sweep.series());
-            let valid = slabs.map(valid).unwrap_or_default();
+            let valid = |slabs: &Arc<Slabs>| {
+                slabs.valid_at(self.effective_stamp(), version, sweep.series())
+            };
+            let valid = found.as_ref().map(valid).unwrap_or_default();
             let tiles = plan_tiles(&mut sweep, grid, tiles, &valid);
-            return Some((sweep, Strategy::Tiled { key, tiles }));
+            return Some((sweep, Strategy::Tiled { key, found, tiles }));
         }
         sweep.add_intervals(intervals(time, grid));
         if searches {
@@ -199,6 +202,25 @@ impl Aggregation {
         self.blocks_wasted + self.sweep.blocks_read()
     }
 
+    /// A number that it shares with those that would add the same tiles to the cache, if it adds any.
+    /// They do well to go one at a time, each [reconsidering](Self::reconsider) after the last.
+    pub fn kin(&self) -> Option<u64> {
+        let Strategy::Tiled { key, tiles, .. } = &self.strategy else { return None };
+        let adds = tiles.iter().any(|(tile, cached)| tile.lasts && cached.is_none());
+        adds.then(|| FixedState::default().hash_one(key))
+    }
+
+    /// Plans again if the cache has changed meanwhile. For one that has taken no step.
+    pub fn reconsider(&mut self) {
+        if let (Strategy::Tiled { key, found, .. }, Some(cache)) =
+            (&self.strategy, &self.question.cache)
+            && cache.get(key).as_ref().map(Arc::as_ptr) != found.as_ref().map(Arc::as_ptr)
+            && let Some((sweep, strategy)) = self.question.plan(false)
+        {
+            (self.sweep, self.strategy) = (sweep, strategy);
+        }
+    }
+
     /// Does a bounded piece of the work. The last step gives the totals, and none may follow it.
     pub fn step(&mut self) -> Result<Option<Totals>> {
         self.sweep.step()?;
@@ -231,7 +253,7 @@ impl Aggregation {
         let Question { grouping, cache, .. } = &self.question;
         let (sweep, grid) = (&self.sweep, grouping.grid);
         let strategy = std::mem::replace(&mut self.strategy, Strategy::Whole);
-        let (Strategy::Tiled { key, tiles }, Some(cache)) = (strategy, cache) else {
+        let (Strategy::Tiled { key, tiles, .. }, Some(cache)) = (strategy, cache) else {
             return sweep.totals(sweep.intervals(), sweep.sheet(), grouping);
         };
 

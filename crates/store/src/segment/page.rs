@@ -19,37 +19,56 @@ use std::path::Path;
 use trefoil_model::{ColumnType, Result};
 
 use super::summary::Survey;
-use super::{Extent, malformed};
+use super::{Extent, Index, malformed};
 use crate::directory::unreadable;
-use crate::wire::{Cursor, Numbers, put_numbers, put_section, put_signed};
+use crate::series::Selection;
+use crate::wire::{Cursor, Numbers, put_numbers, put_section, put_unsigned, unzigzag, zigzag};
 
 /// The ranks in a roster, and in a page.
 pub const PAGE_RANKS: usize = 256;
 /// Reading so many bytes that are not wanted costs about as much as another call.
 const MAX_GAP: u64 = 8 << 10;
+/// So many pages still fit the processor's cache while they are decoded.
+const MAX_AT_ONCE: usize = 32;
 
+/// Appends runs of consecutive series: the step to each, doubled, and plus one if its length follows.
 pub fn encode_roster(series: &[u32], out: &mut Vec<u8>) {
-    let mut previous = 0;
-    for &id in series {
-        put_signed(out, i64::from(id) - previous);
-        previous = id.into();
+    let mut end = 0;
+    for run in series.chunk_by(|&a, &b| a + 1 == b).flat_map(|run| run.chunks(u64::BITS as usize)) {
+        put_unsigned(out, zigzag(i64::from(run[0]) - end) << 1 | u64::from(run.len() > 1));
+        out.extend((run.len() > 1).then_some(run.len() as u8));
+        end = i64::from(run[0]) + run.len() as i64;
     }
 }
 
-/// Gives `visit` each place in a roster of `ranks`, and its series, which is below `bound`.
-#[inline]
+/// The wanted series of a roster, each after its place.
+pub type Roster = Vec<(u8, u32)>;
+
+/// Decodes the roster at this position of the index.
 pub fn decode_roster(
+    index: &Index,
+    at: usize,
     bytes: &[u8],
-    ranks: usize,
-    bound: u32,
-    mut visit: impl FnMut(u8, u32),
-) -> Option<()> {
-    let (mut bytes, mut id) = (Cursor(bytes), 0u32);
-    for place in 0..ranks {
-        id = id.wrapping_add(bytes.signed()? as u32);
-        visit(place as u8, (id < bound).then_some(id)?);
+    wanted: Option<&Selection>,
+) -> Option<Roster> {
+    let (ranks, bound) = (index.ranks_in(at), index.series_bound);
+    let (mut bytes, mut roster, mut place, mut end) = (Cursor(bytes), Vec::new(), 0, 0u32);
+    while place < ranks {
+        let step = bytes.unsigned()?;
+        let len = if step & 1 == 1 { bytes.byte()?.into() } else { 1 };
+        let first = end.wrapping_add(unzigzag(step >> 1) as u32);
+        end = first.checked_add(len).filter(|&end| end <= bound)?;
+        (place + len as usize <= ranks && (1..=u64::BITS).contains(&len)).then_some(())?;
+        let mut found =
+            wanted.map_or(u64::MAX, |wanted| wanted.window(first)) & u64::MAX >> (u64::BITS - len);
+        while found != 0 {
+            roster
+                .push((place as u8 + found.trailing_zeros() as u8, first + found.trailing_zeros()));
+            found &= found - 1;
+        }
+        place += len as usize;
     }
-    Some(())
+    Some(roster)
 }
 
 /// Appends a page, given the live rows of each of its ranks and their surveys in each column.
@@ -149,7 +168,7 @@ pub fn read_each(
     wanted.sort_unstable_by_key(|&at| extents[at].end());
     let mut window = Vec::new();
     let is_near = |&a: &usize, &b: &usize| extents[b].offset <= extents[a].end() + MAX_GAP;
-    for run in wanted.chunk_by(is_near) {
+    for run in wanted.chunk_by(is_near).flat_map(|run| run.chunks(MAX_AT_ONCE)) {
         let offset = run.iter().map(|&at| extents[at].offset).min().unwrap_or(0);
         window.resize((extents[run[run.len() - 1]].end() - offset) as usize, 0);
         file.read_exact_at(&mut window, offset).map_err(unreadable(path))?;

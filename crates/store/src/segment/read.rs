@@ -16,6 +16,7 @@ use crate::directory::unreadable;
 use crate::marks::Marked;
 use crate::rowset::{Life, RowSet};
 use crate::scan::Sieve;
+use crate::series::Selection;
 use crate::wire::Cursor;
 
 /// The most that is read ahead in one call.
@@ -73,7 +74,7 @@ impl Reader {
         if sieve.series.is_none() && self.slots.series.capacity() == 0 {
             self.slots.reserve(index.ranks as usize);
         }
-        if !self.next_block(index, |series| sieve.wants(series))? {
+        if !self.next_block(index, sieve.series.as_ref())? {
             return Ok(false);
         }
 
@@ -92,7 +93,7 @@ impl Reader {
 
     /// Appends every row of the next block, without its life, or says that there is none left.
     pub fn read_all(&mut self, index: &Index, out: &mut RowSet) -> Result<bool> {
-        if !self.next_block(index, |_| true)? {
+        if !self.next_block(index, None)? {
             return Ok(false);
         }
         self.picks.pick(&self.spans, &self.slots, |_| true);
@@ -111,7 +112,7 @@ impl Reader {
         if self.stamps.is_empty() {
             self.read_stamps(index)?;
         }
-        if !self.next_block(index, |series| sieve.wants(series))? {
+        if !self.next_block(index, sieve.series.as_ref())? {
             return Ok(false);
         }
         self.picks.pick(&self.spans, &self.slots, |span| sieve.time.contains(span.time));
@@ -132,7 +133,7 @@ impl Reader {
     }
 
     /// Reads the next block, decodes its spans, and reads the pages that they refer to.
-    fn next_block(&mut self, index: &Index, is_wanted: impl Fn(u32) -> bool) -> Result<bool> {
+    fn next_block(&mut self, index: &Index, wanted: Option<&Selection>) -> Result<bool> {
         let Some(extent) = self.blocks.next() else { return Ok(false) };
         let start = self.fetch(extent)?;
         let end = start + extent.len as usize;
@@ -156,7 +157,7 @@ impl Reader {
         if self.slots.forget_if_full(index) {
             self.hidden.iter_mut().for_each(Hidden::forget);
         }
-        self.slots.place(index, (&self.file, &self.path), &mut self.spans, is_wanted)?;
+        self.slots.place(index, (&self.file, &self.path), &mut self.spans, wanted)?;
         Ok(true)
     }
 

@@ -6,8 +6,7 @@ use std::ops::Range;
 use trefoil_model::{Result, Stamp};
 
 use super::Segment;
-use super::page::{self, Page};
-use super::slots::{Roster, roster};
+use super::page::{self, Page, Roster};
 use super::summary::Summary;
 use crate::cells::Cells;
 use crate::directory::unreadable;
@@ -50,7 +49,7 @@ impl Segment {
         let file = (&File::open(path).map_err(unreadable(path))?, path);
         let mut wanted: Vec<(usize, Roster)> = Vec::new();
         page::read_each(file, &index.rosters, rosters, |at, bytes| {
-            wanted.push((at, roster(index, at, bytes, |series| sieve.wants(series))?));
+            wanted.push((at, page::decode_roster(index, at, bytes, sieve.series.as_ref())?));
             Some(())
         })?;
         wanted.retain(|(_, roster)| !roster.is_empty());

@@ -12,17 +12,15 @@ use trefoil_model::Result;
 
 use super::Index;
 use super::frame::Frame;
-use super::page::{self, PAGE_RANKS, Page};
+use super::page::{self, PAGE_RANKS, Page, Roster};
 use super::spans::Span;
+use crate::series::Selection;
 use crate::wire::Cursor;
 
 const UNREAD: u32 = u32::MAX;
 /// Pages are forgotten when there are so many slots, or so many for each rank if that is more.
 const MAX_SLOTS: usize = 1 << 16;
 const MAX_SLOTS_PER_RANK: usize = 3;
-
-/// The wanted series of a roster, each after its place.
-pub type Roster = Vec<(u8, u32)>;
 
 pub struct Slots {
     /// Those that have been read.
@@ -107,7 +105,7 @@ impl Slots {
         index: &Index,
         file: (&File, &Path),
         spans: &mut [Span],
-        is_wanted: impl Fn(u32) -> bool,
+        wanted: Option<&Selection>,
     ) -> Result<()> {
         let mut period_of = index.periods.finder();
         let mut page_of = |span: &Span| period_of(span.time) * index.rosters.len() + span.roster();
@@ -132,7 +130,7 @@ impl Slots {
                     missing.push(page);
                 }
             }
-            self.read(index, file, &mut missing, &is_wanted)?;
+            self.read(index, file, &mut missing, wanted)?;
         }
     }
 
@@ -141,7 +139,7 @@ impl Slots {
         index: &Index,
         file: (&File, &Path),
         pages: &mut [usize],
-        is_wanted: impl Fn(u32) -> bool,
+        wanted: Option<&Selection>,
     ) -> Result<()> {
         let count = index.rosters.len();
         let mut rosters: Vec<usize> = pages.iter().map(|page| page % count).collect();
@@ -149,7 +147,7 @@ impl Slots {
         rosters.dedup();
         rosters.retain(|&at| self.rosters[at].is_none());
         page::read_each(file, &index.rosters, &mut rosters, |at, bytes| {
-            self.rosters[at] = Some(roster(index, at, bytes, &is_wanted)?);
+            self.rosters[at] = Some(page::decode_roster(index, at, bytes, wanted)?);
             Some(())
         })?;
         page::read_each(file, &index.pages, pages, |at, bytes| self.add(index, at, bytes))
@@ -183,19 +181,4 @@ impl Slots {
         }
         Some(())
     }
-}
-
-/// The wanted series of the roster at this position.
-pub fn roster(
-    index: &Index,
-    at: usize,
-    bytes: &[u8],
-    is_wanted: impl Fn(u32) -> bool,
-) -> Option<Roster> {
-    let (mut wanted, mut count) = ([(0, 0); PAGE_RANKS], 0);
-    page::decode_roster(bytes, index.ranks_in(at), index.series_bound, |place, series| {
-        wanted[count] = (place, series);
-        count += usize::from(is_wanted(series));
-    })?;
-    Some(wanted[..count].to_vec())
 }

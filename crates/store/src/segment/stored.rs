@@ -67,7 +67,8 @@ impl Segment {
         let file = (&File::open(path).map_err(unreadable(path))?, path);
         let mut all: Vec<usize> = (0..index.rosters.len()).collect();
         page::read_each(file, &index.rosters, &mut all, |at, bytes| {
-            page::decode_roster(bytes, index.ranks_in(at), index.series_bound, |_, id| visit(id))
+            page::decode_roster(index, at, bytes, None)?.into_iter().for_each(|(_, id)| visit(id));
+            Some(())
         })
     }
 }

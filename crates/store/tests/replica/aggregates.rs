@@ -377,6 +377,22 @@ fn series_that_lie_far_apart_find_their_groups() {
 }
 
 #[test]
+fn of_two_that_were_planned_cold_the_second_can_use_the_tiles_of_the_first() {
+    let (model, replica, _dir) = ten_minutes();
+    let grouping =
+        Grouping { measures: vec![Measure::Last(2), Measure::Rows], ..Default::default() };
+    let (view, filter, cache) = (replica.view(), Filter::default(), Cache::new(1 << 20));
+    let plan = |()| view.aggregate(model.stamp(), &filter, &grouping, Some(&cache));
+    let [mut first, mut second] = [(); 2].map(plan).map(|planned| planned.unwrap().unwrap());
+    assert!(first.kin().is_some() && first.kin() == second.kin());
+    while first.step().unwrap().is_none() {}
+    second.reconsider();
+    assert_eq!((second.blocks(), second.kin()), (1, None));
+    let expected = expected(&model, model.stamp(), &filter, &grouping);
+    assert_eq!(rows(second.step().unwrap().unwrap(), &model.table, &grouping), expected);
+}
+
+#[test]
 fn a_grouping_with_too_many_cells_is_declined() {
     let (model, replica, _dir) = ten_minutes();
     let grouping = Grouping { grid: Some(Grid { width: 1, origin: 0 }), ..Grouping::default() };
