@@ -4,7 +4,8 @@
 //! that their callers can turn elsewhere. Suspicion only ever costs a retry; no promise rests on it.
 //!
 //! Replies show as well as pings do that a peer is there. So it is pinged promptly only when it owes
-//! one, and otherwise seldom.
+//! one, or when its replies have just ceased, and otherwise seldom. They cease when all requests are
+//! stuck on a lost node, and the next step of those requests must not have to find it out all over again.
 
 use std::pin::pin;
 use std::sync::OnceLock;
@@ -37,6 +38,8 @@ pub(super) struct Peer {
     pub is_used: AtomicBool,
     /// Whether it has been sent a request since its last reply.
     pub owes_reply: AtomicBool,
+    /// Whether it has replied since this was last cleared.
+    pub has_replied: AtomicBool,
     callers: [OnceLock<(Lane, Caller)>; Lane::COUNT],
     pub stages: Mutex<Option<Channel>>,
     /// Its clock at the last ping, and when that was.
@@ -52,6 +55,7 @@ impl Peer {
             called: Notify::new(),
             is_used: true.into(),
             owes_reply: false.into(),
+            has_replied: false.into(),
             callers: Default::default(),
             stages: Mutex::default(),
             clock: Mutex::default(),
@@ -68,6 +72,11 @@ impl Peer {
 
     pub fn needs_prompt_ping(&self) -> bool {
         self.is_suspect() || self.owes_reply.load(Relaxed)
+    }
+
+    pub fn note_reply(&self) {
+        self.owes_reply.store(false, Relaxed);
+        self.has_replied.store(true, Relaxed);
     }
 
     pub fn caller(&self, lane: Lane, create: impl FnOnce() -> Caller) -> &Caller {

@@ -29,6 +29,8 @@ use super::peer::{PING_TIMEOUT, Peer};
 const BEAT: Duration = Duration::from_millis(200);
 /// How often a peer that owes nothing is pinged.
 const BEATS_PER_PING: u32 = 5;
+/// For how long after its last reply it is pinged on every beat.
+const BEATS_AFTER_REPLIES: u32 = 2;
 /// A peer that has not been used for this long is forgotten, and its connections are closed.
 const IDLE_BEATS: u32 = 150;
 
@@ -157,7 +159,7 @@ impl Peers {
         tokio::select! {
             biased;
             reply = self.carry(&peer, lane, name, call) => {
-                reply.inspect(|_| peer.owes_reply.store(false, Relaxed))
+                reply.inspect(|_| peer.note_reply())
             }
             _ = suspect.wait_for(|&suspect| suspect) => Err(NoReply::lost("stopped answering")),
         }
@@ -193,7 +195,7 @@ impl Peers {
         let peer = self.peer(node)?;
         peer.owes_reply.store(true, Relaxed);
         let replies = self.caller(&peer, lane).call(&[], call).err_into();
-        Ok(replies.inspect_ok(move |_| peer.owes_reply.store(false, Relaxed)).boxed())
+        Ok(replies.inspect_ok(move |_| peer.note_reply()).boxed())
     }
 
     /// A channel to the worker that runs a node's stages.
@@ -271,7 +273,7 @@ impl Peers {
     }
 
     async fn keep_watching(self: Arc<Self>, peer: Weak<Peer>) {
-        let (mut is_due, mut idle_beats) = (true, 0);
+        let (mut is_due, mut idle_beats, mut quiet_beats) = (true, 0, u32::MAX);
         while let Some(peer) = peer.upgrade() {
             if is_due || peer.needs_prompt_ping() {
                 let ping = self.carry(&peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
@@ -281,6 +283,9 @@ impl Peers {
             let _ = tokio::time::timeout_at(self.epoch + BEAT * beat, peer.called.notified()).await;
             // In turns, so that a node which watches a thousand others does not ping them all at once.
             is_due = beat % BEATS_PER_PING == peer.member.node.0 % BEATS_PER_PING;
+            let has_replied = peer.has_replied.swap(false, Relaxed);
+            quiet_beats = if has_replied { 0 } else { quiet_beats.saturating_add(1) };
+            is_due |= (1..=BEATS_AFTER_REPLIES).contains(&quiet_beats);
             idle_beats = if peer.is_used.swap(false, Relaxed) { 0 } else { idle_beats + 1 };
             if idle_beats >= IDLE_BEATS || !self.is_current(&peer) {
                 self.forget(&peer);
