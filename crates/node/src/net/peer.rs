@@ -9,7 +9,7 @@
 
 use std::pin::pin;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -26,6 +26,9 @@ use super::lane::Lane;
 const SUSPECT_AFTER: Duration = Duration::from_millis(600);
 /// After this long the ping's connections are given up too.
 pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(1000);
+/// Each ping in a row that times out doubles that, so many times. Where connecting has come to take
+/// longer than a ping may, dialling anew at the same pace would keep it so for ever.
+const MOST_DOUBLINGS: u32 = 3;
 
 /// Another node, while it is in use.
 pub(super) struct Peer {
@@ -40,6 +43,8 @@ pub(super) struct Peer {
     pub owes_reply: AtomicBool,
     /// Whether it has replied since this was last cleared.
     pub has_replied: AtomicBool,
+    /// How many pings in a row have timed out.
+    timeouts: AtomicU32,
     callers: [OnceLock<(Lane, Caller)>; Lane::COUNT],
     pub stages: Mutex<Option<Channel>>,
     /// Its clock at the last ping, and when that was.
@@ -47,15 +52,16 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub fn new(entry: &NodeEntry) -> Self {
+    pub fn at(member: MemberId, address: String) -> Self {
         Self {
-            member: entry.member,
-            address: entry.addresses.peer.clone(),
+            member,
+            address,
             suspect: watch::Sender::new(false),
             called: Notify::new(),
             is_used: true.into(),
             owes_reply: false.into(),
             has_replied: false.into(),
+            timeouts: 0.into(),
             callers: Default::default(),
             stages: Mutex::default(),
             clock: Mutex::default(),
@@ -91,7 +97,8 @@ impl Peer {
     /// Waits for the answer to a ping, which is a reading of its clock, and judges it by that.
     pub async fn judge(&self, ping: impl Future<Output = Option<Stamp>>) {
         let had_failed = self.is_suspect() && self.clock.lock().is_none();
-        let mut ping = pin!(tokio::time::timeout(PING_TIMEOUT, ping));
+        let timeouts = self.timeouts.load(Relaxed).min(MOST_DOUBLINGS);
+        let mut ping = pin!(tokio::time::timeout(PING_TIMEOUT * (1 << timeouts), ping));
         let answer = match tokio::time::timeout(SUSPECT_AFTER, &mut ping).await {
             Ok(prompt) => prompt,
             Err(_) => {
@@ -99,6 +106,7 @@ impl Peer {
                 ping.await
             }
         };
+        self.timeouts.store(if answer.is_err() { timeouts + 1 } else { 0 }, Relaxed);
         let reading = answer.ok().flatten();
         *self.clock.lock() = reading.map(|reading| (reading, Instant::now()));
 
@@ -125,5 +133,23 @@ impl Peer {
             let news = if silent { "does not answer" } else { "answers again" };
             tracing::info!("node {} {news}", self.member.node);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use trefoil_model::NodeId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_peer_that_takes_longer_than_a_ping_to_connect_to_is_reached_in_the_end() {
+        let peer = Peer::at(MemberId { node: NodeId(2), incarnation: 0 }, String::new());
+        for _ in 0..2 {
+            let connecting = tokio::time::sleep(PING_TIMEOUT.mul_f32(1.2));
+            peer.judge(connecting.map(|()| Some(Stamp(1)))).await;
+        }
+        assert!(!peer.is_suspect());
     }
 }

@@ -238,7 +238,7 @@ impl Peers {
             peer.is_used.store(true, Relaxed);
             return Ok(peer.clone());
         }
-        let peer = Arc::new(Peer::new(&entry));
+        let peer = Arc::new(Peer::at(entry.member, entry.addresses.peer.clone()));
         in_use.insert(node, peer.clone());
         self.control.spawn(self.clone().keep_watching(Arc::downgrade(&peer)));
         Ok(peer)
