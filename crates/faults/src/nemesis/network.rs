@@ -10,9 +10,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::Ipv4Addr;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -44,10 +45,18 @@ pub enum Condition {
     Broken,
 }
 
+/// Which node held which socket, at some time after `began`.
+#[derive(Default)]
+struct Look {
+    began: Option<Instant>,
+    owners: BTreeMap<(u16, u16), usize>,
+}
+
 #[derive(Default)]
 pub struct Network {
     links: watch::Sender<BTreeMap<Link, Condition>>,
     pids: Mutex<BTreeMap<usize, u32>>,
+    last_look: tokio::sync::Mutex<Look>,
 }
 
 impl Network {
@@ -85,9 +94,8 @@ impl Network {
         port: u16,
     ) -> Option<()> {
         let mut callee = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await.ok()?;
-        let pids = self.pids.lock().clone();
         // A caller that is not found is hung up on: letting it through could bypass a cut.
-        let from = tokio::task::spawn_blocking(move || owner(from, port, &pids)).await.ok()??;
+        let from = self.owner(from, port).await?;
         caller.set_nodelay(true).and(callee.set_nodelay(true)).ok()?;
         let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
         let asked_at_length = AtomicBool::new(false);
@@ -103,6 +111,28 @@ impl Network {
     }
 
     /// `is_reply_to_lose` is told the length of each read.
+    /// The node that holds the socket from port `from` to port `to`.
+    ///
+    /// A look is dear, so all who came before it began share it. With a look each, a restart of every
+    /// node on a busy machine would leave this proxy too far behind ever to connect them again.
+    async fn owner(&self, from: u16, to: u16) -> Option<usize> {
+        // The kernel's list can skip a line while other sockets come and go.
+        const LOOKS: usize = 3;
+        for _ in 0..LOOKS {
+            let came = Some(Instant::now());
+            let mut look = self.last_look.lock().await;
+            if look.began < came {
+                let (began, pids) = (Some(Instant::now()), self.pids.lock().clone());
+                let owners = tokio::task::spawn_blocking(move || owners(&pids)).await.ok()?;
+                *look = Look { began, owners };
+            }
+            if let Some(&node) = look.owners.get(&(from, to)) {
+                return Some(node);
+            }
+        }
+        None
+    }
+
     async fn carry(
         &self,
         link: Link,
@@ -136,26 +166,19 @@ impl Network {
     }
 }
 
-/// The node that holds the socket from port `from` to port `to`.
-fn owner(from: u16, to: u16, pids: &BTreeMap<usize, u32>) -> Option<usize> {
-    // The kernel's list can skip a line while other sockets come and go.
-    const LOOKS: usize = 3;
-    let (from, to) = (format!(":{from:04X}"), format!(":{to:04X}"));
-    let socket = |line: &str| {
-        let fields: Vec<_> = line.split_whitespace().collect();
-        let ours = fields.get(1)?.ends_with(&from) && fields.get(2)?.ends_with(&to);
-        fields
-            .get(9)
-            .filter(|inode| ours && **inode != "0")
-            .map(|inode| format!("socket:[{inode}]"))
-    };
-    let look = |_| fs::read_to_string("/proc/net/tcp").ok()?.lines().find_map(socket);
-    let socket = (0..LOOKS).find_map(look)?;
-    let holds = |pid: u32| {
+/// The node that holds each TCP socket, by its own port and the other end's.
+fn owners(pids: &BTreeMap<usize, u32>) -> BTreeMap<(u16, u16), usize> {
+    let table = fs::read_to_string("/proc/net/tcp").unwrap_or_default();
+    let mut holders = BTreeMap::new();
+    for (&node, pid) in pids {
         let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        files
-            .filter_map(|file| fs::read_link(file.path()).ok())
-            .any(|to| to.as_os_str() == &*socket)
+        holders.extend(files.filter_map(|file| Some((fs::read_link(file.path()).ok()?, node))));
+    }
+    let port = |address: &str| u16::from_str_radix(address.split_once(':')?.1, 16).ok();
+    let owned = |line: &str| {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        let node = holders.get(Path::new(&format!("socket:[{}]", fields.get(9)?)))?;
+        Some(((port(fields[1])?, port(fields[2])?), *node))
     };
-    pids.iter().find(|&(_, &pid)| holds(pid)).map(|(&node, _)| node)
+    table.lines().filter_map(owned).collect()
 }
