@@ -200,3 +200,5 @@ The test reported a longest stall of 21 s, which was not traced. After 7 of the 
 was saved through one node for 15.0 to 15.2 s from the cut. That is the clients' own timeout, and a cut
 closes no connection, so they were probably waiting for a reply from the dead process. The 21 s and the
 18.5 s may be that timeout and the next fault together. None of this is proved.
+
+[stalls.md](stalls.md) takes up the stalls that are left unexplained above.
