@@ -6,7 +6,9 @@
 use std::fmt::{LowerExp, Write};
 
 use arrow::array::timezone::Tz;
-use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray, StringArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, PrimitiveArray, StringArray, TimestampMicrosecondArray,
+};
 use arrow::buffer::NullBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
@@ -99,8 +101,8 @@ fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowErr
         Type::TIME => {
             each::<Time64MicrosecondType>(array, |time, out| clock(time.unsigned_abs(), out))
         }
-        Type::TIMESTAMP => times(array, |time, out| timestamp(time, Shown::Local, out)),
-        Type::TIMESTAMPTZ => times(array, move |time, out| timestamp(time, Shown::In(zone), out)),
+        Type::TIMESTAMP => timestamps(array, Shown::Local),
+        Type::TIMESTAMPTZ => timestamps(array, Shown::In(zone)),
         Type::INTERVAL => intervals(array, interval),
         Type::BYTEA => bytes(array, |bytes, out| {
             out.put_slice(b"\\x");
@@ -123,7 +125,10 @@ fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
         }),
         Type::TIME => each::<Time64MicrosecondType>(array, |time, out| out.put_i64(time)),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            times(array, |time, out| out.put_i64(time.saturating_sub(POSTGRES_EPOCH)))
+            let times = micros(array)?;
+            Ok(Box::new(move |row, out| {
+                out.put_i64(times.value(row).saturating_sub(POSTGRES_EPOCH))
+            }))
         }
         Type::INTERVAL => intervals(array, |Interval { months, days, micros }, out| {
             out.put_i64(micros);
@@ -214,16 +219,22 @@ fn booleans(array: &ArrayRef, spelling: [u8; 2]) -> Writer {
     Box::new(move |row, out| out.put_u8(spelling[usize::from(array.value(row))]))
 }
 
-fn times(
-    array: &ArrayRef,
-    write: impl Fn(i64, &mut BytesMut) + Send + Sync + 'static,
-) -> Result<Writer, ArrowError> {
-    match array.data_type() {
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
-            each::<Int64Type>(array, move |nanos, out| write(nanos.div_euclid(1000), out))
-        }
-        _ => each::<TimestampMicrosecondType>(array, write),
+fn micros(array: &ArrayRef) -> Result<TimestampMicrosecondArray, ArrowError> {
+    Ok(match array.as_primitive_opt::<TimestampNanosecondType>() {
+        Some(nanos) => nanos.unary(|nanos| nanos.div_euclid(1000)),
+        None => cast(array, &TimestampMicrosecondType::DATA_TYPE)?.as_primitive().clone(),
+    })
+}
+
+/// Many rows in a row share a time, which is then spelt once.
+fn timestamps(array: &ArrayRef, shown: Shown) -> Result<Writer, ArrowError> {
+    let (mut text, mut places) = (BytesMut::new(), Vec::with_capacity(array.len()));
+    for equal in micros(array)?.values().chunk_by(|a, b| a == b) {
+        let start = text.len();
+        timestamp(equal[0], shown, &mut text);
+        places.extend(std::iter::repeat_n(start..text.len(), equal.len()));
     }
+    Ok(Box::new(move |row, out| out.put_slice(&text[places[row].clone()])))
 }
 
 fn intervals(array: &ArrayRef, write: fn(Interval, &mut BytesMut)) -> Result<Writer, ArrowError> {

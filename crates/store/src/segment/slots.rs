@@ -160,8 +160,13 @@ impl Slots {
         self.starts[at] = start as u32;
         self.pages.push((self.series.len(), period));
 
-        for (entry, &(place, _)) in (self.series.len() as u32..).zip(roster) {
-            self.entries_before.resize(start + usize::from(place) + 1, entry);
+        let first = self.series.len() as u32;
+        if roster.len() == ranks {
+            self.entries_before.extend(first + 1..first + ranks as u32);
+        } else {
+            for (entry, &(place, _)) in (first..).zip(roster) {
+                self.entries_before.resize(start + usize::from(place) + 1, entry);
+            }
         }
         self.series.extend(roster.iter().map(|&(_, series)| series));
         self.slots.extend(roster.iter().map(|&(place, _)| start as u32 + u32::from(place)));
