@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use trefoil_model::{
     Audit, Band, ColumnRole, ColumnType, Error, ErrorKind, Estimate, Filter, LogPosition, Result,
@@ -254,7 +254,7 @@ impl Scan {
         Ok(Self { version: Arc::clone(version), sieve, schema, roles, blank })
     }
 
-    fn batch(&self, rows: RowSet) -> Result<RecordBatch> {
+    fn batch(&self, rows: RowSet, may_code: bool) -> Result<RecordBatch> {
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         let times = TimestampMicrosecondArray::from(rows.times);
         let times: ArrayRef = Arc::new(times.with_data_type(ColumnType::Timestamp.arrow()));
@@ -262,13 +262,22 @@ impl Scan {
         let values = values.collect::<Result<Vec<(usize, ArrayRef)>>>()?;
         let column = |role: &ColumnRole| match *role {
             ColumnRole::Time => Ok(Arc::clone(&times)),
-            ColumnRole::Tag(tag) => self.version.dictionary.gather(tag, &rows.series),
+            ColumnRole::Tag(tag) => self.version.dictionary.gather(tag, &rows.series, may_code),
             ColumnRole::Value(value) => {
                 Ok(Arc::clone(&values[values.partition_point(|(at, _)| *at < value)].1))
             }
         };
-        let columns = self.roles.iter().map(column).collect::<Result<_, _>>().map_err(bug)?;
-        RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &options).map_err(bug)
+        let columns: Vec<_> =
+            self.roles.iter().map(column).collect::<Result<_, _>>().map_err(bug)?;
+        let mut schema = Arc::clone(&self.schema);
+        if may_code {
+            let field = |(field, column): (&FieldRef, &ArrayRef)| {
+                (**field).clone().with_data_type(column.data_type().clone())
+            };
+            let fields: Vec<_> = schema.fields().iter().zip(&columns).map(field).collect();
+            schema = Arc::new(Schema::new(fields));
+        }
+        RecordBatch::try_new_with_options(schema, columns, &options).map_err(bug)
     }
 }
 
@@ -293,7 +302,22 @@ impl Morsel {
         self.blocks as u64
     }
 
-    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+    /// As [`next`](Self::next), but a tag that is text may come as a dictionary with 32-bit keys.
+    pub fn next_coded(&mut self) -> Option<Result<RecordBatch>> {
+        self.advance(true)
+    }
+
+    fn advance(&mut self, may_code: bool) -> Option<Result<RecordBatch>> {
+        let batch = self.next_batch(may_code);
+        if let Err(error) = &batch {
+            self.scan.version.alarm.note(error);
+            self.pieces.clear();
+            self.reading = None;
+        }
+        batch.transpose()
+    }
+
+    fn next_batch(&mut self, may_code: bool) -> Result<Option<RecordBatch>> {
         let mut rows = self.scan.blank.emptied();
         if self.scan.sieve.bands.is_empty() {
             rows.reserve(self.last_batch_rows);
@@ -311,7 +335,7 @@ impl Morsel {
                 rows.extend_in_bands(&all, &self.scan.sieve.bands);
             }
         }
-        (rows.len() > 0).then(|| self.scan.batch(rows)).transpose()
+        (rows.len() > 0).then(|| self.scan.batch(rows, may_code)).transpose()
     }
 
     /// Reads blocks until there are rows for a batch, or no more.
@@ -346,12 +370,6 @@ impl Iterator for Morsel {
     type Item = Result<RecordBatch>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let batch = self.next_batch();
-        if let Err(error) = &batch {
-            self.scan.version.alarm.note(error);
-            self.pieces.clear();
-            self.reading = None;
-        }
-        batch.transpose()
+        self.advance(false)
     }
 }

@@ -1,29 +1,26 @@
 //! The batches of one reply as bytes: an Arrow IPC stream, in which each part is a batch.
 //!
 //! A row of text takes sixteen bytes, and the receiver checks each one's text. So in a long reply
-//! tags travel as dictionaries, and are made text again on arrival.
+//! tags travel [`coded`], even if they were not before.
 
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, DictionaryArray, RecordBatch, RecordBatchOptions, StringViewArray,
-    UInt32Array,
+    Array, ArrayRef, AsArray, DictionaryArray, RecordBatch, StringViewArray, UInt32Array,
 };
 use arrow::buffer::Buffer;
-use arrow::compute::take;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 
+use crate::operators::coded;
 use crate::operators::names::Names;
 
 /// A reply is long if its first batch has this many rows.
 const LONG: usize = 256;
 const TAG_BYTES: usize = 64;
-/// Marks a field that is a dictionary only for the journey.
-const CODED: &str = "trefoil.coded";
 
 #[derive(Default)]
 pub(super) struct Encoder {
@@ -42,9 +39,13 @@ impl Encoder {
             }
         };
         let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
-            Ok(if is_coded(field) { coded(column.as_string_view())? } else { compact(column) })
+            match (field.data_type(), column.as_string_view_opt()) {
+                (DataType::Dictionary(..), Some(texts)) => with_codes(texts),
+                _ => coded::plain(field, column).map(|column| compact(&column)),
+            }
         });
-        let batch = like(batch, schema.clone(), columns.collect::<Result<_, ArrowError>>()?)?;
+        let columns = columns.collect::<Result<_, _>>()?;
+        let batch = coded::batch(schema, columns, batch.num_rows())?;
         let fixed_bytes = batch.columns().iter().filter_map(|it| it.data_type().primitive_width());
         writer.get_mut().reserve((fixed_bytes.sum::<usize>() + 12) * batch.num_rows());
         writer.write(&batch)?;
@@ -61,8 +62,7 @@ fn travelling_schema(first: &RecordBatch) -> SchemaRef {
             return field.clone();
         }
         let (key, value) = (DataType::UInt32, field.data_type().clone());
-        let coded = Field::new_dictionary(field.name(), key, value, field.is_nullable());
-        Arc::new(coded.with_metadata([(CODED.into(), String::new())].into()))
+        Arc::new(Field::new_dictionary(field.name(), key, value, field.is_nullable()))
     };
     let fields = first.schema_ref().fields().iter().zip(first.columns()).map(field);
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
@@ -77,11 +77,7 @@ fn looks_like_tags(texts: &StringViewArray) -> bool {
     }
 }
 
-fn is_coded(field: &Field) -> bool {
-    field.metadata().contains_key(CODED)
-}
-
-fn coded(texts: &StringViewArray) -> Result<ArrayRef, ArrowError> {
+fn with_codes(texts: &StringViewArray) -> Result<ArrayRef, ArrowError> {
     let mut names = Names::default();
     let keys = UInt32Array::new(names.learn(texts).into(), texts.nulls().cloned());
     Ok(Arc::new(DictionaryArray::try_new(keys, Arc::new(names.to_array()))?))
@@ -110,35 +106,11 @@ impl Decoder {
         // complete only when it is shown a further byte, which it does not take.
         for mut buffer in [Buffer::from(part), Buffer::from([0u8])] {
             if let Some(batch) = self.0.decode(&mut buffer)? {
-                return as_text_again(batch);
+                return Ok(batch);
             }
         }
         Err(ArrowError::IpcError("a message holds no batch".into()))
     }
-}
-
-fn as_text_again(batch: RecordBatch) -> Result<RecordBatch, ArrowError> {
-    let (mut fields, mut columns) =
-        (batch.schema_ref().fields().to_vec(), batch.columns().to_vec());
-    for (field, column) in fields.iter_mut().zip(&mut columns).filter(|(field, _)| is_coded(field))
-    {
-        let not_coded = || ArrowError::IpcError("a column is not as its field says".into());
-        let coded = column.as_dictionary_opt::<UInt32Type>().ok_or_else(not_coded)?;
-        *column = take(coded.values(), coded.keys(), None)?;
-        *field =
-            Arc::new(Field::new(field.name(), column.data_type().clone(), field.is_nullable()));
-    }
-    like(&batch, Arc::new(Schema::new(fields)), columns)
-}
-
-/// A batch with as many rows, even if it has no column.
-fn like(
-    batch: &RecordBatch,
-    schema: SchemaRef,
-    columns: Vec<ArrayRef>,
-) -> Result<RecordBatch, ArrowError> {
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(schema, columns, &options)
 }
 
 #[cfg(test)]
@@ -162,7 +134,9 @@ mod tests {
         for reply in [[&tags, &others, &nulls, &few], [&others, &tags, &few, &nulls], [&nulls; 4]] {
             let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
             for sent in reply {
-                assert_eq!(decoder.decode(encoder.encode(sent).unwrap()).unwrap(), *sent);
+                let arrived = decoder.decode(encoder.encode(sent).unwrap()).unwrap();
+                let plain = coded::plain(&sent.schema().fields()[1], arrived.column(1)).unwrap();
+                assert_eq!(&plain, sent.column(1));
             }
         }
         assert!(Encoder::default().encode(&tags).unwrap().len() < 2 * 5 * 4000);

@@ -25,6 +25,7 @@ use super::scanner::{Fragment, Scan, Work};
 use super::tally::{Tally, TallyId};
 use super::{fragment, wire};
 use crate::failure::into_datafusion;
+use crate::operators::coded;
 
 /// The rows and columns that a fragment reads.
 #[derive(Debug, Serialize, Deserialize)]
@@ -96,6 +97,37 @@ impl LeafExec {
         Self { fragment, properties, ..self.clone() }
     }
 
+    /// One lane, in batches that may be [`coded`].
+    pub fn execute_coded(&self, lane: usize) -> Result<SendableRecordBatchStream> {
+        let mut stream = RecordBatchReceiverStreamBuilder::new(self.schema(), 2);
+        let (targets, gateway) = (self.lanes[lane].clone(), self.gateway);
+        if targets.is_empty() {
+            return Ok(stream.build());
+        }
+        let Source { stamp, filter, columns, zone } = &*self.source;
+        let work = Work::Fragment(Fragment {
+            operators: fragment::encode(&self.fragment)?,
+            columns: columns.clone(),
+            zone: zone.clone(),
+            needs_empty_input: self.needs_empty_input(),
+        });
+        let fetch = Fetch {
+            dispatcher: self.dispatcher.clone(),
+            scan: Arc::new(Scan { stamp: *stamp, filter: filter.clone(), work }),
+            tally: if gateway.is_some() { Arc::default() } else { self.tally.clone() },
+            batches: Some(Outlet { schema: self.schema(), output: stream.tx() }),
+        };
+        stream.spawn(async move {
+            fetch.run(targets).await.map_err(into_datafusion)?;
+            if let Some((node, id)) = gateway {
+                // Only figures are at stake, and if the gateway is gone, so is the query.
+                let _ = wire::report(&*fetch.dispatcher.cluster, node, id, fetch.tally.get()).await;
+            }
+            Ok(())
+        });
+        Ok(stream.build())
+    }
+
     /// Deals the partitions out to `tasks` leaves, each to the task that `task_of` its chosen node.
     pub fn split(&self, tasks: usize, task_of: impl Fn(NodeId) -> usize) -> Vec<Self> {
         let gateway = (self.dispatcher.cluster.node(), self.dispatcher.tallies.share(&self.tally));
@@ -164,33 +196,7 @@ impl ExecutionPlan for LeafExec {
     }
 
     fn execute(&self, lane: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let mut stream = RecordBatchReceiverStreamBuilder::new(self.schema(), 2);
-        let (targets, gateway) = (self.lanes[lane].clone(), self.gateway);
-        if targets.is_empty() {
-            return Ok(stream.build());
-        }
-        let Source { stamp, filter, columns, zone } = &*self.source;
-        let work = Work::Fragment(Fragment {
-            operators: fragment::encode(&self.fragment)?,
-            columns: columns.clone(),
-            zone: zone.clone(),
-            needs_empty_input: self.needs_empty_input(),
-        });
-        let fetch = Fetch {
-            dispatcher: self.dispatcher.clone(),
-            scan: Arc::new(Scan { stamp: *stamp, filter: filter.clone(), work }),
-            tally: if gateway.is_some() { Arc::default() } else { self.tally.clone() },
-            batches: Some(Outlet { schema: self.schema(), output: stream.tx() }),
-        };
-        stream.spawn(async move {
-            fetch.run(targets).await.map_err(into_datafusion)?;
-            if let Some((node, id)) = gateway {
-                // Only figures are at stake, and if the gateway is gone, so is the query.
-                let _ = wire::report(&*fetch.dispatcher.cluster, node, id, fetch.tally.get()).await;
-            }
-            Ok(())
-        });
-        Ok(stream.build())
+        self.execute_coded(lane).map(coded::all_plain)
     }
 }
 

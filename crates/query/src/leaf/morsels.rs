@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_err};
@@ -21,6 +21,7 @@ use trefoil_model::PartitionId;
 use trefoil_store::Morsel;
 
 use crate::failure::into_datafusion;
+use crate::operators::coded;
 
 /// How long a scan keeps its thread before it lets the others have a turn.
 pub(super) const TURN: Duration = Duration::from_micros(500);
@@ -84,6 +85,22 @@ impl ScanExec {
         Self::new(schema, None, 1)
     }
 
+    /// Another lane, whose batches `may_be_coded`.
+    pub fn read(&self, may_be_coded: bool) -> Result<SendableRecordBatchStream> {
+        let Some(morsels) = self.morsels.clone() else {
+            return internal_err!("a scan was run away from its replicas");
+        };
+        let reader = Reader {
+            schema: self.schema(),
+            morsels,
+            may_be_coded,
+            current: None,
+            turn_began: Instant::now(),
+        };
+        let batches = futures::stream::try_unfold(reader, Reader::next);
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+
     pub(super) fn new(schema: SchemaRef, morsels: Option<Arc<Morsels>>, lanes: usize) -> Self {
         Self { properties: unordered(schema, lanes), morsels }
     }
@@ -103,6 +120,7 @@ pub(super) fn unordered(schema: SchemaRef, lanes: usize) -> Arc<PlanProperties> 
 struct Reader {
     schema: SchemaRef,
     morsels: Arc<Morsels>,
+    may_be_coded: bool,
     current: Option<(PartitionId, Morsel)>,
     turn_began: Instant,
 }
@@ -118,7 +136,7 @@ impl Reader {
                 self.current = self.morsels.take();
             }
             let Some((partition, morsel)) = &mut self.current else { return Ok(None) };
-            match morsel.next() {
+            match if self.may_be_coded { morsel.next_coded() } else { morsel.next() } {
                 None => self.current = None,
                 Some(Ok(batch)) => return Ok(Some((relabel(&batch, &self.schema)?, self))),
                 Some(Err(error)) => {
@@ -131,6 +149,7 @@ impl Reader {
 }
 
 /// The same rows under `schema`, which may differ in its names and in the zone of its times.
+/// Columns that are [`coded`] stay so.
 pub(super) fn relabel(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let column = |(column, field): (&ArrayRef, &FieldRef)| -> ArrayRef {
         match (column.as_primitive_opt::<TimestampMicrosecondType>(), field.data_type()) {
@@ -141,8 +160,7 @@ pub(super) fn relabel(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordB
         }
     };
     let columns = batch.columns().iter().zip(schema.fields()).map(column).collect();
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+    Ok(coded::batch(schema, columns, batch.num_rows())?)
 }
 
 impl fmt::Debug for ScanExec {
@@ -187,12 +205,6 @@ impl ExecutionPlan for ScanExec {
     }
 
     fn execute(&self, _lane: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let Some(morsels) = self.morsels.clone() else {
-            return internal_err!("a scan was run away from its replicas");
-        };
-        let reader =
-            Reader { schema: self.schema(), morsels, current: None, turn_began: Instant::now() };
-        let batches = futures::stream::try_unfold(reader, Reader::next);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        self.read(false)
     }
 }

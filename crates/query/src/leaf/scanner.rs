@@ -31,7 +31,7 @@ use crate::Cluster;
 use crate::bulk::{self, Bulk};
 use crate::failure::{contain, from_datafusion};
 use crate::meter::Meter;
-use crate::operators::with_stand_ins;
+use crate::operators::{coded, with_stand_ins};
 use crate::plan::states::States;
 
 /// A scan gets a thread for each so many blocks, and is large if it could use two.
@@ -302,7 +302,7 @@ async fn run_lane(
     task: Arc<TaskContext>,
     pieces: mpsc::Sender<Piece>,
 ) -> Result<()> {
-    let mut batches = plan.execute(lane, task).map_err(from_datafusion)?;
+    let mut batches = coded::execute(&plan, lane, task).map_err(from_datafusion)?;
     while let Some(batch) = batches.next().await {
         let batch = batch.map_err(from_datafusion)?;
         if batch.num_rows() > 0 && pieces.send(Piece::Batch(batch)).await.is_err() {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
-use arrow::compute::{concat, take, take_record_batch};
+use arrow::array::{Array, AsArray, DictionaryArray, RecordBatch, UInt32Array};
+use arrow::compute::{concat, take_record_batch};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::common::{Result, internal_datafusion_err};
@@ -15,7 +15,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
 use super::names::{NULL, Names};
-use super::{Batches, Plan, StandIn, over};
+use super::{Batches, Plan, StandIn, coded, over};
 
 /// Work on gathered rows does not yield its thread, so they are kept to a fraction of a second's.
 pub(super) const MAX_ROWS: usize = 1 << 20;
@@ -33,7 +33,7 @@ pub(super) fn run(
     work: impl FnOnce(RecordBatch) -> Result<Output> + Send + 'static,
 ) -> Result<Batches> {
     let (original, schema) = (original.clone(), original.schema());
-    let mut input = original.children()[0].execute(lane, task.clone())?;
+    let mut input = coded::execute(original.children()[0], lane, task.clone())?;
     let output = async move {
         let consumer = MemoryConsumer::new(original.name()).with_can_spill(true);
         let memory = consumer.register(task.memory_pool());
@@ -63,7 +63,7 @@ pub(super) fn suits(schema: &Schema) -> bool {
     !schema.fields().iter().any(|field| hides_views(field.data_type()))
 }
 
-/// Concatenates at least one batch. Long texts are stored afresh, each once: otherwise the result
+/// Concatenates at least one batch. Long texts are coded: otherwise the result
 /// would list every buffer of every batch, and each batch that is taken from it would too.
 pub(super) fn in_one_piece(
     schema: SchemaRef,
@@ -75,19 +75,21 @@ pub(super) fn in_one_piece(
     let rows = batches.iter().map(RecordBatch::num_rows).sum();
     let column = |at: usize| {
         let pieces: Vec<&dyn Array> = batches.iter().map(|batch| &**batch.column(at)).collect();
-        let texts = pieces.iter().filter_map(|piece| piece.as_string_view_opt());
-        if texts.clone().all(|texts| texts.data_buffers().is_empty()) {
+        let is_short = |it: &&dyn Array| {
+            it.as_string_view_opt().is_some_and(|it| it.data_buffers().is_empty())
+        };
+        if *schema.field(at).data_type() != DataType::Utf8View || pieces.iter().all(is_short) {
             return concat(&pieces);
         }
         let (mut names, mut numbers) = (Names::default(), Vec::with_capacity(rows));
-        texts.for_each(|texts| numbers.extend(names.learn(texts)));
+        pieces.iter().for_each(|&texts| numbers.extend(names.learn(texts)));
         let has_nulls = pieces.iter().any(|piece| piece.null_count() > 0);
         let nulls = has_nulls.then(|| numbers.iter().map(|&number| number != NULL).collect());
-        take(&names.to_array(), &UInt32Array::new(numbers.into(), nulls), None)
+        let codes = UInt32Array::new(numbers.into(), nulls);
+        Ok(Arc::new(DictionaryArray::try_new(codes, Arc::new(names.to_array()))?) as _)
     };
     let columns = (0..schema.fields().len()).map(column).collect::<Result<_, _>>()?;
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
+    Ok(coded::batch(&schema, columns, rows)?)
 }
 
 /// These of the rows, in batches of `size`.

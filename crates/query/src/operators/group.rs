@@ -19,7 +19,8 @@ use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use futures::{TryStreamExt, stream};
 
 use super::names::{NULL, Names};
-use super::{Batches, Plan, StandIn, words};
+use super::{Batches, Plan, StandIn, coded, words};
+use crate::dialect;
 
 /// Groups are passed on when they are this many or this large, which bounds a batch.
 const MAX_GROUPS: usize = 1 << 16;
@@ -56,7 +57,7 @@ pub(super) fn stand_in(plan: Plan) -> Result<Plan> {
 fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
     let aggregate = plan.downcast_ref::<AggregateExec>().expect("it suits");
     let grouping = Grouping {
-        input: Some(aggregate.input().execute(lane, task.clone())?),
+        input: Some(coded::execute(aggregate.input(), lane, task.clone())?),
         arguments: aggregate_expressions(aggregate.aggr_expr(), aggregate.mode(), 0)?,
         memory: MemoryConsumer::new("a grouping").with_can_spill(true).register(task.memory_pool()),
         plan: plan.clone(),
@@ -101,15 +102,30 @@ impl Grouping {
 struct Groups {
     names: Names,
     of_nulls: Option<usize>,
-    accumulators: Vec<Box<dyn GroupsAccumulator>>,
+    /// One for each call.
+    states: Vec<State>,
+}
+
+enum State {
+    Own(Box<dyn GroupsAccumulator>),
+    /// That of an earlier call: percentiles of one column keep the same values.
+    SameAs(usize),
 }
 
 impl Groups {
     fn new(aggregate: &AggregateExec) -> Result<Self> {
-        let accumulators =
-            aggregate.aggr_expr().iter().map(|call| call.create_groups_accumulator());
-        let accumulators = accumulators.collect::<Result<_>>()?;
-        Ok(Self { names: Names::default(), of_nulls: None, accumulators })
+        let (calls, filters) = (aggregate.aggr_expr(), aggregate.filter_expr());
+        let state = |at: usize| {
+            let is_twin = |&other: &usize| {
+                filters[other] == filters[at] && dialect::keep_the_same(&calls[other], &calls[at])
+            };
+            match (0..at).find(is_twin) {
+                Some(earlier) => Ok(State::SameAs(earlier)),
+                None => calls[at].create_groups_accumulator().map(State::Own),
+            }
+        };
+        let states = (0..calls.len()).map(state).collect::<Result<_>>()?;
+        Ok(Self { names: Names::default(), of_nulls: None, states })
     }
 
     fn len(&self) -> usize {
@@ -117,7 +133,8 @@ impl Groups {
     }
 
     fn bytes(&self) -> usize {
-        self.names.bytes() + self.accumulators.iter().map(|it| it.size()).sum::<usize>()
+        let bytes = |state: &State| if let State::Own(own) = state { own.size() } else { 0 };
+        self.names.bytes() + self.states.iter().map(bytes).sum::<usize>()
     }
 
     fn add(
@@ -129,8 +146,9 @@ impl Groups {
         if batch.num_rows() == 0 {
             return Ok(());
         }
-        let key = words::evaluate(&aggregate.group_expr().expr()[0].0, batch)?;
-        let numbers = self.names.learn(key.as_string_view());
+        let (schema, filters) = (aggregate.input().schema(), aggregate.filter_expr());
+        let key = words::evaluate(&aggregate.group_expr().expr()[0].0, batch, &schema)?;
+        let numbers = self.names.learn(&key);
         if key.null_count() > 0 {
             self.of_nulls.get_or_insert(self.names.len());
         }
@@ -142,9 +160,12 @@ impl Groups {
         let (groups, count): (Vec<usize>, _) =
             (numbers.into_iter().map(group).collect(), self.len());
 
-        let calls = evaluate_many(arguments, batch)?.into_iter().zip(aggregate.filter_expr());
-        for (accumulator, (arguments, filter)) in self.accumulators.iter_mut().zip(calls) {
-            let filter = filter.as_ref().map(|it| words::evaluate(it, batch)).transpose()?;
+        let batch = coded::plain_for(batch, &schema, arguments.iter().flatten())?;
+        let calls = evaluate_many(arguments, &batch)?.into_iter().zip(filters);
+        for (state, (arguments, filter)) in self.states.iter_mut().zip(calls) {
+            let State::Own(accumulator) = state else { continue };
+            let filter =
+                filter.as_ref().map(|it| words::evaluate(it, &batch, &schema)).transpose()?;
             let filter = filter.as_ref().map(AsArray::as_boolean);
             accumulator.update_batch(&arguments, &groups, filter, count)?;
         }
@@ -157,10 +178,14 @@ impl Groups {
         if let Some(at) = self.of_nulls {
             keys.insert(at, None);
         }
-        let mut columns: Vec<ArrayRef> = vec![Arc::new(StringViewArray::from(keys))];
-        for mut accumulator in self.accumulators {
-            columns.extend(accumulator.state(EmitTo::All)?);
+        let mut states: Vec<Vec<ArrayRef>> = Vec::new();
+        for state in self.states {
+            states.push(match state {
+                State::Own(mut accumulator) => accumulator.state(EmitTo::All)?,
+                State::SameAs(earlier) => states[earlier].clone(),
+            });
         }
-        Ok(columns)
+        let keys: ArrayRef = Arc::new(StringViewArray::from(keys));
+        Ok([keys].into_iter().chain(states.into_iter().flatten()).collect())
     }
 }

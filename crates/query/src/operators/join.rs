@@ -7,7 +7,7 @@
 use std::hash::{BuildHasher, Hasher};
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, StringViewArray, UInt32Array};
+use arrow::array::{Array, RecordBatch, UInt32Array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::take;
 use arrow::datatypes::SchemaRef;
@@ -24,7 +24,7 @@ use foldhash::quality::RandomState;
 use futures::{TryStreamExt, stream};
 
 use super::names::Names;
-use super::{Batches, Plan, gather, words};
+use super::{Batches, Plan, coded, gather, words};
 
 const MAX_KEYS: usize = 4;
 const BUCKETS_PER_ROW: usize = 2;
@@ -61,8 +61,10 @@ fn run_with<const N: usize>(
     lane: usize,
     task: Arc<TaskContext>,
 ) -> Result<Batches> {
-    let (left, right) =
-        (join.left().execute(lane, task.clone())?, join.right().execute(lane, task.clone())?);
+    let (left, right) = (
+        coded::execute(join.left(), lane, task.clone())?,
+        coded::execute(join.right(), lane, task.clone())?,
+    );
     let (left_keys, keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
     let all = 0..join.join_schema().fields().len();
     let columns = join.projection.as_ref().map_or_else(|| all.collect(), |some| some.to_vec());
@@ -108,8 +110,9 @@ impl<const N: usize> Table<N> {
         if count >= NONE as usize {
             return resources_err!("one side of a join has {count} rows");
         }
+        let schema = input.schema();
         let mut table = Self {
-            rows: gather::in_one_piece(input.schema(), batches)?,
+            rows: gather::in_one_piece(schema.clone(), batches)?,
             names: std::array::from_fn(|_| Names::default()),
             keys: Vec::with_capacity(count),
             hasher: RandomState::default(),
@@ -119,7 +122,8 @@ impl<const N: usize> Table<N> {
         };
         for start in (0..count).step_by(ROWS_PER_TURN) {
             let rows = table.rows.slice(start, (count - start).min(ROWS_PER_TURN));
-            let nulls = add_keys(&mut table.keys, &rows, keys, &mut table.names, Names::learn)?;
+            let nulls =
+                add_keys(&mut table.keys, (&rows, &schema), keys, &mut table.names, Names::learn)?;
             for row in start..table.keys.len() {
                 if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row - start)) {
                     let bucket = table.bucket(table.keys[row]);
@@ -166,20 +170,20 @@ impl<const N: usize> Table<N> {
 /// Appends each row's keys, with zeros after them, and returns the rows in which any is null.
 fn add_keys<const N: usize>(
     rows: &mut Vec<[i64; N]>,
-    batch: &RecordBatch,
+    (batch, schema): (&RecordBatch, &SchemaRef),
     keys: &[PhysicalExprRef],
     names: &mut [Names; N],
-    number: fn(&mut Names, &StringViewArray) -> Vec<u32>,
+    number: fn(&mut Names, &dyn Array) -> Vec<u32>,
 ) -> Result<Option<NullBuffer>> {
     let (start, mut nulls) = (rows.len(), None);
     rows.resize(start + batch.num_rows(), [0; N]);
     for (at, (key, names)) in keys.iter().zip(names).enumerate() {
-        let array = words::evaluate(key, batch)?;
+        let array = words::evaluate(key, batch, schema)?;
         nulls = NullBuffer::union(nulls.as_ref(), array.nulls());
         let slots = rows[start..].iter_mut().map(|row| &mut row[at]);
-        match array.as_string_view_opt() {
-            Some(texts) => slots.zip(number(names, texts)).for_each(|(slot, n)| *slot = n.into()),
-            None => slots.zip(&words::of_integers(&array)?).for_each(|(slot, word)| *slot = *word),
+        match words::has_names(&array) {
+            true => slots.zip(number(names, &array)).for_each(|(slot, n)| *slot = n.into()),
+            false => slots.zip(&words::of_integers(&array)?).for_each(|(slot, word)| *slot = *word),
         }
     }
     Ok(nulls)
@@ -210,7 +214,13 @@ impl<const N: usize> Probe<N> {
             }
             let Some(batch) = self.right.try_next().await? else { break };
             let (mut keys, names) = (Vec::new(), &mut self.table.names);
-            let nulls = add_keys(&mut keys, &batch, &self.keys, names, Names::recognise)?;
+            let nulls = add_keys(
+                &mut keys,
+                (&batch, &self.right.schema()),
+                &self.keys,
+                names,
+                Names::recognise,
+            )?;
             (self.batch, self.matches, self.row) = (batch, self.table.find(&keys, nulls), 0);
         }
         Ok(None)
@@ -234,13 +244,12 @@ impl<const N: usize> Probe<N> {
         if lefts.is_empty() {
             return Ok(None);
         }
-        let options = RecordBatchOptions::new().with_row_count(Some(lefts.len()));
         let (lefts, rights) = (UInt32Array::from(lefts), UInt32Array::from(rights));
         let column = |&at: &usize| match at.checked_sub(self.table.rows.num_columns()) {
             None => take(self.table.rows.column(at), &lefts, None),
             Some(at) => take(self.batch.column(at), &rights, None),
         };
         let columns = self.columns.iter().map(column).collect::<Result<_, _>>()?;
-        Ok(Some(RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?))
+        Ok(Some(coded::batch(&self.schema, columns, lefts.len())?))
     }
 }

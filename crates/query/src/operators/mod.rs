@@ -3,12 +3,13 @@
 //! DataFusion compares and hashes a text afresh at each row, and works out a window one row at a
 //! time. But a tag has few values, and a time is an integer. So these turn each key into a column
 //! of [`words`], tags by way of their [`names`], and then [`sort`], [`join`], [`group`] and find
-//! [`window`]s on those alone.
+//! [`window`]s on those alone. Between them, and from the replicas, tags stay [`coded`].
 //!
 //! A stand-in is put into a finished plan. It gives the rows that its original would, and has all
 //! of its properties. None of them spills: what is too large for memory goes to the original after
 //! all. Stages are shipped as DataFusion's own operators, and use none.
 
+pub(crate) mod coded;
 mod gather;
 mod group;
 mod join;
@@ -53,7 +54,7 @@ pub(crate) fn with_stand_ins(plan: Plan) -> Result<Plan> {
     Ok(plan.transform_up(replace)?.data)
 }
 
-/// Runs one lane of an original in its place.
+/// Runs one lane of an original in its place, in batches that may be [`coded`].
 type Run = dyn Fn(&Plan, usize, Arc<TaskContext>) -> Result<Batches> + Send + Sync;
 
 struct StandIn {
@@ -113,6 +114,6 @@ impl ExecutionPlan for StandIn {
     }
 
     fn execute(&self, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
-        (self.run)(&self.original, lane, task)
+        (self.run)(&self.original, lane, task).map(coded::all_plain)
     }
 }

@@ -3,18 +3,22 @@
 //! A row of text is a 16-byte *view*: the text itself if it is short, and otherwise where it lies in
 //! the array's buffers. Rows that were made from one tag have one view. So a small table remembers
 //! the number of each view that was seen lately, and only a view that is not there has its text
-//! hashed.
+//! hashed. A [coded](super::coded) column has the same done for each of its codes.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
-use arrow::array::{Array, StringViewArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::buffer::Buffer;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
+use super::coded::as_codes;
+
 /// The number of a null.
 pub(crate) const NULL: u32 = u32::MAX;
 
+const UNSEEN: u32 = NULL - 1;
 const RECENT_BITS: u32 = 10;
 /// No text is this long.
 const NO_VIEW: u128 = u128::MAX;
@@ -30,6 +34,8 @@ pub(crate) struct Names {
     recent: Vec<(u128, u32)>,
     /// Those that the recent views point into. Holding them keeps their addresses from being reused.
     buffers: Vec<Buffer>,
+    /// The last dictionary, and the number of each of its codes that has been met.
+    by_code: Option<(ArrayRef, Vec<u32>)>,
 }
 
 impl Names {
@@ -51,17 +57,44 @@ impl Names {
     }
 
     /// The number of each row's text, which is given one if it is new.
-    pub fn learn(&mut self, array: &StringViewArray) -> Vec<u32> {
+    pub fn learn(&mut self, array: &dyn Array) -> Vec<u32> {
         self.numbers_of(array, Self::intern)
     }
 
     /// The number of each row's text, with [`NULL`] for those that are new. Nothing may be learnt
     /// afterwards.
-    pub fn recognise(&mut self, array: &StringViewArray) -> Vec<u32> {
+    pub fn recognise(&mut self, array: &dyn Array) -> Vec<u32> {
         self.numbers_of(array, |names, text| names.find(text).unwrap_or(NULL))
     }
 
     fn numbers_of(
+        &mut self,
+        array: &dyn Array,
+        number_of: impl Fn(&mut Self, &str) -> u32,
+    ) -> Vec<u32> {
+        let Some(codes) = as_codes(array) else {
+            return self.numbers_of_views(array.as_string_view(), number_of);
+        };
+        let known = self.by_code.take().filter(|(known, _)| Arc::ptr_eq(known, codes.values()));
+        let (dictionary, mut by_code) =
+            known.unwrap_or_else(|| (codes.values().clone(), vec![UNSEEN; codes.values().len()]));
+        let (texts, has_nulls) = (dictionary.as_string_view(), codes.null_count() > 0);
+        let number = |(row, &code): (usize, &u32)| {
+            if has_nulls && codes.is_null(row) {
+                return NULL;
+            }
+            let number = &mut by_code[code as usize];
+            if *number == UNSEEN {
+                *number = number_of(self, texts.value(code as usize));
+            }
+            *number
+        };
+        let numbers = codes.keys().values().iter().enumerate().map(number).collect();
+        self.by_code = Some((dictionary, by_code));
+        numbers
+    }
+
+    fn numbers_of_views(
         &mut self,
         array: &StringViewArray,
         number_of: impl Fn(&mut Self, &str) -> u32,

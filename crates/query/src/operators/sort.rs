@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalSortExpr;
@@ -28,19 +29,19 @@ pub(super) fn suits(plan: &Plan) -> bool {
 
 pub(super) fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
     let keys = plan.downcast_ref::<SortExec>().expect("it suits").expr().clone();
-    let size = task.session_config().batch_size();
+    let (schema, size) = (plan.schema(), task.session_config().batch_size());
     gather::run(plan, lane, task, move |rows| {
-        Ok(gather::in_order(order_of(&rows, &keys)?.into(), rows, size).boxed())
+        Ok(gather::in_order(order_of(&rows, &schema, &keys)?.into(), rows, size).boxed())
     })
 }
 
-fn order_of(rows: &RecordBatch, keys: &[PhysicalSortExpr]) -> Result<Vec<u32>> {
+fn order_of(rows: &RecordBatch, schema: &SchemaRef, keys: &[PhysicalSortExpr]) -> Result<Vec<u32>> {
     let mut order = Order::new(rows.num_rows());
     for key in keys {
         if order.ties.is_empty() {
             break;
         }
-        let (nulls, words) = words::with_nulls(&words::evaluate(&key.expr, rows)?)?;
+        let (nulls, words) = words::with_nulls(&words::evaluate(&key.expr, rows, schema)?)?;
         if let Some(nulls) = nulls {
             order.refine(&nulls, !key.options.nulls_first);
         }

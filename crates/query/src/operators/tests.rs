@@ -78,6 +78,11 @@ async fn a_join_finds_every_pair_and_none_for_a_null() {
         "SELECT a.n, b.v FROM u a JOIN u b ON a.n = b.n + 1 WHERE a.tag = 'odd' ORDER BY 1",
         "SELECT b.tag FROM u a JOIN u b ON a.tag = b.tag WHERE a.v = 0.3 AND a.n < 6 ORDER BY 1",
         "SELECT b.v FROM u a JOIN u b ON a.tag = b.tag WHERE a.n > 99 ORDER BY 1",
+        // Its tags reach these still coded.
+        "SELECT a.tag, max(b.tag), count(*) FILTER (WHERE b.tag < 'c') \
+         FROM u a JOIN u b USING (time) GROUP BY 1 ORDER BY 1",
+        "SELECT a.tag, b.tag, lag(b.tag) OVER (PARTITION BY a.tag ORDER BY b.v) \
+         FROM u a JOIN u b USING (time) ORDER BY upper(b.tag), 1",
     ];
     compare_all("HashJoinExec", &queries).await;
 }
@@ -85,7 +90,10 @@ async fn a_join_finds_every_pair_and_none_for_a_null() {
 #[tokio::test]
 async fn a_grouping_keeps_nulls_and_texts_apart_whichever_comes_first() {
     let measures = "count(*), sum(v), max(time), count(v) FILTER (WHERE n > 9), median(v), \
-                    percentile_disc(0.3) WITHIN GROUP (ORDER BY n DESC), corr(v, n)";
+                    percentile_disc(0.3) WITHIN GROUP (ORDER BY n DESC), corr(v, n), \
+                    percentile_disc(0.9) WITHIN GROUP (ORDER BY n), max(tag), \
+                    percentile_disc(0.9) WITHIN GROUP (ORDER BY n) FILTER (WHERE v > 0), \
+                    percentile_disc(0.9) WITHIN GROUP (ORDER BY v)";
     for tag in ["a", "b", "odd", "a tag too long to be inline"] {
         let sql = format!("SELECT nullif(tag, '{tag}'), {measures} FROM t GROUP BY 1 ORDER BY 1");
         compare_all("mode=Partial", &[&sql]).await;

@@ -15,7 +15,7 @@ use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode, WindowExpr};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use super::{Batches, Plan, gather, words};
+use super::{Batches, Plan, coded, gather, words};
 
 pub(super) fn suits(plan: &Plan) -> bool {
     let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>() else { return false };
@@ -35,8 +35,12 @@ pub(super) fn suits(plan: &Plan) -> bool {
 pub(super) fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
     let calls = plan.downcast_ref::<BoundedWindowAggExec>().expect("it suits").window_expr();
     let (calls, schema, size) = (calls.to_vec(), plan.schema(), task.session_config().batch_size());
+    let input = plan.children()[0].schema();
     gather::run(plan, lane, task, move |rows| {
-        let starts = partitions(&rows, calls[0].partition_by())?;
+        let order = calls.iter().flat_map(|call| call.order_by()).map(|key| key.expr.clone());
+        let read: Vec<_> = calls.iter().flat_map(|call| call.expressions()).chain(order).collect();
+        let rows = coded::plain_for(&rows, &input, &read)?;
+        let starts = partitions(&rows, &input, calls[0].partition_by())?;
         // Small partitions share a batch, and large ones have several.
         let mut at = 0;
         let some_partitions = std::iter::from_fn(move || {
@@ -60,13 +64,13 @@ fn with_results(
     schema: &SchemaRef,
 ) -> Result<RecordBatch> {
     let between = |start: usize, end: usize| rows.slice(start, end - start);
-    let mut columns = between(starts[0], starts[starts.len() - 1]).columns().to_vec();
+    let (_, mut columns, count) = between(starts[0], starts[starts.len() - 1]).into_parts();
     for call in calls {
         let results = starts.windows(2).map(|ends| call.evaluate(&between(ends[0], ends[1])));
         let results: Vec<ArrayRef> = results.collect::<Result<_>>()?;
         columns.push(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
     }
-    Ok(RecordBatch::try_new(schema.clone(), columns)?)
+    Ok(coded::batch(schema, columns, count)?)
 }
 
 /// Copies, since an operator above would count all of a buffer against each slice of it.
@@ -75,10 +79,14 @@ fn split(rows: RecordBatch, size: usize) -> impl Stream<Item = Result<RecordBatc
 }
 
 /// The row at which each partition of sorted rows begins, and then their number.
-fn partitions(rows: &RecordBatch, keys: &[PhysicalExprRef]) -> Result<Vec<usize>> {
+fn partitions(
+    rows: &RecordBatch,
+    schema: &SchemaRef,
+    keys: &[PhysicalExprRef],
+) -> Result<Vec<usize>> {
     let mut starts = vec![0, rows.num_rows()];
     for key in keys {
-        let (nulls, words) = words::with_nulls(&words::evaluate(key, rows)?)?;
+        let (nulls, words) = words::with_nulls(&words::evaluate(key, rows, schema)?)?;
         for words in nulls.iter().chain([&words]) {
             starts.extend((1..words.len()).filter(|&row| words[row] != words[row - 1]));
         }

@@ -3,10 +3,12 @@
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::expressions::Column;
 
+use super::coded;
 use super::names::Names;
 
 /// The word of a null means nothing.
@@ -27,8 +29,22 @@ pub(super) fn is_ordered(key: &PhysicalExprRef, schema: &Schema) -> bool {
     is_discrete(key, schema) || key.data_type(schema).is_ok_and(|ty| ty == DataType::Float64)
 }
 
-pub(super) fn evaluate(key: &PhysicalExprRef, batch: &RecordBatch) -> Result<ArrayRef> {
-    key.evaluate(batch)?.into_array(batch.num_rows())
+/// A key of rows that have this schema, but may be coded. So may the key be.
+pub(super) fn evaluate(
+    key: &PhysicalExprRef,
+    batch: &RecordBatch,
+    schema: &SchemaRef,
+) -> Result<ArrayRef> {
+    let value = match key.is::<Column>() {
+        true => key.evaluate(batch),
+        false => key.evaluate(&coded::plain_for(batch, schema, [key])?),
+    };
+    value?.into_array(batch.num_rows())
+}
+
+/// Whether a key that has been evaluated is a text.
+pub(super) fn has_names(array: &ArrayRef) -> bool {
+    !array.data_type().is_primitive()
 }
 
 /// Of times or integers.
@@ -42,9 +58,11 @@ pub(super) fn in_order(array: &ArrayRef) -> Result<Words> {
         // The dialect has made them canonical.
         return Ok(floats.values().iter().copied().map(trefoil_exact::rank).collect());
     }
-    let Some(texts) = array.as_string_view_opt() else { return of_integers(array) };
+    if !has_names(array) {
+        return of_integers(array);
+    }
     let mut names = Names::default();
-    let numbers = names.learn(texts);
+    let numbers = names.learn(array);
     let mut sorted: Vec<u32> = (0..names.len() as u32).collect();
     sorted.sort_unstable_by_key(|&number| names.get(number));
     let mut ranks = vec![0; sorted.len()];

@@ -78,6 +78,11 @@ impl PhysicalOptimizerRule for Duty {
     }
 }
 
+/// Whether it is a relay that does nothing once the plan is made.
+pub(crate) fn only_forgets(plan: &Plan) -> bool {
+    plan.downcast_ref::<RelayExec>().is_some_and(|relay| relay.duty == Duty::Forget)
+}
+
 fn makes_grouping_sets(plan: &Plan) -> bool {
     plan.downcast_ref::<AggregateExec>().is_some_and(|aggregate| {
         *aggregate.mode() == AggregateMode::Partial && aggregate.group_expr().has_grouping_set()

@@ -11,7 +11,7 @@ mod stems;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, Int64Array, StringViewArray, UInt32Array};
+use arrow::array::{ArrayRef, DictionaryArray, Int64Array, StringViewArray, UInt32Array};
 use arrow::compute::{cast, take};
 use arrow::error::ArrowError;
 use foldhash::HashMap;
@@ -146,11 +146,15 @@ impl Dictionary {
     }
 
     /// The values of one of [`Table::tags`] for these series.
-    pub fn gather(&self, tag: usize, ids: &[u32]) -> Result<ArrayRef, ArrowError> {
+    /// If it `may_code`, texts that are fewer than the rows come as a dictionary.
+    pub fn gather(&self, tag: usize, ids: &[u32], may_code: bool) -> Result<ArrayRef, ArrowError> {
         let series = self.read();
         let codes: Vec<u32> = ids.iter().map(|&id| series.code(id, tag)).collect();
         let values = series.tags[tag].array(self.table.columns[self.table.tags[tag]].ty)?;
         drop(series);
+        if may_code && values.len() <= ids.len() && !values.data_type().is_primitive() {
+            return Ok(Arc::new(DictionaryArray::try_new(UInt32Array::from(codes), values)?));
+        }
         take(&values, &UInt32Array::from(codes), None)
     }
 }

@@ -13,6 +13,8 @@ mod sliding;
 mod statistics;
 mod sum;
 
+pub(crate) use percentile::keep_the_same;
+
 use std::sync::{Arc, LazyLock};
 
 use datafusion::logical_expr::AggregateUDF;

@@ -8,6 +8,7 @@ use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use serde::{Deserialize, Serialize};
 use trefoil_exact::{Sketch, interpolate, rank, unrank};
 
@@ -76,6 +77,14 @@ impl Definition for Percentile {
     fn order(&self) -> Order {
         if matches!(self, Self::At(_)) { Order::WithinGroup } else { Order::None }
     }
+}
+
+/// Whether two calls are exact percentiles that differ only in where they look among the values.
+pub(crate) fn keep_the_same(a: &AggregateFunctionExpr, b: &AggregateFunctionExpr) -> bool {
+    ["percentile_cont", "percentile_disc"].contains(&a.fun().name())
+        && a.fun() == b.fun()
+        && (a.is_distinct(), b.is_distinct()) == (false, false)
+        && a.expressions().first() == b.expressions().first()
 }
 
 #[derive(Clone, Copy, Debug)]
