@@ -68,6 +68,39 @@ has the stamp at which it was true, and a query drops the tiles that were touche
 stamp and its own. That works in both directions, so a pinned snapshot uses the cache too. Writing pays for a
 push onto a queue. The price is that a cache belongs to one replica, and does not outlive a restart or a copy.
 
+## The whole fleet, from cold
+
+The first two runs of `wide` on six four-core VMs never got warm: half of the panels timed out or were refused. Three
+things were wrong, and none of them was the speed of a warm panel.
+
+- **A fifth of all CPU time went on estimates**, which tested every block of every layout. They now test a sample of 4,096.
+- **Cold panels were priced as analysts' queries**, waited at that gate, and so stayed cold ([router.md](router.md)).
+- **A cold panel was worked out once for each dashboard that showed it.** While the first was running, slowed by all the
+  others, more arrived. Now those with one key go through a turnstile, and each plans again after the one before.
+
+To see what the store alone needs, one partition of `wide` is played with its share of the 2,000 dashboards:
+
+```sh
+cargo run --release -p trefoil-store --example partition -- \
+    --turbines 625 --seconds 930 --live 130 --panel-rate 1200 --shards 64
+```
+
+| cores for all 64 partitions, warm (load of 130 on the machine) | by_sensor | by_region | by_time |
+| --- | --- | --- | --- |
+| `fleet_sensor` | 2.1 | 6.1 | 6.2 |
+| `top_ten` | 1.6 | 2.6 | 2.7 |
+| `region_model` | 6.4 | 1.5 | 1.4 |
+| `reporting` | 1.4 | 1.1 | 1.1 |
+| the other four | 1.4 | 0.9 | 1.0 |
+
+That is about 7 cores with each panel on its best layout. Half of the time of a warm fleet-wide panel is in the buffer, picking
+one value in 120 out of rows that are in arrival order. Setting the hits aside without a branch made no difference that could
+be measured, since each is a miss in the processor's cache.
+
+**Another mistake** showed here as 4.8 GB of cached tiles where there had been 1.6. The coarsest tile was chosen by how much of
+the window had rows. So as a young partition grew, every panel changed its key at the same moment and began cold again, as it
+would have four times after each midnight. It is now chosen by the window alone.
+
 ## Corrections and summaries
 
 A summary is part of an immutable file, and 0.6% of them have a row that was corrected later. Reading those

@@ -28,6 +28,8 @@ pub struct Chunk {
     /// The code of each tag that is the same in every row. A write tends to come from one source,
     /// so this spares most scans most chunks.
     shared_codes: Vec<Option<u32>>,
+    /// The least and the greatest of its series.
+    series: [u32; 2],
     instants: Vec<Instant>,
     /// Rows of consecutive series within an instant: the first series, and how many.
     stretches: Vec<(u32, u32)>,
@@ -69,8 +71,21 @@ impl Chunk {
         };
         let instants: Vec<Instant> = runs.into_iter().map(instant).collect();
         let time = range_of(instants.iter().map(|instant| instant.time));
+        let ends = |[least, greatest]: [u32; 2], &(first, len): &(u32, u32)| {
+            [least.min(first), greatest.max(first + len - 1)]
+        };
+        let series = stretches.iter().fold([u32::MAX, 0], ends);
         let stretches = stretches.as_slice().into();
-        Self { time, digest, shared_codes, instants, stretches, rows: end, values: rows.values }
+        Self {
+            time,
+            digest,
+            shared_codes,
+            series,
+            instants,
+            stretches,
+            rows: end,
+            values: rows.values,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -102,7 +117,9 @@ impl Chunk {
     /// Whether any row might pass.
     pub fn may_match(&self, sieve: &Sieve) -> bool {
         self.time.overlaps(sieve.time)
-            && sieve.series.as_ref().is_none_or(|series| series.admits(&self.shared_codes))
+            && sieve.series.as_ref().is_none_or(|series| {
+                series.admits(&self.shared_codes) && series.any_in(self.series)
+            })
     }
 
     /// Each instant, with its rows and its stretches.

@@ -122,7 +122,8 @@ impl Question {
 
         // The slabs are taken before the series are, so that they hold no series unknown to us.
         let cached = cache.as_ref().filter(|_| !searches).map(|cache| {
-            let key = Key::new(version, filter, grouping, parts, tiles::rungs(time, stamp.0));
+            let key =
+                Key::new(version, filter, grouping, parts, tiles::rungs(filter.time, stamp.0));
             (cache.get(&key), key)
         });
         let sieve = Sieve::new(version, *stamp, filter);

@@ -22,7 +22,10 @@ const CROWD: usize = 512;
 const CROWDED_GROUP: usize = 8;
 /// The coarsest tile is at most this share of its window. As the window leaves one, the rest of it
 /// has to be worked out again in finer tiles, and that happens to all dashboards at once.
-const COARSEST_SHARE: u64 = 8;
+const COARSEST_SHARE: u64 = 9;
+/// Late rows and corrections come for some minutes. A longer tile than this waits so long to be made,
+/// or each of them would have all of it worked out again.
+const SETTLING: i64 = 300 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tile {
@@ -36,9 +39,9 @@ pub fn is_crowded(series: usize, groups: usize) -> bool {
     series >= CROWD.max(CROWDED_GROUP * groups)
 }
 
-/// How many rungs of the ladder suit a window that has rows in `held`.
-pub fn rungs(held: TimeRange, now: i64) -> usize {
-    let length = held.last.min(now).saturating_sub(held.first).max(0) as u64;
+/// How many rungs of the ladder suit a window.
+pub fn rungs(wanted: TimeRange, now: i64) -> usize {
+    let length = wanted.last.min(now).saturating_sub(wanted.first).max(0) as u64;
     let fits = |&&seconds: &&i64| (seconds * SECOND) as u64 * COARSEST_SHARE <= length;
     LADDER.iter().take_while(fits).count()
 }
@@ -47,7 +50,7 @@ pub fn rungs(held: TimeRange, now: i64) -> usize {
 /// lasts reaches beyond `now`, where rows keep coming.
 pub fn cover(wanted: TimeRange, held: TimeRange, now: i64, is_crowded: bool) -> Vec<Tile> {
     let lowest = usize::from(!is_crowded);
-    let ladder = &LADDER[lowest..rungs(held, now).max(lowest + 1)];
+    let ladder = &LADDER[lowest..rungs(wanted, now).max(lowest + 1)];
     let grid = |seconds: i64| Grid { width: seconds * SECOND, origin: 0 };
     let coarsest = grid(ladder[ladder.len() - 1]);
 
@@ -56,10 +59,15 @@ pub fn cover(wanted: TimeRange, held: TimeRange, now: i64, is_crowded: bool) -> 
     let time = wanted.intersect(TimeRange { first, last: last.min(now.max(held.last)) });
     let lasting = time.last.min(now);
 
+    let is_ripe = |time: &TimeRange| {
+        let wait = if time.last - time.first < SETTLING { 0 } else { SETTLING };
+        time.last <= lasting.min(now.saturating_sub(wait))
+    };
+
     let (mut tiles, mut first) = (Vec::new(), time.first);
     loop {
         let buckets = ladder.iter().rev().map(|&seconds| grid(seconds).bucket(first));
-        let whole = buckets.clone().find(|time| time.first == first && time.last <= lasting);
+        let whole = buckets.clone().find(|time| time.first == first && is_ripe(time));
         let finest = grid(ladder[0]).bucket(first).last;
         let rest = TimeRange { first, last: if finest < lasting { finest } else { time.last } };
         let tile = Tile { time: whole.unwrap_or(rest), lasts: whole.is_some() };
@@ -114,14 +122,21 @@ mod tests {
 
     #[test]
     fn fine_tiles_lead_up_to_coarse_ones_at_each_end() {
-        let window = seconds(163, 2_775);
-        let expected = [-7, 10, 60, 60, 300, 300, 300, 300, 300, 300, 300, 300, 60, 10, -5];
-        assert_eq!(lengths(window, window, 2_775), expected);
+        let window = seconds(163, 3_075);
+        let expected = [-7, 10, 60, 60, 300, 300, 300, 300, 300, 300, 300, 300, 300, 60, 10, -5];
+        assert_eq!(lengths(window, window, 3_075), expected);
     }
 
     #[test]
     fn rows_that_ended_long_ago_get_only_coarse_tiles() {
-        assert_eq!(lengths(TimeRange::default(), seconds(7, 595), 9_999), [60; 10]);
+        assert_eq!(lengths(seconds(0, 3_600), seconds(7, 895), 9_999), [300; 3]);
+    }
+
+    #[test]
+    fn a_long_tile_waits_for_late_rows() {
+        let (all, held) = (TimeRange::default(), seconds(0, 1_800));
+        assert_eq!(lengths(all, held, 2_040), [300, 300, 300, 300, 300, 300, 60, 60, 60, 60]);
+        assert_eq!(lengths(all, held, 2_100), [1_800, 300]);
     }
 
     #[test]

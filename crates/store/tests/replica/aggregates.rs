@@ -254,7 +254,8 @@ fn a_refresh_reads_only_what_is_new_or_was_corrected() {
     let (mut model, replica, _dir) = ten_minutes();
     let grouping =
         Grouping { measures: vec![Measure::Last(2), Measure::Rows], ..Default::default() };
-    let (filter, cache) = (Filter::default(), Cache::new(1 << 20));
+    let time = TimeRange { first: EPOCH, last: i64::MAX };
+    let (filter, cache) = (Filter { time, ..Filter::default() }, Cache::new(1 << 20));
     let blocks = |model: &Model| {
         model.catch_up(&replica);
         aggregate(&replica.view(), model.stamp(), &filter, &grouping, Some(&cache)).unwrap().1
