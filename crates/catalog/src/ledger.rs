@@ -38,12 +38,13 @@ impl Ledger {
         Self { floor, ..Self::default() }
     }
 
-    /// Notes that consecutive stamps from `first` on went to writes: so many to each partition in turn.
-    pub fn note_writes(&mut self, first: Stamp, counts: &[(PartitionId, u32)]) {
+    /// Notes that consecutive stamps from `first` on were issued: so many to each partition, or to
+    /// none, in turn.
+    pub fn note_writes(&mut self, first: Stamp, counts: &[(Option<PartitionId>, u32)]) {
         let mut last = Stamp(first.0 - 1);
         for &(partition, count) in counts.iter().filter(|&&(_, count)| count > 0) {
             last.0 += i64::from(count);
-            self.note(partition, last);
+            partition.into_iter().for_each(|partition| self.note(partition, last));
         }
     }
 
@@ -105,9 +106,12 @@ mod tests {
     #[test]
     fn each_partition_of_a_batch_is_noted_at_the_last_of_its_stamps() {
         let mut ledger = Ledger::default();
-        ledger.note_writes(Stamp(10), &[(PartitionId(1), 3), (PartitionId(2), 2)]);
+        ledger.note_writes(
+            Stamp(10),
+            &[(Some(PartitionId(1)), 3), (None, 1), (Some(PartitionId(2)), 2)],
+        );
         let thresholds = [1, 2].map(|id| ledger.threshold(PartitionId(id), Stamp(99)));
-        assert_eq!(thresholds, [Stamp(12), Stamp(14)].map(Threshold::Write));
+        assert_eq!(thresholds, [Stamp(12), Stamp(15)].map(Threshold::Write));
     }
 
     #[test]

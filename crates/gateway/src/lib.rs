@@ -12,6 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tokio::runtime::Handle;
+use tokio::task::JoinError;
+use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::session::{BATCH_BYTES, Budget};
 use trefoil_query::{Engine, Session};
@@ -39,13 +42,16 @@ pub struct Listeners {
     pub flight: std::net::TcpListener,
 }
 
-/// Serves clients on the caller's runtime, until the future is dropped.
-pub async fn serve(engine: Arc<Engine>, listeners: Listeners) -> Result<()> {
+/// Serves clients until the future is dropped: on the caller's runtime, except that rows which come by
+/// Flight SQL are taken in on `intake`.
+pub async fn serve(engine: Arc<Engine>, listeners: Listeners, intake: Handle) -> Result<()> {
     let (loads, messages) = (Budget::new(LOAD_MEMORY), Budget::new(MESSAGE_MEMORY));
     let shared = Shared { engine: engine.clone(), loads, messages };
+    let flight = flight::serve(shared.clone(), listeners.flight, Handle::current());
+    let flight = AbortOnDropHandle::new(intake.spawn(flight));
     tokio::select! {
-        never = postgres::serve(shared.clone(), asynchronous(listeners.postgres)?) => match never {},
-        ended = flight::serve(shared, asynchronous(listeners.flight)?) => ended,
+        never = postgres::serve(shared, asynchronous(listeners.postgres)?) => match never {},
+        ended = flight => ended.map_err(stopped)?,
         ended = http::serve(engine, asynchronous(listeners.http)?) => ended,
     }
 }
@@ -67,6 +73,10 @@ impl Shared {
 fn asynchronous(listener: std::net::TcpListener) -> Result<tokio::net::TcpListener> {
     listener.set_nonblocking(true)?;
     Ok(tokio::net::TcpListener::from_std(listener)?)
+}
+
+fn stopped(task: JoinError) -> Error {
+    ErrorKind::Unavailable.error(format!("a task of the gateway has stopped: {task}"))
 }
 
 /// Runs a client's request until it ends or `stop` does. A panic fails only that request.

@@ -58,6 +58,11 @@ impl Cluster for ClusterHandle {
         Ok(Snapshot { stamp: stamp_to_read_at(pinned, fresh)?, catalog: self.catalog() })
     }
 
+    async fn snapshot_to_write(&self) -> Result<Snapshot> {
+        let stamp = self.catalog.write_stamps(None, 1).await?;
+        Ok(Snapshot { stamp, catalog: self.catalog() })
+    }
+
     fn lease_cuts(&self) -> CutLease {
         self.cuts.lease()
     }

@@ -110,6 +110,11 @@ impl Node {
         &self.threads.queries
     }
 
+    /// The runtime on which to take in rows, where a door can tell them from queries in time.
+    pub fn intake_runtime(&self) -> &Handle {
+        &self.threads.intake
+    }
+
     /// Resolves if the node cannot go on.
     pub async fn failed(&self) -> Error {
         renew::retire_if_at_fault(&self.disk, self.vitals.failed().await)

@@ -16,6 +16,8 @@ pub(crate) struct Threads {
     pub control: Handle,
     /// Clients and queries.
     pub queries: Handle,
+    /// Rows that come by Flight SQL, which must not queue behind panels.
+    pub intake: Handle,
     /// Flushes. The allocator keeps memory for each thread, so few should ever need that much.
     pub flushing: Handle,
     /// Merges and audits, at a lower priority than everything else.
@@ -32,22 +34,24 @@ impl Threads {
         };
         let control = runtime("control", 1).build()?;
         let queries = runtime("query", cores).thread_stack_size(STACK_BYTES).build()?;
+        let intake = runtime("intake", cores.div_ceil(2)).thread_stack_size(STACK_BYTES).build()?;
         let flushing = runtime("flush", 1).build()?;
         let background = runtime("background", 1).on_thread_start(step_aside).build()?;
         Ok(Self {
             control: control.handle().clone(),
             queries: queries.handle().clone(),
+            intake: intake.handle().clone(),
             flushing: flushing.handle().clone(),
             background: background.handle().clone(),
-            runtimes: vec![control, queries, flushing, background],
+            runtimes: vec![control, queries, intake, flushing, background],
         })
     }
 
     /// Has one runtime stand in for them all.
     #[cfg(all(test, target_os = "linux"))]
     pub fn only(runtime: &Handle) -> Self {
-        let [control, queries, flushing, background] = [(); 4].map(|()| runtime.clone());
-        Self { control, queries, flushing, background, runtimes: Vec::new() }
+        let [control, queries, intake, flushing, background] = [(); 5].map(|()| runtime.clone());
+        Self { control, queries, intake, flushing, background, runtimes: Vec::new() }
     }
 }
 

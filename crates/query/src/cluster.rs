@@ -71,6 +71,12 @@ pub trait Cluster: Send + Sync + 'static {
     /// A pinned stamp is refused if it has not been issued yet, or is below the horizon.
     async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot>;
 
+    /// A fresh snapshot to [write](Self::write) at, for which nothing waits on the query threads. No
+    /// rows can be read at it.
+    async fn snapshot_to_write(&self) -> Result<Snapshot> {
+        self.snapshot(None).await
+    }
+
     /// Says that a connection allows stale reads.
     fn lease_cuts(&self) -> CutLease;
 

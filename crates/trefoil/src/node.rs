@@ -110,7 +110,8 @@ async fn start(config: Config, peers: std::net::TcpListener) -> Result<&'static 
 
 /// Serves the node's clients until either fails.
 async fn serve(node: &Node, clients: Listeners) -> Result<std::convert::Infallible> {
-    let gateway = node.query_runtime().spawn(trefoil_gateway::serve(node.engine(), clients));
+    let gateway = trefoil_gateway::serve(node.engine(), clients, node.intake_runtime().clone());
+    let gateway = node.query_runtime().spawn(gateway);
     info!("serving clients");
     tokio::select! {
         failure = node.failed() => Err(failure.into()),

@@ -19,9 +19,12 @@ use arrow_flight::sql::{
     SqlInfo, TableExistsOption, TicketStatementQuery,
 };
 use arrow_flight::{FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, Ticket};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use prost::Message;
-use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::metadata::MetadataValue;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
@@ -31,7 +34,7 @@ use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::Session;
 use trefoil_query::session::{Outcome, Statement, literal};
 
-use crate::{MAX_MESSAGE_BYTES, Shared, supervise, unless_silent};
+use crate::{MAX_MESSAGE_BYTES, Shared, asynchronous, stopped, supervise, unless_silent};
 use ipc::{Decoded, Decoder};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 256;
@@ -45,11 +48,20 @@ const PING_INTERVAL: Duration = Duration::from_secs(5 * 60);
 /// How long the rest of a failed upload is listened to.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
 
-struct Door(Shared);
+struct Door {
+    shared: Shared,
+    /// Where statements run. This door's own threads only take in rows, and pass answers on.
+    queries: Handle,
+}
 
-pub(crate) async fn serve(shared: Shared, listener: TcpListener) -> Result<()> {
+pub(crate) async fn serve(
+    shared: Shared,
+    listener: std::net::TcpListener,
+    queries: Handle,
+) -> Result<()> {
+    let listener = asynchronous(listener)?;
     let messages = shared.messages.clone();
-    let service = FlightServiceServer::new(Door(shared))
+    let service = FlightServiceServer::new(Door { shared, queries })
         .max_decoding_message_size(MAX_MESSAGE_BYTES)
         .map_request(move |request| meter::metered(request, messages.reservation()));
     Server::builder()
@@ -63,14 +75,41 @@ pub(crate) async fn serve(shared: Shared, listener: TcpListener) -> Result<()> {
         .map_err(|error| ErrorKind::Io.error(format!("cannot serve Flight SQL: {error}")))
 }
 
+async fn call<T>(
+    shared: &Shared,
+    work: impl AsyncFnOnce(&mut Session) -> Result<T>,
+) -> Result<T, Status> {
+    let mut session = shared.session();
+    let outcome = supervise(work(&mut session), std::future::pending()).await;
+    outcome.map_err(|error| status(&session.fail(error)))
+}
+
 impl Door {
-    async fn call<T>(
+    async fn on_query_threads<T: Send + 'static>(
         &self,
-        work: impl AsyncFnOnce(&mut Session) -> Result<T>,
+        work: impl Future<Output = Result<T, Status>> + Send + 'static,
     ) -> Result<T, Status> {
-        let mut session = self.0.session();
-        let outcome = supervise(work(&mut session), std::future::pending()).await;
-        outcome.map_err(|error| status(&session.fail(error)))
+        let task = AbortOnDropHandle::new(self.queries.spawn(work));
+        task.await.map_err(|failure| status(&stopped(failure)))?
+    }
+
+    /// Produces an answer's messages on the query threads, until they end or the client goes away.
+    fn relay(
+        &self,
+        messages: impl Stream<Item = Result<FlightData, Status>> + Send + 'static,
+    ) -> BoxStream<'static, Result<FlightData, Status>> {
+        let (sender, mut receiver) = mpsc::channel(1);
+        let task = AbortOnDropHandle::new(self.queries.spawn(async move {
+            let mut messages = std::pin::pin!(messages);
+            while let Some(message) = messages.next().await
+                && sender.send(message).await.is_ok()
+            {}
+        }));
+        // An answer that was cut short must not pass for a whole one.
+        let end = task.map(|ended| stream::iter(ended.err().map(|it| Err(status(&stopped(it))))));
+        stream::poll_fn(move |context| receiver.poll_recv(context))
+            .chain(end.flatten_stream())
+            .boxed()
     }
 }
 
@@ -84,7 +123,8 @@ impl FlightSqlService for Door {
         request: Request<PeekableFlightDataStream>,
     ) -> Result<i64, Status> {
         let mut upload = request.into_inner();
-        let rows = self.call(async |session| ingest(session, &command, &mut upload).await).await;
+        let rows =
+            call(&self.shared, async |session| ingest(session, &command, &mut upload).await).await;
         if rows.is_err() {
             // A client that is cut off while it sends may report only that, and not our error.
             let rest = async { while let Some(Ok(_)) = upload.next().await {} };
@@ -98,7 +138,10 @@ impl FlightSqlService for Door {
         command: CommandStatementUpdate,
         _: Request<PeekableFlightDataStream>,
     ) -> Result<i64, Status> {
-        self.call(async |session| update(session, &parse(&command.query)?).await).await
+        let shared = self.shared.clone();
+        let update =
+            async move |session: &mut Session| update(session, &parse(&command.query)?).await;
+        self.on_query_threads(async move { call(&shared, update).await }).await
     }
 
     /// A query's ticket is its text, so the node keeps nothing. Any other statement runs at once.
@@ -108,7 +151,7 @@ impl FlightSqlService for Door {
         request: Request<FlightDescriptor>,
     ) -> Result<Response<FlightInfo>, Status> {
         let info = FlightInfo::new().with_descriptor(request.into_inner());
-        let describe = async |session: &mut Session| {
+        let describe = async move |session: &mut Session| {
             let statement = parse(&command.query)?;
             let (info, schema) = match session.prepare(&statement, &[]).await?.schema {
                 Some(schema) => {
@@ -124,7 +167,8 @@ impl FlightSqlService for Door {
             info.try_with_schema(&schema)
                 .map_err(|error| ErrorKind::Internal.error(error.to_string()))
         };
-        self.call(describe).await.map(Response::new)
+        let shared = self.shared.clone();
+        self.on_query_threads(async move { call(&shared, describe).await }).await.map(Response::new)
     }
 
     async fn do_get_statement(
@@ -133,7 +177,7 @@ impl FlightSqlService for Door {
         _: Request<Ticket>,
     ) -> Result<Response<Pin<Box<dyn Stream<Item = Result<FlightData, Status>> + Send>>>, Status>
     {
-        let start = async |session: &mut Session| {
+        let start = async move |session: &mut Session| {
             let statement = parse(literal::text(&ticket.statement_handle)?)?;
             if statement.is_query()
                 && let Outcome::Rows(answer) =
@@ -143,10 +187,11 @@ impl FlightSqlService for Door {
             }
             Err(ErrorKind::Protocol.error("the ticket is not that of a query"))
         };
-        let answer = self.call(start).await?;
+        let shared = self.shared.clone();
+        let answer = self.on_query_threads(async move { call(&shared, start).await }).await?;
         let batches = answer.batches.map_err(|error| FlightError::from(status(&error)));
         let messages = FlightDataEncoderBuilder::new().with_schema(answer.schema).build(batches);
-        Ok(Response::new(messages.map_err(Status::from).boxed()))
+        Ok(Response::new(self.relay(messages.map_err(Status::from))))
     }
 
     async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}

@@ -36,7 +36,7 @@ impl Call for Join {
 }
 
 type Reader = ((), oneshot::Sender<Result<Stamp>>);
-type Writer = ((PartitionId, u32), oneshot::Sender<Result<Stamp>>);
+type Writer = ((Option<PartitionId>, u32), oneshot::Sender<Result<Stamp>>);
 type Reopener = (Transition, oneshot::Sender<Result<()>>);
 
 pub(crate) struct CatalogClient {
@@ -95,9 +95,10 @@ impl CatalogClient {
         join_next_batch(&self.readers, ()).await
     }
 
-    /// The first of `count` consecutive stamps for a partition's writes, all above every stamp issued
-    /// before this call. By the time that it returns, the copy has every change below them.
-    pub async fn write_stamps(&self, partition: PartitionId, count: u32) -> Result<Stamp> {
+    /// The first of `count` consecutive stamps, all above every stamp issued before this call. By
+    /// the time that it returns, the copy has every change below them. Only the `partition` that is
+    /// named may log them: without one, they just show a statement the catalog and the time.
+    pub async fn write_stamps(&self, partition: Option<PartitionId>, count: u32) -> Result<Stamp> {
         join_next_batch(&self.writers, (partition, count)).await
     }
 

@@ -46,8 +46,8 @@ pub(super) enum Wish {
         count: u32,
         known: Stamp,
     },
-    /// Consecutive stamps: so many for the writes of each partition in turn.
-    Writes(Vec<(PartitionId, u32)>),
+    /// Consecutive stamps: so many for the writes of each partition, or of none, in turn.
+    Writes(Vec<(Option<PartitionId>, u32)>),
     Change(Change),
     /// The partitions of the window that holds `time`, wherever the leader sees fit.
     Window {
@@ -278,7 +278,7 @@ impl Reign {
 
     async fn issue_for_writes(
         &mut self,
-        counts: Vec<(PartitionId, u32)>,
+        counts: Vec<(Option<PartitionId>, u32)>,
         time: Stamp,
     ) -> Result<Stamp, Rebuff> {
         let total = counts.iter().try_fold(0, |total: u32, &(_, count)| total.checked_add(count));

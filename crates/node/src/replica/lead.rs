@@ -279,7 +279,8 @@ impl Replica {
         count: u32,
         catalog: &CatalogClient,
     ) -> Result<Stamp, Rebuff> {
-        let stamps = async { catalog.write_stamps(self.id, count).await.map_err(Rebuff::Refused) };
+        let stamps =
+            async { catalog.write_stamps(Some(self.id), count).await.map_err(Rebuff::Refused) };
         let majority =
             async { self.group.fence(term).await.map_err(|f| Rebuff::of(f, &self.group)) };
         let (first, _) = tokio::try_join!(stamps, majority)?;

@@ -122,7 +122,7 @@ impl Load {
         progress: Arc<Mutex<Progress>>,
         recency: Recency,
     ) -> Result<Self> {
-        let snapshot = cluster.snapshot(None).await?;
+        let snapshot = cluster.snapshot_to_write().await?;
         let (id, table) = find_table(&snapshot, name)?;
         progress.lock().unfinished = Some(Tally::default());
         let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
@@ -164,7 +164,7 @@ impl Load {
             return Ok(());
         }
         if self.snapshot_taken.elapsed() > FRESH_FOR {
-            self.snapshot = self.cluster.snapshot(None).await?;
+            self.snapshot = self.cluster.snapshot_to_write().await?;
             self.snapshot_taken = Instant::now();
             if find_table(&self.snapshot, &self.table.name)?.0 != self.id {
                 let message = format!("table \"{}\" was dropped meanwhile", self.table.name);
