@@ -33,6 +33,18 @@ At 300 queries a second, summed over the nodes. Each row includes those above it
 All four still plan every query, on the gateway and again on each replica. `none` shows what the least of
 that costs, and how noisy the figures are, since no step touched it.
 
+The cost falls as the rate rises, since one wake-up then serves several queries. With plans cached (`bf603ea`), at a load
+of over 100:
+
+| queries a second | `stamp`: CPU | switches | `one`: CPU | switches | median wait |
+| --- | --- | --- | --- | --- | --- |
+| 300 | 1.6 ms | 8.0 | 1.7 ms | 15.8 | 2.1 ms |
+| 1,200 | 1.1 ms | 6.5 | 1.3 ms | 13.4 | 2.6 ms |
+| 10,000 offered: 5,800 and 6,900 reached | 0.47 ms | 1.5 | 0.47 ms | 3.3 | 13 ms |
+
+So half a millisecond was reached only near saturation. In a profile of `shard`'s query threads, writing to sockets was
+under a tenth, sending rows to the client 3%, and the store's aggregating over a third.
+
 Messages between nodes, for a query of one shard with five voters, and for one of all twelve:
 
 | | stamp | fences | read | round trips in turn |
@@ -114,6 +126,23 @@ Three more wake-ups showed in `strace`, each of a thread that then had nothing t
 On `shard` (`--history 2m`, side by side), these took the nodes from 12,400 switches a second to 9,600. They
 saved only 5% of the nodes' CPU, much less than we had expected, and the waits were the same.
 They were kept also because an election no longer depends on any thread but the driver's.
+
+## Writes must not queue behind panels
+
+Reading a query's stamp on the query threads saves two wake-ups. But a write began with such a stamp too, and its door
+ran on those threads, so once panels saturated them each of its steps waited its turn. The Flight SQL door now has threads of its
+own, from which statements move to the query threads, and a write's first stamp is fetched by the control thread.
+
+On `shard` with 4,000 panels a second, and all six nodes on four cores that other work was using too, in this order:
+
+| | writes' p50 | p99 | the host's load |
+| --- | --- | --- | --- |
+| on the query threads | 103 ms | 494 ms | 91 |
+| on their own | 49 ms | 237 ms | 181 |
+| on the query threads | 962 ms | 3,371 ms | 215 |
+| on their own | 43 ms | 128 ms | 200 |
+
+`INSERT` and `COPY` through the PostgreSQL door still share the query threads, since one connection may send both kinds.
 
 ## Idle nodes
 
