@@ -8,7 +8,7 @@ import pytest
 
 from differential import panels, trial
 from differential.table import LAYOUTS
-from harness import eventually
+from harness import eventually, wait_until
 
 SECONDS_BEHIND = 3
 
@@ -60,6 +60,13 @@ def test_a_snapshot_has_one_answer_while_one_replica_is_seconds_behind_and_anoth
     def segments():
         return set((merging.data / "replicas").glob("*/*.segment"))
 
+    def write_until_merged(until, seen):
+        """How many flushes it takes to bring on a merge is the policy's business."""
+        run.history.advance(run.writers[:2], until, checkpoints=0)
+        wait_until(
+            lambda: seen.copy() - segments() or run.history.correct(run.writers[:2]), "a merge ends"
+        )
+
     with run.begun(), ThreadPoolExecutor() as threads:
         run.history.advance(run.writers, until=0.2)
         run.take_snapshot()
@@ -79,10 +86,8 @@ def test_a_snapshot_has_one_answer_while_one_replica_is_seconds_behind_and_anoth
                 )
 
                 # More writes keep the first node, whose buffers are tiny, flushing and merging.
-                writing = threads.submit(
-                    run.history.advance, run.writers[:2], until + 0.2, checkpoints=0
-                )
                 seen, asked = segments(), []
+                writing = threads.submit(write_until_merged, until + 0.2, seen)
                 while not writing.done() or time.monotonic() < behind_since + SECONDS_BEHIND:
                     asked.append(draw())
                     ask(*asked[-1], [{"node": 0}, {"node": 1, "routing": "round_robin"}])

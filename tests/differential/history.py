@@ -32,6 +32,10 @@ class History:
             if random.random() < checkpoints:
                 random.choice(connections).execute("CHECKPOINT")
 
+    def correct(self, connections):
+        """Writes some of the keys again, with new values."""
+        self._write(connections, self._corrections())
+
     def _row(self, key):
         return key + tuple(column.draw(self._random) for column in self._table.values)
 
