@@ -322,6 +322,19 @@ def test_flight_runs_statements_and_queries(node):
         assert cursor.fetchall() == [(7,)]
 
 
+def test_a_cached_plan_gives_either_door_the_columns_and_rows_of_a_new_one(node):
+    node.sql("CREATE TABLE refreshed (time timestamptz, tag text, v int, PRIMARY KEY (time, tag))")
+    node.sql("INSERT INTO refreshed VALUES (now(), 'a', 1), (now(), 'b', 2), (now(), 'c', NULL)")
+    sql = "SELECT NULL, tag, sum(v), sum(v) FROM refreshed WHERE tag > 'a' GROUP BY 2 ORDER BY 1, 3 DESC"
+    with flight.connect(node) as connection, connection.cursor() as cursor:
+        answers = [cursor.execute(sql).fetch_arrow_table() for _ in range(4)]
+    assert all(answer == answers[0] for answer in answers)
+    assert answers[0].column_names == ["?column?", "tag", "sum", "sum"]
+    assert node.sql(sql) == [(None, "c", None, None), (None, "b", 2, 2)]
+    plans = node.sql("SELECT plan FROM system.queries WHERE sql LIKE 'SELECT NULL, tag%' ORDER BY id")
+    assert (plans[0], plans[-1]) == (("new",), ("cached",))
+
+
 def test_health_answers(node):
     with urllib.request.urlopen(f"http://127.0.0.1:{node.http_port}/health") as response:
         assert response.status == 200

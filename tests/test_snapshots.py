@@ -85,3 +85,18 @@ def test_sums_are_exact_and_so_the_same_in_every_order(cluster):
     for node, layout in zip(cluster.nodes, LAYOUTS):
         query = "SELECT sensor, sum(value) FROM readings GROUP BY sensor ORDER BY sensor"
         assert node.sql(query, layout=layout) == exact
+
+
+def test_a_statement_shares_the_stamp_of_its_parse_only_if_no_write_can_have_come_between(cluster):
+    cluster.sql("CREATE TABLE counted (time timestamptz, n int, PRIMARY KEY (time, n))")
+    count, insert = "SELECT count(*) FROM counted", "INSERT INTO counted VALUES (now(), %s)"
+    with cluster.nodes[0].connect() as reader, cluster.nodes[1].connect() as writer:
+        for n in range(1, 21):
+            reader.pgconn.prepare(b"", count.encode())
+            writer.execute(insert, [n])
+            assert int(reader.pgconn.exec_prepared(b"", None).get_value(0, 0)) == 2 * n - 1
+            with reader.pipeline():
+                before = reader.execute(count)
+                reader.execute(insert, [-n])
+                after = reader.execute(count)
+            assert (before.fetchone()[0], after.fetchone()[0]) == (2 * n - 1, 2 * n)
