@@ -41,6 +41,8 @@ class Panel:
             [Expr(f"count(DISTINCT {random.choice(self.tags)})", "int")],
             [] if keys else [Expr("count(*)", "int")],
         )
+        if is_windowed := maker.chance(0.1):
+            keys, calls = [self.time, *self.tags, self._number()], []
         columns = [Expr(f"c{n}", expr.type) for n, expr in enumerate(keys + calls)]
         self.items = [f"{e} AS {c}" for e, c in zip([*map(as_group, keys), *calls], columns)]
         self.verb = "SELECT" if calls else "SELECT DISTINCT"
@@ -48,6 +50,9 @@ class Panel:
 
         self.rest = f" GROUP BY {commas(range(1, len(keys) + 1))}" * bool(keys and calls)
         self.rest += f" HAVING count(*) > {random.randrange(4)}" * (bool(calls) and maker.chance(0.2))
+        if is_windowed:
+            window = f"PARTITION BY {commas(maker.some(self.tags))} ORDER BY time DESC"
+            self.rest = f" QUALIFY rank() OVER ({window}) = 1"
         self.ordered = maker.chance(0.8)
         if self.ordered:
             order = maker.one_of(columns, [f"{c}{maker.direction()}" for c in maker.some(columns)])

@@ -23,6 +23,7 @@ pub(crate) use rewrite::{standalone, times};
 pub(crate) use scalar::bucket::Bucket;
 pub(crate) use scalar::epoch;
 pub(crate) use scalar::float::CANONICAL;
+pub(crate) use scalar::to_timestamp::micros_of;
 
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
 ///

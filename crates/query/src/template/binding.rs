@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
 
 use super::condition::{Condition, Name, Test, Value, Word};
+use crate::dialect;
 use crate::plan::syntax;
 use crate::session::parse_query;
 
@@ -109,7 +110,8 @@ impl Scope {
             Value::Integer(integer) => (*integer).into(),
             Value::Parameter(at) => arguments.parameters.get(*at)?.clone(),
             Value::Now => self.now(arguments.stamp),
-            Value::Epoch(seconds) => self.now(Stamp(seconds.checked_mul(1_000_000)?)),
+            Value::Epoch(seconds) => self.now(Stamp(dialect::micros_of(*seconds)?)),
+            Value::AsClock(value) => self.time(inner(value)?).filter(|_| self.is_utc())?,
             Value::AsTime(value) => self.time(inner(value)?)?,
             Value::AsInterval(value) => interval(inner(value)?)?,
             Value::Shifted(time, op, by) => {
@@ -134,6 +136,11 @@ impl Scope {
         })
     }
 
+    /// Only then is a time without a zone plainly the instant that it looks like.
+    fn is_utc(&self) -> bool {
+        &*self.zone.0 == "+00:00"
+    }
+
     /// The instant that a value is or spells, if that is a whole number of microseconds.
     fn time(&self, value: ScalarValue) -> Option<ScalarValue> {
         let micros = match &value {
@@ -141,6 +148,7 @@ impl Scope {
             ScalarValue::TimestampNanosecond(Some(nanos), Some(_)) if nanos % 1000 == 0 => {
                 nanos / 1000
             }
+            ScalarValue::TimestampMicrosecond(micros, None) if self.is_utc() => (*micros)?,
             text => {
                 let time = string_to_datetime(&self.zone.1, text.try_as_str()??).ok()?;
                 (time.timestamp_subsec_nanos() % 1000 == 0).then(|| time.timestamp_micros())?

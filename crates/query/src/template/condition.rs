@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! condition   [NOT] test | [NOT] ( condition ) | condition AND condition | condition OR condition
-//! test        column op value | column = ANY ( parameter ) | column [NOT] BETWEEN value AND value
-//!             | column [NOT] IN ( value, ... ) | column [NOT] LIKE value
+//! test        column op value | column [NOT] BETWEEN value AND value | column [NOT] LIKE value
+//!             | column [NOT] IN ( value, ... ) | column = ANY ( parameter | ARRAY [ value, ... ] )
 //! value       constant | value + constant | value - constant
-//! constant    'text' | integer | parameter | now() | current_timestamp | to_timestamp( integer )
-//!             | timestamptz 'text' | interval 'text' | constant::timestamptz | constant::interval
+//! constant    'text' | integer | parameter | now() | current_timestamp | to_timestamp( number )
+//!             | ( value ) | type 'text' | constant::type | CAST ( value AS type )
+//! type        timestamptz | timestamp | interval
 //! ```
 //!
 //! Whatever is not plainly one of these is not read at all.
@@ -19,6 +20,7 @@ use crate::session::{Lexer, Token};
 const MAX_TESTS: usize = 32;
 const MAX_NESTING: usize = 8;
 const MAX_STEPS: usize = 4;
+const MAX_BRACKETS: usize = 3;
 
 #[derive(Clone, Debug)]
 pub(super) enum Condition {
@@ -59,8 +61,10 @@ pub(super) enum Value {
     Parameter(usize),
     Now,
     /// The time that is so many seconds after 1970 began.
-    Epoch(i64),
+    Epoch(f64),
     AsTime(Box<Self>),
+    /// A time without a zone.
+    AsClock(Box<Self>),
     AsInterval(Box<Self>),
     /// The operator is `+` or `-`.
     Shifted(Box<Self>, Operator, Box<Self>),
@@ -132,94 +136,112 @@ impl Reader<'_, '_> {
         ];
         let op = self.lexer.operator(&operators)?;
         if op == Eq && self.lexer.keywords("any") {
-            return Some(self.bracketed(|token| match token {
-                Token::Parameter(list) => Some(Test::Any(list)),
-                _ => None,
-            }));
+            return Some(self.bracketed(Self::array));
         }
-        Some(self.value().map(|value| Test::Compare(op, value)))
+        Some(self.value(0).map(|value| Test::Compare(op, value)))
+    }
+
+    fn array(&mut self) -> Option<Test> {
+        if self.lexer.keywords("array") {
+            return self.list(b'[', b']');
+        }
+        let Token::Parameter(list) = self.lexer.next().ok()? else { return None };
+        Some(Test::Any(list))
+    }
+
+    fn list(&mut self, open: u8, close: u8) -> Option<Test> {
+        self.lexer.symbol(open).then_some(())?;
+        let mut values = vec![self.value(0)?];
+        while self.lexer.symbol(b',') {
+            values.push(self.value(0)?);
+        }
+        self.lexer.symbol(close).then_some(Test::In(values))
     }
 
     fn negatable(&mut self) -> Option<Test> {
         Some(match self.lexer.any_of(&["in", "between", "like"])? {
-            "in" => {
-                self.lexer.symbol(b'(').then_some(())?;
-                let mut values = vec![self.value()?];
-                while self.lexer.symbol(b',') {
-                    values.push(self.value()?);
-                }
-                self.lexer.symbol(b')').then_some(Test::In(values))?
-            }
+            "in" => self.list(b'(', b')')?,
             "between" => {
-                let low = self.value().filter(|_| self.lexer.keywords("and"))?;
-                Test::Between(low, self.value()?)
+                let low = self.value(0).filter(|_| self.lexer.keywords("and"))?;
+                Test::Between(low, self.value(0)?)
             }
-            _ => Test::Like(self.value()?),
+            _ => Test::Like(self.value(0)?),
         })
     }
 
-    fn value(&mut self) -> Option<Value> {
-        let mut value = self.cast()?;
+    /// A value that is already inside so many brackets of its own.
+    fn value(&mut self, brackets: usize) -> Option<Value> {
+        let mut value = self.cast(brackets)?;
         for _ in 0..MAX_STEPS {
             let Some(op) = self.lexer.operator(&[("+", Operator::Plus), ("-", Operator::Minus)])
             else {
                 break;
             };
-            value = Value::Shifted(value.into(), op, self.cast()?.into());
+            value = Value::Shifted(value.into(), op, self.cast(brackets)?.into());
         }
         Some(value)
     }
 
-    fn cast(&mut self) -> Option<Value> {
-        let value = self.constant()?;
+    fn cast(&mut self, brackets: usize) -> Option<Value> {
+        let value = self.constant(brackets)?;
         match self.lexer.operator(&[("::", ())]) {
             Some(()) => self.type_name().map(|cast| cast(value.into())),
             None => Some(value),
         }
     }
 
-    fn constant(&mut self) -> Option<Value> {
+    fn constant(&mut self, brackets: usize) -> Option<Value> {
         if let Some(text) = self.lexer.plain_text() {
             return Some(Value::Text(text.into_owned()));
         }
         if let Some(cast) = self.type_name() {
             return Some(cast(Value::Text(self.lexer.plain_text()?.into_owned()).into()));
         }
+        if brackets < MAX_BRACKETS && { *self.lexer }.symbol(b'(') {
+            return self.bracketed(|inside| inside.value(brackets + 1));
+        }
         let is_negative = self.lexer.operator(&[("-", ())]).is_some();
-        let is = |word: &str, name| word.eq_ignore_ascii_case(name);
         match (is_negative, self.lexer.next().ok()?) {
-            (_, Token::Number(digits)) if !self.lexer.touches_word() => digits
-                .parse()
-                .ok()
-                .map(|number: i64| Value::Integer(if is_negative { -number } else { number })),
+            (_, Token::Number(digits)) if !self.lexer.touches_word() => {
+                let number: i64 = digits.parse().ok()?;
+                Some(Value::Integer(if is_negative { -number } else { number }))
+            }
             (false, Token::Parameter(parameter)) if !self.lexer.touches_word() => {
                 Some(Value::Parameter(parameter))
             }
-            (false, Token::Word(word)) if is(word, "current_timestamp") => Some(Value::Now),
-            (false, Token::Word(word)) if is(word, "now") => {
-                (self.lexer.symbol(b'(') && self.lexer.symbol(b')')).then_some(Value::Now)
-            }
-            (false, Token::Word(word)) if is(word, "to_timestamp") => {
-                self.bracketed(|token| match token {
-                    Token::Number(seconds) => seconds.parse().ok().map(Value::Epoch),
-                    _ => None,
-                })
-            }
+            (false, Token::Word(word)) => self.function(&word.to_ascii_lowercase(), brackets),
+            _ => None,
+        }
+    }
+
+    fn function(&mut self, name: &str, brackets: usize) -> Option<Value> {
+        match name {
+            "current_timestamp" => Some(Value::Now),
+            "now" => self.bracketed(|_| Some(Value::Now)),
+            "to_timestamp" => self.bracketed(|inside| match inside.lexer.next().ok()? {
+                Token::Number(seconds) => seconds.parse().ok().map(Value::Epoch),
+                _ => None,
+            }),
+            "cast" if brackets < MAX_BRACKETS => self.bracketed(|inside| {
+                let value = inside.value(brackets + 1).filter(|_| inside.lexer.keywords("as"))?;
+                inside.type_name().map(|cast| cast(value.into()))
+            }),
             _ => None,
         }
     }
 
     fn type_name(&mut self) -> Option<fn(Box<Value>) -> Value> {
-        Some(match self.lexer.any_of(&["interval", "timestamptz", "timestamp with time zone"])? {
+        let names = ["interval", "timestamptz", "timestamp with time zone", "timestamp"];
+        Some(match self.lexer.any_of(&names)? {
             "interval" => Value::AsInterval,
+            "timestamp" => Value::AsClock,
             _ => Value::AsTime,
         })
     }
 
-    /// One token in brackets.
-    fn bracketed<T>(&mut self, read: impl FnOnce(Token) -> Option<T>) -> Option<T> {
+    fn bracketed<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
         self.lexer.symbol(b'(').then_some(())?;
-        read(self.lexer.next().ok()?).filter(|_| self.lexer.symbol(b')'))
+        read(self).filter(|_| self.lexer.symbol(b')'))
     }
 
     fn word(&mut self) -> Option<Word> {

@@ -200,6 +200,8 @@ async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
             "+00:00",
             true,
         ),
+        ("site", "(array_agg(value ORDER BY time DESC))[1]", "+00:00", true),
+        ("site", "(array_agg(value ORDER BY time DESC))[2]", "+00:00", false),
         ("site", "first_value(value ORDER BY time)", "+00:00", false),
         ("site", "last_value(value ORDER BY time) IGNORE NULLS", "+00:00", false),
         ("site", "last(value, time) FILTER (WHERE value > 9)", "+00:00", false),
@@ -223,5 +225,34 @@ async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
         let general = Settings { distribute: Distribute::On, ..settings.clone() };
         let expected = cluster.try_rows(&sql, &general).await.unwrap();
         assert_eq!(cluster.try_rows(&sql, &settings).await.unwrap(), expected, "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_window_that_keeps_only_the_latest_rows_reads_only_those() {
+    let cluster = TestCluster::with_readings(20).await;
+    for (window, kept, is_native) in [
+        ("row_number() OVER (PARTITION BY turbine, sensor ORDER BY time DESC)", "n = 1", true),
+        ("row_number() OVER (ORDER BY time DESC, value DESC)", "value > 1 AND n = 1", true),
+        ("rank() OVER (PARTITION BY site ORDER BY time DESC)", "n = 1", true),
+        ("row_number() OVER (PARTITION BY site ORDER BY time DESC)", "n = 40", false),
+        ("row_number() OVER (PARTITION BY site ORDER BY time DESC)", "n = 1 OR value < 1", false),
+        ("row_number() OVER (PARTITION BY site ORDER BY time)", "n = 1", false),
+        ("row_number() OVER (PARTITION BY value ORDER BY time DESC)", "n = 1", false),
+        ("ntile(3) OVER (PARTITION BY site ORDER BY time DESC)", "n = 1", false),
+        (
+            "count(*) OVER (PARTITION BY site ORDER BY time DESC ROWS 50 PRECEDING),
+             row_number() OVER (PARTITION BY site ORDER BY time DESC)",
+            "n = 1",
+            false,
+        ),
+    ] {
+        let sql = format!(
+            "SELECT * FROM (SELECT *, {window} AS n FROM readings WHERE turbine > 2) a
+             WHERE {kept} ORDER BY time, turbine, sensor"
+        );
+        let plan = cluster.rows(&format!("EXPLAIN {sql}")).await.join("\n");
+        assert_eq!(plan.contains("| Totals"), is_native, "{sql}\n{plan}");
+        assert_eq!(Ok(cluster.rows(&sql).await), cluster.try_rows(&sql, &staged()).await, "{sql}");
     }
 }

@@ -35,6 +35,11 @@ const SELECTS: &[(&str, bool)] = &[
          SELECT sensor, v - lag(v) OVER (ORDER BY sensor) FROM a WHERE sensor > 's1' ORDER BY 1",
         true,
     ),
+    (
+        "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY site ORDER BY time DESC) n
+         FROM readings WHERE ?) a WHERE n = 1 ORDER BY site",
+        true,
+    ),
     // In each of these, the condition is not on the table's own rows, or the clock is read again.
     (
         "WITH readings AS (SELECT * FROM public.readings ORDER BY value LIMIT 900)
@@ -52,7 +57,7 @@ const SELECTS: &[(&str, bool)] = &[
 ];
 
 /// Conditions, and whether a template can take them.
-fn conditions() -> Vec<(String, bool)> {
+fn conditions(is_utc: bool) -> Vec<(String, bool)> {
     let at = |seconds: i64| chrono::DateTime::from_timestamp(NOW / 1_000_000 + seconds, 0).unwrap();
     let (early, late) = (at(-45), at(-12));
     let local = early.with_timezone(&chrono_tz::Asia::Kathmandu).naive_local();
@@ -70,6 +75,14 @@ fn conditions() -> Vec<(String, bool)> {
         ),
         (&format!("time > '{local}.0000005'"), false),
         ("time > now() - interval '30'", false),
+        (
+            "sensor = ANY(ARRAY['s1', 's2']) AND time > (now() - CAST('9 seconds' AS interval))",
+            true,
+        ),
+        (&format!("time < to_timestamp({}.0000006)", late.timestamp()), true),
+        (&format!("time >= timestamp '{}' + interval '1 second'", early.naive_utc()), is_utc),
+        (&format!("time > CAST('{}+00:00' AS timestamp)", late.naive_utc()), is_utc),
+        (&format!("time > '{local}+05:45'::timestamp"), is_utc),
         ("turbine = '3'", false),
         ("turbine = 1 OR sensor = 's1'", false),
         ("site LIKE 'a%3'", false),
@@ -97,7 +110,7 @@ async fn a_template_serves_only_the_conditions_and_queries_that_it_is_right_for(
             for _ in 0..2 {
                 cluster.try_rows(&select.replace('?', "turbine = 5"), &settings).await.unwrap();
             }
-            for (condition, fits) in conditions() {
+            for (condition, fits) in conditions(zone == "+00:00") {
                 let sql = select.replace('?', &condition);
                 let found = cluster.try_rows(&sql, &settings).await.expect(&sql);
                 assert_eq!(was_cached(&cluster).await, *has_template && fits, "{sql}");

@@ -7,7 +7,7 @@ pub mod growing;
 pub mod integer;
 pub mod joined;
 pub mod nested;
-mod to_timestamp;
+pub mod to_timestamp;
 
 use std::sync::Arc;
 

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::{Result, exec_err, plan_err};
+use datafusion::common::{Result, exec_datafusion_err, plan_err};
 use datafusion::functions::datetime::to_timestamp::ToTimestampMicrosFunc;
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
@@ -64,19 +64,23 @@ impl ScalarUDFImpl for ToTimestamp {
 }
 
 fn from_seconds(seconds: &ArrayRef, output: DataType) -> Result<ArrayRef> {
+    let seconds = cast(seconds, &DataType::Float64)?;
+    let time = |seconds| {
+        micros_of(seconds).ok_or_else(|| exec_datafusion_err!("timestamp out of range: {seconds}"))
+    };
+    let times =
+        seconds.as_primitive::<Float64Type>().try_unary::<_, TimestampMicrosecondType, _>(time)?;
+    Ok(Arc::new(times.with_data_type(output)))
+}
+
+/// The nearest whole microseconds, unless they are out of range.
+pub fn micros_of(seconds: f64) -> Option<i64> {
     /// About 250,000 years, which a calendar can still show.
     const LIMIT: f64 = 8e12;
-    let seconds = cast(seconds, &DataType::Float64)?;
-    let times = seconds.as_primitive::<Float64Type>().try_unary::<_, TimestampMicrosecondType, _>(
-        |seconds| {
-            if !(-LIMIT..LIMIT).contains(&seconds) {
-                return exec_err!("timestamp out of range: {seconds}");
-            }
-            // The fraction is scaled alone, since the whole product would be rounded too early.
-            let whole = seconds as i64;
-            let fraction = (seconds - whole as f64) * 1e6;
-            Ok(whole * 1_000_000 + (fraction + 0.5f64.copysign(fraction)) as i64)
-        },
-    )?;
-    Ok(Arc::new(times.with_data_type(output)))
+    (-LIMIT..LIMIT).contains(&seconds).then(|| {
+        // The fraction is scaled alone, since the whole product would be rounded too early.
+        let whole = seconds as i64;
+        let fraction = (seconds - whole as f64) * 1e6;
+        whole * 1_000_000 + (fraction + 0.5f64.copysign(fraction)) as i64
+    })
 }

@@ -8,6 +8,7 @@
 //!    time DESC` needs the latest of each series, whatever it then does about ties between series.
 
 use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{BinaryExpr, Case, Cast, Expr, Operator};
@@ -77,7 +78,6 @@ fn as_pivot(request: &mut Request, calls: &[&AggregateFunction]) -> Option<Vec<E
 }
 
 fn from_few_rows(request: &mut Request, calls: &[&AggregateFunction]) -> Option<Vec<Expr>> {
-    let table = request.table;
     let mut functions = Vec::new();
     for &call in calls {
         let function = Expr::AggregateFunction(call.clone());
@@ -92,21 +92,26 @@ fn from_few_rows(request: &mut Request, calls: &[&AggregateFunction]) -> Option<
         {
             return None;
         }
-        table.tags.iter().for_each(|&tag| request.group_by(tag));
-        let mut is_whole = true;
-        let of_latest = function.transform_up(|expr| {
-            let found = match request.column(&expr).map(|column| table.role(column)) {
-                Some(ColumnRole::Time) => last_time(request),
-                Some(ColumnRole::Value(_)) => number(request, &expr).map(Measure::Last),
-                Some(ColumnRole::Tag(_)) | None => return Ok(Transformed::no(expr)),
-            };
-            is_whole &= found.is_some();
-            Ok(Transformed::yes(found.map_or(expr, |found| request.measure(found))))
-        });
-        functions.push(of_latest.ok().filter(|_| is_whole)?.data);
+        functions.push(of_latest_row(request, function)?);
     }
     // Grouped by nothing, the store has a row even where the table has none.
     (!request.grouping.tags.is_empty()).then_some(functions)
+}
+
+/// Asks for the latest row of each series, and returns an expression as it applies to those.
+pub(super) fn of_latest_row(request: &mut Request, expr: Expr) -> Option<Expr> {
+    let (table, mut is_whole) = (request.table, true);
+    table.tags.iter().for_each(|&tag| request.group_by(tag));
+    let applied = expr.transform_up(|expr| {
+        let found = match request.column(&expr).map(|column| table.role(column)) {
+            Some(ColumnRole::Time) => last_time(request),
+            Some(ColumnRole::Value(_)) => number(request, &expr).map(Measure::Last),
+            Some(ColumnRole::Tag(_)) | None => return Ok(Transformed::no(expr)),
+        };
+        is_whole &= found.is_some();
+        Ok(Transformed::yes(found.map_or(expr, |found| request.measure(found))))
+    });
+    applied.ok().filter(|_| is_whole).map(|applied| applied.data)
 }
 
 /// The columns of an expression, in order, if all are tags.
@@ -125,7 +130,10 @@ fn wants_latest(request: &Request, call: &AggregateFunction) -> bool {
     !params.distinct
         && match (call.func.name(), &params.args[..], params.order_by.first()) {
             ("max", [time], None) | ("last", [_, time], None) => is_time(time),
-            ("first_value", _, Some(key)) => is_time(&key.expr) && !key.asc,
+            ("first_value", _, Some(key))
+            | ("nth_value", [_, Expr::Literal(ScalarValue::Int64(Some(1)), _)], Some(key)) => {
+                is_time(&key.expr) && !key.asc
+            }
             ("last_value", _, Some(key)) => is_time(&key.expr) && key.asc,
             _ => false,
         }

@@ -9,24 +9,31 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 /// Each subquery that uses a column twice doubles an expression. Those that qualify are small.
 const MAX_STEPS: usize = 64;
 
+/// The first node from `plan` down that is not a projection or an alias.
+pub(super) fn source(plan: &LogicalPlan) -> &LogicalPlan {
+    match plan {
+        LogicalPlan::Projection(projection) => source(&projection.input),
+        LogicalPlan::SubqueryAlias(alias) => source(&alias.input),
+        other => other,
+    }
+}
+
 /// The scan of which `plan` has one row for each row.
 pub(super) fn scan_under(plan: &LogicalPlan) -> Option<&TableScan> {
-    match plan {
+    match source(plan) {
         LogicalPlan::TableScan(scan) if scan.fetch.is_none() => Some(scan),
-        LogicalPlan::Projection(projection) => scan_under(&projection.input),
-        LogicalPlan::SubqueryAlias(alias) => scan_under(&alias.input),
         _ => None,
     }
 }
 
-/// Expressions over the columns of `plan`, in terms of those of the scan under it.
+/// Expressions over the columns of `plan`, in terms of those of its [`source`].
 pub(super) fn all(exprs: &[Expr], plan: &LogicalPlan) -> Option<Vec<Expr>> {
     let one = |expr: &Expr| inline(expr.clone(), plan, &Cell::new(MAX_STEPS));
     exprs.iter().map(|expr| one(expr).filter(|expr| !expr.is_volatile())).collect()
 }
 
 fn inline(expr: Expr, plan: &LogicalPlan, steps_left: &Cell<usize>) -> Option<Expr> {
-    let source = |column: &Column| {
+    let definition = |column: &Column| {
         steps_left.set(steps_left.get().checked_sub(1)?);
         let at = plan.schema().maybe_index_of_column(column)?;
         match plan {
@@ -45,7 +52,7 @@ fn inline(expr: Expr, plan: &LogicalPlan, steps_left: &Cell<usize>) -> Option<Ex
     let inlined = expr.transform_up(|expr| {
         Ok(Transformed::yes(match expr {
             Expr::Alias(alias) => *alias.expr,
-            Expr::Column(column) => source(&column).unwrap_or_else(|| {
+            Expr::Column(column) => definition(&column).unwrap_or_else(|| {
                 is_whole = false;
                 column.into()
             }),

@@ -3,17 +3,18 @@
 //! One qualifies if it reads a scan whose predicates all fit the filter, its keys are tags and at
 //! most one [`grid`] of time, and its [`functions`] can be had from the store's measures. It then
 //! reads a scan of the groups in place of the rows. Mostly that leaves it nothing to do, and it
-//! becomes a projection.
+//! becomes a projection. A window that only picks the [`latest`] rows reads such a scan too.
 
 mod functions;
 mod grid;
 mod inline;
+mod latest;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, Result};
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, TableScan,
@@ -36,6 +37,20 @@ pub(crate) fn rewrite(
             && admits(table, scan, &found.request.grouping)
         {
             return found.plan(aggregate, table, scan).map(Transformed::yes);
+        }
+        if let LogicalPlan::Filter(filter) = &node
+            && let Some((scan, request, columns)) = latest::find(filter)
+            && let Some(table) = UserTable::of(scan)
+            && admits(table, scan, &request.grouping)
+        {
+            let (input, schema) = (request.scan(table, scan)?, scan.projected_schema.clone());
+            let rows = Projection::try_new_with_schema(named(columns, &schema), input, schema)?;
+            return node.transform_up(|below| match below {
+                LogicalPlan::TableScan(_) => {
+                    Ok(Transformed::yes(LogicalPlan::Projection(rows.clone())))
+                }
+                other => Ok(Transformed::no(other)),
+            });
         }
         Ok(Transformed::no(node))
     })
@@ -69,6 +84,14 @@ impl Request<'_> {
     /// Asks for a measure, and returns its column.
     fn measure(&mut self, measure: Measure) -> Expr {
         Column::from_name(measure_name(position_in(&mut self.grouping.measures, measure))).into()
+    }
+
+    /// A scan of the answer, to stand in for one of the rows.
+    fn scan(self, rows: &UserTable, scan: &TableScan) -> Result<Arc<LogicalPlan>> {
+        let schema = Arc::new(self.schema(&scan.source.schema()));
+        let groups = GroupedTable { rows: rows.clone(), grouping: Arc::new(self.grouping), schema };
+        let source = provider_as_source(Arc::new(groups));
+        LogicalPlanBuilder::scan(scan.table_name.clone(), source, None)?.build().map(Arc::new)
     }
 
     /// The columns of the answer, given those of the rows.
@@ -135,19 +158,10 @@ impl<'a> Found<'a> {
         scan: &TableScan,
     ) -> Result<LogicalPlan> {
         let Self { request, keys, functions } = self;
-        let schema = Arc::new(request.schema(&scan.source.schema()));
-        let groups =
-            GroupedTable { rows: rows.clone(), grouping: Arc::new(request.grouping), schema };
-        let source = provider_as_source(Arc::new(groups));
-        let input =
-            Arc::new(LogicalPlanBuilder::scan(scan.table_name.clone(), source, None)?.build()?);
-
         let regroups = matches!(functions.first(), Some(Expr::AggregateFunction(_)));
-        let (key_count, schema) = (keys.len(), aggregate.schema.clone());
-        let named = keys.into_iter().chain(functions).zip(schema.iter());
-        let mut exprs: Vec<Expr> = named
-            .map(|(expr, (table, field))| expr.alias_qualified(table.cloned(), field.name()))
-            .collect();
+        let (input, schema) = (request.scan(rows, scan)?, aggregate.schema.clone());
+        let key_count = keys.len();
+        let mut exprs = named([keys, functions].concat(), &schema);
         Ok(if regroups {
             let functions = exprs.split_off(key_count);
             LogicalPlan::Aggregate(Aggregate::try_new_with_schema(input, exprs, functions, schema)?)
@@ -155,6 +169,12 @@ impl<'a> Found<'a> {
             LogicalPlan::Projection(Projection::try_new_with_schema(exprs, input, schema)?)
         })
     }
+}
+
+/// Expressions, under the names of a schema's columns.
+fn named(exprs: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
+    let pairs = exprs.into_iter().zip(schema.iter());
+    pairs.map(|(expr, (table, field))| expr.alias_qualified(table.cloned(), field.name())).collect()
 }
 
 /// It starts with an invisible character, as no column of a table would.

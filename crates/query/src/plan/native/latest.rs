@@ -1,0 +1,52 @@
+//! Finds `row_number() OVER (PARTITION BY tags ORDER BY time DESC) = 1`, the portable way to ask for
+//! the latest rows.
+//!
+//! A row that is not the latest of its series is never the first of its partition. So the window
+//! need see only the latest of each, which the store finds without reading the past.
+
+use datafusion::common::{Column, ScalarValue};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, Operator, TableScan};
+use trefoil_model::Grouping;
+
+use super::{Request, functions, inline};
+use crate::plan::table::UserTable;
+
+/// If a filter keeps only such rows: the scan under it, what to ask for in its place, and the scan's
+/// columns in terms of the answer.
+pub(super) fn find(filter: &Filter) -> Option<(&TableScan, Request<'_>, Vec<Expr>)> {
+    let LogicalPlan::Window(window) = inline::source(&filter.input) else { return None };
+    let scan = inline::scan_under(&window.input)?;
+    let table = &*UserTable::of(scan)?.entry.table;
+    let mut request = Request { table, grouping: Grouping::default() };
+
+    let number = window.schema.fields().last()?.name();
+    let keeps_first = |predicate: &Expr| {
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = predicate else {
+            return false;
+        };
+        let left = inline::all(std::slice::from_ref(left), &filter.input).unwrap_or_default();
+        matches!(&left[..], [Expr::Column(column)] if column.name == *number)
+            && right.as_literal() == Some(&ScalarValue::UInt64(Some(1)))
+    };
+    let [Expr::WindowFunction(call)] = &inline::all(&window.window_expr, &window.input)?[..] else {
+        return None;
+    };
+    let key = call.params.order_by.first()?;
+    let qualifies = ["row_number", "rank"].contains(&call.fun.name())
+        && call.params.filter.is_none()
+        && call.params.partition_by.iter().all(|key| request.tag(key).is_some())
+        && request.column(&key.expr) == Some(table.time)
+        && !key.asc
+        && split_conjunction(&filter.predicate).into_iter().any(keeps_first)
+        && window.input.schema().fields().iter().all(|field| field.name() != number)
+        // Grouped by nothing, the store has a row even where the table has none.
+        && !table.tags.is_empty();
+    if !qualifies {
+        return None;
+    }
+    let columns = scan.projected_schema.fields().iter().map(|it| Column::from_name(it.name()));
+    let columns = columns.map(|column| functions::of_latest_row(&mut request, column.into()));
+    let columns = columns.collect::<Option<_>>()?;
+    Some((scan, request, columns))
+}
