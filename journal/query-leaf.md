@@ -67,7 +67,7 @@ query. One pass of the optimiser instead of up to three, for a plain `SELECT` (1
 | top ten, twelve partitions | 14.1, 14.9, 16.3 | 13.3, 13.1, 13.9 |
 | a turbine, twelve partitions | 8.0, 8.3, 9.1 | 8.2, 8.0, 9.9 |
 
-We hoped for one to two milliseconds and have nearly three, on this loaded machine. A plan cache is next.
+We hoped for one to two milliseconds and have nearly three, on this loaded machine. [A plan cache](plan-cache.md) came next.
 
 | panel, at 4806c0a | blocks | ms of CPU |
 | --- | --- | --- |
