@@ -6,7 +6,7 @@ protobuf. A query was even planned twice, once to learn that it needed a snapsho
 whose literals change at every refresh, and a plan for the wrong literals is a wrong answer.
 
 All figures are from a machine that others were loading to three times its cores, with the data in memory.
-They are two or three times what a quiet one would show, so only their ratios mean much.
+Only their ratios mean much.
 
 ## What may vary
 

@@ -7,6 +7,8 @@
 //!    wanted only for its [`edge`] in time is cut short.
 //! 4. Aggregates that the store can work out by itself become [`native`] leaves.
 //! 5. The replicas' estimates give the plan's [`size`], which picks the [`states`] to plan it with.
+//!
+//! A [template](crate::template) keeps what steps 1 and 2 give, and for a panel all the rest.
 
 mod band;
 mod clock;
