@@ -8,8 +8,8 @@ import pytest
 
 from harness import readings, wait_until
 
-# Milliseconds for each row, on the replicas: far more in all than any test would wait for.
-SLOW = "levenshtein(repeat(turbine, 500), repeat(site, 500) || value)"
+# Over a minute of processor time on the replicas. A scan can stop only between batches of rows.
+SLOW = "levenshtein(repeat(turbine, 80), repeat(site, 80) || value)"
 QUERIES = {
     "off": f"SELECT sum({SLOW}) FROM readings",
     "on": f"SELECT turbine, max({SLOW}) FROM readings GROUP BY 1",
@@ -26,20 +26,18 @@ def is_scanning(node):
     return running() and not time.sleep(0.1) and running()
 
 
+def cpu_seconds(cluster):
+    return cluster.value("SELECT sum(cpu_seconds) FROM system.nodes")
+
+
 def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up):
     cluster = up(threads=2)
-    cluster.stop()
-    for node in cluster.nodes:
-        # A scan can stop only between blocks.
-        config = node.dir / "config.toml"
-        config.write_text(config.read_text() + "block_rows = 64\n")
-    cluster.start()
     cluster.sql(readings.create())
     cluster.sql(f"""
         INSERT INTO readings
         SELECT '{readings.START}'::timestamptz + (n / 1000 || ' seconds')::interval,
                'r', 's' || n % 50, 'm', 't' || n % 1000, 'x', n
-        FROM generate_series(1, 300000) AS numbers(n)""")
+        FROM generate_series(1, 2000000) AS numbers(n)""")
     cluster.sql("CHECKPOINT")
 
     for distribute, ending in [("off", "cancel"), ("on", "hang up"), ("off", "time out")]:
@@ -53,5 +51,7 @@ def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up):
                 connection.pgconn.send_query(QUERIES[distribute].encode())
                 wait_until(lambda: all(map(is_scanning, cluster.nodes)), "every node is at work")
                 connection.cancel_safe() if ending == "cancel" else connection.close()
+            at_the_end = cpu_seconds(cluster)
             wait_until(lambda: not any(map(is_scanning, cluster.nodes)), f"idle after a {ending}")
+            assert cpu_seconds(cluster) - at_the_end < 15, ending
             connection.close()

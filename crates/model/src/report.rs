@@ -13,6 +13,9 @@ pub struct Estimate {
     pub blocks: u64,
     /// Those of them that are still in the order of the replica that they were copied from.
     pub unsorted_blocks: u64,
+    /// About what `blocks` would be with the buffer flushed. Replicas flush at different moments, so
+    /// this says better which of them suits a filter from one minute to the next.
+    pub flushed_blocks: u64,
     /// The rows in the blocks.
     pub rows: u64,
     /// About how many of those rows pass the filter.

@@ -149,6 +149,7 @@ impl View {
             estimate.blocks += blocks;
             estimate.rows += index.rows.min(blocks * u64::from(index.blocks.most_rows));
         }
+        let segment_blocks = estimate.blocks;
         for chunk in version.buffer.iter().filter(|chunk| chunk.data.may_match(&sieve)) {
             estimate.blocks += 1;
             estimate.rows += chunk.data.len() as u64;
@@ -157,10 +158,16 @@ impl View {
         // Suppose that rows are spread evenly over the series, and over each segment's time.
         let segments = version.segments.iter().map(|segment| &segment.data.index);
         let chunks = version.buffer.iter().map(|chunk| (chunk.data.time, chunk.data.len() as u64));
-        let in_time: f64 = (segments.clone().map(|index| (index.time, index.rows)).chain(chunks))
-            .filter(|(time, _)| time.overlaps(sieve.time))
-            .map(|(time, rows)| rows as f64 * length(time.intersect(sieve.time)) / length(time))
-            .sum();
+        let in_time = |(time, rows): (TimeRange, u64)| match time.overlaps(sieve.time) {
+            true => rows as f64 * length(time.intersect(sieve.time)) / length(time),
+            false => 0.0,
+        };
+        let flushed: f64 = segments.clone().map(|index| in_time((index.time, index.rows))).sum();
+        let in_time = flushed + chunks.map(in_time).sum::<f64>();
+        estimate.flushed_blocks = match segment_blocks > 0 && flushed > in_time / 4.0 {
+            true => (segment_blocks as f64 * in_time / flushed) as u64,
+            false => estimate.blocks,
+        };
         let share = |series: Selection| series.len() as f64 / version.dictionary.len() as f64;
         let matching = in_time * sieve.series.map_or(1.0, share);
         estimate.matching_rows = (matching.ceil() as u64).min(estimate.rows);

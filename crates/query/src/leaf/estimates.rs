@@ -53,12 +53,16 @@ impl Default for Remembered {
 }
 
 impl Remembered {
+    /// Returns the estimates as the next query will find them, so that both choose alike.
     fn learn(
         &self,
         (exact, general): (Shape, Shape),
         partitions: &[Arc<Partition>],
         mut fresh: Vec<ByNode>,
     ) -> Vec<ByNode> {
+        for estimate in fresh.iter_mut().flat_map(ByNode::values_mut) {
+            estimate.blocks = estimate.flushed_blocks;
+        }
         self.note_agreement(general, partitions, &fresh);
         let now = Instant::now();
         for (partition, known) in partitions.iter().zip(&mut fresh) {
