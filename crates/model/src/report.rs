@@ -15,7 +15,8 @@ pub struct Estimate {
     pub unsorted_blocks: u64,
     /// About what `blocks` would be with the buffer flushed. Replicas flush at different moments, so
     /// this says better which of them suits a filter from one minute to the next.
-    pub flushed_blocks: u64,
+    /// There is no telling if most of the time that it covers is in the buffer.
+    pub flushed_blocks: Option<u64>,
     /// The rows in the blocks.
     pub rows: u64,
     /// About how many of those rows pass the filter.

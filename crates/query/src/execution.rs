@@ -15,6 +15,7 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use tokio_util::sync::DropGuard;
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use trefoil_router::{Class, Kind};
 
@@ -57,6 +58,8 @@ struct Attempt {
     class: Class,
     /// The nodes that run its stages, if it has any.
     workers: Vec<NodeId>,
+    /// Dropping these stops the leaves of those stages.
+    _leashes: Vec<DropGuard>,
     plan: Arc<dyn ExecutionPlan>,
     task: Arc<TaskContext>,
 }
@@ -172,7 +175,17 @@ impl Execution {
         };
         let plan = state.query_planner().create_physical_plan(&plan, state).await;
         let plan = if size == Size::Staged { plan } else { plan.and_then(with_stand_ins) };
-        Ok(Attempt { routes, size, class, workers, plan: plan.map_err(from_datafusion)?, task })
+        let _leashes =
+            routes.iter().map(|route| route.tally.unwanted.clone().drop_guard()).collect();
+        Ok(Attempt {
+            routes,
+            size,
+            class,
+            workers,
+            _leashes,
+            plan: plan.map_err(from_datafusion)?,
+            task,
+        })
     }
 
     /// Leaves a routed plan's aggregates to the store, unless it is to run in stages even so.

@@ -164,10 +164,8 @@ impl View {
         };
         let flushed: f64 = segments.clone().map(|index| in_time((index.time, index.rows))).sum();
         let in_time = flushed + chunks.map(in_time).sum::<f64>();
-        estimate.flushed_blocks = match segment_blocks > 0 && flushed > in_time / 4.0 {
-            true => (segment_blocks as f64 * in_time / flushed) as u64,
-            false => estimate.blocks,
-        };
+        estimate.flushed_blocks = (segment_blocks > 0 && flushed > in_time / 4.0)
+            .then(|| (segment_blocks as f64 * in_time / flushed) as u64);
         let share = |series: Selection| series.len() as f64 / version.dictionary.len() as f64;
         let matching = in_time * sieve.series.map_or(1.0, share);
         estimate.matching_rows = (matching.ceil() as u64).min(estimate.rows);

@@ -18,6 +18,8 @@ use super::route::{Dispatcher, Purpose};
 
 const MAX_MEMORIES: usize = 1 << 17;
 const MAX_AGREEMENTS: usize = 1 << 12;
+/// A large load that has yet to be flushed costs the same in every layout, but not for long.
+const MAX_BUFFERED_BLOCKS: u64 = 100;
 
 /// When estimates are renewed.
 #[derive(Clone, Copy)]
@@ -60,15 +62,20 @@ impl Remembered {
         partitions: &[Arc<Partition>],
         mut fresh: Vec<ByNode>,
     ) -> Vec<ByNode> {
-        for estimate in fresh.iter_mut().flat_map(ByNode::values_mut) {
-            estimate.blocks = estimate.flushed_blocks;
-        }
-        self.note_agreement(general, partitions, &fresh);
+        let is_fleeting = |estimate: &Estimate| {
+            estimate.flushed_blocks.is_none() && estimate.blocks > MAX_BUFFERED_BLOCKS
+        };
         let now = Instant::now();
         for (partition, known) in partitions.iter().zip(&mut fresh) {
-            self.keep((partition.id, exact), known, now);
-            self.keep((partition.id, general), known, now);
+            if !known.values().any(is_fleeting) {
+                known
+                    .values_mut()
+                    .for_each(|it| it.blocks = it.flushed_blocks.unwrap_or(it.blocks));
+                self.keep((partition.id, exact), known, now);
+                self.keep((partition.id, general), known, now);
+            }
         }
+        self.note_agreement(general, partitions, &fresh);
         fresh
     }
 

@@ -118,11 +118,17 @@ impl LeafExec {
             batches: Some(Outlet { schema: self.schema(), output: stream.tx() }),
         };
         stream.spawn(async move {
-            fetch.run(targets).await.map_err(into_datafusion)?;
-            if let Some((node, id)) = gateway {
-                // Only figures are at stake, and if the gateway is gone, so is the query.
-                let _ = wire::report(&*fetch.dispatcher.cluster, node, id, fetch.tally.get()).await;
-            }
+            let Some((node, id)) = gateway else {
+                return fetch.run(targets).await.map(drop).map_err(into_datafusion);
+            };
+            // A worker keeps the plan of a cancelled stage until it next tidies its cache, and a
+            // shuffle goes on pulling rows for as long as its plan is kept.
+            tokio::select! {
+                outcome = fetch.run(targets) => outcome.map_err(into_datafusion)?,
+                why = wire::watch(&fetch.dispatcher, node, id) => return Err(into_datafusion(why)),
+            };
+            // Only figures are at stake, and if the gateway is gone, so is the query.
+            let _ = wire::report(&*fetch.dispatcher.cluster, node, id, fetch.tally.get()).await;
             Ok(())
         });
         Ok(stream.build())

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 /// The work of some of a scan's requests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,15 +24,19 @@ pub(crate) struct Reading {
 
 /// The work of all of a scan's requests so far.
 #[derive(Debug, Default)]
-pub(crate) struct Tally(Mutex<Reading>);
+pub(crate) struct Tally {
+    reading: Mutex<Reading>,
+    /// Cancelled once the query has no more use for the stages that read this scan.
+    pub unwanted: CancellationToken,
+}
 
 impl Tally {
     pub fn get(&self) -> Reading {
-        self.0.lock().clone()
+        self.reading.lock().clone()
     }
 
     pub(super) fn add(&self, reading: Reading) {
-        let mut sum = self.0.lock();
+        let mut sum = self.reading.lock();
         sum.blocks += reading.blocks;
         sum.work += reading.work;
         sum.layouts.extend(reading.layouts);
@@ -59,8 +64,12 @@ impl Tallies {
         id
     }
 
+    pub fn get(&self, id: TallyId) -> Option<Arc<Tally>> {
+        self.shared.lock().get(&id)?.upgrade()
+    }
+
     pub fn add(&self, id: TallyId, reading: Reading) {
-        if let Some(tally) = self.shared.lock().get(&id).and_then(Weak::upgrade) {
+        if let Some(tally) = self.get(id) {
             tally.add(reading);
         }
     }

@@ -25,6 +25,8 @@ enum Call {
     Read(Read),
     /// From a stage's leaf to its query's gateway. It has no reply.
     Report(TallyId, Reading),
+    /// Likewise. It ends, without a reply, once the leaf is no longer wanted.
+    Watch(TallyId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +67,18 @@ pub(super) async fn report(
     reading: Reading,
 ) -> Result<()> {
     call(cluster, gateway, &Call::Report(tally, reading)).try_next().await.map(drop)
+}
+
+/// Ends, with the reason, once the query of a stage's leaf is over or its gateway is gone.
+pub(super) async fn watch(dispatcher: &Arc<Dispatcher>, gateway: NodeId, tally: TallyId) -> Error {
+    if gateway == dispatcher.cluster.node() {
+        dispatcher.until_unwanted(tally).await;
+    } else if let Err(error) =
+        call(&*dispatcher.cluster, gateway, &Call::Watch(tally)).try_next().await
+    {
+        return error;
+    }
+    ErrorKind::Cancelled.error("the query is over")
 }
 
 pub(super) fn unreachable_node(node: NodeId, why: impl std::fmt::Display) -> Error {
@@ -120,6 +134,16 @@ impl Dispatcher {
                 self.tallies.add(tally, reading);
                 stream::empty().boxed()
             }
+            Call::Watch(tally) => {
+                self.until_unwanted(tally).await;
+                stream::empty().boxed()
+            }
+        }
+    }
+
+    async fn until_unwanted(&self, tally: TallyId) {
+        if let Some(tally) = self.tallies.get(tally) {
+            tally.unwanted.cancelled().await;
         }
     }
 }
