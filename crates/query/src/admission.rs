@@ -14,10 +14,12 @@ use trefoil_router::{
     Budget, Class, Form, Gate, Kind, Ticket, Verdict, guessed_cost, query_cost, revise,
 };
 
-use crate::leaf::{Purpose, Route, Tally};
+use crate::leaf::{Dispatcher, Purpose, Route, Tally};
 
 const MAX_FORMS: usize = 1 << 14;
 const TICK: Duration = Duration::from_millis(5);
+/// Timers are good to a millisecond. A tick that is later than this had to wait for a thread.
+const LATE: Duration = Duration::from_millis(2);
 
 /// One node's gates, and its predictions.
 pub(crate) struct Admission {
@@ -44,8 +46,8 @@ struct PassState {
 }
 
 impl Admission {
-    pub fn new(threads: usize) -> Self {
-        let lobby = |class| Arc::new(Lobby::new(Budget::of(class, threads)));
+    pub fn new(threads: usize, dispatcher: &Arc<Dispatcher>) -> Self {
+        let lobby = |class| Arc::new(Lobby::new(class, threads, dispatcher.clone()));
         Self {
             panels: lobby(Class::Panel),
             analysts: lobby(Class::Analyst),
@@ -112,7 +114,11 @@ impl Pass {
 }
 
 /// A gate, and those who wait to hear from it.
-struct Lobby(Mutex<LobbyState>);
+struct Lobby {
+    class: Class,
+    dispatcher: Arc<Dispatcher>,
+    state: Mutex<LobbyState>,
+}
 
 struct LobbyState {
     gate: Gate,
@@ -125,15 +131,19 @@ struct LobbyState {
 struct Place(Arc<Lobby>, Ticket);
 
 impl Lobby {
-    fn new(budget: Budget) -> Self {
-        let (gate, waiting) = (Gate::new(budget), HashMap::new());
-        Self(Mutex::new(LobbyState { gate, waiting, is_ticking: false }))
+    fn new(class: Class, threads: usize, dispatcher: Arc<Dispatcher>) -> Self {
+        let (gate, waiting) = (Gate::new(Budget::of(class, threads)), HashMap::new());
+        Self {
+            class,
+            dispatcher,
+            state: Mutex::new(LobbyState { gate, waiting, is_ticking: false }),
+        }
     }
 
     async fn enter(self: &Arc<Self>, cost: Duration) -> Result<Place> {
         let (tell, verdict) = oneshot::channel();
         let place = {
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             let ticket = state.gate.arrive(cost, Instant::now());
             state.waiting.insert(ticket, tell);
             state.announce();
@@ -150,9 +160,14 @@ impl Lobby {
 
     async fn keep_ticking(self: Arc<Self>) {
         loop {
+            let began = Instant::now();
             tokio::time::sleep(TICK).await;
-            let mut state = self.0.lock();
-            state.gate.tick(Instant::now());
+            // Partitions are spread evenly, so this node's load stands for that of the others.
+            let (elapsed, load) = (began.elapsed(), self.dispatcher.load(self.class));
+            let saturated =
+                if elapsed > TICK + LATE || load.is_saturated() { elapsed } else { Duration::ZERO };
+            let mut state = self.state.lock();
+            state.gate.tick(Instant::now(), saturated);
             state.announce();
             if state.waiting.is_empty() {
                 state.is_ticking = false;
@@ -173,7 +188,7 @@ impl LobbyState {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let mut state = self.0.0.lock();
+        let mut state = self.0.state.lock();
         state.waiting.remove(&self.1);
         state.gate.leave(self.1, Instant::now());
         state.announce();

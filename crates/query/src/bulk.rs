@@ -9,11 +9,12 @@
 //! task here outlives its handle.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_router::Class;
@@ -23,8 +24,11 @@ use crate::meter::Meter;
 
 /// How far a producer may run ahead of its consumer.
 const ITEMS_AHEAD: usize = 2;
-/// At this niceness a thread gets a tenth of a core that another wants: little, but it does end.
-const ANALYST_NICENESS: i32 = 10;
+/// A large scan gives way to writes and small panels, and an analyst to all of them and to merges.
+/// At 10, a thread gets a tenth of a core that another wants: little, but its work does end.
+const NICENESS: [i32; 2] = [4, 10];
+/// Enough that a short job seldom finds all the places taken by long ones.
+const PLACES_PER_THREAD: usize = 2;
 
 thread_local! {
     static CLASS: Cell<Class> = const { Cell::new(Class::Panel) };
@@ -40,6 +44,8 @@ pub(crate) fn class() -> Class {
 pub(crate) struct Bulk {
     panels: Handle,
     analysts: Handle,
+    /// For each class, those of the jobs that [run in order](Self::run_in_order).
+    places: [Arc<Semaphore>; 2],
     runtimes: Vec<Runtime>,
 }
 
@@ -51,11 +57,12 @@ impl Bulk {
             builder.thread_stack_size(crate::STACK_BYTES);
             builder
         };
-        let panels = runtime("bulk").build()?;
-        let analysts = runtime("analyst").on_thread_start(serve_analysts).build()?;
+        let panels = runtime("bulk").on_thread_start(|| serve(Class::Panel)).build()?;
+        let analysts = runtime("analyst").on_thread_start(|| serve(Class::Analyst)).build()?;
         Ok(Self {
             panels: panels.handle().clone(),
             analysts: analysts.handle().clone(),
+            places: [(); 2].map(|()| Semaphore::new(PLACES_PER_THREAD * threads).into()),
             runtimes: vec![panels, analysts],
         })
     }
@@ -73,6 +80,20 @@ impl Bulk {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         self.run_on(class(), work).await
+    }
+
+    /// The same, for a job that waits for no later one. Only a few of those take turns, and the rest
+    /// queue: if hundreds shared the threads, all would end late and none would fill a cache early.
+    pub async fn run_in_order<T: Send + 'static>(
+        &self,
+        job: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let places = self.places[class() as usize].clone();
+        self.run(async move {
+            let _place = places.acquire().await;
+            job.await
+        })
+        .await
     }
 
     /// Runs a part of a query of this class: a panel's here, and an analyst's on analysts' threads.
@@ -98,11 +119,11 @@ impl Bulk {
     }
 }
 
-fn serve_analysts() {
-    CLASS.set(Class::Analyst);
+fn serve(class: Class) {
+    CLASS.set(class);
     // Only Linux has a priority for each thread; elsewhere this would lower the whole process.
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(ANALYST_NICENESS);
+        let _ = rustix::process::nice(NICENESS[class as usize]);
     }
 }
 

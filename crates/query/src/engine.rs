@@ -90,7 +90,8 @@ impl Engine {
         let stages = Stages::new(cluster.clone(), states.clone(), dispatcher.clone());
         let queries = Arc::new(Queries::new(cluster.node()));
         let system = System { cluster: cluster.clone(), queries };
-        let (admission, plans) = (Arc::new(Admission::new(states.threads)), PlanCache::new());
+        let (admission, plans) =
+            (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
         Ok(Arc::new(Self { cluster, states, admission, plans, system, dispatcher, stages, bulk }))
     }
 

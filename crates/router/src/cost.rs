@@ -13,11 +13,11 @@ use crate::{Class, Kind};
 /// About how long one block takes to read.
 const BLOCK_TIME: Duration = Duration::from_micros(50);
 /// About what a query costs besides its replicas' work.
-const QUERY_TIME: Duration = Duration::from_micros(300);
+const QUERY_TIME: Duration = Duration::from_micros(600);
 /// Another replica has the same summaries, but has nothing cached at first.
 const MAX_DISCOUNT: u64 = 16;
 /// With so many scans for each thread, no large one would end in time to be of use to a panel.
-const SWAMPED_AT: u64 = 32;
+const SWAMPED_AT: u64 = 24;
 
 /// The scans of one class that a node is working on. The default is an idle node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,11 @@ pub struct Load {
 }
 
 impl Load {
+    /// Whether some of the scans are waiting for a thread.
+    pub fn is_saturated(self) -> bool {
+        self.scans > self.threads
+    }
+
     /// Whether to refuse a panel's large scan. Each gateway bounds only what it sends itself, and
     /// a thousand of them may all want one node.
     pub fn is_swamped(self) -> bool {

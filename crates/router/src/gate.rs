@@ -15,6 +15,8 @@
 //!
 //! A query that is waiting for a lost leader or a slow client uses no processor. So its place is
 //! only a lease, and lapses. Otherwise one stuck partition would shut out the queries of all others.
+//! But queries that are slow for want of a processor must not make room for more, so leases hardly
+//! run down while the node is saturated.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -23,6 +25,8 @@ use crate::Class;
 
 /// A lease is at least this many times its query's cost.
 const LEASE_PER_COST: u32 = 4;
+/// Leases run down so many times more slowly on a saturated node.
+const SLOWING: u32 = 32;
 /// Overload is over once nothing has been refused for this long.
 const CALM: Duration = Duration::from_secs(1);
 const MAX_BACKLOG: usize = 8192;
@@ -49,10 +53,10 @@ impl Budget {
         match class {
             // A panel should be answered in 100 ms. The patience outlasts an election and its wake.
             Class::Panel => Self {
-                cost: ms(10) * threads as u32,
+                cost: ms(6) * threads as u32,
                 at_least: threads.max(2),
                 lease: ms(50),
-                brief: ms(40),
+                brief: ms(30),
                 patience: ms(3_000),
             },
             // Each of these can keep every thread busy, and more at once only take more memory.
@@ -112,7 +116,9 @@ impl<Key: Ord> Queries<Key> {
 pub struct Gate {
     budget: Budget,
     arrivals: u64,
+    /// Their times are by a clock that is `lease_lag` behind.
     running: Queries<Ticket>,
+    lease_lag: Duration,
     line: Queries<Ticket>,
     /// By arrival.
     backlog: BTreeMap<u64, (Ticket, Duration, Instant)>,
@@ -127,6 +133,7 @@ impl Gate {
             budget,
             arrivals: 0,
             running: Queries::new(),
+            lease_lag: Duration::ZERO,
             line: Queries::new(),
             backlog: BTreeMap::new(),
             last_refusal: None,
@@ -157,9 +164,12 @@ impl Gate {
     }
 
     /// Time has passed. This is needed, several times in a [`Budget::brief`], while any query waits.
-    pub fn tick(&mut self, now: Instant) {
+    /// The node was `saturated` for so much of the time since the last tick.
+    pub fn tick(&mut self, now: Instant, saturated: Duration) {
+        self.lease_lag += saturated - saturated / SLOWING;
         let Budget { lease, brief, patience, .. } = self.budget;
-        let lapsed = |cost: Duration, since| now - since > lease.max(cost * LEASE_PER_COST);
+        let lapsed =
+            |cost: Duration, since| now - self.lease_lag - since > lease.max(cost * LEASE_PER_COST);
         for ticket in Vec::from_iter(self.running.those(lapsed).copied()) {
             self.running.remove(&ticket);
         }
@@ -188,7 +198,7 @@ impl Gate {
             }
             self.line.remove(&ticket);
             self.backlog.remove(&ticket.number);
-            self.running.insert(ticket, cost, now);
+            self.running.insert(ticket, cost, now - self.lease_lag);
             self.verdicts.push((ticket, Verdict::Admitted));
         }
     }

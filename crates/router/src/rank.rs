@@ -183,7 +183,7 @@ mod tests {
 
     #[test]
     fn a_scan_that_shortcuts_make_cheap_leaves_a_late_replica_sooner() {
-        for (cost_ms, expected) in [(None, 2), (Some(10), 2), (Some(1), 1)] {
+        for (cost_ms, expected) in [(None, 2), (Some(10), 2), (Some(0), 1)] {
             let mut partitions = [replicas([9_000, 4_000, 200])];
             partitions[0][0].lateness = Duration::from_millis(50);
             rank(Adaptive, 0, cost_ms.map(Duration::from_millis), &mut partitions);

@@ -68,7 +68,7 @@ pub(super) async fn run(
     let jobs: Vec<Job> = all.into_iter().map(job).collect();
     let mut done = Vec::with_capacity(jobs.len());
     if let Some((bulk, lanes)) = bulk {
-        let run = |job: Job| async { bulk.run(async { Ok(job.finish().await) }).await? };
+        let run = |job: Job| async { bulk.run_in_order(async { Ok(job.finish().await) }).await? };
         let runs: Vec<_> = jobs.into_iter().map(run).collect();
         done = stream::iter(runs).buffer_unordered(lanes).try_collect().await?;
     } else {

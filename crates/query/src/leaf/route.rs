@@ -12,7 +12,7 @@ use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_model::{
     Error, ErrorKind, Filter, NodeId, PartitionId, Result, Stamp, Table, Threshold, TimeRange,
 };
-use trefoil_router::{Candidate, Class, rank, wait_in};
+use trefoil_router::{Candidate, Class, Load, rank, wait_in};
 
 use super::estimates::Remembered;
 use super::inquiry::ByNode;
@@ -130,6 +130,11 @@ impl Dispatcher {
             estimate_grace: options.estimate_grace,
             turns: AtomicU64::new(0),
         }
+    }
+
+    /// The scans that a query of this class would meet on this node.
+    pub fn load(&self, class: Class) -> Load {
+        self.scanner.loads().met_by(class)
     }
 
     pub(super) fn is_suspect(&self, node: NodeId) -> bool {

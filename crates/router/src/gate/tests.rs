@@ -17,16 +17,19 @@ struct Query {
 }
 
 /// Runs 20 s. `arrivals` gives the costs, in µs, of those that come in each millisecond. The running
-/// queries share the threads evenly, except that nothing moves during `stall`.
-fn run(arrivals: impl Fn(u32) -> Vec<u64>, stall: Range<u32>) -> Vec<Query> {
+/// queries share the threads evenly, except that nothing moves during `stall`. Each costs `error`
+/// times what was predicted.
+fn run(arrivals: impl Fn(u32) -> Vec<u64>, stall: Range<u32>, error: u32) -> Vec<Query> {
     let (start, mut gate) = (Instant::now(), Gate::new(Budget::of(Class::Panel, THREADS)));
     let (mut queries, mut running) = (HashMap::new(), Vec::<(Ticket, Duration)>::new());
     for ms in 0..20_000 {
         let now = start + MS * ms;
         for cost in arrivals(ms).into_iter().map(Duration::from_micros) {
-            queries.insert(gate.arrive(cost, now), Query { arrived: ms, cost, ended: None });
+            queries
+                .insert(gate.arrive(cost / error, now), Query { arrived: ms, cost, ended: None });
         }
-        gate.tick(now);
+        let is_saturated = running.len() > THREADS && !stall.contains(&ms);
+        gate.tick(now, if is_saturated { MS } else { Duration::ZERO });
         for (ticket, verdict) in gate.verdicts() {
             let query = queries.get_mut(&ticket).unwrap();
             match verdict {
@@ -61,7 +64,7 @@ fn share(queries: &[Query], arrived: Range<u32>, verdict: Verdict, ms: u32) -> f
 
 #[test]
 fn a_stall_of_two_seconds_refuses_nothing_and_later_queries_pass_its_backlog() {
-    let queries = run(|_| vec![800; 3], 1_000..3_000);
+    let queries = run(|_| vec![800; 3], 1_000..3_000, 1);
     assert_eq!(share(&queries, 0..19_000, Verdict::Admitted, 3_100), 1.0);
     assert_eq!(share(&queries, 3_600..19_000, Verdict::Admitted, 20), 1.0);
 }
@@ -74,7 +77,7 @@ fn three_times_the_capacity_keeps_the_goodput_and_the_excess_is_refused_at_once(
             0..10_000 => vec![cost; 3 * THREADS],
             _ => vec![cost; THREADS / 2],
         };
-        let queries = run(load, 0..0);
+        let queries = run(load, 0..0, 1);
         assert!(share(&queries, 0..10_000, Verdict::Admitted, 100) > 0.32, "{cost}");
         assert!(share(&queries, 3_100..10_000, Verdict::Refused, 1) > 0.66, "{cost}");
         assert_eq!(share(&queries, 10_100..19_000, Verdict::Admitted, 100), 1.0, "{cost}");
@@ -82,8 +85,14 @@ fn three_times_the_capacity_keeps_the_goodput_and_the_excess_is_refused_at_once(
 }
 
 #[test]
+fn queries_that_cost_twenty_times_their_prediction_do_not_pile_up() {
+    let queries = run(|_| vec![10_000], 0..0, 20);
+    assert!(share(&queries, 15_000..19_000, Verdict::Admitted, 250) > 0.35);
+}
+
+#[test]
 fn the_dearest_are_refused_first() {
-    let queries = run(|_| vec![8_000, 1_000, 1_000], 0..0);
+    let queries = run(|_| vec![8_000, 1_000, 1_000], 0..0, 1);
     let (cheap, dear): (Vec<_>, Vec<_>) = queries.iter().partition(|query| query.cost == MS);
     assert_eq!(share(&cheap, 0..19_000, Verdict::Admitted, 100), 1.0);
     assert!(share(&dear, 0..19_000, Verdict::Admitted, u32::MAX) > 0.2);
@@ -105,8 +114,8 @@ fn queries_that_are_stuck_or_have_gone_away_keep_nobody_out() {
     let [_, _, gone, next] = [(); 4].map(|()| gate.arrive(budget.cost, start));
     assert_eq!(gate.verdicts().count(), 2);
     gate.leave(gone, start);
-    gate.tick(start + budget.lease);
+    gate.tick(start + budget.lease, Duration::ZERO);
     assert_eq!(gate.verdicts().count(), 0);
-    gate.tick(start + budget.lease + MS);
+    gate.tick(start + budget.lease + MS, Duration::ZERO);
     assert_eq!(Vec::from_iter(gate.verdicts()), [(next, Verdict::Admitted)]);
 }
