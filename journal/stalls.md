@@ -28,7 +28,7 @@ so its fsyncs are free: see "A slow disk" below.
 | deaf | 2.4, 2.5 | 0.9, 1.4 | 2.5, 3.5 | 1.0, 1.7 |
 | cut off from one | 1.4, 1.5 | 0.8, 1.3 | 1.4, 1.5 | 0.9, 1.2 |
 
-Those are the quietest of the runs, and two of the figures before are too high: see "Wrong guesses". Here is every
+Those are among the best of the runs, and two of the figures before are too high: see "Wrong guesses". Here is every
 run since the first fixes, each of 36 losses:
 
 | server has causes | nodes | data | load average | median | most | over 2 s |
@@ -40,8 +40,14 @@ run since the first fixes, each of 36 losses:
 | the same | 6 | memory | about 110 | 1.0 | 1.7 | 0 |
 | all | 3 | memory | up to 165 | 1.2 | 6.0 | 6 |
 | all | 6 | memory | up to 165 | 1.1 | 2.6 | 2 |
+| all, at c4f698b | 3 | memory | 120 to 215 | 2.2 | 4.3 | 21 |
 
-In the last run on three nodes, a plain write's median rose from 12 ms to over 100 ms as the machine filled. Its 6.0 s
+**A starved machine does not keep the 2 s.** In the last of these a plain write took 85 to 170 ms with no fault at all, and
+a run on six nodes beside it was stopped unfinished, with stalls of up to 5.3 s. To tell load from a regression, three servers then ran one round
+side by side, at a load average of 165: bf95129 had a median of 1.3 s and a most of 2.3, and the two later ones 1.1 and just under 2.0.
+The benchmark has yet to be run on a quiet machine.
+
+In the run with 6.0 s, a plain write's median rose from 12 ms to over 100 ms as the machine filled. Its 6.0 s
 is a stall of at least 2.2 s that ran into the next loss, which was of that client's own node.
 
 ## Causes
