@@ -11,6 +11,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 use std::thread;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 
@@ -25,7 +26,7 @@ usage: cargo xtask test             run every test
 
 TREFOIL_BIN names a server for any of these to run, instead of building one.";
 
-/// As fast as a release build, with assertions. See the workspace's `Cargo.toml`.
+/// Optimised, with assertions. See the workspace's `Cargo.toml`.
 const PROFILE: &str = "checked";
 
 /// A folder under `target/`, and the list of the Python packages that it holds.
@@ -42,7 +43,8 @@ const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, wi
 fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
     let outcome = match arguments.split_first() {
-        Some((task, rest)) if task == "test" => test(rest),
+        Some((task, [])) if task == "test" => test_everything(),
+        Some((task, rest)) if task == "test" => pytest(rest),
         Some((task, rest)) if task == "faults" => faults(rest),
         Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),
         Some((task, rest)) if task == "differential" => differential(rest),
@@ -57,19 +59,39 @@ fn main() -> ExitCode {
         .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
-fn test(pytest_arguments: &[String]) -> Result<()> {
+/// The parts take turns, since each has time limits that another's load could break. One that fails
+/// does not hide the rest.
+fn test_everything() -> Result<()> {
     // First, so that a missing Python is found before a long build and not after it.
-    let python = install_python_packages(TEST_PACKAGES)?;
+    install_python_packages(TEST_PACKAGES)?;
+    let (built, line) = timed("the build", build);
+    built?;
 
-    if pytest_arguments.is_empty() {
-        run(cargo("test").args(["--workspace", "--no-fail-fast"]))?;
-    }
-    run(Command::new(python)
+    let (outcomes, lines): (Vec<_>, Vec<_>) = [
+        timed("the Rust tests", || run(cargo("test").args(["--workspace", "--no-fail-fast"]))),
+        timed("the tests of real processes", || pytest(&[])),
+        timed("the fault runs", short_fault_runs),
+    ]
+    .into_iter()
+    .unzip();
+    eprintln!("\n{line}\n{}", lines.join("\n"));
+    outcomes.into_iter().collect()
+}
+
+/// Does some work, and returns its outcome with a line that sums it up.
+fn timed(name: &str, work: impl FnOnce() -> Result<()>) -> (Result<()>, String) {
+    let start = Instant::now();
+    let outcome = work();
+    let verdict = if outcome.is_ok() { "ok" } else { "FAILED" };
+    (outcome, format!("{verdict:<6} {:>5} s  {name}", start.elapsed().as_secs()))
+}
+
+fn pytest(arguments: &[String]) -> Result<()> {
+    run(Command::new(install_python_packages(TEST_PACKAGES)?)
         .args(["-m", "pytest"])
-        .args(pytest_arguments)
+        .args(arguments)
         .current_dir(root().join("tests"))
-        .env("TREFOIL_BIN", server()?))?;
-    if pytest_arguments.is_empty() { short_fault_runs() } else { Ok(()) }
+        .env("TREFOIL_BIN", server()?))
 }
 
 fn differential(arguments: &[String]) -> Result<()> {
@@ -109,10 +131,13 @@ fn faults(arguments: &[String]) -> Result<()> {
 }
 
 fn fault_test(arguments: &[String]) -> Result<Command> {
-    run(cargo("build").args(["--package", "trefoil-faults"]))?;
     let mut command = Command::new(target().join(PROFILE).join("trefoil-faults"));
     let starts_no_server = ["--url", "--check", "--binary", "--help", "-h"];
-    if !arguments.iter().any(|given| starts_no_server.iter().any(|flag| given.starts_with(flag))) {
+    let is_given = |flag| arguments.iter().any(|given| given.starts_with(flag));
+    if env::var_os("TREFOIL_BIN").is_some() || starts_no_server.into_iter().any(is_given) {
+        // By itself it resolves other features, so this is only quicker if no server is built.
+        run(cargo("build").args(["--package", "trefoil-faults"]))?;
+    } else {
         command.env("TREFOIL_BIN", server()?);
     }
     command.args(arguments);
@@ -129,10 +154,14 @@ fn server() -> Result<PathBuf> {
     if let Some(given) = env::var_os("TREFOIL_BIN") {
         return Ok(std::path::absolute(given)?);
     }
-    // Naming the tests too resolves the same features as `cargo test` does. Without that, one
-    // dev-dependency could have DataFusion compiled a second time.
-    run(cargo("build").args(["--workspace", "--bins", "--tests"]))?;
+    build()?;
     Ok(target().join(PROFILE).join("trefoil"))
+}
+
+/// Naming every target resolves the same features as `cargo test` does. Without that, one
+/// dev-dependency could have DataFusion compiled a second time.
+fn build() -> Result<()> {
+    run(cargo("build").args(["--workspace", "--all-targets"]))
 }
 
 /// Makes sure that a folder holds exactly its list of packages, and returns its Python.
