@@ -104,10 +104,12 @@ impl Demo {
             layout,
             sql: lines.join("\n"),
         };
+        // The last few seconds would not do: they are still in the buffers, which no layout orders.
         let by_time = [
             "SELECT region, count(DISTINCT turbine) AS turbines, count(*) AS readings",
             "FROM readings",
-            "WHERE time > now() - interval '10 seconds'",
+            "WHERE time > now() - interval '60 seconds'",
+            "  AND time <= now() - interval '59 seconds'",
             "GROUP BY region ORDER BY region",
         ];
         let by_region = [
@@ -124,7 +126,7 @@ impl Demo {
             "GROUP BY site ORDER BY mean_kw DESC LIMIT 5",
         ];
         [
-            example("by_time", "Every sensor of the fleet, in the last ten seconds", &by_time),
+            example("by_time", "Every sensor of the fleet, for one second a minute ago", &by_time),
             example("by_region", "One model in one region, in the last ten minutes", &by_region),
             example("by_sensor", "One sensor of the fleet, over all of its history", &by_sensor),
         ]
