@@ -34,7 +34,9 @@ def test_answers_stay_right_through_a_backfill_and_on_a_node_that_lags(cluster):
 
 def test_the_demo_lands_three_queries_on_three_layouts_and_cleans_up(unstarted):
     cluster = unstarted()
-    done = trefoil("demo", "--once", "--dir", cluster.dir, "--base-port", cluster.base_port)
+    # On a busy machine any replica may be late, and the router is then right to go to another.
+    patient = {"TREFOIL_TOLERATED_WAIT": "1m"}
+    done = trefoil("demo", "--once", "--dir", cluster.dir, "--base-port", cluster.base_port, env=patient)
     assert sorted(re.findall(r"(by_\w+) .*← chosen", done.stdout)) == sorted(LAYOUTS), done.stdout
     assert "(0 rows" not in done.stdout
     assert cluster.running() == []

@@ -44,7 +44,9 @@ def test_inspect_shows_the_same_rows_stored_in_three_orders(cluster):
     assert len({tuple(rows) for rows in stored.values()}) == 3
 
 
-def test_each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout_and_is_routed_there(cluster):
+def test_each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout_and_is_routed_there(up):
+    # On a busy machine any replica may be late, and the router is then right to go to another.
+    cluster = up(tolerated_wait="1m")
     cluster.sql(readings.create(shards=2))
     rows = grid(600, turbines=48, sensors=40)
     readings.copy(cluster, rows)

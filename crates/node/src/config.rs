@@ -29,6 +29,8 @@ pub struct Config {
     pub buffer_bytes: Option<usize>,
     /// The memory that all its queries together may use; 1 GiB by default.
     pub query_memory_bytes: Option<usize>,
+    /// How long a replica may always keep a panel waiting, before it is hedged or counts as late.
+    pub tolerated_wait: Option<Duration>,
     /// The cores that it should count on; all of the machine's by default.
     pub threads: Option<usize>,
     /// How much of each log to keep behind the flushed data, for followers that fall behind.

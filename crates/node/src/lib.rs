@@ -65,7 +65,7 @@ const DEFAULT_QUERY_MEMORY_BYTES: usize = 1 << 30;
 /// Long enough for a healthy peer's answer, and short against a panel's 100 ms.
 const ESTIMATE_GRACE: Duration = Duration::from_millis(30);
 /// A healthy replica often waits for the fsync of a write that the query must see.
-const TOLERATED_WAIT: Duration = Duration::from_millis(8);
+const DEFAULT_TOLERATED_WAIT: Duration = Duration::from_millis(8);
 const DEFAULT_GRACE: Duration = Duration::from_secs(300);
 const DEFAULT_COPY_RATE: u64 = 128 << 20;
 const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
@@ -172,7 +172,7 @@ async fn assemble(
         threads: cores,
         spill_dir: disk.scratch(),
         estimate_grace: ESTIMATE_GRACE,
-        tolerated_wait: TOLERATED_WAIT,
+        tolerated_wait: config.tolerated_wait.unwrap_or(DEFAULT_TOLERATED_WAIT),
     };
     let engine = {
         let _on_query_threads = threads.queries.enter();

@@ -97,6 +97,11 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_QUERY_MEMORY", value_name = "SIZE")]
     pub query_memory: Option<Size>,
 
+    /// How long a replica may always keep a panel waiting, before one that reads more is asked too,
+    /// or instead [default: 8ms]
+    #[arg(long, env = "TREFOIL_TOLERATED_WAIT", value_name = "TIME")]
+    pub tolerated_wait: Option<Span>,
+
     /// Log to keep for a follower that is away. One that misses more copies a checkpoint instead.
     #[arg(long, env = "TREFOIL_LOG_TAIL", value_name = "SIZE")]
     pub log_tail: Option<Size>,
@@ -132,6 +137,7 @@ impl Tuning {
             block_rows: self.block_rows.or(fallback.block_rows),
             buffer: self.buffer.or(fallback.buffer),
             query_memory: self.query_memory.or(fallback.query_memory),
+            tolerated_wait: self.tolerated_wait.or(fallback.tolerated_wait),
             log_tail: self.log_tail.or(fallback.log_tail),
             log_limit: self.log_limit.or(fallback.log_limit),
             seal_after: self.seal_after.or(fallback.seal_after),
@@ -240,6 +246,7 @@ impl Settings {
             block_rows: tuning.block_rows.map(|rows| rows.get().into()),
             buffer_bytes: tuning.buffer.map(|size| size.0.try_into()).transpose()?,
             query_memory_bytes: tuning.query_memory.map(|size| size.0.try_into()).transpose()?,
+            tolerated_wait: tuning.tolerated_wait.map(|span| span.0),
             threads: tuning.threads.map(NonZeroUsize::get),
             log_tail_bytes: tuning.log_tail.map(|size| size.0),
             log_limit_bytes: tuning.log_limit.map(|size| size.0),
