@@ -10,7 +10,7 @@ from .calls import Calls
 from .queries import bound
 from .scalars import instant
 from .sql import Expr, as_group, commas, either, order_by, quoted
-from .table import SECOND, Table
+from .table import Table
 from .trial import LAYOUTS, Trial
 
 PANELS, REFRESHES = 8, 12
@@ -56,7 +56,8 @@ class Panel:
         self.ordered = maker.chance(0.8)
         if self.ordered:
             order = maker.one_of(columns, [f"{c}{maker.direction()}" for c in maker.some(columns)])
-            self.rest += order_by(order, columns) + maker.one_of("", "", " LIMIT 10", " LIMIT 5 OFFSET 1" * bool(keys))
+            self.rest += order_by(order, columns)
+            self.rest += maker.one_of("", "", " LIMIT 10", " LIMIT 5 OFFSET 1" * bool(keys))
 
     def _scope(self):
         """Some tags, each with some of its values."""
@@ -99,11 +100,10 @@ class Panel:
             tag = self.tags[at]
             items = [maker.constant(tag, value, bare=True) for value in values]
             tests.append(f"{tag} = {items[0]}" if len(items) == 1 else f"{tag} IN ({commas(items)})")
-        last = latest + maker.one_of(0, self.random.randint(-20 * SECOND, 20 * SECOND))
+        last = latest + maker.one_of(0, self.random.randint(-self.length, self.length) // 4)
         low, high = (maker.constant(self.time, time) for time in (last - self.length, last))
-        tests.append(
-            maker.one_of(f"time BETWEEN {low} AND {high}", f"time >= {low} AND time < {high}", f"time > {low}")
-        )
+        closed = [f"time BETWEEN {low} AND {high}", f"time >= {low} AND time < {high}"]
+        tests.append(maker.one_of(*closed, f"time > {low}"))
         items = self.items + [f"{either('now()', instant(stamp))} AS as_of"] * self.shows_now
         where = " AND ".join(self.random.sample(tests, len(tests)))
         text = f"{self.verb} {commas(items)} FROM {self.table.name} WHERE {where}{self.rest}"
@@ -124,7 +124,8 @@ class PanelTrial(Trial):
                 self.history.advance(self.writers, until, most=1 / 30 if refresh else 1 / 10)
                 latest[self.take_snapshot()] = max(self.history.live)[0]
                 for number, panel in enumerate(panels):
-                    stamp = self.random.choice(self.stamps if self.random.random() < 0.2 else self.stamps[-1:])
+                    may_be_old = self.random.random() < 0.2
+                    stamp = self.random.choice(self.stamps if may_be_old else self.stamps[-1:])
                     self.refresh(f"panel {number}, refresh {refresh}", panel, stamp, latest[stamp])
         return self.outcome
 
