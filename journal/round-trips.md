@@ -81,8 +81,8 @@ A reply names at most 1,024 partitions, and usually the few that were written si
 than that take writes between two of a node's queries, the rest are fenced as before. That was not measured.
 
 **It changed what a lost leader costs.** A query needs a partition's leader only if a write was under way there.
-With that leader killed, fresh reads stalled for 0.13 and 0.20 s, while writes waited 0.9 s for the election
-(`cargo xtask stalls`). And the last replica of three can answer, if it has the last write. A test had demanded that
+With that leader killed, fresh reads stalled for 0.13, 0.20, 0.66 and 0.91 s, while writes waited about 0.9 s each time
+for the election (`cargo xtask stalls`, whose clients write without pause). And the last replica of three can answer, if it has the last write. A test had demanded that
 it refuse. It now demands the right rows or a refusal, and two new ones pin when each must happen.
 
 **A wrong guess:** that the queries of one batch could as well share one stamp. No answer would have differed, but
