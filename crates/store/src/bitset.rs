@@ -29,8 +29,10 @@ impl BitSet {
 
     /// Whether a member lies from one integer to another, both included.
     pub fn any_in(&self, [first, last]: [u32; 2]) -> bool {
+        let ends = [first, last.saturating_sub(63).max(first)];
         let any_from = |at: u32| self.window(at) & u64::MAX >> (63 - (last - at).min(63)) != 0;
-        (first..=last).step_by(64).any(any_from)
+        let between = self.0.iter().take(last as usize / 64).skip(first as usize / 64 + 1);
+        ends.into_iter().any(any_from) || between.fold(0, |any, word| any | word) != 0
     }
 
     pub fn counted(self) -> CountedBitSet {
@@ -100,6 +102,17 @@ mod tests {
         for first in 0..300 {
             let expected: u64 = (0..64).map(|at| u64::from(set.contains(first + at)) << at).sum();
             assert_eq!(set.window(first), expected);
+        }
+    }
+
+    #[test]
+    fn a_member_is_found_between_any_two_integers() {
+        let members = [63, 130, 383];
+        let set = BitSet::of(400, members);
+        for (first, last) in (0..500).flat_map(|first| (first..500).map(move |last| (first, last)))
+        {
+            let expected = members.iter().any(|member| (first..=last).contains(member));
+            assert_eq!(set.any_in([first, last]), expected, "{first} to {last}");
         }
     }
 

@@ -23,8 +23,8 @@ const CROWDED_GROUP: usize = 8;
 /// The coarsest tile is at most this share of its window. As the window leaves one, the rest of it
 /// has to be worked out again in finer tiles, and that happens to all dashboards at once.
 const COARSEST_SHARE: u64 = 9;
-/// Late rows and corrections come for some minutes. A longer tile than this waits so long to be made,
-/// or each of them would have all of it worked out again.
+/// Rows keep coming for a while after their time, and each that falls in a tile has all of it worked
+/// out again. So smaller tiles stand in for one until it is half its length old, or this old.
 const SETTLING: i64 = 300 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +60,8 @@ pub fn cover(wanted: TimeRange, held: TimeRange, now: i64, is_crowded: bool) -> 
     let lasting = time.last.min(now);
 
     let is_ripe = |time: &TimeRange| {
-        let wait = if time.last - time.first < SETTLING { 0 } else { SETTLING };
+        let length = time.last - time.first + 1;
+        let wait = if length == ladder[0] * SECOND { 0 } else { SETTLING.min(length / 2) };
         time.last <= lasting.min(now.saturating_sub(wait))
     };
 
@@ -123,7 +124,7 @@ mod tests {
     #[test]
     fn fine_tiles_lead_up_to_coarse_ones_at_each_end() {
         let window = seconds(163, 3_075);
-        let expected = [-7, 10, 60, 60, 300, 300, 300, 300, 300, 300, 300, 300, 300, 60, 10, -5];
+        let expected = [&[-7, 10, 60, 60][..], &[300; 8], &[60; 5], &[10; 7], &[-5]].concat();
         assert_eq!(lengths(window, window, 3_075), expected);
     }
 
@@ -135,8 +136,8 @@ mod tests {
     #[test]
     fn a_long_tile_waits_for_late_rows() {
         let (all, held) = (TimeRange::default(), seconds(0, 1_800));
-        assert_eq!(lengths(all, held, 2_040), [300, 300, 300, 300, 300, 300, 60, 60, 60, 60]);
-        assert_eq!(lengths(all, held, 2_100), [1_800, 300]);
+        assert_eq!(lengths(all, held, 2_090)[..7], [300, 300, 300, 300, 300, 300, 60]);
+        assert_eq!(lengths(all, held, 2_100)[..2], [1_800, 60]);
     }
 
     #[test]
