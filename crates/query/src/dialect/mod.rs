@@ -18,7 +18,7 @@ use std::sync::Arc;
 use datafusion::execution::SessionStateBuilder;
 
 pub(crate) use aggregate::MAX;
-pub(crate) use aggregate::keep_the_same;
+pub(crate) use aggregate::{Framed, keep_the_same};
 pub(crate) use rewrite::{standalone, times};
 pub(crate) use scalar::bucket::Bucket;
 pub(crate) use scalar::epoch;

@@ -10,6 +10,7 @@
 //! all. Stages are shipped as DataFusion's own operators, and use none.
 
 pub(crate) mod coded;
+mod frames;
 mod gather;
 mod group;
 mod join;

@@ -70,6 +70,28 @@ async fn a_window_sees_the_same_partitions_as_its_original() {
 }
 
 #[tokio::test]
+async fn an_aggregate_over_frames_has_the_rows_that_its_original_has() {
+    let seconds = |count: u8| format!("INTERVAL '{count} seconds'");
+    for frame in [
+        "time".into(),
+        "time ROWS 5 PRECEDING".into(),
+        "v DESC ROWS BETWEEN 2 FOLLOWING AND 9 FOLLOWING".into(),
+        "n RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING".into(),
+        "time GROUPS BETWEEN 1 PRECEDING AND 1 FOLLOWING".into(),
+        "time RANGE INTERVAL '1 day' PRECEDING".into(),
+        format!("time DESC RANGE {} PRECEDING", seconds(2)),
+        format!("time RANGE BETWEEN {} PRECEDING AND {} FOLLOWING", seconds(3), seconds(1)),
+        format!("time RANGE BETWEEN {} FOLLOWING AND {} FOLLOWING", seconds(4), seconds(4)),
+    ] {
+        let sql = format!(
+            "SELECT *, avg(v) OVER w, max(v) OVER w, stddev(v) OVER w, min(tag) OVER w, \
+             regr_count(v, n) OVER w FROM u WINDOW w AS (PARTITION BY tag ORDER BY {frame}) ORDER BY 1"
+        );
+        compare_all("BoundedWindowAggExec", &[&sql]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_join_finds_every_pair_and_none_for_a_null() {
     let queries = [
         "SELECT a.v, b.v, b.tag FROM u a JOIN u b ON a.time = b.time AND a.tag = b.tag ORDER BY 1",

@@ -1,4 +1,4 @@
-//! `lag`, `lead` and the ranks, a whole partition at a time.
+//! `lag`, `lead`, the ranks and aggregates over frames, a whole partition at a time.
 //!
 //! These functions can work on arrays, but the operator that streams calls them for each row.
 
@@ -10,12 +10,15 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExprRef;
-use datafusion::physical_expr::window::StandardWindowExpr;
+use datafusion::physical_expr::window::{
+    PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr,
+};
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode, WindowExpr};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use super::{Batches, Plan, coded, gather, words};
+use super::{Batches, Plan, coded, frames, gather, words};
+use crate::dialect::Framed;
 
 pub(super) fn suits(plan: &Plan) -> bool {
     let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>() else { return false };
@@ -23,13 +26,24 @@ pub(super) fn suits(plan: &Plan) -> bool {
     let suits = |call: &Arc<dyn WindowExpr>| {
         let function = call.as_any().downcast_ref::<StandardWindowExpr>();
         let evaluator = function.and_then(|it| it.get_standard_func_expr().create_evaluator().ok());
-        evaluator.is_some_and(|evaluator| !evaluator.uses_window_frame())
+        (evaluator.is_some_and(|evaluator| !evaluator.uses_window_frame())
+            || framed(&**call).is_some())
             && call.partition_by() == calls[0].partition_by()
             && call.partition_by().iter().all(|key| words::is_ordered(key, &schema))
     };
     window.input_order_mode == InputOrderMode::Sorted
         && gather::suits(&window.schema())
         && calls.iter().all(suits)
+}
+
+/// The call's aggregate, if it is one that can take all its frames at once.
+fn framed(call: &dyn WindowExpr) -> Option<Framed> {
+    let sliding = call.as_any().downcast_ref::<SlidingAggregateWindowExpr>();
+    let growing = call.as_any().downcast_ref::<PlainAggregateWindowExpr>();
+    // The dialect leaves no call a `FILTER`.
+    let aggregate =
+        sliding.map(|it| it.get_aggregate_expr()).or(growing.map(|it| it.get_aggregate_expr()));
+    Framed::of(aggregate?)
 }
 
 pub(super) fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
@@ -66,7 +80,14 @@ fn with_results(
     let between = |start: usize, end: usize| rows.slice(start, end - start);
     let (_, mut columns, count) = between(starts[0], starts[starts.len() - 1]).into_parts();
     for call in calls {
-        let results = starts.windows(2).map(|ends| call.evaluate(&between(ends[0], ends[1])));
+        let framed = framed(&**call);
+        let results = starts.windows(2).map(|ends| {
+            let rows = between(ends[0], ends[1]);
+            match &framed {
+                Some(fold) => fold.over(&call.evaluate_args(&rows)?, &frames::of(&**call, &rows)?),
+                None => call.evaluate(&rows),
+            }
+        });
         let results: Vec<ArrayRef> = results.collect::<Result<_>>()?;
         columns.push(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
     }

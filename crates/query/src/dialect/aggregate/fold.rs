@@ -16,6 +16,7 @@ use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::framed::Framed;
 use super::sliding::Sliding;
 
 /// An aggregate whose result depends on which rows it was given, and never on their order.
@@ -76,7 +77,10 @@ impl<F: Fold> Accumulators for F {
     }
 
     fn sliding(self: Arc<Self>) -> Box<dyn Accumulator> {
-        Box::new(Sliding::new(self))
+        match F::GROWS {
+            true => Box::new(Sliding::new(self)),
+            false => Box::new(Framed::new(self)),
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod distinct;
 mod extreme;
 mod fold;
+mod framed;
 mod function;
 
 mod keys;
@@ -13,6 +14,7 @@ mod sliding;
 mod statistics;
 mod sum;
 
+pub(crate) use framed::Framed;
 pub(crate) use percentile::keep_the_same;
 
 use std::sync::{Arc, LazyLock};
