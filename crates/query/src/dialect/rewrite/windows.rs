@@ -20,8 +20,8 @@ use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, Filter, LogicalPlan, Projection, Window, WindowFrame, WindowFrameBound, WindowFrameUnits,
-    WindowFunctionDefinition, when,
+    Expr, ExprSchemable, Filter, LogicalPlan, Projection, Window, WindowFrame, WindowFrameBound,
+    WindowFrameUnits, WindowFunctionDefinition, when,
 };
 
 use super::aggregates::ORDERED;
@@ -106,7 +106,13 @@ pub fn window(Window { input, window_expr, schema: output }: Window) -> Result<L
     for (expr, (qualifier, field)) in window_expr.into_iter().zip(output.iter().skip(given)) {
         let result = match unaliased(expr) {
             Expr::WindowFunction(call) => {
-                rewrite_call(*call, schema, &columns[..given], &mut layers)?
+                let mut rewrite = |call| rewrite_call(call, schema, &columns[..given], &mut layers);
+                match for_null_keys(&call, schema)? {
+                    Some((is_null, other)) => {
+                        when(is_null, rewrite(other)?).otherwise(rewrite(*call)?)?
+                    }
+                    None => rewrite(*call)?,
+                }
             }
             other => other,
         };
@@ -117,6 +123,26 @@ pub fn window(Window { input, window_expr, schema: output }: Window) -> Result<L
         plan = Arc::new(LogicalPlan::Window(Window::try_new(calls, plan)?));
     }
     Ok(LogicalPlan::Projection(Projection::try_new(columns, plan)?))
+}
+
+/// A test for the rows whose key is null, and another call that is right for those.
+///
+/// DataFusion takes a `RANGE` frame that ends before its row to need no later rows. But a null's
+/// frame ends with the last null, and would have only those that had come by the end of its batch.
+fn for_null_keys(
+    call: &WindowFunction,
+    schema: &DFSchema,
+) -> Result<Option<(Expr, WindowFunction)>> {
+    let frame = &call.params.window_frame;
+    let ends_before = matches!(frame.end_bound, WindowFrameBound::Preceding(_));
+    let [key] = &call.params.order_by[..] else { return Ok(None) };
+    if frame.units != WindowFrameUnits::Range || !ends_before || !key.expr.nullable(schema)? {
+        return Ok(None);
+    }
+    let (mut other, start) = (call.clone(), frame.start_bound.clone());
+    other.params.window_frame =
+        WindowFrame::new_bounds(frame.units, start, WindowFrameBound::CurrentRow);
+    Ok(Some((key.expr.clone().is_null(), other)))
 }
 
 /// Calls, in the window nodes that will compute them. The calls of a node share their keys.

@@ -1,6 +1,6 @@
 use datafusion::prelude::SessionConfig;
 
-use super::shuffle::{answer, awkward, check, context, values};
+use super::shuffle::{answer, awkward, check, context, table, values};
 use super::ties::tied;
 
 #[tokio::test]
@@ -88,4 +88,21 @@ async fn a_column_is_not_read_only_to_break_ties() {
     let query = context.sql("SELECT lag(v) OVER (ORDER BY time) FROM t").await.unwrap();
     let plan = query.into_optimized_plan().unwrap().to_string();
     assert!(plan.ends_with("TableScan: t projection=[time, v]"), "{plan}");
+}
+
+#[tokio::test]
+async fn a_null_has_all_the_nulls_in_a_range_frame_that_ends_before_it() {
+    let rows: Vec<_> = (0..60).map(|n| (n, "a", (n < 4).then_some(n as f64))).collect();
+    for (frame, want) in [
+        ("v RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING", "0 null, 1 0, 2 1, 2 2, 56 59"),
+        ("v RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING", "0 null, 1 0, 2 1, 3 2, 60 59"),
+        ("v DESC RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING", "0 null, 1 3, 2 2, 2 3, 56 59"),
+        ("v DESC RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING", "56 59, 57 59, 58 59, 59 59"),
+    ] {
+        let sql = format!(
+            "SELECT DISTINCT count(n) OVER w, max(n) OVER w FROM t \
+             WINDOW w AS (ORDER BY {frame}) ORDER BY 1, 2"
+        );
+        assert_eq!(answer(&table(&rows), &sql).await, want, "{frame}");
+    }
 }
