@@ -12,7 +12,19 @@ cargo xtask peers --history 20m --panel-rate 20 --studies 180 --duration 20 --to
 minute later, and six processes that wake one another suffer more than one thread does. Shares of a profile were steadier than
 times, so they chose the work.
 
-RESULTS
+CPU-milliseconds, ours and DuckDB's. The runs differ in seed, history and load, so compare only the ratios.
+
+| | before, on 10 minutes | after, on 20 minutes, the two taking turns |
+| --- | --- | --- |
+| `power_curve` | 23.2 / 18.0 = 1.29 | 19.8 / 14.9 = 1.33 |
+| `threshold` | 28.1 / 9.5 = 2.95 | 22.1 / 13.5 = 1.64 |
+| `correlation` | 56.7 / 16.8 = 3.38 | 23.9 / 11.3 = 2.12 |
+| `steps` | 52.2 / 76.4 = 0.68 | 27.2 / 49.2 = 0.55 |
+| `percentiles` | 66.6 / 20.1 = 3.31 | 47.4 / 22.9 = 2.07 |
+| `export` | 10.7 / 5.8 = 1.84 | 5.6 / 6.2 = 0.89 |
+| geometric mean | 1.94 | **1.30: the bar is missed** |
+
+Cached plans and a cheaper transport came at the same time, and are part of the difference.
 
 ## What the profiles showed, and what was done
 
@@ -65,7 +77,11 @@ time, so the idle nodes' CPU is in them.
 | one sensor across the fleet: deviation by turbine; by site and model | 3.6; 3.2 | 3.6; 3.5 |
 | the same rows: 95th percentile by model; a histogram; the top 100 rows | 3.0; 3.4; 5.6 | 4.4; 3.4; 4.1 |
 
-**So a plain scan of rows that summaries cannot answer still costs three to four times DuckDB's.** Its profile is flat. DuckDB keeps
+Holding that against its original found a wrong answer, in the original. DataFusion takes a `RANGE` frame that ends before its row to
+need no later rows, but the frame of a null has all the nulls. It gave those that had come by the end of the batch. Such rows now
+get a [second frame](../crates/query/src/dialect/rewrite/windows.rs).
+
+**A plain scan of rows that summaries cannot answer still costs three to four times DuckDB's.** Its profile is flat. DuckDB keeps
 six bytes a row in each order where we keep under one, and we pay to decode them.
 
 ## What is left
