@@ -24,7 +24,9 @@ CPU-milliseconds, ours and DuckDB's. The runs differ in seed, history and load, 
 | `export` | 10.7 / 5.8 = 1.84 | 5.6 / 6.2 = 0.89 |
 | geometric mean | 1.94 | **1.30: the bar is missed** |
 
-Cached plans and a cheaper transport came at the same time, and are part of the difference.
+Cached plans and a cheaper transport came at the same time, and are part of the difference. The command above, on seed
+2478422662, then gave a mean of **1.25**: `power_curve` 1.67, `threshold` 1.66, `correlation` **2.85**, `steps` 0.28, `percentiles` **2.24** and
+`export` 0.77. It has not been run on a whole hour, where DuckDB's `power_curve` and `threshold` read more and our fixed costs do not grow.
 
 ## What the profiles showed, and what was done
 
