@@ -92,8 +92,20 @@ tried on its four fixed seeds, with `pytest tests/test_differential.py -k panels
 | planted | seeds that failed |
 | --- | --- |
 | a cached tile is used though a write has touched it | 4 |
-| a tile that was cached at a later stamp is used unchecked at an earlier one | 3 |
-| summaries add nothing | 3 |
-| a segment's summaries are used at a stamp before its last write | 1 |
-| a cached plan rounds `now()` down to the second | 3 |
+| a tile that was cached at a later stamp is used unchecked at an earlier one | 2 |
+| summaries add nothing | 2 |
+| a segment's summaries are used at a stamp before its last write | 2 |
+| a cached plan rounds `now()` down to the second | 2 |
 | a cached plan does not sort | 2 |
+
+Then it was run on new seeds, with `cargo xtask differential`. About half of the panels read fewer blocks by
+shortcuts than without, and 98% had a cached plan.
+
+| first seed | queries | of them panels | findings |
+| --- | --- | --- | --- |
+| 216857072 | 18,056 | 5,856 | none |
+| 931451178, with `--only-panels` | 15,072 | 15,072 | none |
+| 62425256, on 84efc50 | 12,136 | 3,936 | none |
+
+The panels' tables lie in the past and span hours at most. Tiles that reach the present are left to the store's own
+test and to the benchmark's checker.
