@@ -3,7 +3,8 @@
 //! Every replica of a partition gives the same answer, so nothing here can make a query wrong. It
 //! only decides how long the query takes. [`rank()`] orders each partition's replicas, and [`Shape`]
 //! says which filters are alike enough to share their estimates. A query's predicted cost gives it
-//! a [`Class`], and that class's [`Gate`] says whether it starts, waits or is refused.
+//! a [`Class`], and that class's [`Gate`] says whether it starts, waits or is refused. [`RecentWait`]
+//! says which replicas are late, and [`hedge_delay`] when to ask a second one.
 
 mod class;
 mod cost;

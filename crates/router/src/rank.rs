@@ -15,7 +15,7 @@ use crate::cost::{Load, discount, finish_time, read_time};
 /// Estimates that differ by less than one part in so many are a tie, which the layouts' order breaks.
 const TIE: u64 = 16;
 /// To leave home, a scan must gain this much, and one part in so many of its reading.
-const LEAST_GAIN: (Duration, u64) = (Duration::from_millis(1), 4);
+const LEAST_GAIN: (Duration, u64) = (Duration::from_millis(4), 4);
 /// A block that a new replica has yet to sort counts so many times. Else the replica would draw
 /// panels from a warm one as soon as it was a little better, and they would all start cold on it.
 const UNSORTED_WEIGHT: u64 = 8;

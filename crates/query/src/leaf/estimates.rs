@@ -25,7 +25,7 @@ const MAX_BUFFERED_BLOCKS: u64 = 100;
 #[derive(Clone, Copy)]
 struct Life {
     usual: Duration,
-    /// If a replica is missing from them or still sorting.
+    /// If a replica is missing from them, or has not [settled](is_settled).
     unsettled: Duration,
 }
 
@@ -96,7 +96,7 @@ impl Remembered {
         for (partition, known) in partitions.iter().zip(fresh) {
             for replica in &partition.replicas {
                 let estimate = known.get(&replica.member.node);
-                let Some(estimate) = estimate.filter(|it| it.unsorted_blocks == 0) else { return };
+                let Some(estimate) = estimate.filter(|it| is_settled(it)) else { return };
                 blocks.resize(blocks.len().max(replica.layout + 1), 0);
                 blocks[replica.layout] += estimate.blocks;
             }
@@ -106,6 +106,12 @@ impl Remembered {
         agreement.note(&blocks);
         self.agreements.insert(key, agreement);
     }
+}
+
+/// Whether it shows what the replica's own order is worth. In a new window all rows are in the
+/// buffer, where every layout costs the same.
+fn is_settled(estimate: &Estimate) -> bool {
+    estimate.unsorted_blocks == 0 && (estimate.blocks == 0 || estimate.flushed_blocks.is_some())
 }
 
 impl Dispatcher {
@@ -165,7 +171,7 @@ impl Dispatcher {
         let (known, age) =
             (ByNode::from_iter(memory.estimates.iter().copied()), now - memory.asked);
         let is_unsettled = |node| match known.get(&node) {
-            Some(estimate) => estimate.unsorted_blocks > 0,
+            Some(estimate) => !is_settled(estimate),
             None => !self.is_suspect(node),
         };
         if age > life.usual * MAX_LIVES {

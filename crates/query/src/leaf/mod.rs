@@ -4,7 +4,7 @@
 //! the order in which to ask them, by their [`estimates`] and the [`weather`] on their nodes. The
 //! [`pushdown`] rule moves as much of the plan as it can into the leaf's [`fragment`]. Running the
 //! leaf ([`exec`]) sends that to each chosen node ([`fetch`], over the [`wire`]), whose [`scanner`]
-//! runs it over its replicas' [`morsels`].
+//! runs it over its replicas' [`morsels`]. A request that is overdue gets a [`hedge`].
 //!
 //! An aggregate that the store can work out by itself needs no fragment. Its leaf ([`totals`]) takes
 //! the same route and the same fetch, and the scanner runs the store's [`aggregations`] for it.

@@ -172,6 +172,8 @@ impl Dispatcher {
         let mut blocks = vec![Vec::new(); table.layouts.len()];
         self.weather.note_loads(self.cluster.node(), self.scanner.loads());
         let (class, cost) = match purpose {
+            // With no processor to spare, another replica's cold cache is paid for in full.
+            Purpose::Run(class, _) if self.load(class).is_saturated() => (class, None),
             Purpose::Run(class, cost) => (class, cost),
             Purpose::Explain => (Class::Panel, None),
         };
