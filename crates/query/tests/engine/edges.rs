@@ -5,7 +5,8 @@ use trefoil_query::{Distribute, Settings};
 use crate::cluster::{LAYOUTS, TestCluster, on_layout};
 
 async fn blocks_read(cluster: &TestCluster, sql: &str) -> u64 {
-    let plan = cluster.rows(&format!("EXPLAIN ANALYZE {sql}")).await;
+    let scanning = Settings { shortcuts: false, ..Settings::default() };
+    let plan = cluster.try_rows(&format!("EXPLAIN ANALYZE {sql}"), &scanning).await.unwrap();
     let counts = plan.iter().filter_map(|line| line.trim().strip_prefix("blocks read: "));
     counts.map(|count| count.parse::<u64>().unwrap()).sum()
 }

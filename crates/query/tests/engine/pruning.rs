@@ -97,13 +97,14 @@ async fn each_kind_of_query_goes_to_the_layout_that_reads_least() {
         ("sensor = 's5'", "by_sensor"),
     ] {
         let sql = format!("SELECT avg(value) FROM readings WHERE {predicate}");
-        let plan = cluster.rows(&format!("EXPLAIN ANALYZE {sql}")).await;
+        let scanning = Settings { shortcuts: false, ..Settings::default() };
+        let plan = cluster.try_rows(&format!("EXPLAIN ANALYZE {sql}"), &scanning).await.unwrap();
         assert_eq!(said(&plan, "chosen: "), [best], "{plan:#?}");
         let read = said(&plan, "blocks read: ")[0];
         assert!(plan.contains(&format!("  {best}: {read} blocks estimated")), "{plan:#?}");
 
         let other = if best == "by_time" { "by_sensor" } else { "by_time" };
-        cluster.try_rows(&sql, &on_layout(other)).await.unwrap();
+        cluster.try_rows(&sql, &Settings { shortcuts: false, ..on_layout(other) }).await.unwrap();
         let last = "SELECT layouts, blocks FROM system.queries WHERE state = 'finished'
                     ORDER BY id DESC LIMIT 1";
         let last = cluster.rows(last).await.remove(0);
