@@ -17,38 +17,121 @@ last minute we expected `by_time (time, site)`. The replicas chose `by_region`, 
 
 ## Asking, or remembering
 
-Asking is one call to each node, alongside the fences. Remembering keeps the answers for ten seconds, by
-partition and by the filter's *shape*: which tags, how many values, how long a time, but not which values.
-Both are in the code, since `EXPLAIN` always asks. CPU of the query threads in ms, three turns each, on a
-loaded machine, at 10185a1 with a switch patched in:
+Asking is one call to each node that holds a replica. At first the answers were kept for ten seconds, by
+partition and by the filter's *shape*: which tags, how many values, how long a time, but not which values. That saved
+0.5 to 1.5 ms of CPU a panel (3.5 to 2.7 ms for one partition, and 15.0 to 13.4 for twelve, at 10185a1). We wrote then
+that a remembered size might be another value's, and that we had not measured how often. `--scenario routing` does: the
+share of 330 queries that read within 10% of the best layout's blocks, just after a load and some live traffic.
 
-| panel | always ask | remember |
+| estimates | share | what was still wrong |
 | --- | --- | --- |
-| two blocks, one partition | 3.34, 3.35, 3.77 | 2.83, 2.59, 2.73 |
-| top ten, twelve partitions | 15.5, 14.9, 14.6 | 13.3, 13.1, 13.9 |
-| a turbine, no site named | 8.6, 8.5, 9.5 | 8.2, 8.0, 9.9 |
+| by shape, for 10 s (b10fc5c) | 0.92 | A quarter of `turbine`: on a small site its region is best, and on a large one its sensor. |
+| by exact filter for minutes, and by shape once 32 in a row agree (4a522f4) | 0.85 | `fleet_sensor` read three times too much. |
+| and answers that come after the 30 ms of grace are kept too (5a4348c) | 0.88 | The same. We had guessed that the best replica's answer was missing. |
+| and scaled to what they would be with the buffer flushed (a937c71) | 0.91 | The same. |
+| and not kept at all if over 100 blocks, mostly of buffer (3256f83) | **0.98** | Near ties. |
 
-The last row showed a mistake. A partition that lacks the value costs nothing in every layout, which would
-route the next value blindly, so we did not remember such answers. But a turbine is in one partition of
-twelve, and the other eleven were asked every time. Since 4806c0a they are remembered, and a tie goes to the
-layout that is best for the scan as a whole. All are asked again only if none had rows. That panel then took
-7.0 ms, in one run.
+The cause showed only in a trace of the candidates: 914, 911 and 943 blocks for one sensor. A small partition's whole
+history was still in its buffer, where every layout costs the same, and remembering longer had made that last. The same
+holds for the first half-minute of every new window, so those estimates are renewed after 25 s.
 
-The price is that a remembered size may be another value's. It can cost a worse layout, or too few threads
-for a large site's join, and never a wrong answer. We have not measured how often.
+## Staying home
 
-A node that does not answer holds up routing for 30 ms after every partition has some estimate, and not at
-all once it is suspect. A replica that was merely late keeps its last figure, so that one hiccup does not
-send its queries to a layout that reads a hundred times as much.
+A replica caches a panel's tiles, so a move costs a cold read. No node knows where another has sent a panel. They agree by
+all taking the fewest blocks, with near ties going to the first layout, and leave only for a gain of 4 ms and a quarter.
+A rebuilt replica's unsorted blocks count eight times, so that panels move to it once, when that is cheap. These three
+figures are reasoned, and were not tuned.
 
-## Load and lag
+Blocks overstate what a panel costs, by a hundred times once summaries and tiles stand in for them. At b10fc5c, with a node
+lagging, `fleet_sensor` preferred waiting 300 ms to a replica that "would take" longer: its p95 was 371 ms against 122. Now
+the blocks are divided by how much cheaper than its blocks the statement has been, up to 16.
 
-These are reasoned and tested as tables (`router/src/cost.rs`), and **not yet measured** under skew or lag.
+## Lateness and hedging
 
-- The plain rule, own blocks plus all that are queued, is wrong for us. Scans take turns of half a
-  millisecond, so a panel does not wait for a huge scan to end. Each running scan is counted for at most as
-  many blocks as the new one has. With nothing running this is the fewest blocks.
-- A follower is always a moment behind. Waits under 20 ms are not lag, or routing would follow noise.
-- Figures ride on replies, so an avoided node sends none, and must be forgotten to be tried again: load
-  after 250 ms, a failure after 2 s, and lag after four times its length.
-- A block is taken as 50 µs, only to weigh lag. The panels above spent 40 to 110 µs on each in large scans.
+The first design had replicas report how long they had waited for a fence. That misses a slow node, which cannot see
+that it is slow, and a request that is abandoned, which reports nothing. So the asker times replies, less their work.
+It also had to forget lag in order to try the replica again, which made some panel late each time. Probes do that now.
+
+A fixed hedging delay does not suit replicas that differ a hundredfold. We wait for as long as the other replica would
+take, which is never worse than twice the best choice in hindsight.
+
+Panel p99 in ms at 300 panels/s, and in brackets over that of the same policy's steady stage (or 25 ms):
+
+| | `adaptive` | `fewest_blocks` | `round_robin` |
+| --- | --- | --- | --- |
+| one node applies 2 to 4 s late | **25.9** (0.98) | 310.8 (12.4) | 313.7 (10.8) |
+| one node is stopped for 30 ms in every 40 | 46.7 (1.87) | **40.3** (1.61) | 80.3 (3.21) |
+
+**With a slow node, `adaptive` loses at p99**, and wins only at the median (6.6 ms against 7.9). A sixth of the panels come in
+through that node and wait for it whatever the route, so about 40 ms is the floor, and a hedge adds a cold read to some.
+
+Under `skew` the skewed mix held 1.48 times the even one's rate at the same cost. That is placement's doing, which gives each node
+the same share of each layout in each window. It is also a rough figure: the two searches had steps of 4 s, and the noise was large.
+
+## Admission
+
+A statement is priced before it is planned, by the processor time of the last ones with the same text. Three things were
+tried and replaced:
+
+- **Pricing by blocks read** (1285fb6). A page of summaries and a block under `levenshtein` each count as one. The test of
+  cancelling found it: a query of forty blocks held every query thread for over a minute, and the node took no connection.
+- **One limit of 100 ms for a panel** (1285fb6). On `wide`, cold charts of the whole fleet became analysts' queries, were
+  refused, and so never got warm. Totals now stay panels up to a second.
+- **Leases that lapse by the clock** (until 9716406). A query that waits for a lost leader must not keep others out, so its
+  place lapses after 50 ms. But then the gate passes a budget every 50 ms whatever happens, and where predictions were low or
+  nodes shared cores, that was more than the node could do. The queue moved into the sockets, where nothing is refused.
+  Leases now all but stop while the gate's own timer fires late, or scans are waiting for threads.
+
+| 13,200 panels/s, three times the capacity, for 15 s | goodput over capacity | abandoned by the client | write p99 | p99 afterwards |
+| --- | --- | --- | --- | --- |
+| leases by the clock | 0.03 | 49,434 | 495 ms | still missing |
+| leases that stop | 1.64 | 0 | 65 ms | 29 ms |
+
+Goodput is over capacity because the dearest panels are the ones refused, and because the capacity was found in the first run
+and given to the second. The budget also went from 10 to 6 ms a thread between the two.
+
+A gate cannot tell an overload from the wake of an election except by waiting, and refusing after a loss is the worse
+mistake. So **the first 3 s of an overload are refused late**: the p99 of refusals was 2.9 s in that run.
+
+## Analysts
+
+Their threads run at niceness 10. That alone would leave their shuffles and their encoding on the panels' threads, so they
+have their own connections as well, served by their own threads. With 50 studies a second, panel p99 went from 10.3 to
+27.4 ms, and the studies' p95 was 93 ms (5a4348c). We did not try `SCHED_IDLE`, which has no floor.
+
+## Cancelling
+
+Dropping a query's answer was believed to stop everything, and a test with replicas that hang agreed. A test with replicas that
+*compute* did not: three seconds after a staged query was cancelled, every analyst's thread of all six nodes was still
+running. datafusion-distributed keeps a stage's plan in a cache, and we infer that the cache drops it only when next
+used. A stage's leaf now holds a call open to its gateway, and stops when that ends.
+
+## Losing a node
+
+| | healthy p99 | longest panel | longest write | worst 10 s after the first 2 | refused | rebuilt in |
+| --- | --- | --- | --- | --- | --- | --- |
+| 500 turbines, 30 min, 300 panels/s (4a522f4) | 12 ms | 52 ms | 754 ms | 18 ms | 0 | 4 s |
+| 500 turbines, 20 min, 2,640 panels/s (9716406) | 24 ms | 147 ms | 831 ms | 45 ms | 0 | 4 s |
+| all of `shard`, 1,200 panels/s | 33 ms | 763 ms | 775 ms | **118 ms, 3.6 times** | 0 | 35 s |
+
+The last row misses three times the healthy p99. Its 10 s windows were 231, 63, 72, 52 and 56 ms, and the rebuild began in the second, so
+the cost is not the rebuild's. It is the first refresh: each panel that used the lost node reads an hour, cold, in a worse layout, and
+`fleet_sensor` and `top_ten` suffer most. The nodes used 6.5 of their eight cores. Keeping the second choice warm would remove that, at
+the price of some of every panel's work twice. We did not build it.
+
+A quarter of `wide` (10,000 turbines, 300 panels/s, 4 minutes of history) on the same eight cores did not hold its targets even when
+healthy, with the gate of 9716406 and before the store chose tiles by the window. It used 6.4 cores from a cold start and refused a sixth of the panels,
+the dearest, while writes kept a p99 of 62 ms.
+
+## How these were measured
+
+All on a host that seven other builds and tests were loading, with load averages of 60 to 200. Six nodes and the driver were
+pinned to eight cores at a raised priority, with their data in memory, so fsync was free. Each figure is one run, of 500 turbines
+and 20 or 30 minutes of history unless it says otherwise, on seed 741122592. The run of b10fc5c lacked the priority, and is far noisier.
+They are good for comparing rows of one table, and for little else.
+
+    scripts/bench.sh --turbines 500 --history 30m --warmup 10s --duration 20s --scenario routing,analysts,loss
+    scripts/bench.sh --turbines 500 --history 30m --warmup 8s --duration 15s --scenario lag,slow \
+        --versus trefoil.routing=fewest_blocks --versus trefoil.routing=round_robin
+    scripts/bench.sh --turbines 500 --history 20m --warmup 5s --duration 15s --capacity 4400 --scenario overload,loss
+    scripts/bench.sh --warmup 20s --duration 30s --panel-rate 1200 --scenario loss
