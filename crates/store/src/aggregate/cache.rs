@@ -5,11 +5,13 @@
 //! has touched between that stamp and its own.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use quick_cache::Weighter;
 use trefoil_model::{Filter, Grid, Grouping, Stamp, TagSet, TimeRange};
 
+use super::groups::Groups;
 use super::sheet::{Part, Sheet};
 use crate::series::Selection;
 use crate::version::Version;
@@ -17,37 +19,61 @@ use crate::version::Version;
 /// What an entry is expected to weigh, and what it weighs besides its cells and its filter.
 const USUAL_BYTES: u64 = 16 << 10;
 const KEY_BYTES: usize = 1 << 10;
+/// Finding the groups of so many series takes longer than the rest of a refresh, so they are kept,
+/// in this share of the cache.
+const CROWD: usize = 4096;
+const CROWDS_SHARE: u64 = 8;
 
 /// Partial aggregates, for any number of replicas, in bounded memory. Clones share them.
 #[derive(Clone)]
-pub struct Cache(Arc<quick_cache::sync::Cache<Key, Arc<Slabs>, ByBytes>>);
+pub struct Cache {
+    slabs: Arc<Shelf<Key, Arc<Slabs>>>,
+    crowds: Arc<Shelf<CrowdKey, Resolved>>,
+}
+
+type Shelf<K, V> = quick_cache::sync::Cache<K, V, ByBytes>;
+/// A replica, the series that it had, a filter on their tags, and the tags that group them.
+type CrowdKey = (u64, usize, BTreeMap<usize, TagSet>, Vec<usize>);
+/// The series that pass a filter, unless all do, and their groups.
+pub type Resolved = (Option<Selection>, Arc<Groups>);
 
 impl Cache {
     /// A cache of about so many bytes at most.
     pub fn new(bytes: u64) -> Self {
-        // An entry must fit in one shard, so there are few.
-        let options = quick_cache::OptionsBuilder::new()
-            .estimated_items_capacity((bytes / USUAL_BYTES) as usize + 1)
-            .weight_capacity(bytes)
-            .shards(4)
-            .build()
-            .expect("both capacities are given");
-        let (hasher, lifecycle) = Default::default();
-        Self(Arc::new(quick_cache::sync::Cache::with_options(options, ByBytes, hasher, lifecycle)))
+        let crowds = bytes / CROWDS_SHARE;
+        Self { slabs: shelf(bytes - crowds), crowds: shelf(crowds) }
     }
 
     /// The bytes that it holds.
     pub fn bytes(&self) -> u64 {
-        self.0.weight()
+        self.slabs.weight() + self.crowds.weight()
+    }
+
+    /// What `resolve` gives for a filter and a grouping, or gave since the last new series came.
+    pub(super) fn resolved(
+        &self,
+        version: &Version,
+        (filter, grouping): (&Filter, &Grouping),
+        resolve: impl FnOnce() -> Resolved,
+    ) -> Resolved {
+        let series = version.dictionary.len();
+        let key = (version.changes.id, series, filter.tags.clone(), grouping.tags.clone());
+        self.crowds.get(&key).unwrap_or_else(|| {
+            let resolved = resolve();
+            if resolved.0.as_ref().map_or(series, Selection::len) >= CROWD {
+                self.crowds.insert(key, resolved.clone());
+            }
+            resolved
+        })
     }
 
     pub(super) fn get(&self, key: &Key) -> Option<Arc<Slabs>> {
-        self.0.get(key)
+        self.slabs.get(key)
     }
 
     pub(super) fn put(&self, key: Key, slabs: Slabs) {
         if !slabs.slabs.is_empty() {
-            self.0.insert(key, Arc::new(slabs));
+            self.slabs.insert(key, Arc::new(slabs));
         }
     }
 }
@@ -119,8 +145,33 @@ struct ByBytes;
 
 impl Weighter<Key, Arc<Slabs>> for ByBytes {
     fn weight(&self, key: &Key, entry: &Arc<Slabs>) -> u64 {
-        let filter = postcard::to_stdvec(&key.filter).map_or(0, |bytes| bytes.len())
-            + key.filter.values().map(|set| size_of_val(&set.0[..])).sum::<usize>();
-        (KEY_BYTES + filter + entry.slabs.iter().map(|slab| slab.bytes).sum::<usize>()) as u64
+        (key_bytes(&key.filter) + entry.slabs.iter().map(|slab| slab.bytes).sum::<usize>()) as u64
     }
+}
+
+impl Weighter<CrowdKey, Resolved> for ByBytes {
+    fn weight(&self, (_, series, filter, _): &CrowdKey, (selection, groups): &Resolved) -> u64 {
+        let selection = selection.as_ref().map_or(0, |some| 4 * some.len() + series / 8);
+        (key_bytes(filter) + selection + groups.bytes()) as u64
+    }
+}
+
+fn key_bytes(filter: &BTreeMap<usize, TagSet>) -> usize {
+    let texts = postcard::to_stdvec(filter).map_or(0, |bytes| bytes.len());
+    KEY_BYTES + texts + filter.values().map(|set| size_of_val(&set.0[..])).sum::<usize>()
+}
+
+fn shelf<K: Eq + Hash, V: Clone>(bytes: u64) -> Arc<Shelf<K, V>>
+where
+    ByBytes: Weighter<K, V>,
+{
+    // An entry must fit in one shard, so there are few.
+    let options = quick_cache::OptionsBuilder::new()
+        .estimated_items_capacity((bytes / USUAL_BYTES) as usize + 1)
+        .weight_capacity(bytes)
+        .shards(4)
+        .build()
+        .expect("both capacities are given");
+    let (hasher, lifecycle) = Default::default();
+    Arc::new(Shelf::with_options(options, ByBytes, hasher, lifecycle))
 }

@@ -45,11 +45,9 @@ impl Groups {
         };
         let tags: Vec<usize> = columns.iter().map(tag).collect();
         let series = version.dictionary.read();
-        let most = if tags.is_empty() { 1 } else { usize::MAX };
-        let ids: Vec<u32> = match selection {
-            Some(selection) => selection.iter().take(most).collect(),
-            None => (0..series.len() as u32).take(most).collect(),
-        };
+        let all = if tags.is_empty() { series.len().min(1) } else { series.len() };
+        let ids = selection.map_or_else(|| (0..all as u32).collect(), Selection::sorted);
+        let ids = if tags.is_empty() { &ids[..ids.len().min(1)] } else { &ids[..] };
 
         // Each tag in turn splits the groups that the earlier ones have made.
         let mut groups = vec![0; ids.len()];
@@ -60,7 +58,7 @@ impl Groups {
             let mut table = vec![UNSEEN; if size <= MAX_TABLE { size } else { 0 }];
             let mut hashed: HashMap<usize, u32> = HashMap::default();
             leaders.clear();
-            for (group, &id) in groups.iter_mut().zip(&ids) {
+            for (group, &id) in groups.iter_mut().zip(ids) {
                 let key = *group as usize * codes + series.code(id, tag) as usize;
                 let split = table.get_mut(key);
                 let split = split.unwrap_or_else(|| hashed.entry(key).or_insert(UNSEEN));
@@ -80,7 +78,10 @@ impl Groups {
                     ids.iter().zip(groups).for_each(|(id, of)| table[(id - first) as usize] = of);
                     Lookup::Table(first, table)
                 }
-                _ => Lookup::Members(BitSet::of(last as usize + 1, ids).counted(), groups),
+                _ => Lookup::Members(
+                    BitSet::of(last as usize + 1, ids.iter().copied()).counted(),
+                    groups,
+                ),
             },
             _ => Lookup::OnlyOne,
         };
@@ -89,6 +90,16 @@ impl Groups {
 
     pub fn len(&self) -> usize {
         self.leaders.len()
+    }
+
+    /// About the memory that they take.
+    pub fn bytes(&self) -> usize {
+        let lookup = match &self.of {
+            Lookup::OnlyOne => 0,
+            Lookup::Table(_, groups) => size_of_val(&groups[..]),
+            Lookup::Members(_, groups) => size_of_val(&groups[..]) + self.series_bound / 4,
+        };
+        size_of_val(&self.leaders[..]) + lookup
     }
 
     /// The group of one of the series that they were made for.

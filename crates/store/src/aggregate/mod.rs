@@ -126,8 +126,16 @@ impl Question {
                 Key::new(version, filter, grouping, parts, tiles::rungs(filter.time, stamp.0));
             (cache.get(&key), key)
         });
-        let sieve = Sieve::new(version, *stamp, filter);
-        let groups = Groups::new(version, sieve.series.as_ref(), &grouping.tags);
+        let resolve = || {
+            let series = Selection::matching(&version.dictionary, filter);
+            let groups = Groups::new(version, series.as_ref(), &grouping.tags);
+            (series, Arc::new(groups))
+        };
+        let (series, groups) = match cache {
+            Some(cache) => cache.resolved(version, (filter, grouping), resolve),
+            None => resolve(),
+        };
+        let sieve = Sieve { stamp: *stamp, time: filter.time, series, bands: filter.bands.clone() };
         let series = sieve.series.as_ref().map_or(groups.series_bound, Selection::len);
         let is_crowded = tiles::is_crowded(series, groups.len());
         let mut sweep = Sweep::new(version, sieve, groups, parts.clone(), cache.is_some());

@@ -36,7 +36,7 @@ pub struct Sweep {
     version: Arc<Version>,
     /// Its time is that of the task in hand.
     sieve: Sieve,
-    groups: Groups,
+    groups: Arc<Groups>,
     parts: Vec<Part>,
     takes_summaries: bool,
     /// In order, and apart.
@@ -58,7 +58,7 @@ impl Sweep {
     pub fn new(
         version: &Arc<Version>,
         sieve: Sieve,
-        groups: Groups,
+        groups: Arc<Groups>,
         parts: Vec<Part>,
         shortcuts: bool,
     ) -> Self {

@@ -1,5 +1,6 @@
 //! From a filter on tags to the series that pass it.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use trefoil_model::{ColumnRole, Filter, TagSet};
@@ -8,6 +9,7 @@ use super::{Dictionary, Ranking, TagValues};
 use crate::bitset::{BitSet, IndexedBitSet};
 
 /// Some series, but in general not all.
+#[derive(Clone)]
 pub struct Selection {
     ids: Vec<u32>,
     members: BitSet,
@@ -42,6 +44,7 @@ impl Selection {
 
     /// These series, out of `total`.
     pub fn of(total: usize, ids: Vec<u32>) -> Self {
+        let total = if ids.is_empty() { 0 } else { total };
         Self { members: BitSet::of(total, ids.iter().copied()), ids, allowed: Vec::new() }
     }
 
@@ -55,8 +58,8 @@ impl Selection {
     }
 
     /// The members, in ascending order.
-    pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
-        self.members.iter()
+    pub fn sorted(&self) -> Cow<'_, [u32]> {
+        if self.ids.is_sorted() { self.ids[..].into() } else { self.members.iter().collect() }
     }
 
     /// Whether a member lies from one series to another, both included.

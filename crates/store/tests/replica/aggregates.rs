@@ -1,6 +1,7 @@
 //! Grouped aggregates, with every shortcut and with none, held against the model's rows.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use rand::prelude::*;
 use trefoil_exact::{Sum, quotient, rank};
@@ -391,6 +392,21 @@ fn of_two_that_were_planned_cold_the_second_can_use_the_tiles_of_the_first() {
     assert_eq!((second.blocks(), second.kin()), (1, None));
     let expected = expected(&model, model.stamp(), &filter, &grouping);
     assert_eq!(rows(second.step().unwrap().unwrap(), &model.table, &grouping), expected);
+}
+
+#[test]
+fn a_crowd_of_series_that_was_grouped_before_takes_in_a_new_one() {
+    let (mut model, replica, _dir) = ten_minutes();
+    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Rows] };
+    let tags = [(1, TagSet(vec![(Bound::Excluded(Tag::Integer(0)), Bound::Unbounded)]))].into();
+    let (filter, cache) = (Filter { tags, ..Filter::default() }, Cache::new(64 << 20));
+    for (second, series) in [(601, 0..5_000), (602, 7..9), (603, 4_999..5_002)] {
+        model.write(SECOND, &series.map(|series| reading(second, series, 1.0)).collect::<Vec<_>>());
+        model.catch_up(&replica);
+        let found = aggregate(&replica.view(), model.stamp(), &filter, &grouping, Some(&cache));
+        let expected = expected(&model, model.stamp(), &filter, &grouping);
+        assert_eq!(rows(found.unwrap().0, &model.table, &grouping), expected);
+    }
 }
 
 #[test]
