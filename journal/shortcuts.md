@@ -101,6 +101,23 @@ be measured, since each is a miss in the processor's cache.
 the window had rows. So as a young partition grew, every panel changed its key at the same moment and began cold again, as it
 would have four times after each midnight. It is now chosen by the window alone.
 
+**A tile was made the moment its time had passed**, while the last second's rows were still arriving, and each site that
+arrived had it worked out again. Making it wait for half its length took a warm `fleet_sensor` from 79 blocks to 57, and from
+2.4 cores to 1.6, side by side.
+
+With those mended, `wide` was run three times on six eight-core VMs, with one or two minutes of history, the analysts and the
+same seed. The processors under such VMs vary by a factor of two, and so did the results:
+
+| build | stage | cores | panel p50 | p99 | write p99 |
+| --- | --- | --- | --- | --- | --- |
+| before tiles waited | 50 s | 25.3 | 25 ms | 187 ms | 131 ms |
+| after, on the same VMs ten minutes later | 30 s | 23.0 | 42 ms | 790 ms | 211 ms |
+| the same build, on new VMs | 20 s | 13.5 | 7.4 ms | 96 ms | 60 ms |
+
+We blamed the second on admission, whose budget had been cut between the builds. On the third set of VMs, two and a half times the
+threads, and so the budget, changed nothing (92 ms). That does not clear it, since those VMs were never near the limit.
+[docs/performance.md](../docs/performance.md) has the runs on one host.
+
 ## Corrections and summaries
 
 A summary is part of an immutable file, and 0.6% of them have a row that was corrected later. Reading those
