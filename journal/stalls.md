@@ -41,6 +41,8 @@ run since the first fixes, each of 36 losses:
 | all | 3 | memory | up to 165 | 1.2 | 6.0 | 6 |
 | all | 6 | memory | up to 165 | 1.1 | 2.6 | 2 |
 | all, at c4f698b | 3 | memory | 120 to 215 | 2.2 | 4.3 | 21 |
+| all, at 8bf3a24 | 3 | shared disk | 47 to 104 | 1.0 | 1.4 | 0 |
+| the same, beside it | 6 | shared disk | 47 to 104 | 1.0 | 1.9 | 0 |
 
 **A starved machine does not keep the 2 s.** In the last of these a plain write took 85 to 170 ms with no fault at all, and
 a run on six nodes beside it was stopped unfinished, with stalls of up to 5.3 s. To tell load from a regression, three servers then ran one round
