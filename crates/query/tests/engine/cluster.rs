@@ -38,6 +38,8 @@ pub const LAYOUTS: [&str; 3] = ["by_time", "by_region", "by_sensor"];
 pub enum Fault {
     Fail(Error),
     Hang,
+    /// It hangs, and its node's link freezes before it can say that it is behind.
+    Freeze,
     Panic,
 }
 
@@ -128,6 +130,10 @@ impl Cluster for Node {
             None => Ok(self.world.replicas.lock()[&(partition, self.id)].view()),
             Some(Fault::Fail(error)) => Err(error),
             Some(Fault::Panic) => panic!("a replica has a bug"),
+            Some(Fault::Freeze) => {
+                self.world.link(self.id).freeze();
+                std::future::pending().await
+            }
             Some(Fault::Hang) => {
                 *self.world.hangs.lock().entry((partition, self.id)).or_default() += 1;
                 self.world.hanging.fetch_add(1, SeqCst);

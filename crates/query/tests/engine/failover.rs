@@ -76,10 +76,9 @@ async fn a_long_reply_that_breaks_off_restarts_the_query_or_fails_it() {
 async fn a_frozen_node_is_given_up_once_it_is_suspect() {
     let cluster = TestCluster::with_readings(10).await;
     let expected = cluster.rows(TOTALS).await;
-    cluster.world.afflict(Fault::Hang, on_node(2));
+    cluster.world.afflict(Fault::Freeze, on_node(2));
     let (found, ()) = tokio::join!(cluster.rows(TOTALS), async {
-        until("the node is asked", || cluster.world.hanging.load(SeqCst) > 0).await;
-        cluster.link(2).freeze();
+        until("the node is asked", || cluster.link(2).is_frozen()).await;
         cluster.world.suspects.lock().insert(NodeId(2));
     });
     assert_eq!(found, expected);
@@ -114,10 +113,9 @@ async fn a_lost_stage_is_run_again_at_the_same_snapshot() {
     let sql = "SELECT sensor, count(*), sum(value) FROM readings GROUP BY 1 ORDER BY 1";
     let staged = Settings { distribute: Distribute::On, ..Settings::default() };
     let expected = cluster.rows(sql).await;
-    cluster.world.afflict(Fault::Hang, on_node(2));
+    cluster.world.afflict(Fault::Freeze, on_node(2));
     let (found, ()) = tokio::join!(cluster.try_rows(sql, &staged), async {
-        until("the stage has begun", || cluster.world.hanging.load(SeqCst) > 0).await;
-        cluster.link(2).freeze();
+        until("the stage has begun", || cluster.link(2).is_frozen()).await;
         cluster.write_readings(-20..-19).await;
         cluster.link(2).cut();
     });
@@ -129,10 +127,9 @@ async fn a_frozen_stage_is_given_up_once_its_node_is_suspect() {
     let cluster = TestCluster::with_readings(10).await;
     let staged = Settings { distribute: Distribute::On, ..Settings::default() };
     let expected = cluster.rows(TOTALS).await;
-    cluster.world.afflict(Fault::Hang, on_node(2));
+    cluster.world.afflict(Fault::Freeze, on_node(2));
     let (found, ()) = tokio::join!(cluster.try_rows(TOTALS, &staged), async {
-        until("the stage has begun", || cluster.world.hanging.load(SeqCst) > 0).await;
-        cluster.link(2).freeze();
+        until("the stage has begun", || cluster.link(2).is_frozen()).await;
         cluster.world.suspects.lock().insert(NodeId(2));
     });
     assert_eq!(found, Ok(expected));

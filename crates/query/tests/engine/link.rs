@@ -69,7 +69,7 @@ impl Link {
         self.is_cut.send_replace(true);
     }
 
-    /// Cuts the link once the node has sent this much more.
+    /// Cuts the link once this much more has gone from the node to its callers.
     pub fn cut_after(&self, bytes: usize) {
         self.budget.store(bytes, SeqCst);
     }
@@ -81,6 +81,10 @@ impl Link {
 
     pub fn is_cut(&self) -> bool {
         *self.is_cut.borrow()
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.is_frozen.load(SeqCst)
     }
 
     async fn carry(
@@ -104,18 +108,23 @@ impl Link {
                     self.cut();
                     break;
                 }
-                if !self.is_frozen.load(SeqCst) {
+                if !self.is_frozen() {
                     to_client.write_all(&buffer[..length]).await?;
                 }
             }
-            Ok(())
+            std::io::Result::Ok(())
         };
         let mut is_cut = self.is_cut.subscribe();
         tokio::select! {
             biased;
-            _ = is_cut.wait_for(|&is_cut| is_cut) => Ok(()),
-            copied = tokio::io::copy(&mut requests, &mut to_node) => copied.map(drop),
-            ended = metered => ended,
+            _ = is_cut.wait_for(|&is_cut| is_cut) => return Ok(()),
+            copied = tokio::io::copy(&mut requests, &mut to_node) => return copied.map(drop),
+            ended = metered => ended?,
         }
+        // Closing with a request unread would reset the connection, and lose replies that the budget
+        // has paid for.
+        drop(node);
+        client.shutdown().await?;
+        tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop)
     }
 }
