@@ -39,6 +39,20 @@ After those fixes, five runs of the whole suite in a row passed, in 34 to 55 s e
 32-core machine with a load average between 70 and 150. So did seeds 1 to 8 of the storm of kills and pauses
 (`STORM_SEED=7 cargo xtask test -k storm`).
 
+## Tests that failed only on a busy machine
+
+Each was provoked by running many copies on a few cores (`taskset`) of a machine that was already loaded.
+
+- **Which layout is chosen.** A replica that keeps a panel waiting for 8 ms is hedged, and then avoided, so a test that
+  expects the best layout was testing speed. With six clusters on two cores, 32 of 1,080 queries went elsewhere. The
+  router's trace showed 20 rankings that passed over the best replica, each with a late one in it. With
+  `tolerated_wait = '1m'`, none of 1,080 did. That is why it is a setting.
+- **The demo's first question** asked for the last ten seconds. After a slow `CHECKPOINT` those are all in the buffers, and
+  `by_time` had 171 blocks against `by_sensor`'s 137. The test was right, and the demo now asks for one second of the past.
+- **A long reply that breaks off** should fail its query, and in 13 of 900 runs gave the whole answer instead. The test's
+  proxy closed its socket with requests unread, which resets a connection and drops what is still queued. So the reply
+  broke off while it was short enough to be asked for again. With an orderly close, it failed the query in 600 of 600.
+
 ## What these tests cannot show
 
 `kill -9` loses nothing that the kernel has accepted, so they say nothing about fsync. They cut no network links and
