@@ -202,3 +202,73 @@ closes no connection, so they were probably waiting for a reply from the dead pr
 18.5 s may be that timeout and the next fault together. None of this is proved.
 
 [stalls.md](stalls.md) takes up the stalls that are left unexplained above.
+
+## After the work on speed
+
+Thresholds, witnesses, a new transport, hedges, cached plans, summaries, tiles and resent batches all came in one day.
+A fourth checker, who had written none of it, listed the promises from the documents and held them against the tests.
+
+| promise | what records and checks it under faults |
+| --- | --- |
+| Saved; all or nothing; refused means not saved; checked whole; the last row wins; a retry undoes no correction; documented errors | the fault test; fsync only under power cuts |
+| Read your writes; one cut; one answer; pins; stale reads; no strange row; equal digests | the fault test, but **only for sparse rows and plans made afresh** |
+| No crash; recovery without an operator; old, damaged and full disks; clocks; rolling restarts; sealing; late rows | the fault test, with `--all-faults` |
+| The same answer from summaries, tiles and cached plans; a resent batch takes effect whole, and in order with corrections | **nothing did** |
+| Retention, draining, zones, `recover`, failed fsyncs, bounds on logs | tests in `tests/`, with no recorded history |
+| Stalls of at most 2 s | measured, and not asserted |
+
+The gap in the plan cache was a surprise. Every read of the fault test asks for `trefoil_snapshot()`, and `system.queries`
+shows that such a query is planned each time.
+
+### Panels under faults
+
+`tests/panels_under_faults.py` fills the gap; its header has the method. That it reaches those paths was seen in `EXPLAIN`
+(`Totals`, and 21 blocks and then 6), in `system.queries`, in a profile, and in what a node wrote for each resend: 1 kB if it was
+the same, and 21 kB if one row differed. That it can fail was shown by making its client lie, for 6 s each: one correction
+that was never sent, stale reads passed off as fresh, and ignored pins gave 83, 766 and 115 violations. No bug was planted
+in the server. It cuts no links by itself, and its partitions have too few series for the store to keep their groups.
+
+### The runs
+
+Each was made once, at a load average of 30 to 130 on 32 cores. *All* is `--all-faults`. In the first two runs of panels, every query
+still asked for its stamp.
+
+| server | test | nodes | seed | minutes | saved | answers | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 51b29fa | all | 3 | 7301 | 12 | 127,277 | 90,820 | passed |
+| 51b29fa | all | 6 | 7302 | 6 | 47,209 | 48,612 | passed |
+| 51b29fa | all, sealing | 3 | 7303 | 6 | 78,926 | 57,151 | passed |
+| 51b29fa | panels | 3, 6, 3 | 7311 to 7313 | 1, 4, 4 | 38,060 | 80,620 | passed |
+| 8bf3a24 | all | 3 | 7321 | 12 | 151,638 | 90,867 | **`NoRecovery`**, and so `Vacuous` |
+| 8bf3a24 | all | 6 | 7322 | 12 | 206,942 | 146,177 | passed |
+| 8bf3a24 | all, sealing | 5 | 7325 | 10 | 202,085 | 146,749 | passed |
+| 8bf3a24 | panels | 3 | 7323 | 5 | 18,860 | 33,727 | passed |
+| 8bf3a24 | panels | 6 | 7324 | 5 | 18,564 | 39,875 | passed |
+
+For partitions of many series, `trefoil bench --seed 7326 --turbines 200 --shards 2 --history 10m --panel-rate 60 --duration 60s
+--scenario steady,backfill` ran on three nodes of 8bf3a24 through 8 kills and 6 pauses. It checked 10,800 panels, 8 of them in
+part, and the totals of 18 million rows. None was wrong.
+
+**A node that is over half full cannot start afresh.** With seed 7321 a log was cut short ten minutes in, when the node's
+replicas took about half of its 1 GiB. It set its files aside in `former-*`, and ran out of room while it copied new ones. The old
+files go only once *all* have been rebuilt, so it tried again every few seconds to the end of the run. The other two nodes went
+on, with two copies. No answer was wrong, but the last reading back could not be done. It takes a long run on three nodes to fill
+the disk that far. The same must hold for a disk that has gone back in time. **Not fixed in 8bf3a24.**
+
+Stalls that the documents allow, but that are over 2 s: `black-hole` held up the other nodes for 2.3 to 3.0 s in seven cases
+of nine on 8bf3a24, and `slow` for 3.0 and 3.6 s in two of seven.
+
+### Changes to the tests, checked
+
+| change | verdict |
+| --- | --- |
+| A partition's last replica may answer (4fc437c) | Justified: a query "may be refused", and need not be. Its rows are checked, and two new tests fix when it must answer and when it must not. |
+| The proxy's shared look at the sockets (3ca1fc6) | As strict: a caller uses only a look that began after it came, and one that is not found is still hung up on. |
+| Correctors, `lose-replies`, traps the first time, a whole round of faults; the log's storms | Stricter. They do change what an old seed does. |
+| `test_full_disk.py` with a buffer of 16 MiB (bf95129) | As strict: the same rows and assertions, against a tighter bound. The default's own size is no longer tried. |
+| `...another_merges`, with a buffer of 1 KiB and corrections until a merge (ba340d1, f5d23cb) | As strict. The workload changed, but what had failed was its demand to see a merge, which stays, as do its checks of answers. |
+| The simulation's faults run their course (4bd94c1) | Justified, since no real node stops half-way through a stop. The same change added a fresh read at the end. |
+| Its count of "copies seen" became "checkpoints asked for" | It counts requests and not copies, but wants five times as many, and "replicas moved" is still demanded. Accepted. |
+| It excuses a wipe in a group of two voters | The limit is documented, and the record is still checked. But **it is looser than it says**: it looks at any machine's log at the end, not at the group when it was wiped, nor at whether that group is the one that is stuck. And an excused run skips the last reads and digests. The cap of one run in a hundred is what keeps it honest. |
+| The engine tests' links close in order, and the fault freezes the link (b9d4c8a) | As strict: the same assertions, with the freeze certain to come while the request is out. |
+| The engine tests hedge only after 60 s | Right, since an early hedge would go round the fault, and `lateness.rs` tests hedges. But the tests of a frozen node have no time limit, so if giving up on a suspect broke, **a hedge could pass them a minute late**. |
