@@ -174,19 +174,39 @@ def test_a_known_disk_that_has_lost_its_log_is_not_taken_for_a_new_one(up, reboo
     assert eventually(lambda: readings.read(ignorant)) == sorted(grid(10))
 
 
-def test_a_node_whose_log_is_damaged_starts_afresh(cluster):
-    cluster.sql(readings.create())
-    readings.copy(cluster, grid(10))
-    victim = cluster.node(2)
+def restart_with_a_damaged_log(victim):
     victim.kill()
     log = max((victim.data / "log").iterdir(), key=lambda file: file.stat().st_size * file.name.endswith("raftlog"))
     with log.open("r+b") as file:
         file.seek(100)
         file.write(b"damage")
     victim.start()
+
+
+def test_a_node_whose_log_is_damaged_starts_afresh(cluster):
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(10))
+    victim = cluster.node(2)
+    restart_with_a_damaged_log(victim)
     wait_until(lambda: cluster.value("SELECT incarnation FROM system.nodes WHERE node = 2") == 1, "it has a new name")
     assert_all_there(cluster, grid(10))
     wait_until(lambda: not list(victim.data.glob("former-*")), "its old files are gone")
+
+
+def test_an_old_replica_makes_room_as_soon_as_it_is_replaced(up):
+    cluster = up(copy_rate="16KiB", log_tail="1KiB")
+    for table, rows in [("small", grid(1)), ("large", grid(1, turbines=400, sensors=400))]:
+        cluster.sql(readings.create(table, shards=1))
+        readings.copy(cluster, rows, table)
+    cluster.sql("CHECKPOINT")
+    victim = cluster.node(2)
+    large = cluster.value("SELECT min(partition) FROM system.replicas WHERE table_name = 'large'")
+    restart_with_a_damaged_log(victim)
+
+    def only_the_large_is_kept():
+        return [old.name for old in victim.data.glob("former-*/replicas/*")] == [str(large)]
+
+    wait_until(only_the_large_is_kept, "the small one has gone, while the large is still being copied")
 
 
 def test_a_cluster_restored_from_copies_waits_until_an_operator_trusts_them(cluster):

@@ -9,7 +9,7 @@
 //! log/          the write-ahead log of all its Raft groups
 //! replicas/N/   its replica of partition N, and any checkpoint that is on its way in
 //! retired       present from when the disk is found old or damaged until the node has a new name
-//! former-*/     what the disk held before that, until all of it has been rebuilt
+//! former-*/     what the disk held before that, each replica until it has been rebuilt
 //! apply-delay   put there by an operator, to rehearse lag
 //! scratch/      queries' spills; emptied at each start
 //! ```

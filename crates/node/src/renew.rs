@@ -6,18 +6,18 @@
 //! replicas are rebuilt like those of any new node.
 //!
 //! Nothing is deleted on the way. The old files stay where they are until a majority without this
-//! node has admitted the new incarnation, and beside it until everything has been rebuilt. And such a
+//! node has admitted the new incarnation, and each replica's beside it until that is rebuilt. And such a
 //! node never founds a cluster: if all nodes go back in time together, they all wait for an operator.
 
 use std::collections::HashSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::Catalog;
+use trefoil_catalog::Partition;
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
@@ -133,25 +133,55 @@ pub(crate) async fn watch_successions(
     }
 }
 
-/// Deletes what earlier incarnations left, once the cluster no longer counts on any of it.
+/// Deletes what earlier incarnations left, as the cluster ceases to count on it.
+///
+/// Each old replica goes as soon as it has been replaced. If all waited for the last, a disk that was
+/// over half full would never have room for it.
 pub(crate) async fn discard_former(
     disk: Arc<Disk>,
     copy: Arc<CatalogCopy>,
     me: MemberId,
 ) -> Result<()> {
-    let former = entries_named(disk.root(), FORMER);
-    let is_rebuilt = |catalog: &Option<Arc<Catalog>>| {
-        let Some(catalog) = catalog else { return false };
-        let mut replicas = catalog.partitions().flat_map(|partition| &partition.replicas);
-        !replicas.any(|replica| replica.member.node == me.node && replica.member != me)
+    let (former, mut settled) = (entries_named(disk.root(), FORMER), copy.settled());
+    let is_former = |member: MemberId| member.node == me.node && member != me;
+    let is_needed = |partition: &&Arc<Partition>| {
+        partition.replicas.iter().any(|replica| is_former(replica.member))
     };
-    if !former.is_empty() && copy.settled().wait_for(is_rebuilt).await.is_ok() {
-        let discard = move || former.iter().try_for_each(|dir| remove_dir_if_present(dir));
-        if let Err(error) = blocking(discard).await {
-            tracing::warn!("cannot delete what an earlier incarnation left: {error}");
+    let mut last_needed = None;
+    while !former.is_empty() {
+        let catalog = settled.borrow_and_update().clone();
+        let needed: Option<HashSet<String>> = catalog.map(|catalog| {
+            catalog.partitions().filter(is_needed).map(|needed| needed.id.to_string()).collect()
+        });
+        if let Some(needed) = needed.filter(|needed| last_needed.as_ref() != Some(needed)) {
+            let (former, kept) = (former.clone(), needed.clone());
+            let discard = move || former.iter().try_for_each(|dir| discard_all_but(dir, &kept));
+            if let Err(error) = blocking(discard).await {
+                tracing::warn!("cannot delete what an earlier incarnation left: {error}");
+            }
+            if last_needed.insert(needed).is_empty() {
+                break;
+            }
+        }
+        if settled.changed().await.is_err() {
+            break;
         }
     }
     Ok(())
+}
+
+/// Deletes the replicas in a former disk's folder that are not `kept`, and the folder if none is.
+fn discard_all_but(former: &Path, kept: &HashSet<String>) -> io::Result<()> {
+    if kept.is_empty() {
+        return remove_dir_if_present(former);
+    }
+    let is_kept =
+        |dir: &PathBuf| dir.file_name().is_some_and(|name| kept.contains(&*name.to_string_lossy()));
+    let replicas = entries_named(&former.join("replicas"), "");
+    replicas
+        .iter()
+        .filter(|dir| dir.is_dir() && !is_kept(dir))
+        .try_for_each(|dir| remove_dir_if_present(dir))
 }
 
 /// Where the log keeps the mark by which it knows this disk, if there is a place for one.
