@@ -258,6 +258,23 @@ the disk that far. The same must hold for a disk that has gone back in time. **N
 Stalls that the documents allow, but that are over 2 s: `black-hole` held up the other nodes for 2.3 to 3.0 s in seven cases
 of nine on 8bf3a24, and `slow` for 3.0 and 3.6 s in two of seven.
 
+### Power cuts again
+
+8bf3a24 ran for 31 minutes on four two-core VMs, with the clients on a fifth, and with `--log-tail 256KiB --seal-after 5s --grace 8s`.
+The fault test (seed 7330) and the panels (seed 7331) ran at once, each with `--url`. Every cut also took the mark.
+
+| fault | times |
+| --- | --- |
+| a power cut of all four nodes | 33 |
+| of one, for 3 s or for longer than the grace time | 35 |
+| a partition of 6 or 12 s: of one node, in halves, one-way, or between two nodes only | 40 |
+| a pause of 5 or 11 s | 12 |
+| a fifth of one node's packets lost, for 6 s | 9 |
+
+The fault test saved 409,678 writes and got 202,550 answers. The panels saved 94,809 writes, with 8,557 resent batches and
+8,620 races, and got 175,401 answers. Neither saw a violation. The nodes built 946 replicas meanwhile, logged no panic and no error, and
+took no disk for an old one. The longest stall of any node's clients, a faulted node's included, was 26 s, and was not traced.
+
 ### Changes to the tests, checked
 
 | change | verdict |
