@@ -253,7 +253,13 @@ part, and the totals of 18 million rows. None was wrong.
 replicas took about half of its 1 GiB. It set its files aside in `former-*`, and ran out of room while it copied new ones. The old
 files go only once *all* have been rebuilt, so it tried again every few seconds to the end of the run. The other two nodes went
 on, with two copies. No answer was wrong, but the last reading back could not be done. It takes a long run on three nodes to fill
-the disk that far. The same must hold for a disk that has gone back in time. **Not fixed in 8bf3a24.**
+the disk that far. The same must hold for a disk that has gone back in time.
+
+Since 750643f each old replica is deleted as soon as it has been replaced. The disk still needs room for the copies that are under
+way. To meet the case for certain, a node with 379 MiB in 48 replicas was left 265 MiB of room, and its log was damaged. 8bf3a24 was
+not whole after 60 s. 750643f was whole after 19 s, and its digests agreed. That was done by hand, and is not among the tests.
+750643f also passed five minutes of all faults on three nodes (seed 7341; 58,345 saved writes) and on six (seed 7342; 125,014). The
+panels and the power cuts were not repeated on it.
 
 Stalls that the documents allow, but that are over 2 s: `black-hole` held up the other nodes for 2.3 to 3.0 s in seven cases
 of nine on 8bf3a24, and `slow` for 3.0 and 3.6 s in two of seven.
