@@ -257,8 +257,9 @@ the disk that far. The same must hold for a disk that has gone back in time.
 
 Since 750643f each old replica is deleted as soon as it has been replaced. The disk still needs room for the copies that are under
 way. To meet the case for certain, a node with 379 MiB in 48 replicas was left 265 MiB of room, and its log was damaged. 8bf3a24 was
-not whole after 60 s. 750643f was whole after 19 s, and its digests agreed. That was done by hand, and is not among the tests.
-750643f also passed five minutes of all faults on three nodes (seed 7341; 58,345 saved writes) and on six (seed 7342; 125,014). The
+not whole after 60 s. 750643f was whole after 19 s, and its digests agreed. That was done by hand. `tests/test_old_disks.py` checks that
+an old replica goes while another is still being copied, and fails on 8bf3a24. Seed 7321, unchanged, passed on 750643f.
+That commit also passed five minutes of all faults on three nodes (seed 7341; 58,345 saved writes) and on six (seed 7342; 125,014). The
 panels and the power cuts were not repeated on it.
 
 Stalls that the documents allow, but that are over 2 s: `black-hole` held up the other nodes for 2.3 to 3.0 s in seven cases
