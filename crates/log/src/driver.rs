@@ -39,6 +39,7 @@ pub(crate) enum Input {
     ForceAlone(PartitionId, u64, oneshot::Sender<Result<()>>),
     BoundDoubt(PartitionId),
     Emptied(MemberId),
+    Gone(MemberId),
     Abdicate(oneshot::Sender<()>),
     /// Whether the disk is full.
     Full(bool),
@@ -171,6 +172,12 @@ impl Driver {
             },
             Input::BoundDoubt(last) => self.bound_doubt(last),
             Input::Emptied(member) => _ = self.context.emptied.insert(member),
+            Input::Gone(peer) => {
+                for (group, member) in self.members.iter_mut().filter(|(_, it)| !it.is_asleep()) {
+                    member.give_up_on(raft_id(peer));
+                    self.touched.insert(*group);
+                }
+            }
             Input::Abdicate(reply) => {
                 self.context.health.is_abdicating = true;
                 self.touched.extend(&self.awake);

@@ -109,6 +109,12 @@ impl Log {
         self.threads.inbox.send(Input::Emptied(member), None);
     }
 
+    /// Says that a peer's process seems to have ended, so that the groups which it led need not wait
+    /// out their timeouts. A mistake costs at most an election.
+    pub fn note_gone(&self, peer: MemberId) {
+        self.threads.inbox.send(Input::Gone(peer), None);
+    }
+
     /// Hands every lead to another voter, leaving no proposal in doubt, and takes none from now on.
     /// Resolves once no lead is left that a peer could take. Sleeping groups are left asleep.
     pub fn abdicate(&self) -> BoxFuture<'static, ()> {

@@ -22,6 +22,15 @@ impl Member {
         }
     }
 
+    /// Stops waiting for `peer`, if that is its leader. Should it live after all, its next heartbeat
+    /// undoes this, and it cannot be replaced unless a majority has given up on it.
+    pub fn give_up_on(&mut self, peer: u64) {
+        if peer == self.raft.leader_id && self.raft.state == StateRole::Follower {
+            self.raft.become_follower(self.raft.term, INVALID_ID);
+            self.raft.election_elapsed = self.patience.nearly_out();
+        }
+    }
+
     /// A member whose idea of the membership is old learns who else there is from their calls.
     fn called_by(&mut self, from: u64, context: &mut Context) {
         let record = self.raft.store().record();
@@ -123,10 +132,7 @@ impl Member {
             Note::Vouch { nonce, floor } => self.vouched(nonce, floor),
             Note::Survey { nonce, term } => self.surveyed(from, nonce, term),
             Note::Report { nonce, report } => self.reported(from, nonce, report),
-            Note::Resigned(term) if (term, from) == (self.raft.term, self.raft.leader_id) => {
-                self.raft.become_follower(term, INVALID_ID);
-                self.raft.election_elapsed = self.patience.nearly_out();
-            }
+            Note::Resigned(term) if term == self.raft.term => self.give_up_on(from),
             Note::Sleep(last) => self.told_to_sleep(last),
             Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
             Note::Started => self.raft.ping(),

@@ -130,6 +130,41 @@ fn a_leader_that_goes_deaf_is_replaced_as_soon_as_a_dead_one() {
 }
 
 #[test]
+fn a_leader_that_is_known_to_be_gone_is_replaced_without_a_timeout() {
+    tell(|world| {
+        let leader = world.nodes[0].me;
+        world.crash(0, FOR_EVER);
+        // Its last packets arrive before the end of its connections does.
+        world.run_for(ms(10)).unwrap();
+        (1..NODES).for_each(|node| world.input(node, Input::Gone(leader)));
+        world.expect_within(ms(500), |world| world.leader(THREE).is_some());
+    });
+}
+
+#[test]
+fn a_false_word_that_a_leader_is_gone_needs_a_majority_to_depose_it_and_breaks_no_promise() {
+    tell(|world| {
+        let (leader, term) = (world.nodes[0].me, world.status(0, THREE).unwrap().term);
+        for _ in 0..10 {
+            world.input(1, Input::Gone(leader));
+            world.run_for(ms(130)).unwrap();
+        }
+        assert_eq!(world.status(0, THREE).unwrap().term, term);
+
+        for turn in 0..20 {
+            let leader = world.leader(GROUPS[turn % GROUPS.len()]).unwrap_or(0);
+            for node in (0..NODES).filter(|&node| node != leader) {
+                world.cut_until[leader][node] = world.now + ms(20) * turn as u32;
+                world.input(node, Input::Gone(world.nodes[leader].me));
+            }
+            world.run_for(ms(230)).unwrap();
+        }
+        assert!(world.status(0, THREE).unwrap().term > term);
+        world.calm_down().unwrap();
+    });
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_gives_way() {
     tell(|world| {
         world.nodes[0].is_hung = true;

@@ -20,7 +20,7 @@ use trefoil_wire::Service;
 use super::call::Handlers;
 use super::lane::{self, ClusterId, Greeting, Lane};
 use super::packets::Inbox;
-use super::peers::Peers;
+use super::peers::{Peers, Ping};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CALLERS: usize = 8;
@@ -129,7 +129,7 @@ impl Door {
             // Its catalog is behind, and it is looking for whoever had this address before.
             return Ok(());
         }
-        if let Some((from, _)) = from {
+        if let Some((from, _)) = &from {
             lanes.peers.heard_from(from.node);
         }
         let (stream, control) = (stream.into_std()?, Handle::current());
@@ -143,12 +143,19 @@ impl Door {
             Lane::Analysts => (lanes.engine.analysts_runtime(), lanes.engine.leaf_service()),
             Lane::Stages => return lanes.stages.send(stream).await.map_err(io::Error::other),
         };
-        runtime.spawn(async move {
+        runtime.clone().spawn(async move {
             let end = match TcpStream::from_std(stream) {
                 Ok(stream) => trefoil_wire::serve(stream.into_split().into(), service).await,
                 Err(error) => error,
             };
             tracing::debug!("a peer's connection for {lane:?} has ended: {end}");
+            // A process that dies closes its connections, and that is far sooner known than its silence.
+            if let (Lane::Heartbeats, Some((peer, _))) = (lane, from)
+                && !lanes.peers.is_suspect(peer.node)
+                && lanes.peers.call(peer.node, &Ping).await.is_err()
+            {
+                lanes.packets.0.note_gone(peer);
+            }
         });
         Ok(())
     }
