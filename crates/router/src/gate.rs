@@ -6,21 +6,24 @@
 //! one out. The rest stand in a short *line*, cheapest first.
 //!
 //! Whoever does not fit in the line, or stands there for too long, is *set aside*. What that means
-//! depends on why the gate is full, which only time can tell:
+//! depends on why the gate is full, which the backlog's [course](spell) tells:
 //!
 //! - After an election or a burst, there is a backlog that will drain. It waits behind the line,
 //!   so that it does not make new queries late as well, and nothing is refused.
-//! - Under overload the backlog is never reached. Once any of it has run out of patience, all of it
-//!   is refused, and so is whoever is set aside from then on, at once, until calm returns.
+//! - Under overload the backlog stands or grows. All of it is refused, and so is whoever is set aside
+//!   from then on, at once, for as long as the gate stays full without a break.
 //!
 //! A query that is waiting for a lost leader or a slow client uses no processor. So its place is
 //! only a lease, and lapses. Otherwise one stuck partition would shut out the queries of all others.
 //! But queries that are slow for want of a processor must not make room for more, so leases hardly
 //! run down while the node is saturated.
 
+mod spell;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use self::spell::Spell;
 use crate::Class;
 
 /// A lease is at least this many times its query's cost.
@@ -29,6 +32,8 @@ const LEASE_PER_COST: u32 = 4;
 const SLOWING: u32 = 32;
 /// Overload is over once nothing has been refused for this long.
 const CALM: Duration = Duration::from_secs(1);
+/// Until then, a gate that has been full for so many times [`Budget::brief`] refuses.
+const BRIEFS_FULL: u32 = 3;
 const MAX_BACKLOG: usize = 8192;
 
 /// The limits of one gate.
@@ -44,6 +49,10 @@ pub struct Budget {
     pub brief: Duration,
     /// How long it waits in all.
     pub patience: Duration,
+    /// Twice the capacity for so long is only a burst.
+    pub burst: Duration,
+    /// A query that runs for this long, and far longer than its cost, is held up by something.
+    pub overstay: Duration,
 }
 
 impl Budget {
@@ -58,6 +67,8 @@ impl Budget {
                 lease: ms(50),
                 brief: ms(30),
                 patience: ms(3_000),
+                burst: ms(1_000),
+                overstay: ms(200),
             },
             // Each of these can keep every thread busy, and more at once only take more memory.
             Class::Analyst => Self {
@@ -66,6 +77,8 @@ impl Budget {
                 lease: ms(5_000),
                 brief: ms(5_000),
                 patience: ms(30_000),
+                burst: ms(30_000),
+                overstay: ms(10_000),
             },
         }
     }
@@ -119,9 +132,15 @@ pub struct Gate {
     /// Their times are by a clock that is `lease_lag` behind.
     running: Queries<Ticket>,
     lease_lag: Duration,
+    /// Those that have started and not yet overstayed, whatever their leases.
+    timely: Queries<Ticket>,
     line: Queries<Ticket>,
     /// By arrival.
-    backlog: BTreeMap<u64, (Ticket, Duration, Instant)>,
+    backlog: Queries<(u64, Ticket)>,
+    /// While there is a backlog.
+    spell: Option<Spell>,
+    /// Since when it has had no room to spare.
+    full_since: Option<Instant>,
     last_refusal: Option<Instant>,
     verdicts: Vec<(Ticket, Verdict)>,
 }
@@ -134,8 +153,11 @@ impl Gate {
             arrivals: 0,
             running: Queries::new(),
             lease_lag: Duration::ZERO,
+            timely: Queries::new(),
             line: Queries::new(),
-            backlog: BTreeMap::new(),
+            backlog: Queries::new(),
+            spell: None,
+            full_since: None,
             last_refusal: None,
             verdicts: Vec::new(),
         }
@@ -158,8 +180,9 @@ impl Gate {
     /// A query has ended, or no longer wants to start.
     pub fn leave(&mut self, ticket: Ticket, now: Instant) {
         self.running.remove(&ticket);
+        self.timely.remove(&ticket);
         self.line.remove(&ticket);
-        self.backlog.remove(&ticket.number);
+        self.backlog.remove(&(ticket.number, ticket));
         self.admit(now);
     }
 
@@ -167,7 +190,7 @@ impl Gate {
     /// The node was `saturated` for so much of the time since the last tick.
     pub fn tick(&mut self, now: Instant, saturated: Duration) {
         self.lease_lag += saturated - saturated / SLOWING;
-        let Budget { lease, brief, patience, .. } = self.budget;
+        let Budget { lease, brief, patience, overstay, .. } = self.budget;
         let lapsed =
             |cost: Duration, since| now - self.lease_lag - since > lease.max(cost * LEASE_PER_COST);
         for ticket in Vec::from_iter(self.running.those(lapsed).copied()) {
@@ -177,7 +200,20 @@ impl Gate {
         for ticket in Vec::from_iter(self.line.those(|_, since| now - since > brief).copied()) {
             self.set_aside(ticket, now);
         }
-        if self.backlog.values().next().is_some_and(|&(_, _, since)| now - since > patience) {
+        let overstays = |cost: Duration, since| now - since > overstay + cost * LEASE_PER_COST;
+        for ticket in Vec::from_iter(self.timely.those(overstays).copied()) {
+            self.timely.remove(&ticket);
+            self.spell.iter_mut().for_each(Spell::note_overstay);
+        }
+        let (Some(spell), Some(&(_, oldest))) =
+            (&mut self.spell, self.backlog.each.values().next())
+        else {
+            return;
+        };
+        if spell.shows_overload(self.backlog.cost, &self.budget, now)
+            || now - oldest > patience
+            || self.is_still_overloaded(now)
+        {
             self.refuse_backlog(now);
         }
     }
@@ -190,14 +226,18 @@ impl Gate {
     fn admit(&mut self, now: Instant) {
         loop {
             let in_line = self.line.each.iter().next().map(|(&ticket, &(cost, _))| (ticket, cost));
-            let in_backlog =
-                || self.backlog.values().next().map(|&(ticket, cost, _)| (ticket, cost));
-            let Some((ticket, cost)) = in_line.or_else(in_backlog) else { return };
-            if !self.has_room_for(cost) {
+            let in_backlog = || self.backlog.each.iter().next().map(|(key, it)| (key.1, it.0));
+            let next = in_line.or_else(in_backlog);
+            let Some((ticket, cost)) = next.filter(|&(_, cost)| self.has_room_for(cost)) else {
+                let is_full = next.is_some() || self.running.cost > self.budget.cost / 2;
+                self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
+                self.spell.take_if(|_| self.backlog.each.is_empty());
                 return;
-            }
+            };
             self.line.remove(&ticket);
-            self.backlog.remove(&ticket.number);
+            self.backlog.remove(&(ticket.number, ticket));
+            self.spell.iter_mut().for_each(|spell| spell.note_start(cost));
+            self.timely.insert(ticket, cost, now);
             self.running.insert(ticket, cost, now - self.lease_lag);
             self.verdicts.push((ticket, Verdict::Admitted));
         }
@@ -211,17 +251,24 @@ impl Gate {
 
     fn set_aside(&mut self, ticket: Ticket, now: Instant) {
         let (cost, since) = self.line.remove(&ticket).expect("it is in line");
-        self.backlog.insert(ticket.number, (ticket, cost, since));
-        let is_overloaded = self.last_refusal.is_some_and(|last| now - last < CALM);
-        if is_overloaded || self.backlog.len() > MAX_BACKLOG {
+        self.backlog.insert((ticket.number, ticket), cost, since);
+        self.spell.get_or_insert_with(|| Spell::new(now));
+        if self.is_still_overloaded(now) || self.backlog.each.len() > MAX_BACKLOG {
             self.refuse_backlog(now);
         }
     }
 
+    /// Queries come in clumps, so a busy node sets some aside every second. If that alone kept an
+    /// overload going, one that had begun would never end.
+    fn is_still_overloaded(&self, now: Instant) -> bool {
+        self.last_refusal.is_some_and(|last| now - last < CALM)
+            && self.full_since.is_some_and(|since| now - since > self.budget.brief * BRIEFS_FULL)
+    }
+
     fn refuse_backlog(&mut self, now: Instant) {
-        self.last_refusal = Some(now);
-        let refused = std::mem::take(&mut self.backlog).into_values();
-        self.verdicts.extend(refused.map(|(ticket, ..)| (ticket, Verdict::Refused)));
+        (self.last_refusal, self.spell) = (Some(now), None);
+        let refused = std::mem::replace(&mut self.backlog, Queries::new()).each.into_keys();
+        self.verdicts.extend(refused.map(|(_, ticket)| (ticket, Verdict::Refused)));
     }
 }
 

@@ -1,6 +1,6 @@
 //! The gate in front of a model node, a millisecond at a time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
 use super::*;
@@ -79,9 +79,48 @@ fn three_times_the_capacity_keeps_the_goodput_and_the_excess_is_refused_at_once(
         };
         let queries = run(load, 0..0, 1);
         assert!(share(&queries, 0..10_000, Verdict::Admitted, 100) > 0.32, "{cost}");
-        assert!(share(&queries, 3_100..10_000, Verdict::Refused, 1) > 0.66, "{cost}");
+        assert!(share(&queries, 800..10_000, Verdict::Refused, 1) > 0.66, "{cost}");
+        assert!(share(&queries, 0..800, Verdict::Refused, 800) > 0.6, "{cost}");
         assert_eq!(share(&queries, 10_100..19_000, Verdict::Admitted, 100), 1.0, "{cost}");
     }
+}
+
+#[test]
+fn a_short_burst_is_answered_in_full() {
+    for (times_capacity, ms) in [(2, 900), (3, 500), (4, 300)] {
+        let load = |at| vec![1_000; if at < ms { times_capacity * THREADS } else { THREADS / 2 }];
+        assert_eq!(share(&run(load, 0..0, 1), 0..19_000, Verdict::Admitted, 3_000), 1.0);
+    }
+}
+
+#[test]
+fn clumps_that_overflow_the_line_do_not_keep_an_overload_going() {
+    let load = |ms| match ms {
+        0..3_000 => vec![1_000; 3 * THREADS],
+        _ => vec![1_000; if ms % 50 == 0 { 35 * THREADS } else { 0 }],
+    };
+    assert_eq!(share(&run(load, 0..0, 1), 3_200..19_000, Verdict::Admitted, 100), 1.0);
+}
+
+#[test]
+fn a_backlog_that_stands_is_refused_though_none_of_it_waits_for_long() {
+    // Each client asks again as soon as it is answered, and has more waiting behind that.
+    let (start, mut gate) = (Instant::now(), Gate::new(Budget::of(Class::Panel, THREADS)));
+    (0..1_000).for_each(|_| _ = gate.arrive(MS, start));
+    let mut running = VecDeque::new();
+    let is_refused_at = |&ms: &u32| {
+        let now = start + MS * ms;
+        for ticket in Vec::from_iter(running.drain(..THREADS.min(running.len()))) {
+            gate.leave(ticket, now);
+            gate.arrive(MS, now);
+        }
+        gate.tick(now, MS);
+        let (admitted, refused): (Vec<_>, Vec<_>) =
+            gate.verdicts().partition(|&(_, verdict)| verdict == Verdict::Admitted);
+        running.extend(admitted.into_iter().map(|(ticket, _)| ticket));
+        !refused.is_empty()
+    };
+    assert!((1..5_000).find(is_refused_at).is_some());
 }
 
 #[test]
