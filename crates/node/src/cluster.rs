@@ -92,6 +92,10 @@ impl Cluster for ClusterHandle {
         }
     }
 
+    fn lag(&self, partition: PartitionId) -> Duration {
+        self.host.lag(partition)
+    }
+
     fn call(&self, node: NodeId, class: Class, call: Bytes) -> BoxStream<'static, Result<Bytes>> {
         let lane = if class == Class::Panel { Lane::Panels } else { Lane::Analysts };
         let replies = self.leaders.peers.call_engine(node, lane, call);

@@ -163,9 +163,9 @@ impl Lobby {
             let began = Instant::now();
             tokio::time::sleep(TICK).await;
             // Partitions are spread evenly, so this node's load stands for that of the others.
-            let (elapsed, load) = (began.elapsed(), self.dispatcher.load(self.class));
-            let saturated =
-                if elapsed > TICK + LATE || load.is_saturated() { elapsed } else { Duration::ZERO };
+            let elapsed = began.elapsed();
+            let is_saturated = elapsed > TICK + LATE || self.dispatcher.is_saturated(self.class);
+            let saturated = if is_saturated { elapsed } else { Duration::ZERO };
             let mut state = self.state.lock();
             state.gate.tick(Instant::now(), saturated);
             state.announce();

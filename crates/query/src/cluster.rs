@@ -1,7 +1,7 @@
 //! What SQL needs from the node that it runs on.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -90,6 +90,9 @@ pub trait Cluster: Send + Sync + 'static {
     /// This node's replica of a partition: once it has reached `threshold`, or as it is now.
     /// Fails with `Unavailable` if it is missing, or does not get there soon.
     async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View>;
+
+    /// For how long that replica has held a committed write that it has yet to apply.
+    fn lag(&self, partition: PartitionId) -> Duration;
 
     /// Sends a request to the [`Engine::leaf_service`](crate::Engine::leaf_service) of a node. The
     /// replies end in an error if it stops answering, and dropping them cancels the call.

@@ -7,13 +7,19 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// A sum of processor time. Clones share it.
+/// A sum of turns on threads. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct Meter(Arc<AtomicU64>);
+pub(crate) struct Meter(Arc<Nanos>);
+
+#[derive(Default)]
+struct Nanos {
+    on_processor: AtomicU64,
+    by_clock: AtomicU64,
+}
 
 tokio::task_local! {
     static CURRENT: Meter;
@@ -29,15 +35,21 @@ impl Meter {
     pub async fn measure<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(CURRENT.scope(self.clone(), work));
         poll_fn(|context| {
-            let (began, poll) = (thread_nanos(), work.as_mut().poll(context));
-            self.0.fetch_add(thread_nanos().saturating_sub(began), Relaxed);
+            let (at, began, poll) = (Instant::now(), thread_nanos(), work.as_mut().poll(context));
+            self.0.on_processor.fetch_add(thread_nanos().saturating_sub(began), Relaxed);
+            self.0.by_clock.fetch_add(at.elapsed().as_nanos() as u64, Relaxed);
             poll
         })
         .await
     }
 
     pub fn total(&self) -> Duration {
-        Duration::from_nanos(self.0.load(Relaxed))
+        Duration::from_nanos(self.0.on_processor.load(Relaxed))
+    }
+
+    /// How long those turns took, with any waits for a core.
+    pub fn took(&self) -> Duration {
+        Duration::from_nanos(self.0.by_clock.load(Relaxed))
     }
 }
 

@@ -13,6 +13,7 @@ mod hedge;
 mod lateness;
 mod rank;
 mod shape;
+mod starvation;
 
 pub use class::{Class, Form, Kind, revise};
 pub use cost::{Load, Loads, guessed_cost, query_cost};
@@ -21,3 +22,4 @@ pub use hedge::{Allowance, hedge_delay};
 pub use lateness::{RecentWait, UsualWait, wait_in};
 pub use rank::{Candidate, Policy, rank};
 pub use shape::{Agreement, Shape};
+pub use starvation::Starvation;

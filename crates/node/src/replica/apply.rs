@@ -31,6 +31,7 @@ impl Replica {
             let now = status.borrow_and_update().clone();
             flushes.mark_unchanged();
             let applied = self.store.applied().index;
+            self.arrears.lock().note(applied, now.committed, Instant::now());
             let is_full = workshop.buffers.is_full(&self.store);
             // Its share of the budget may have shrunk since the flushing task last looked.
             if self.awaits_flush.swap(is_full, Ordering::Relaxed) != is_full {

@@ -177,6 +177,12 @@ impl Host {
         replica.ok_or(Rebuff::NotLeader(None))
     }
 
+    /// How long a replica has been behind its own log.
+    pub fn lag(&self, partition: PartitionId) -> Duration {
+        let lag = |replica: Arc<Replica>| replica.arrears.lock().lag(std::time::Instant::now());
+        self.member_of(partition).map_or(Duration::ZERO, lag)
+    }
+
     pub fn reports(&self) -> Vec<ReplicaReport> {
         let report = |(&partition, slot): (&PartitionId, &Slot)| match &slot.replica {
             Ok(replica) => replica.report(),
@@ -306,6 +312,7 @@ impl Host {
             progress: watch::Sender::new(Progress { applied, ..Progress::default() }),
             inbox,
             own_fences: Default::default(),
+            arrears: Default::default(),
             is_resting: Default::default(),
             flushes: watch::Sender::default(),
             marked: Default::default(),

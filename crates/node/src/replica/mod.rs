@@ -2,7 +2,7 @@
 //!
 //! - [lead] stamps writes and appends them, and places fences, while this member leads;
 //! - [repeats] keeps rows that it holds already out of the log;
-//! - [apply] feeds committed entries to the store;
+//! - [apply] feeds committed entries to the store, and [arrears] says how late it is;
 //! - [threshold] has a query wait until the store holds all that it must see;
 //! - [upkeep] flushes and merges, and lets the log go behind what is flushed, within the node's
 //!   budget for [buffers];
@@ -15,6 +15,7 @@
 //! - [host] starts and removes replicas as the catalog says.
 
 mod apply;
+mod arrears;
 mod buffers;
 pub(crate) mod damage;
 mod delay;
@@ -80,6 +81,7 @@ pub(crate) struct Replica {
     progress: watch::Sender<Progress>,
     inbox: lead::Inbox,
     own_fences: threshold::OwnFences,
+    arrears: Mutex<arrears::Arrears>,
     /// Whether it holds all of a sealed partition, and so needs no leader.
     is_resting: AtomicBool,
     /// Raised after each flush, which is what merging and a full buffer wait for.

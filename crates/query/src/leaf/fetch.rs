@@ -153,7 +153,7 @@ impl Fetch {
             }
         };
         let (asked, began) = ([node], Instant::now());
-        let (mut pieces, mut hedge) = (self.ask(node, targets), pin!(self.hedge(targets)));
+        let (mut pieces, mut hedge) = (self.ask(node, targets), pin!(self.hedge(node, targets)));
         loop {
             let can_give_up = can_go_elsewhere && !held.is_streaming();
             let piece = tokio::select! {
@@ -180,7 +180,7 @@ impl Fetch {
                         Ok(summary) if !held.is_streaming() => {
                             note_wait(began.elapsed(), summary.work)
                         }
-                        Err(failure) if !failure.behind.is_empty() => {
+                        Err(failure) if failure.behind.values().any(Option::is_none) => {
                             note_wait(began.elapsed(), Duration::ZERO)
                         }
                         _ => {}
@@ -194,8 +194,8 @@ impl Fetch {
 
     /// Sends the scan to a node that has the first replica of each target.
     pub(super) fn ask(&self, node: NodeId, targets: &[Target]) -> BoxStream<'static, Piece> {
-        let each =
-            targets.iter().map(|target| (target.partition, target.threshold, target.patience()));
+        let weather = &self.dispatcher.weather;
+        let each = targets.iter().map(|it| (it.partition, it.threshold, it.patience(weather)));
         self.dispatcher.read(node, Read { scan: self.scan.clone(), partitions: each.collect() })
     }
 
@@ -226,6 +226,17 @@ impl Fetch {
         if !error.kind.is_local_to_a_replica() || error.kind == ErrorKind::Overloaded {
             return Err(error);
         }
+        // Lag is no failure. Any that came with it will come again.
+        if behind.values().any(Option::is_some) {
+            for target in &mut targets {
+                let Some(&Some(lag)) = behind.get(&target.partition) else { continue };
+                tracing::debug!(%node, partition = %target.partition, ?lag, "a replica lags");
+                let wait = wait_in(lag, Duration::ZERO);
+                self.dispatcher.weather.note_probe(node, target.partition, wait);
+                target.step_aside(lag);
+            }
+            return Ok(targets);
+        }
         if !targets.iter().any(|target| partitions.contains(&target.partition)) {
             partitions = targets.iter().map(|target| target.partition).collect();
         }
@@ -239,7 +250,7 @@ impl Fetch {
         }
         for target in targets.iter_mut().filter(|target| partitions.contains(&target.partition)) {
             let failed = target.replicas.remove(0);
-            if behind.contains(&target.partition) && failed.passes < MOST_PASSES {
+            if behind.contains_key(&target.partition) && failed.passes < MOST_PASSES {
                 target.replicas.push(Choice { passes: failed.passes + 1, ..failed });
             }
             if target.replicas.is_empty() {

@@ -3,43 +3,77 @@
 //! The request stays open meanwhile. Its partitions' second replicas may be on several nodes, and a
 //! reply cannot be taken apart, so the hedge wins only as a whole. Nothing of it is used until then,
 //! and nothing of the request is used after: no row is counted twice.
+//!
+//! A node that is working on the request would have its work done twice, so that hedge must be paid for,
+//! and there is none while processors are short. A node that is *silent* is doing nothing, and its
+//! hedges are free. To tell which it is, the node is sent a *knock*: a request to read nothing.
 
 use std::future::pending;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::try_join_all;
-use trefoil_model::NodeId;
+use trefoil_model::{Filter, NodeId};
 use trefoil_router::Class;
 
 use super::fetch::{Fetch, Held, Reply, by_node};
 use super::route::Target;
-use super::scanner::Piece;
+use super::scanner::{Piece, Read, Scan, Work};
 use crate::bulk;
+
+/// By then a silent node is suspect.
+const KNOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Fetch {
     /// Whole replies for all of `targets`, from replicas other than their first. If there are to be
     /// none, for whatever reason, it never ends.
-    pub(super) async fn hedge(&self, targets: &[Target]) -> Vec<Reply> {
-        match self.try_hedge(targets).await {
+    pub(super) async fn hedge(&self, node: NodeId, targets: &[Target]) -> Vec<Reply> {
+        match self.try_hedge(node, targets).await {
             Some(replies) => replies,
             None => pending().await,
         }
     }
 
-    async fn try_hedge(&self, targets: &[Target]) -> Option<Vec<Reply>> {
+    async fn try_hedge(&self, node: NodeId, targets: &[Target]) -> Option<Vec<Reply>> {
         if bulk::class() != Class::Panel {
             return None;
         }
-        let most = |most: u64, target: &Target| Some(most.max(target.stand_in()?.hedge_blocks?));
-        let (weather, blocks) = (&self.dispatcher.weather, targets.iter().try_fold(0, most)?);
-        tokio::time::sleep(weather.hedge_delay(blocks)).await;
-        if !weather.pay_for_hedge(blocks) {
-            return None;
-        }
+        let blocks = targets.iter().map(|target| target.stand_in()?.hedge_blocks);
+        self.until_worth_hedging(node, blocks.sum::<Option<u64>>()?).await;
         let moved =
             |target: &Target| Target { replicas: Vec::from_iter(target.stand_in()), ..*target };
         let ask = |(node, targets): (NodeId, Vec<Target>)| self.whole_reply(node, targets);
         try_join_all(by_node(targets.iter().map(moved)).map(ask)).await.ok()
+    }
+
+    async fn until_worth_hedging(&self, node: NodeId, blocks: u64) {
+        let (dispatcher, weather, began) =
+            (&self.dispatcher, &self.dispatcher.weather, Instant::now());
+        loop {
+            tokio::time::sleep(weather.hedge_delay(0).max(Duration::from_millis(1))).await;
+            let (silence, delay) = (weather.silence(node), weather.hedge_delay(blocks));
+            if silence >= delay
+                || began.elapsed() >= delay
+                    && !dispatcher.is_saturated(Class::Panel)
+                    && weather.pay_for_hedge(blocks)
+            {
+                return tracing::debug!(%node, blocks, ?silence, "hedging a request");
+            }
+            if node != dispatcher.cluster.node() && weather.begin_knock(node) {
+                self.knock(node);
+            }
+        }
+    }
+
+    fn knock(&self, node: NodeId) {
+        let scan = Scan { stamp: self.scan.stamp, filter: Filter::default(), work: Work::Probe };
+        let pieces = self.dispatcher.read(node, Read { scan: Arc::new(scan), partitions: vec![] });
+        let dispatcher = self.dispatcher.clone();
+        tokio::spawn(async move {
+            let _ = tokio::time::timeout(KNOCK_PATIENCE, pieces.count()).await;
+            dispatcher.weather.end_knock(node);
+        });
     }
 
     async fn whole_reply(&self, node: NodeId, targets: Vec<Target>) -> Result<Reply, ()> {

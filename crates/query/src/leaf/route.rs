@@ -12,11 +12,11 @@ use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_model::{
     Error, ErrorKind, Filter, NodeId, PartitionId, Result, Stamp, Table, Threshold, TimeRange,
 };
-use trefoil_router::{Candidate, Class, Load, rank, wait_in};
+use trefoil_router::{Candidate, Class, rank, wait_in};
 
 use super::estimates::Remembered;
 use super::inquiry::ByNode;
-use super::scanner::{Piece, Read, Scan, Scanner, Work};
+use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
 use super::tally::{Tallies, Tally};
 use super::weather::Weather;
 use super::wire;
@@ -50,13 +50,35 @@ impl Target {
     /// How long the first replica may take to reach the threshold, if another could be asked. It may be
     /// cut off from its leader, or have no room for its log. When all are behind they take turns, since
     /// nothing shows which will catch up.
-    pub(super) fn patience(&self) -> Option<Duration> {
-        (self.replicas.len() > 1).then(|| FIRST_WAIT * (self.replicas[0].passes + 1))
+    ///
+    /// One that merely lags is allowed as much as its stand-in would take. If that lags about as much,
+    /// the write is slow to apply anywhere, and the first is waited for after all.
+    pub(super) fn patience(&self, weather: &Weather) -> Option<Patience> {
+        let lag = self.relief().and_then(|at| match self.replicas[at] {
+            Choice { lag: Some(lag), .. } => Some(lag / 2),
+            Choice { hedge_blocks, .. } => hedge_blocks.map(|blocks| weather.hedge_delay(blocks)),
+        });
+        let wait = FIRST_WAIT * (self.replicas[0].passes + 1);
+        (self.replicas.len() > 1).then_some(Patience { wait, lag })
+    }
+
+    /// Notes that the first replica lags, and has another asked.
+    pub(super) fn step_aside(&mut self, lag: Duration) {
+        let relief = self.relief().unwrap_or(0);
+        self.replicas[0].lag = Some(lag);
+        self.replicas.swap(0, relief);
+    }
+
+    /// Which replica to ask if the first says that it lags. None may say so twice.
+    fn relief(&self) -> Option<usize> {
+        let lagging = self.replicas.iter().position(|choice| choice.lag.is_some());
+        let stand_in = || Some(1 + self.replicas[1..].iter().position(Choice::may_stand_in)?);
+        lagging.or_else(stand_in).filter(|&at| at > 0)
     }
 
     /// The replica that a hedge would go to.
     pub(super) fn stand_in(&self) -> Option<Choice> {
-        self.replicas[1..].iter().copied().find(|c| c.hedge_blocks.is_some() && c.passes == 0)
+        self.replicas[1..].iter().copied().find(Choice::may_stand_in)
     }
 }
 
@@ -68,6 +90,14 @@ pub(crate) struct Choice {
     pub passes: u32,
     /// The blocks that it would read as a hedge, if it may be one.
     pub hedge_blocks: Option<u64>,
+    /// The lag that it has told this scan of.
+    pub lag: Option<Duration>,
+}
+
+impl Choice {
+    fn may_stand_in(&self) -> bool {
+        self.hedge_blocks.is_some() && self.passes == 0 && self.lag.is_none()
+    }
 }
 
 /// What a scan is routed for.
@@ -132,9 +162,9 @@ impl Dispatcher {
         }
     }
 
-    /// The scans that a query of this class would meet on this node.
-    pub fn load(&self, class: Class) -> Load {
-        self.scanner.loads().met_by(class)
+    /// Whether a query of this class would find no processor to spare on this node.
+    pub fn is_saturated(&self, class: Class) -> bool {
+        self.scanner.is_saturated(class)
     }
 
     pub(super) fn is_suspect(&self, node: NodeId) -> bool {
@@ -173,7 +203,7 @@ impl Dispatcher {
         self.weather.note_loads(self.cluster.node(), self.scanner.loads());
         let (class, cost) = match purpose {
             // With no processor to spare, another replica's cold cache is paid for in full.
-            Purpose::Run(class, _) if self.load(class).is_saturated() => (class, None),
+            Purpose::Run(class, _) if self.is_saturated(class) => (class, None),
             Purpose::Run(class, cost) => (class, cost),
             Purpose::Explain => (Class::Panel, None),
         };
@@ -204,6 +234,7 @@ impl Dispatcher {
             layout: candidate.layout,
             passes: 0,
             hedge_blocks: candidate.hedge_blocks,
+            lag: None,
         };
         let mut targets = Vec::with_capacity(partitions.len());
         for ((partition, threshold), candidates) in
@@ -279,8 +310,9 @@ impl Dispatcher {
     ) {
         let scan = Arc::new(Scan { stamp, filter: Filter::default(), work: Work::Probe });
         let (dispatcher, began) = (self.clone(), Instant::now());
-        let pieces = self
-            .read(node, Read { scan, partitions: vec![(partition, threshold, Some(FIRST_WAIT))] });
+        let patience = Some(Patience { wait: FIRST_WAIT, lag: None });
+        let pieces =
+            self.read(node, Read { scan, partitions: vec![(partition, threshold, patience)] });
         tokio::spawn(async move {
             let _ = tokio::time::timeout(PROBE_PATIENCE, pieces.count()).await;
             dispatcher.weather.note_probe(

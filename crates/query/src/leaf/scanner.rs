@@ -4,9 +4,11 @@
 //! *bulk* threads, and so does any fragment, whose expressions may cost anything. There they take
 //! turns, so that however many of them there are, the threads that serve panels and sockets stay free.
 
+use std::collections::BTreeMap;
+use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -15,13 +17,14 @@ use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trefoil_model::{
     Error, ErrorKind, Estimate, Filter, Grouping, PartitionId, Result, Stamp, Threshold,
 };
-use trefoil_router::{Class, Load, Loads};
+use trefoil_router::{Class, Load, Loads, Starvation};
 use trefoil_store::{Cache, Totals, View};
 
 use super::aggregations::{self, Turnstiles};
@@ -70,7 +73,16 @@ pub(super) struct Fragment {
 pub(super) struct Read {
     pub scan: Arc<Scan>,
     /// Each partition's threshold, and how long to wait for it if another replica could be asked.
-    pub partitions: Vec<(PartitionId, Threshold, Option<Duration>)>,
+    pub partitions: Vec<(PartitionId, Threshold, Option<Patience>)>,
+}
+
+/// When a replica that has not reached its threshold is to say so.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Patience {
+    /// After waiting for so long.
+    pub wait: Duration,
+    /// Once its [lag](Cluster::lag) is more than this, which it may be already.
+    pub lag: Option<Duration>,
 }
 
 /// A piece of the reply to a [`Read`]: any number of batches, and then how it ended.
@@ -97,13 +109,13 @@ pub(super) struct Failure {
     pub error: Error,
     /// The replicas at fault. None means all of them.
     pub partitions: Vec<PartitionId>,
-    /// Those of them that were not waited for, and may yet catch up.
-    pub behind: Vec<PartitionId>,
+    /// Those of them that were not waited for, and may yet catch up. Each has its lag, if that was why.
+    pub behind: BTreeMap<PartitionId, Option<Duration>>,
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, partitions: Vec::new(), behind: Vec::new() }
+        Self { error, partitions: Vec::new(), behind: BTreeMap::new() }
     }
 }
 
@@ -122,6 +134,7 @@ pub(crate) struct Scanner {
     /// That of panels, and that of analysts.
     backlogs: [Arc<Backlog>; 2],
     turnstiles: [Arc<Turnstiles>; 2],
+    starvation: Mutex<Starvation>,
     cache: Cache,
 }
 
@@ -132,8 +145,8 @@ impl Scanner {
         bulk: Arc<Bulk>,
         cache: Cache,
     ) -> Self {
-        let (backlogs, turnstiles) = Default::default();
-        Self { cluster, states, bulk, backlogs, turnstiles, cache }
+        let (backlogs, turnstiles, starvation) = Default::default();
+        Self { cluster, states, bulk, backlogs, turnstiles, starvation, cache }
     }
 
     pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
@@ -151,6 +164,11 @@ impl Scanner {
             threads: self.states.threads as u64,
         });
         Loads { panels, analysts }
+    }
+
+    /// Whether scans are waiting for threads, or panels' threads for cores.
+    pub(super) fn is_saturated(&self, class: Class) -> bool {
+        self.loads().met_by(class).is_saturated() || self.starvation.lock().holds(Instant::now())
     }
 
     fn summary(&self, blocks: u64, totals: Option<Totals>) -> Summary {
@@ -179,30 +197,35 @@ impl Scanner {
 
     /// Runs a scan, until it ends or the stream is dropped.
     pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
-        fn end(
-            work: impl Future<Output = Result<Summary, Failure>>,
-        ) -> impl Future<Output = Piece> {
-            let (meter, work) = (Meter::default(), Box::pin(contain(work.map(Ok))));
-            async move {
-                let end = meter.measure(work).await.unwrap_or_else(|panic| Err(panic.into()));
-                Piece::End(end.map(|summary| Summary { work: meter.total(), ..summary }))
-            }
-        }
         match read.scan.work.clone() {
             Work::Totals { grouping, shortcuts } => {
-                stream::once(end(async move { self.total(&read, &grouping, shortcuts).await }))
+                stream::once(async move { self.end(self.total(&read, &grouping, shortcuts)).await })
                     .boxed()
             }
-            Work::Probe => stream::once(end(async move {
-                self.open(&read, |_| Ok(())).await?;
-                Ok(self.summary(0, None))
-            }))
+            Work::Probe => stream::once(async move {
+                self.end(self.open(&read, |_| Ok(())).map_ok(|_| self.summary(0, None))).await
+            })
             .boxed(),
             Work::Fragment(fragment) => {
                 bulk::produce(&self.bulk.handle(bulk::class()).clone(), |pieces| async move {
-                    let _ = pieces.send(end(self.run(&read, &fragment, &pieces)).await).await;
+                    let _ = pieces.send(self.end(self.run(&read, &fragment, &pieces)).await).await;
                 })
             }
+        }
+    }
+
+    /// The last piece of a reply, with what the `work` cost.
+    fn end(
+        &self,
+        work: impl Future<Output = Result<Summary, Failure>>,
+    ) -> impl Future<Output = Piece> {
+        let (meter, work) = (Meter::default(), Box::pin(contain(work.map(Ok))));
+        async move {
+            let end = meter.measure(work).await.unwrap_or_else(|panic| Err(panic.into()));
+            if bulk::class() == Class::Panel {
+                self.starvation.lock().note(meter.total(), meter.took(), Instant::now());
+            }
+            Piece::End(end.map(|summary| Summary { work: meter.total(), ..summary }))
         }
     }
 
@@ -273,19 +296,23 @@ impl Scanner {
         begin: impl Fn(View) -> Result<T>,
     ) -> Result<Vec<(PartitionId, T)>, Failure> {
         let views = read.partitions.iter().map(|&(partition, threshold, patience)| async move {
-            let patience = patience.unwrap_or(Duration::MAX);
-            let view =
-                tokio::time::timeout(patience, self.cluster.view(partition, Some(threshold)));
-            (partition, view.await)
+            tokio::select! {
+                biased;
+                view = self.cluster.view(partition, Some(threshold)) => (partition, Ok(view)),
+                lag = self.run_out_of(patience, partition) => (partition, Err(lag)),
+            }
         });
         let (mut all, mut failure) = (Vec::new(), None::<Failure>);
         for (partition, view) in join_all(views).await {
-            let Ok(view) = view else {
-                let error = ErrorKind::Unavailable.error("a replica is behind its log");
-                let failure = failure.get_or_insert(error.into());
-                failure.partitions.push(partition);
-                failure.behind.push(partition);
-                continue;
+            let view = match view {
+                Ok(view) => view,
+                Err(lag) => {
+                    let error = ErrorKind::Unavailable.error("a replica is behind its log");
+                    let failure = failure.get_or_insert(error.into());
+                    failure.partitions.push(partition);
+                    failure.behind.insert(partition, lag);
+                    continue;
+                }
             };
             match view.and_then(&begin) {
                 Ok(part) => all.push((partition, part)),
@@ -293,6 +320,20 @@ impl Scanner {
             }
         }
         failure.map_or(Ok(all), Err)
+    }
+
+    /// Ends when `patience` does, with the replica's lag if that is why.
+    async fn run_out_of(&self, patience: Option<Patience>, id: PartitionId) -> Option<Duration> {
+        let Some(Patience { wait, lag: allowed }) = patience else { return pending().await };
+        let lagging = async {
+            let Some(allowed) = allowed else { return pending().await };
+            loop {
+                let lag = self.cluster.lag(id);
+                let Some(left) = allowed.checked_sub(lag) else { return lag };
+                tokio::time::sleep(left + Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(wait, lagging).await.ok()
     }
 }
 

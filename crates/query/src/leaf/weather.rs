@@ -23,6 +23,8 @@ pub(super) struct Weather(Mutex<State>);
 struct State {
     loads: HashMap<NodeId, (Loads, Instant)>,
     replicas: HashMap<(NodeId, PartitionId), Record>,
+    /// When each [knock](super::hedge) that is unanswered was sent.
+    knocks: HashMap<NodeId, Instant>,
     swept: Instant,
     usual: UsualWait,
     hedges: Allowance,
@@ -48,10 +50,10 @@ impl State {
 
 impl Weather {
     pub fn new(options: &EngineOptions) -> Self {
-        let (loads, replicas) = Default::default();
+        let (loads, replicas, knocks) = Default::default();
         let usual = UsualWait::new(options.tolerated_wait);
         let hedges = Allowance::new(options.threads);
-        Self(Mutex::new(State { loads, replicas, swept: Instant::now(), usual, hedges }))
+        Self(Mutex::new(State { loads, replicas, knocks, swept: Instant::now(), usual, hedges }))
     }
 
     pub fn note_loads(&self, node: NodeId, loads: Loads) {
@@ -65,7 +67,7 @@ impl Weather {
         of.for_each(|partition| state.record(node, partition, now).wait.note(wait));
     }
 
-    /// Probes go only to the late, and say nothing of what is usual.
+    /// Probes go only to the late, and only they tell of lag. Neither says what is usual.
     pub fn note_probe(&self, node: NodeId, partition: PartitionId, wait: Duration) {
         self.0.lock().record(node, partition, Instant::now()).wait.note(wait);
     }
@@ -83,8 +85,11 @@ impl Weather {
         class: Class,
         now: Instant,
     ) -> (Candidate, bool) {
-        let State { loads, replicas, usual, .. } = &mut *self.0.lock();
-        let mut candidate = Candidate { node, ..Candidate::default() };
+        let State { loads, replicas, knocks, usual, .. } = &mut *self.0.lock();
+        // A silence that has lasted so long will, on average, last as long again.
+        let silence = knocks.get(&node).map_or(Duration::ZERO, |&sent| now - sent);
+        let lateness = silence.saturating_sub(usual.tolerated());
+        let mut candidate = Candidate { node, lateness, ..Candidate::default() };
         if let Some(&(loads, noted)) = loads.get(&node)
             && now - noted < LOAD_LIFE
         {
@@ -92,12 +97,29 @@ impl Weather {
         }
         let Some(record) = replicas.get_mut(&(node, partition)) else { return (candidate, false) };
         candidate.suspect = record.failed.is_some_and(|failed| now - failed < FAILURE_LIFE);
-        candidate.lateness = record.wait.lateness(*usual);
-        let probe = !candidate.lateness.is_zero() && now - record.noted > PROBE_EVERY;
+        let recent = record.wait.lateness(*usual);
+        candidate.lateness = lateness.max(recent);
+        let probe = !recent.is_zero() && now - record.noted > PROBE_EVERY;
         if probe {
             record.noted = now;
         }
         (candidate, probe)
+    }
+
+    /// Whether the caller is to knock: not if another has, or the node has only just replied.
+    pub fn begin_knock(&self, node: NodeId) -> bool {
+        let (State { loads, knocks, usual, .. }, now) = (&mut *self.0.lock(), Instant::now());
+        let has_replied = loads.get(&node).is_some_and(|&(_, at)| now - at < usual.tolerated());
+        !has_replied && !knocks.contains_key(&node) && knocks.insert(node, now).is_none()
+    }
+
+    pub fn end_knock(&self, node: NodeId) {
+        self.0.lock().knocks.remove(&node);
+    }
+
+    /// For how long a knock has gone unanswered.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        self.0.lock().knocks.get(&node).map_or(Duration::ZERO, Instant::elapsed)
     }
 
     /// How long to wait before a hedge that would read so many blocks.

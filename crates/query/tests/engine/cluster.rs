@@ -38,6 +38,8 @@ pub const LAYOUTS: [&str; 3] = ["by_time", "by_region", "by_sensor"];
 pub enum Fault {
     Fail(Error),
     Hang,
+    /// It hangs, and knows that it is seconds behind its log.
+    Lag,
     /// It hangs, and its node's link freezes before it can say that it is behind.
     Freeze,
     Panic,
@@ -134,13 +136,18 @@ impl Cluster for Node {
                 self.world.link(self.id).freeze();
                 std::future::pending().await
             }
-            Some(Fault::Hang) => {
+            Some(Fault::Hang | Fault::Lag) => {
                 *self.world.hangs.lock().entry((partition, self.id)).or_default() += 1;
                 self.world.hanging.fetch_add(1, SeqCst);
                 let _hanging = Hanging(&self.world.hanging);
                 std::future::pending().await
             }
         }
+    }
+
+    fn lag(&self, partition: PartitionId) -> Duration {
+        let lags = matches!(self.world.faults.lock().get(&(partition, self.id)), Some(Fault::Lag));
+        Duration::from_secs(if lags { 100 } else { 0 })
     }
 
     fn call(&self, node: NodeId, _: Class, call: Bytes) -> BoxStream<'static, Result<Bytes>> {

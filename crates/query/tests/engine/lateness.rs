@@ -70,3 +70,15 @@ async fn a_late_replica_is_avoided_until_probes_find_it_prompt() {
     };
     tokio::time::timeout(PATIENCE, trusted).await.expect("it is trusted again");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_replica_that_lags_says_so_and_is_left_without_a_hedge_or_a_wait() {
+    let cluster = hedging_after(Duration::from_secs(90)).await;
+    let expected = cluster.rows(QUERIES[0]).await;
+    cluster.world.afflict(Fault::Lag, |_, holder| holder == NodeId(2));
+    assert_eq!(cluster.rows(QUERIES[0]).await, expected);
+    // One that had been waited for in vain would count as failed, and not be asked again so soon.
+    let asked = cluster.world.hangs.lock().values().sum::<usize>();
+    assert_eq!(cluster.rows(QUERIES[0]).await, expected);
+    assert_eq!((asked > 0, cluster.world.hangs.lock().values().sum::<usize>()), (true, 2 * asked));
+}
