@@ -11,6 +11,7 @@ use std::sync::Arc;
 use quick_cache::Weighter;
 use trefoil_model::{Filter, Grid, Grouping, Stamp, TagSet, TimeRange};
 
+use super::excerpt::{Excerpt, Label};
 use super::groups::Groups;
 use super::sheet::{Part, Sheet};
 use crate::series::Selection;
@@ -23,12 +24,15 @@ const KEY_BYTES: usize = 1 << 10;
 /// in this share of the cache.
 const CROWD: usize = 4096;
 const CROWDS_SHARE: u64 = 8;
+/// Excerpts save less for their size than slabs do, and must not push those out.
+const EXCERPTS_SHARE: u64 = 8;
 
 /// Partial aggregates, for any number of replicas, in bounded memory. Clones share them.
 #[derive(Clone)]
 pub struct Cache {
     slabs: Arc<Shelf<Key, Arc<Slabs>>>,
     crowds: Arc<Shelf<CrowdKey, Resolved>>,
+    excerpts: Arc<Shelf<u64, Arc<Excerpt>>>,
 }
 
 type Shelf<K, V> = quick_cache::sync::Cache<K, V, ByBytes>;
@@ -40,22 +44,28 @@ pub type Resolved = (Option<Selection>, Arc<Groups>);
 impl Cache {
     /// A cache of about so many bytes at most.
     pub fn new(bytes: u64) -> Self {
-        let crowds = bytes / CROWDS_SHARE;
-        Self { slabs: shelf(bytes - crowds), crowds: shelf(crowds) }
+        let (crowds, excerpts) = (bytes / CROWDS_SHARE, bytes / EXCERPTS_SHARE);
+        let slabs = shelf(bytes - crowds - excerpts);
+        Self { slabs, crowds: shelf(crowds), excerpts: shelf(excerpts) }
     }
 
     /// The bytes that it holds.
     pub fn bytes(&self) -> u64 {
-        self.slabs.weight() + self.crowds.weight()
+        self.slabs.weight() + self.crowds.weight() + self.excerpts.weight()
     }
 
-    /// What `resolve` gives for a filter and a grouping, or gave since the last new series came.
+    /// What `resolve` gives for a grouping and a filter that at `most` so many series pass, or gave
+    /// since the last new series came.
     pub(super) fn resolved(
         &self,
         version: &Version,
         (filter, grouping): (&Filter, &Grouping),
+        most: usize,
         resolve: impl FnOnce() -> Resolved,
     ) -> Resolved {
+        if most < CROWD {
+            return resolve();
+        }
         let series = version.dictionary.len();
         let key = (version.changes.id, series, filter.tags.clone(), grouping.tags.clone());
         self.crowds.get(&key).unwrap_or_else(|| {
@@ -71,10 +81,30 @@ impl Cache {
         self.slabs.get(key)
     }
 
-    pub(super) fn put(&self, key: Key, slabs: Slabs) {
-        if !slabs.slabs.is_empty() {
-            self.slabs.insert(key, Arc::new(slabs));
+    pub(super) fn excerpt(&self, label: Label) -> Option<Arc<Excerpt>> {
+        self.excerpts.get(&label.id)
+    }
+
+    /// Keeps `slabs` and the excerpts that they name, in place of what was `found`.
+    pub(super) fn put(
+        &self,
+        key: Key,
+        slabs: Slabs,
+        excerpts: &[Arc<Excerpt>],
+        found: Option<&Slabs>,
+    ) {
+        if slabs.slabs.is_empty() {
+            return;
         }
+        let before = found.map_or(&[][..], |found| &found.excerpts);
+        for gone in before.iter().filter(|label| !slabs.excerpts.contains(label)) {
+            self.excerpts.remove(&gone.id);
+        }
+        for new in excerpts.iter().filter(|it| !before.contains(&it.label) && it.bytes().is_some())
+        {
+            self.excerpts.insert(new.label.id, Arc::clone(new));
+        }
+        self.slabs.insert(key, Arc::new(slabs));
     }
 }
 
@@ -119,24 +149,24 @@ pub struct Slab {
 }
 
 /// The slabs that the last query with some key used, in order of time, as they were at its stamp.
+#[derive(Default)]
 pub struct Slabs {
     pub stamp: Stamp,
     pub slabs: Vec<Arc<Slab>>,
+    /// Those for its edges. If the cache lacks one, no other is made until the edge has passed it.
+    pub excerpts: Vec<Label>,
 }
 
 impl Slabs {
     /// Those that are just as true at `stamp`, up to which `version` has applied its log.
-    pub fn valid_at(
-        &self,
-        stamp: Stamp,
-        version: &Version,
-        series: Option<&Selection>,
-    ) -> Vec<Arc<Slab>> {
+    pub fn valid_at(&self, stamp: Stamp, version: &Version, series: Option<&Selection>) -> Self {
         let Some(touched) = version.changes.between(self.stamp, stamp, series) else {
-            return Vec::new();
+            return Self::default();
         };
-        let untouched = |slab: &&Arc<Slab>| !touched.iter().any(|time| time.overlaps(slab.time));
-        self.slabs.iter().filter(untouched).cloned().collect()
+        let untouched = |own: TimeRange| !touched.iter().any(|time| time.overlaps(own));
+        let slabs = self.slabs.iter().filter(|slab| untouched(slab.time)).cloned().collect();
+        let excerpts = self.excerpts.iter().filter(|it| untouched(it.time)).copied().collect();
+        Self { stamp, slabs, excerpts }
     }
 }
 
@@ -156,8 +186,14 @@ impl Weighter<CrowdKey, Resolved> for ByBytes {
     }
 }
 
+impl Weighter<u64, Arc<Excerpt>> for ByBytes {
+    fn weight(&self, _: &u64, excerpt: &Arc<Excerpt>) -> u64 {
+        (KEY_BYTES + excerpt.bytes().unwrap_or(0)) as u64
+    }
+}
+
 fn key_bytes(filter: &BTreeMap<usize, TagSet>) -> usize {
-    let texts = postcard::to_stdvec(filter).map_or(0, |bytes| bytes.len());
+    let texts = postcard::experimental::serialized_size(filter).unwrap_or(0);
     KEY_BYTES + texts + filter.values().map(|set| size_of_val(&set.0[..])).sum::<usize>()
 }
 

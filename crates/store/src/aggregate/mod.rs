@@ -12,10 +12,12 @@
 //! - A window is cut into [tiles](tiles) on a fixed grid, and each tile's cells are
 //!   [cached](cache). When the window has moved on, only its edges are new, and those tiles that a
 //!   write has [touched](crate::changes) since.
+//! - The rows that an edge is about to pass are kept as an [excerpt](excerpt), if they are few.
 //! - A question about the last row of each group, or about which groups there are, is asked of the
 //!   most recent times first, and ends when every group has been found.
 
 mod cache;
+mod excerpt;
 mod groups;
 mod sheet;
 mod summaries;
@@ -36,6 +38,7 @@ use crate::series::Selection;
 use crate::version::Version;
 pub use cache::Cache;
 use cache::{Key, Slab, Slabs};
+use excerpt::{Excerpt, Label};
 use groups::Groups;
 use sheet::{Part, Sheet};
 use sweep::Sweep;
@@ -72,7 +75,12 @@ enum Strategy {
     /// The sweep has covered the times after `earlier`, in so many rounds.
     Backwards { earlier: TimeRange, rounds: usize },
     /// The sweep covers those of the tiles that were not among the slabs `found` in the cache.
-    Tiled { key: Key, found: Option<Arc<Slabs>>, tiles: Vec<(Tile, Option<Arc<Slab>>)> },
+    Tiled {
+        key: Key,
+        found: Option<Arc<Slabs>>,
+        tiles: Vec<(Tile, Option<Arc<Slab>>)>,
+        edges: (Vec<Label>, Vec<Arc<Excerpt>>),
+    },
 }
 
 impl View {
@@ -120,19 +128,24 @@ impl Question {
         let Self { version, stamp, filter, grouping, parts, cache } = self;
         let (time, grid) = (filter.time.intersect(times_held(version)), grouping.grid);
 
+        // Most replicas that are asked about one value of a tag do not have it.
+        let most = Selection::most_matching(&version.dictionary, filter);
         // The slabs are taken before the series are, so that they hold no series unknown to us.
-        let cached = cache.as_ref().filter(|_| !searches).map(|cache| {
+        let cached = cache.as_ref().filter(|_| !searches && most > 0).map(|cache| {
             let key =
                 Key::new(version, filter, grouping, parts, tiles::rungs(filter.time, stamp.0));
-            (cache.get(&key), key)
+            (cache.get(&key), key, cache)
         });
         let resolve = || {
-            let series = Selection::matching(&version.dictionary, filter);
+            let series = match most {
+                0 => Some(Selection::of(0, Vec::new())),
+                _ => Selection::matching(&version.dictionary, filter),
+            };
             let groups = Groups::new(version, series.as_ref(), &grouping.tags);
             (series, Arc::new(groups))
         };
         let (series, groups) = match cache {
-            Some(cache) => cache.resolved(version, (filter, grouping), resolve),
+            Some(cache) => cache.resolved(version, (filter, grouping), most, resolve),
             None => resolve(),
         };
         let sieve = Sieve { stamp: *stamp, time: filter.time, series, bands: filter.bands.clone() };
@@ -147,7 +160,7 @@ impl Question {
         if buckets_in(time, grid) > most_intervals {
             return None;
         }
-        if let Some((found, key)) = cached
+        if let Some((found, key, cache)) = cached
             && let tiles = tiles::cover(filter.time, time, stamp.0, is_crowded)
             && buckets_in(tiles::span(tiles.iter().copied()), grid)
                 .saturating_add(tiles.len() as u64)
@@ -157,8 +170,10 @@ impl Question {
                 slabs.valid_at(self.effective_stamp(), version, sweep.series())
             };
             let valid = found.as_ref().map(valid).unwrap_or_default();
-            let tiles = plan_tiles(&mut sweep, grid, tiles, &valid);
-            return Some((sweep, Strategy::Tiled { key, found, tiles }));
+            let edges = tiles.iter().filter(|tile| !tile.lasts).map(|tile| tile.time);
+            let edges = sweep.excerpts_for(edges, &valid.excerpts, cache);
+            let tiles = plan_tiles(&mut sweep, grid, tiles, &valid.slabs, &edges.1);
+            return Some((sweep, Strategy::Tiled { key, found, tiles, edges }));
         }
         sweep.add_intervals(intervals(time, grid));
         if searches {
@@ -175,6 +190,7 @@ fn plan_tiles(
     grid: Option<Grid>,
     tiles: Vec<Tile>,
     slabs: &[Arc<Slab>],
+    excerpts: &[Arc<Excerpt>],
 ) -> Vec<(Tile, Option<Arc<Slab>>)> {
     let mut gaps = Vec::new();
     let plan = |tile: Tile| {
@@ -191,7 +207,7 @@ fn plan_tiles(
         (tile, None)
     };
     let tiles = tiles.into_iter().map(plan).collect();
-    sweep.cover(&gaps);
+    sweep.cover_from(&gaps, excerpts);
     tiles
 }
 
@@ -262,7 +278,7 @@ impl Aggregation {
         let Question { grouping, cache, .. } = &self.question;
         let (sweep, grid) = (&self.sweep, grouping.grid);
         let strategy = std::mem::replace(&mut self.strategy, Strategy::Whole);
-        let (Strategy::Tiled { key, tiles, .. }, Some(cache)) = (strategy, cache) else {
+        let (Strategy::Tiled { key, found, tiles, edges }, Some(cache)) = (strategy, cache) else {
             return sweep.totals(sweep.intervals(), sweep.sheet(), grouping);
         };
 
@@ -275,7 +291,9 @@ impl Aggregation {
             slab.add_to(&mut sheet, &buckets, sweep.groups(), grid);
             kept.extend(tile.lasts.then_some(slab));
         }
-        cache.put(key, Slabs { stamp: self.question.effective_stamp(), slabs: kept });
+        let slabs =
+            Slabs { stamp: self.question.effective_stamp(), slabs: kept, excerpts: edges.0 };
+        cache.put(key, slabs, &edges.1, found.as_deref());
         sweep.totals(&buckets, &sheet, grouping)
     }
 }

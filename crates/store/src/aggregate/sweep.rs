@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use trefoil_model::{Grid, Grouping, Result, TimeRange};
 
-use super::cache::Slab;
+use super::cache::{Cache, Slab};
+use super::excerpt::{Excerpt, Label};
 use super::groups::Groups;
 use super::sheet::{Kind, Part, Sheet};
 use super::summaries::{Division, Doubt, Skim, divide};
+use super::tiles::add_gaps;
 use super::totals::Totals;
 use crate::cells::Cells;
 use crate::rowset::RowSet;
@@ -29,6 +31,7 @@ enum Task {
     /// Some blocks of the segment at this position.
     Blocks(usize, Vec<u32>),
     Skim(Skim),
+    Excerpt(Arc<Excerpt>),
 }
 
 /// A sheet that has a cell for each group in each interval, and the reading that will fill it.
@@ -119,6 +122,49 @@ impl Sweep {
         slab.add_to(&mut self.sheet, &self.intervals, self.groups.len(), grid);
     }
 
+    /// For the edges of a window, in order: the `known` excerpts that hold them, or else new ones.
+    /// They are in order too, and apart.
+    pub fn excerpts_for(
+        &self,
+        edges: impl Iterator<Item = TimeRange>,
+        known: &[Label],
+        cache: &Cache,
+    ) -> (Vec<Label>, Vec<Arc<Excerpt>>) {
+        let (mut labels, mut excerpts) = (Vec::<Label>::new(), Vec::new());
+        let series = self.series().map_or(self.groups.series_bound, Selection::len);
+        let mut pruner = self.sieve.pruner(&self.version);
+        for edge in edges {
+            let found = match known.iter().find(|label| label.time.intersect(edge) == edge) {
+                Some(&label) => Some((label, cache.excerpt(label))),
+                None => {
+                    Excerpt::plan(&self.version, (&mut pruner, series), edge, self.sieve.stamp.0)
+                        .map(|(label, excerpt)| (label, excerpt.map(Arc::new)))
+                }
+            };
+            if let Some((label, excerpt)) = found
+                && labels.last().is_none_or(|before| before.time.last < label.time.first)
+            {
+                labels.push(label);
+                excerpts.extend(excerpt);
+            }
+        }
+        (labels, excerpts)
+    }
+
+    /// As [`cover`](Self::cover), but from `excerpts` as far as they go.
+    pub fn cover_from(&mut self, ranges: &[TimeRange], excerpts: &[Arc<Excerpt>]) {
+        let mut rest = Vec::new();
+        for &range in ranges {
+            let parts = excerpts.iter().map(|it| (it.label.time.intersect(range), it));
+            let parts = parts.filter(|(part, _)| !part.is_empty());
+            add_gaps(range, parts.clone().map(|(part, _)| part), &mut rest);
+            self.tasks.extend(parts.map(|(part, it)| (part, Task::Excerpt(Arc::clone(it)))));
+        }
+        let is_used = |it: &&Arc<Excerpt>| ranges.iter().any(|range| range.overlaps(it.label.time));
+        self.blocks += excerpts.iter().filter(is_used).map(|it| it.blocks()).sum::<u64>();
+        self.cover(&rest);
+    }
+
     /// Plans to add the rows of these ranges, which its intervals cover.
     pub fn cover(&mut self, ranges: &[TimeRange]) {
         self.sieve.time = TimeRange::default();
@@ -162,6 +208,7 @@ impl Sweep {
             Task::Chunk(_) => 1,
             Task::Blocks(_, blocks) => blocks.len() as u64,
             Task::Skim(skim) => skim.pages(),
+            Task::Excerpt(excerpt) => excerpt.blocks(),
         };
         self.blocks += tasks.iter().map(blocks).sum::<u64>();
         self.tasks.extend(tasks);
@@ -213,6 +260,10 @@ impl Sweep {
                 let segment = &version.segments[at].data;
                 let reader = Reader::open(&segment.index, &segment.file.path, blocks, rows)?;
                 self.reading = Some((at, reader));
+            }
+            Task::Excerpt(excerpt) => {
+                self.blocks_read += excerpt.blocks();
+                excerpt.read(version, sieve, rows)?;
             }
             Task::Skim(skim) => {
                 self.blocks_read += skim.pages();

@@ -42,6 +42,18 @@ impl Selection {
         (ids.len() < series.len()).then(|| Self { allowed, ..Self::of(series.len(), ids) })
     }
 
+    /// A bound on how many series pass `filter`, which is quicker to find than they are.
+    pub fn most_matching(dictionary: &Dictionary, filter: &Filter) -> usize {
+        let series = dictionary.read();
+        let having = |(&column, set): (&usize, &TagSet)| {
+            let ColumnRole::Tag(tag) = dictionary.table.role(column) else { return None };
+            let TagValues { codes, postings, .. } = &series.tags[tag];
+            let codes = set.points()?.into_iter().filter_map(|point| codes.get(point));
+            Some(codes.map(|&code| postings[code as usize].len()).sum())
+        };
+        filter.tags.iter().filter_map(having).fold(series.len(), usize::min)
+    }
+
     /// These series, out of `total`.
     pub fn of(total: usize, ids: Vec<u32>) -> Self {
         let total = if ids.is_empty() { 0 } else { total };

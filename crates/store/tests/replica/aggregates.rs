@@ -267,6 +267,37 @@ fn a_refresh_reads_only_what_is_new_or_was_corrected() {
 }
 
 #[test]
+fn an_edge_that_slides_through_a_block_reads_it_once_and_again_after_a_correction() {
+    use ColumnType::{Float64, Int32, Timestamp};
+    let table = table(&[("time", Timestamp), ("a", Int32), ("value", Float64)], 2, &[]);
+    let (mut model, dir) = (Model::new(&table), tempfile::tempdir().unwrap());
+    for second in 1..=600 {
+        let values = [0, 1].map(|series| reading(second, series, (second * 2 + series) as f64));
+        model.write(SECOND, &values);
+    }
+    let replica = open(dir.path(), &table, 0, &Options::default()).unwrap();
+    model.catch_up(&replica);
+    replica.flush().unwrap();
+    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Sum(2)] };
+    let cache = Cache::new(1 << 20);
+    let blocks = |model: &Model, stamp, second: i64| {
+        model.catch_up(&replica);
+        let time = TimeRange { first: EPOCH + second * SECOND + 1, last: EPOCH + 540 * SECOND - 1 };
+        let filter = Filter { time, ..Filter::default() };
+        let found = aggregate(&replica.view(), stamp, &filter, &grouping, Some(&cache)).unwrap();
+        assert_eq!(rows(found.0, &table, &grouping), expected(model, stamp, &filter, &grouping));
+        found.1
+    };
+    let before = model.stamp();
+    assert!(blocks(&model, before, 3) > 0);
+    assert_eq!([13, 23, 33].map(|second| blocks(&model, before, second)), [0; 3]);
+    model.write(1, &[reading(57, 1, 0.25)]);
+    assert!(blocks(&model, model.stamp(), 43) > 0);
+    assert_eq!(blocks(&model, model.stamp(), 53), 0);
+    assert!(blocks(&model, before, 53) > 0);
+}
+
+#[test]
 fn summaries_stand_in_for_whole_minutes_even_with_a_replaced_row() {
     let (mut model, replica, _dir) = ten_minutes();
     let grouping =
