@@ -15,12 +15,12 @@ use crate::client::{Cluster, Ingester, Pool, system};
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
 use crate::load::{self, Desk, Fault, Outcomes, Period, Resent, Viewers};
 use crate::monitor::{self, Rebuild, Usage};
-use crate::options::Setup;
+use crate::options::{Profile, Setup};
 use crate::pace::{Outage, Pace};
 use crate::report::{StageReport, Write};
 use crate::routing::{self, Choice};
 use crate::scenario::{self, Event, FLAT_OUT, Role, Scenario, Stage};
-use crate::traffic::{Class, Dashboard, Mix, dashboards_of};
+use crate::traffic::{Class, Dashboard, Mix, dashboards_of, look_back};
 
 const ANALYST_CONNECTIONS: usize = 300;
 
@@ -163,7 +163,14 @@ impl Conductor<'_> {
     async fn act(&self, clients: &Clients, stages: &[Stage]) -> Result<Vec<Played>> {
         let (fleet, seed) = (self.desk.fleet.clone(), self.setup.seed);
         let loads: Vec<_> = stages.iter().map(|stage| (stage.mix, stage.panel_rate)).collect();
-        let draw = move |(mix, rate)| dashboards_of(mix, &fleet, seed, rate).into();
+        let looks_back = self.setup.profile == Profile::Deep;
+        let draw = move |(mix, rate)| {
+            let mut dashboards = dashboards_of(mix, &fleet, seed, rate);
+            if looks_back {
+                look_back(&mut dashboards);
+            }
+            dashboards.into()
+        };
         let audiences = tokio::task::spawn_blocking(|| loads.into_iter().map(draw).collect());
         let audiences: Vec<Arc<[Dashboard]>> = audiences.await?;
         self.let_sites_catch_up().await;

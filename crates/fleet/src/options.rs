@@ -101,7 +101,7 @@ pub enum Profile {
     Shard,
     /// 40,000 turbines, an hour of history, 1,200 panels and 5 analysts' queries a second
     Wide,
-    /// 40 turbines, 90 days of history, 300 panels a second
+    /// 40 turbines, 90 days of history, 300 panels a second, some over a day, a week or 90 days
     Deep,
 }
 

@@ -153,6 +153,9 @@ impl StageReport {
             alike.map(|panel| outcomes.wait(panel)).collect::<Waits>().p99_ms
                 <= milliseconds(class.target())
         };
+        let is_shown = |&long: &Class| panels().any(|panel| panel.subject == Subject::Panel(long));
+        let long = Class::LONG.map(|(long, ..)| long).into_iter().filter(is_shown);
+        let classes = Class::MIX.map(|(own, _)| own).into_iter().chain(long);
         let refused = panels().filter(|panel| panel.ending == Ending::Refused);
         let mut misses: Vec<_> = outcomes.reasons.lock().clone().into_iter().collect();
         misses.sort_by_key(|&(_, count)| Reverse(count));
@@ -166,7 +169,7 @@ impl StageReport {
             holds_targets: [Class::SiteSensor, Class::FleetSensor].into_iter().all(holds)
                 && studies.waits.p95_ms <= milliseconds(STUDY_TARGET)
                 && write_waits.p99_ms <= milliseconds(WRITE_TARGET),
-            classes: Class::MIX.map(|(own, _)| class(Subject::Panel(own))).to_vec(),
+            classes: classes.map(|own| class(Subject::Panel(own))).collect(),
             dashboards: outcomes.dashboards.lock().iter().copied().collect(),
             kinds: Kind::ALL.map(|kind| class(Subject::Study(kind))).to_vec(),
             goodput: panels().filter(|panel| panel.is_on_target()).count() as f64

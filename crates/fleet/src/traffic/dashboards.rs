@@ -18,7 +18,7 @@ const MINUTE: i64 = 60;
 const HOUR: i64 = 3_600;
 const DAY: i64 = 86_400;
 
-/// The nine kinds of panel.
+/// The nine kinds of panel, and the three that some of them become when they [look back](look_back).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "&'static str")]
 pub enum Class {
@@ -31,6 +31,9 @@ pub enum Class {
     FleetSensor,
     Reporting,
     DropDown,
+    Day,
+    Week,
+    Quarter,
 }
 
 impl Class {
@@ -47,6 +50,13 @@ impl Class {
         (Self::DropDown, 1),
     ];
 
+    /// Each class of long panel, with its window and its buckets in seconds.
+    pub const LONG: [(Self, i64, i64); 3] = [
+        (Self::Day, DAY, 10 * MINUTE),
+        (Self::Week, 7 * DAY, HOUR),
+        (Self::Quarter, 90 * DAY, 6 * HOUR),
+    ];
+
     pub fn name(self) -> &'static str {
         match self {
             Self::SiteSensor => "site_sensor",
@@ -58,6 +68,9 @@ impl Class {
             Self::FleetSensor => "fleet_sensor",
             Self::Reporting => "reporting",
             Self::DropDown => "drop_down",
+            Self::Day => "day",
+            Self::Week => "week",
+            Self::Quarter => "90_days",
         }
     }
 
@@ -73,7 +86,7 @@ impl Class {
     /// The p99 that it should keep within.
     pub fn target(self) -> Micros {
         match self {
-            Self::FleetSensor | Self::Reporting => SECOND,
+            Self::FleetSensor | Self::Reporting | Self::Day | Self::Week | Self::Quarter => SECOND,
             _ => 100 * MILLISECOND,
         }
     }
@@ -129,6 +142,24 @@ pub fn dashboards_of(mix: Mix, fleet: &Fleet, seed: u64, panel_rate: f64) -> Vec
     let mut dashboards: Vec<Dashboard> = (0..count).map(dashboard).collect();
     dashboards.sort_by_key(|dashboard| dashboard.phase);
     dashboards
+}
+
+/// Of every ten dashboards, sets one to show a day, one a week and one 90 days. That changes those
+/// of their panels that follow some sensors through time or rank turbines by one.
+pub fn look_back(dashboards: &mut [Dashboard]) {
+    for dashboard in dashboards {
+        let Some(&(long, seconds, step)) = Class::LONG.get(dashboard.number % 10) else { continue };
+        for (class, query) in &mut dashboard.panels {
+            use Class::{FleetSensor, SiteSensor, TopTen, Turbine};
+            if matches!(class, SiteSensor | Turbine | TopTen | FleetSensor) {
+                *class = long;
+                query.window = query.window.map(|window| Window { seconds, ..window });
+                if let Key::Time(width, _) = &mut query.keys[0] {
+                    *width = step;
+                }
+            }
+        }
+    }
 }
 
 /// Fills in the constants of panels.
@@ -195,6 +226,7 @@ impl Author<'_> {
             Class::DropDown => {
                 Query { scope: Scope { site, ..all }, keys: vec![Key::Turbine], ..Query::default() }
             }
+            Class::Day | Class::Week | Class::Quarter => unreachable!("no deck has a long panel"),
         }
     }
 
@@ -216,6 +248,17 @@ mod tests {
                 let panels = dashboards.iter().flat_map(|dashboard| &dashboard.panels);
                 assert_eq!(panels.filter(|panel| panel.0 == class).count(), percent * 30);
             }
+        }
+    }
+
+    #[test]
+    fn some_dashboards_look_back_a_day_a_week_and_90_days() {
+        let mut dashboards = dashboards(&Fleet::new(1, 40, 24).unwrap(), 1, 300.0);
+        look_back(&mut dashboards);
+        for (long, seconds, _) in Class::LONG {
+            let panels = dashboards.iter().flat_map(|d| &d.panels).filter(|panel| panel.0 == long);
+            assert!((150..230).contains(&panels.clone().count()));
+            assert!(panels.clone().all(|panel| panel.1.window.unwrap().seconds == seconds));
         }
     }
 

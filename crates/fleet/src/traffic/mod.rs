@@ -7,7 +7,9 @@ mod popularity;
 mod query;
 
 pub use self::analysts::{Analysts, Kind, Question, STUDY_TARGET, Study, WORST_TURBINES};
-pub use self::dashboards::{Class, Dashboard, Protocol, REFRESH, dashboards, dashboards_of};
+pub use self::dashboards::{
+    Class, Dashboard, Protocol, REFRESH, dashboards, dashboards_of, look_back,
+};
 pub use self::mix::{Layout, Mix};
 use self::popularity::Popularity;
 pub use self::query::{Bucket, Edges, Key, Measure, Query, Scope, Window};
