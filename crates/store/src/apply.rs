@@ -49,8 +49,18 @@ pub struct Change {
 }
 
 impl Applier {
-    /// For a replica with nothing in its buffer.
-    pub fn new(version: &Version, writers: Writers) -> Self {
+    /// For a replica that is empty or dormant.
+    pub fn new(writers: Writers) -> Self {
+        Self { writers, frozen: 0, last_times: Vec::new() }
+    }
+
+    /// Lets go of what it knows of each series.
+    pub fn doze(&mut self) {
+        self.last_times = Vec::new();
+    }
+
+    /// Makes ready for a write to a replica that was dormant, and so has nothing in its buffer.
+    pub fn wake(&mut self, version: &Version) {
         // The last time of each series is not saved. Any later time is as safe, and costs only
         // some lookups until the series has passed it. But one clock may be an hour ahead, so a
         // segment that reaches into the future speaks only for its own series, if they can be read.
@@ -63,7 +73,7 @@ impl Applier {
             }
         }
         last_times.iter_mut().for_each(|last| *last = of_all.max(*last));
-        Self { writers, frozen: 0, last_times }
+        self.last_times = last_times;
     }
 
     /// Works out what `write` changes. A failure leaves nothing to undo.
@@ -154,7 +164,7 @@ impl View {
     /// Whether writing `rows` now would change nothing. It takes as long as applying them would if
     /// so, and next to no time if their last is new.
     pub fn holds(&self, rows: &Rows) -> Result<bool> {
-        let version = &self.0;
+        let version = &self.0.awake()?;
         check_shape(&version.table, rows)?;
         let holds = |rows: &Rows| {
             let Some(series) = version.dictionary.find(rows) else { return Ok(false) };

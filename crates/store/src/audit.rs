@@ -9,11 +9,12 @@ use crate::View;
 use crate::directory::{MANIFEST, corrupt};
 use crate::manifest::Manifest;
 use crate::marks::Marked;
+use crate::rollup::Rollup;
 use crate::rowset::{Life, RowSet};
 use crate::scan::Sieve;
-use crate::segment::Segment;
+use crate::segment::{Segment, check_bytes};
 use crate::series::Dictionary;
-use crate::version::{SeriesFile, Version};
+use crate::version::Version;
 
 /// Checks the manifest beside the version's files. It may be newer than the version, so only its
 /// checksum can be judged.
@@ -28,11 +29,12 @@ pub fn audit(version: &Version) -> Result<Audit> {
     let mut rows = RowSet::new(&version.table);
 
     if let Some(series) = &version.series_file {
-        let stored = stored_dictionary(version, series)?;
+        let stored = series.read(&version.table)?;
         for segment in version.segments.iter() {
             tally.add_segment(segment, &stored, &mut rows)?;
         }
     }
+    version.rollups.iter().try_for_each(check_rollup)?;
     for chunk in &version.buffer {
         chunk.read_stored(&Sieve::ALL, &mut rows)?;
         tally.add(&rows, &version.dictionary);
@@ -49,19 +51,15 @@ pub fn audit(version: &Version) -> Result<Audit> {
     Ok(Audit { rows: tally.rows, digest: tally.live.0, history: tally.history.0 })
 }
 
-fn stored_dictionary(version: &Version, series: &SeriesFile) -> Result<Dictionary> {
-    let (stored, _) = Dictionary::load(Arc::clone(&version.table), &series.file.path)?;
-    if stored.len() != series.series {
-        return Err(corrupt(&series.file.path, "is not the file that was written"));
-    }
-    Ok(stored)
+fn check_rollup(Rollup { data, .. }: &Rollup) -> Result<()> {
+    check_bytes(&data.file.path, data.index_extent)
 }
 
 /// A pass over a replica's files, one at a time. Unlike an audit it pins nothing between steps, so
 /// it may be as slow as its caller likes. Files that are written after it began are left out.
 #[derive(Default)]
 pub struct Scrub {
-    /// The numbers of the segments to go, once the first step has listed them.
+    /// The numbers of the segments and rollups to go, once the first step has listed them.
     left: Option<Vec<u64>>,
 }
 
@@ -72,20 +70,24 @@ impl Scrub {
         Ok(self.left.as_ref().is_some_and(|left| !left.is_empty()))
     }
 
-    fn check_next(&mut self, version: &Version) -> Result<()> {
+    fn check_next(&mut self, version: &Arc<Version>) -> Result<()> {
         let number = |segment: &Marked<Segment>| segment.data.file.number;
         let Some(left) = &mut self.left else {
-            self.left = Some(version.segments.iter().map(number).collect());
+            self.left = Some(version.indexed_files().map(|it| it.file.number).collect());
             check_manifest(version)?;
             let mut series = version.series_file.iter();
-            return series.try_for_each(|series| stored_dictionary(version, series).map(drop));
+            return series.try_for_each(|series| series.read(&version.table).map(drop));
         };
         // If it has gone, the merge that took it has checked it.
         let next = left.pop();
+        if let Some(rollup) = version.rollups.iter().find(|it| Some(it.data.file.number) == next) {
+            return check_rollup(rollup);
+        }
         let Some(segment) = version.segments.iter().find(|one| Some(number(one)) == next) else {
             return Ok(());
         };
-        Tally::default().add_segment(segment, &version.dictionary, &mut RowSet::new(&version.table))
+        let dictionary = &version.awake()?.dictionary;
+        Tally::default().add_segment(segment, dictionary, &mut RowSet::new(&version.table))
     }
 }
 

@@ -86,6 +86,13 @@ impl Changes {
         }
     }
 
+    /// Lets go of the touches. Answers from before the last of them will be worked out again.
+    pub fn forget(&self) {
+        let recent = &mut *self.recent.write();
+        recent.since = recent.touches.back().map(|&(stamp, _)| stamp).or(recent.since);
+        recent.touches = VecDeque::new();
+    }
+
     /// Times outside which these series have the same rows at both stamps, if that is known. Neither
     /// stamp is beyond the last write that was applied.
     pub fn between(

@@ -16,7 +16,7 @@ use trefoil_model::{Error, ErrorKind, Result};
 use crate::wire::{Cursor, put_compressed};
 
 /// What every file begins with. The last byte is the version of the format.
-pub const MAGIC: [u8; 8] = *b"trefoil\x02";
+pub const MAGIC: [u8; 8] = *b"trefoil\x03";
 pub const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.next";
 /// Present while the manifest is one whose name failed to sync. It need not outlive the page cache.
@@ -33,6 +33,7 @@ static HIGHEST_NUMBER: AtomicU64 = AtomicU64::new(0);
 #[derive(Clone, Copy)]
 pub enum Kind {
     Segment,
+    Rollup,
     Series,
     /// A copy of the manifest, for a peer to fetch.
     Checkpoint,
@@ -42,6 +43,7 @@ impl Kind {
     pub fn name(self, number: u64) -> String {
         let extension = match self {
             Self::Segment => "segment",
+            Self::Rollup => "rollup",
             Self::Series => "series",
             Self::Checkpoint => "checkpoint",
         };
@@ -51,7 +53,7 @@ impl Kind {
     /// The number in `name`, if it is the name of a file of any kind.
     fn number_in(name: &str) -> Option<u64> {
         let number = name.split_once('.')?.0.parse().ok()?;
-        let kinds = [Self::Segment, Self::Series, Self::Checkpoint];
+        let kinds = [Self::Segment, Self::Rollup, Self::Series, Self::Checkpoint];
         kinds.iter().any(|kind| kind.name(number) == name).then_some(number)
     }
 }
@@ -226,8 +228,8 @@ pub fn seal(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-/// Reads what [`seal`] made, and says how long the file is.
-pub fn unseal<T: DeserializeOwned>(path: &Path) -> Result<(T, u64)> {
+/// Reads what [`seal`] made.
+pub fn unseal<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = fs::read(path).map_err(unreadable(path))?;
     check_magic(path, &bytes)?;
     let decode = || {
@@ -237,8 +239,7 @@ pub fn unseal<T: DeserializeOwned>(path: &Path) -> Result<(T, u64)> {
         let value = Cursor(body.get(MAGIC.len()..)?).compressed()?.expand(&mut scratch)?;
         postcard::from_bytes(value.0).ok()
     };
-    let value = decode().ok_or_else(|| corrupt(path, "fails its checksum"))?;
-    Ok((value, bytes.len() as u64))
+    decode().ok_or_else(|| corrupt(path, "fails its checksum"))
 }
 
 #[cfg(test)]

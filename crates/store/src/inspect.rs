@@ -120,6 +120,7 @@ fn inspect_replica(
     let attempt = || {
         let manifest = Manifest::read(&dir.join(MANIFEST))?;
         let version = manifest.load(|kind, number| Ok(StoredFile::listed(dir, kind, number)))?;
+        let version = std::sync::Arc::new(version).awake()?;
         // The newest are the likeliest to be merged away, so they are read first.
         let segments = version.segments.iter().rev().filter(|found| wanted(&found.data.file.path));
         let described = segments.map(|segment| describe(&version, segment, max_rows));

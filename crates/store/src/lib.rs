@@ -14,6 +14,8 @@
 //! Replacements are resolved on applying, so a scan never compares rows: it reads the blocks that
 //! the index cannot rule out, and skips the rows that were not live at its stamp.
 //!
+//! Merging also makes *rollups*, which summarise hours and days.
+//!
 //! The store owns no threads and reads no clock. Its node applies entries from one task, runs
 //! [`Replica::flush`] and [`Replica::merge`] on background threads, and scans from any number more.
 
@@ -29,6 +31,7 @@ mod checkpoint;
 mod cuts;
 mod digest;
 mod directory;
+mod estimate;
 mod inspect;
 mod lookup;
 mod manifest;
@@ -37,6 +40,7 @@ mod options;
 mod policy;
 mod replica;
 mod rewrite;
+mod rollup;
 mod rowset;
 mod scan;
 mod segment;
@@ -45,7 +49,7 @@ mod version;
 mod wire;
 mod writers;
 
-pub use aggregate::{Aggregation, Cache, Totals};
+pub use aggregate::{Aggregation, Cache, Totals, Whole};
 pub use apply::Write;
 pub use audit::Scrub;
 pub use checkpoint::{Checkpoint, MANIFEST_NAME, still_to_copy};

@@ -1,18 +1,21 @@
 //! The manifest: the one file that says which others make up the replica, and at what position.
 //!
 //! Replacing it is the only step that changes a replica on disk. The position, the memory of
-//! retries and the list of files are all in it, so a crash cannot separate them.
+//! retries and the list of files are all in it, so a crash cannot separate them. It also has all
+//! that a replica keeps in memory of each file, so opening one need read nothing else.
 
 use std::path::Path;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Result, Table};
 
 use crate::directory::{Kind, StoredFile, corrupt, unseal};
 use crate::marks::{Marked, Marks};
-use crate::segment::{Extent, Segment};
-use crate::series::Dictionary;
+use crate::rollup::Rollup;
+use crate::segment::{Extent, Index, Segment};
+use crate::series::Handle;
 use crate::version::{Progress, SeriesFile, Version};
 use crate::writers::Writers;
 
@@ -22,37 +25,49 @@ pub struct Manifest {
     pub table: Arc<Table>,
     pub progress: Progress,
     pub writers: Writers,
-    series_file: Option<u64>,
-    segments: Vec<Entry>,
+    /// Its number, its series and its length.
+    series_file: Option<(u64, usize, u64)>,
+    segments: Vec<(Entry, Marks)>,
+    /// Each with its level and the numbers of its segments.
+    rollups: Vec<(Entry, usize, Arc<[u64]>)>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
     number: u64,
-    index: Extent,
-    marks: Marks,
+    index_extent: Extent,
+    index: Arc<Index>,
+}
+
+impl Entry {
+    fn of(Segment { file, index_extent, index, .. }: &Segment) -> Self {
+        Self { number: file.number, index_extent: *index_extent, index: Arc::clone(index) }
+    }
 }
 
 impl Manifest {
     /// Describes the flushed part of `version`, given the writers as they then were.
     pub fn of(version: &Version, writers: &Writers) -> Self {
-        let entry = |segment: &Marked<Segment>| Entry {
-            number: segment.data.file.number,
-            index: segment.data.index_extent,
-            // After a crash the later marks are made again, by the writes that made them.
-            marks: segment.marks.as_of(version.flushed.stamp).cloned().collect(),
+        // After a crash the later marks are made again, by the writes that made them.
+        let segment = |Marked { data, marks }: &Marked<Segment>| {
+            (Entry::of(data), marks.as_of(version.flushed.stamp).cloned().collect())
         };
+        let rollup = |it: &Rollup| (Entry::of(&it.data), it.level, Arc::clone(&it.segments));
         Self {
             table: Arc::clone(&version.table),
             progress: version.flushed,
             writers: writers.clone(),
-            series_file: version.series_file.as_ref().map(|series| series.file.number),
-            segments: version.segments.iter().map(entry).collect(),
+            series_file: version
+                .series_file
+                .as_ref()
+                .map(|it| (it.file.number, it.series, it.bytes)),
+            segments: version.segments.iter().map(segment).collect(),
+            rollups: version.rollups.iter().map(rollup).collect(),
         }
     }
 
     pub fn read(path: &Path) -> Result<Self> {
-        Ok(unseal(path)?.0)
+        unseal(path)
     }
 
     /// Reads a manifest that must be of `table`.
@@ -64,32 +79,48 @@ impl Manifest {
         Ok(Self { table: Arc::clone(table), ..manifest })
     }
 
-    /// The name of each file that it lists, and for a segment where its index is.
+    /// The name of each file that it lists, and for a segment or a rollup where its index is.
     pub fn files(&self) -> impl Iterator<Item = (String, Option<Extent>)> {
-        let series = self.series_file.map(|number| (Kind::Series.name(number), None));
-        let segment = |entry: &Entry| (Kind::Segment.name(entry.number), Some(entry.index));
-        series.into_iter().chain(self.segments.iter().map(segment))
+        let series = self.series_file.map(|(number, ..)| (Kind::Series.name(number), None));
+        let segments = self.segments.iter().map(|(entry, _)| (Kind::Segment, entry));
+        let rollups = self.rollups.iter().map(|(entry, ..)| (Kind::Rollup, entry));
+        let named = |(kind, it): (Kind, &Entry)| (kind.name(it.number), Some(it.index_extent));
+        series.into_iter().chain(segments.chain(rollups).map(named))
     }
 
-    /// Opens the files, which `find` supplies by kind and number.
+    /// The dormant version of its files, which `find` supplies by kind and number. None is read.
     pub fn load(&self, find: impl Fn(Kind, u64) -> Result<StoredFile>) -> Result<Version> {
         let mut version = Version::empty(Arc::clone(&self.table));
         (version.applied, version.flushed) = (self.progress, self.progress);
-        if let Some(number) = self.series_file {
-            let file = find(Kind::Series, number)?;
-            let (dictionary, bytes) = Dictionary::load(Arc::clone(&self.table), &file.path)?;
-            version.series_file =
-                Some(Arc::new(SeriesFile { file, series: dictionary.len(), bytes }));
-            version.dictionary = Arc::new(dictionary);
+        if let Some((number, series, bytes)) = self.series_file {
+            let file = Arc::new(SeriesFile { file: find(Kind::Series, number)?, series, bytes });
+            version.dictionary = Handle::to_file(Arc::clone(&file));
+            version.series_file = Some(file);
         }
-        let open = |entry: &Entry| {
-            let segment = Segment::open(find(Kind::Segment, entry.number)?, entry.index)?;
-            if segment.index.series_bound as usize > version.dictionary.len() {
-                return Err(corrupt(&segment.file.path, "has series that the series file lacks"));
+        let series = version.series();
+        let open = |kind, entry: &Entry| {
+            let file = find(kind, entry.number)?;
+            if entry.index.series_bound as usize > series {
+                return Err(corrupt(&file.path, "has series that the series file lacks"));
             }
-            Ok(Marked { data: Arc::new(segment), marks: entry.marks.clone() })
+            Ok(Arc::new(Segment::new(file, entry.index_extent, Arc::clone(&entry.index))))
         };
-        version.segments = Arc::new(self.segments.iter().map(open).collect::<Result<_>>()?);
-        Ok(version)
+
+        // A copy's files have other numbers than they had.
+        let (mut segments, mut numbers) = (Vec::new(), HashMap::default());
+        for (entry, marks) in &self.segments {
+            let data = open(Kind::Segment, entry)?;
+            numbers.insert(entry.number, data.file.number);
+            segments.push(Marked { data, marks: marks.clone() });
+        }
+        let mut rollups = Vec::new();
+        for (entry, level, own) in &self.rollups {
+            let data = open(Kind::Rollup, entry)?;
+            let own: Option<Vec<u64>> = own.iter().map(|old| numbers.get(old).copied()).collect();
+            let mut own = own.ok_or_else(|| corrupt(&data.file.path, "has lost a segment"))?;
+            own.sort_unstable();
+            rollups.push(Rollup { data, level: *level, segments: own.into() });
+        }
+        Ok(Version { segments: segments.into(), rollups: rollups.into(), ..version })
     }
 }

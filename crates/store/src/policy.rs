@@ -55,6 +55,11 @@ pub fn spell_of(time: i64, slice: i64) -> TimeRange {
     slice_of(time, SPELL).intersect(slice_of(time, slice))
 }
 
+/// Whether most late rows for `time` have come, now that rows have moved on to `front`.
+pub fn is_settled(time: TimeRange, front: i64) -> bool {
+    time.last.saturating_add(SPELL) <= front
+}
+
 /// What the policy knows of a segment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Candidate {
@@ -125,7 +130,7 @@ impl Situation {
     /// Merges that are worth doing now, no two of which share a segment.
     fn due(&self) -> Vec<Vec<usize>> {
         let (segments, cheap) = (&self.segments, self.max_bytes / CHEAP_SHARE);
-        let is_settled = |time: TimeRange| time.last.saturating_add(SPELL) <= self.front;
+        let is_settled = |time: TimeRange| is_settled(time, self.front);
         let slice = |at: usize| slice_of(segments[at].time.first, self.slice);
         let mut due = Vec::new();
         for mut rest in grouped(0..segments.len(), |at| slice(at).first) {

@@ -4,6 +4,9 @@
 //! applying or scanning needs. Then they *commit*: they save a manifest, and make the same edit to
 //! the current version, handing the marks that were made meanwhile to their new segments.
 //!
+//! A replica that nobody writes to is *dormant*: it keeps only what its manifest holds. Readers borrow
+//! the rest from caches of bounded size, and a write takes it back.
+//!
 //! Locks are taken in the order in which the fields are declared.
 
 use std::fs;
@@ -22,7 +25,8 @@ use crate::manifest::Manifest;
 use crate::marks::Marked;
 use crate::policy::{self, Candidate, Situation};
 use crate::rewrite::Rewriter;
-use crate::segment::Segment;
+use crate::rollup::{self, Plan, Rollup};
+use crate::segment::{Segment, roll_up};
 use crate::version::{SeriesFile, Version};
 use crate::writers::Writers;
 use crate::{Options, View, Write};
@@ -55,8 +59,30 @@ struct Saved {
 }
 
 impl Replica {
-    /// Opens the replica in `dir`, as of its last flush, or creates an empty one.
+    /// Opens the replica in `dir`, as of its last flush, or creates an empty one. Fails if any of
+    /// its files does not seem whole.
     pub fn open(dir: &Path, table: Arc<Table>, layout: Layout, options: Options) -> Result<Self> {
+        Self::open_checking(dir, table, layout, options, Version::check_files)
+    }
+
+    /// The same, but reads only the manifest. The other files need only be there: damage to them
+    /// is left for a reader or a [`Scrub`](crate::Scrub) to find.
+    pub fn open_on_trust(
+        dir: &Path,
+        table: Arc<Table>,
+        layout: Layout,
+        options: Options,
+    ) -> Result<Self> {
+        Self::open_checking(dir, table, layout, options, |_| Ok(()))
+    }
+
+    fn open_checking(
+        dir: &Path,
+        table: Arc<Table>,
+        layout: Layout,
+        options: Options,
+        check: fn(&Version) -> Result<()>,
+    ) -> Result<Self> {
         assert!(options.block_rows > 0 && options.segment_bytes > 0, "sizes are positive");
         let (directory, files) = Directory::open(dir)?;
         let path = dir.join(MANIFEST);
@@ -73,6 +99,11 @@ impl Replica {
             return Err(corrupt(&path, "is missing"));
         };
 
+        let present: HashSet<u64> = files.iter().map(|&(number, _)| number).collect();
+        if let Some(file) = version.files().find(|file| !present.contains(&file.number)) {
+            return Err(corrupt(&file.path, "is missing"));
+        }
+        check(&version)?;
         if has_manifest {
             // Before files are removed or the log is cut on the strength of it.
             directory.settle_manifest()?;
@@ -114,7 +145,7 @@ impl Replica {
             options,
             merging: Mutex::default(),
             flushing: Mutex::default(),
-            applier: Mutex::new(Applier::new(&version, saved.writers.clone())),
+            applier: Mutex::new(Applier::new(saved.writers.clone())),
             saved: Mutex::new(saved),
             current: RwLock::new(Arc::new(version)),
             is_at_rest: AtomicBool::default(),
@@ -164,9 +195,15 @@ impl Replica {
     pub fn apply(&self, position: LogPosition, write: Option<&Write>) -> Result<()> {
         self.directory.check_healthy()?;
         let mut applier = self.applier.lock();
-        let version = self.version();
+        let mut version = self.version();
         if position.index <= version.applied.position.index {
             return Ok(());
+        }
+        if write.is_some() && version.dictionary.is_empty() {
+            version = version.awake()?;
+            version.dictionary.take_back();
+            applier.wake(&version);
+            *self.current.write() = Arc::clone(&version);
         }
         let change = write.map(|write| applier.resolve(&version, write, self.options.block_rows));
         let change = change.transpose()?;
@@ -203,8 +240,9 @@ impl Replica {
             flushed: version.flushed.position.index,
             rows: version.applied.rows,
             buffered_rows: version.buffer.iter().map(|chunk| chunk.data.len() as u64).sum(),
-            bytes: segments().map(|segment| segment.index_extent.end()).sum::<u64>() + series_bytes,
-            series: version.dictionary.len() as u64,
+            bytes: version.indexed_files().map(|it| it.index_extent.end()).sum::<u64>()
+                + series_bytes,
+            series: version.series() as u64,
             segments: segments().count() as u64,
             merge_backlog: self.merge_backlog(),
             foreign_segments: foreign().count() as u64,
@@ -282,6 +320,20 @@ impl Replica {
         self.reconsider_merging();
     }
 
+    /// Makes it dormant, unless its buffer has rows.
+    pub fn doze(&self) {
+        let mut applier = self.applier.lock();
+        let mut version = Version::clone(&self.version());
+        if let (Some(file), []) = (&version.series_file, &version.buffer[..]) {
+            version.dictionary.put_away(file);
+        }
+        if version.dictionary.is_empty() {
+            version.changes.forget();
+            applier.doze();
+            *self.current.write() = Arc::new(Version { buffer: Vec::new(), ..version });
+        }
+    }
+
     /// Whether [`merge`](Self::merge) has anything to do. Cheap.
     pub fn wants_merge(&self) -> bool {
         self.wants_merge.load(Ordering::Relaxed)
@@ -292,14 +344,18 @@ impl Replica {
         self.merge_backlog.load(Ordering::Relaxed)
     }
 
-    /// Does one bounded piece of merging or re-sorting, and says whether there was any to do.
+    /// Does one bounded piece of merging, re-sorting or rolling up, and says whether there was any to do.
     /// Applying, flushing and scanning go on meanwhile.
     pub fn merge(&self) -> Result<bool> {
         self.directory.check_healthy()?;
         let _merging = self.merging.lock();
         // The buffer is not needed, and should not outlive its flush.
-        let before = Version { buffer: Vec::new(), ..Version::clone(&self.version()) };
-        let Some(chosen) = self.situation(&before).next_merge() else { return Ok(false) };
+        let before = Version { buffer: Vec::new(), ..Version::clone(&*self.version().awake()?) };
+        let situation = self.situation(&before);
+        let Some(chosen) = situation.next_merge() else {
+            let plan = self.next_rollup(&before, &situation);
+            return plan.map_or(Ok(false), |plan| self.roll_up(&before, &plan).map(|()| true));
+        };
         let inputs: Vec<&Marked<Segment>> = chosen.iter().map(|&at| &before.segments[at]).collect();
         let outputs = self.rewriter(&before, before.flushed.stamp).merge(&inputs)?;
 
@@ -311,8 +367,24 @@ impl Replica {
                 Arc::make_mut(&mut version.segments).extract_if(.., is_input).collect();
             let marks = merged.iter().flat_map(|segment| segment.marks.iter());
             version.add_segments(&outputs, before.flushed.stamp, marks);
+            let is_whole = |it: &Rollup| !inputs.iter().any(|input| it.has(input.data.file.number));
+            Arc::make_mut(&mut version.rollups).retain(is_whole);
         })?;
         Ok(true)
+    }
+
+    /// Fewer summaries than a block has rows are not worth a file.
+    fn next_rollup(&self, version: &Version, situation: &Situation) -> Option<Plan> {
+        rollup::next(version, situation.front, self.options.block_rows as u64)
+    }
+
+    fn roll_up(&self, version: &Version, plan: &Plan) -> Result<()> {
+        let data = Arc::new(roll_up(&self.directory, version, &self.layout, plan)?);
+        let new = Rollup { data, level: plan.level, segments: Arc::clone(&plan.segments) };
+        self.commit(None, |version, _| {
+            let rollups = Arc::make_mut(&mut version.rollups);
+            rollups.insert(rollups.partition_point(|it| it.level > new.level), new.clone());
+        })
     }
 
     /// Flushes, and pins the files that make up the replica, for a peer to copy.
@@ -341,7 +413,7 @@ impl Replica {
         self.commit(Some(writers.clone()), |version, applier| {
             version.clone_from(&new);
             if let Some(applier) = applier {
-                *applier = Applier::new(&new, writers.clone());
+                *applier = Applier::new(writers.clone());
             }
         })?;
         old_alarm.set(None);
@@ -419,8 +491,11 @@ impl Replica {
 
     /// The answer does not depend on the buffer, so applying never changes it.
     fn reconsider_merging(&self) {
-        let situation = self.situation(&self.version());
-        self.wants_merge.store(situation.next_merge().is_some(), Ordering::Relaxed);
+        let version = self.version();
+        let situation = self.situation(&version);
+        let wants_merge =
+            situation.next_merge().is_some() || self.next_rollup(&version, &situation).is_some();
+        self.wants_merge.store(wants_merge, Ordering::Relaxed);
         self.merge_backlog.store(situation.backlog(), Ordering::Relaxed);
     }
 

@@ -1,8 +1,7 @@
 //! Views, and scans of them.
 //!
 //! A filter is resolved once, to a set of series. The block indexes then say which blocks could
-//! hold one of them in the time range. A scan reads those blocks. An estimate counts them, or
-//! where there are many thousands, a sample of them.
+//! hold one of them in the time range. A scan reads those blocks.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,8 +10,8 @@ use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, TimestampMicroseco
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use trefoil_model::{
-    Audit, Band, ColumnRole, ColumnType, Error, ErrorKind, Estimate, Filter, LogPosition, Result,
-    Stamp, TimeRange,
+    Audit, Band, ColumnRole, ColumnType, Error, ErrorKind, Filter, LogPosition, Result, Stamp,
+    TimeRange,
 };
 
 use crate::audit::{audit, check_manifest};
@@ -22,8 +21,6 @@ use crate::segment::{Reader, Segment};
 use crate::series::{SelectedRanks, Selection};
 use crate::version::Version;
 
-/// An estimate looks into about so many blocks' bounds, and judges any others by them.
-const ESTIMATED_BLOCKS: usize = 4096;
 /// The blocks in a morsel.
 const MORSEL_BLOCKS: usize = 64;
 /// A batch ends with the block that brings it to this many rows or bytes.
@@ -81,9 +78,8 @@ impl Pruner<'_> {
 
     /// The same for another range of time than the sieve's.
     pub fn blocks_in(&mut self, segment: &Segment, time: TimeRange) -> Vec<u32> {
-        let Segment { index, file, .. } = segment;
-        match index.time.overlaps(time) {
-            true => index.blocks.matching(&file.path, time, self.ranks_in(segment)),
+        match segment.index.time.overlaps(time) {
+            true => segment.blocks_matching(time, self.ranks_in(segment)),
             false => Vec::new(),
         }
     }
@@ -126,52 +122,14 @@ impl View {
         self.0.applied.digest.0
     }
 
-    /// What a scan with this filter would read, from the indexes alone.
-    pub fn estimate(&self, filter: &Filter) -> Estimate {
-        let version = &self.0;
-        let sieve = Sieve::new(version, Life::NEVER, filter);
-        let mut estimate = Estimate::default();
-        let (time, mut pruner) = (sieve.time, sieve.pruner(version));
-        let segments = version.segments.iter().map(|segment| &*segment.data);
-        let stripes: Vec<_> = (segments.filter(|segment| segment.index.time.overlaps(time)))
-            .map(|segment| (segment, segment.index.blocks.stripes(time, pruner.ranks_in(segment))))
-            .collect();
-        let all: usize = stripes.iter().flat_map(|(_, stripes)| stripes).map(|s| s.len()).sum();
-        for (segment @ Segment { index, file, .. }, stripes) in stripes {
-            let sample = (&stripes[..], all.div_ceil(ESTIMATED_BLOCKS).max(1));
-            let blocks = index.blocks.estimate(&file.path, sample, time, pruner.ranks_in(segment));
-            if blocks > 0 {
-                segment.note_demand();
-            }
-            if *index.layout.order != *version.order {
-                estimate.unsorted_blocks += blocks;
-            }
-            estimate.blocks += blocks;
-            estimate.rows += index.rows.min(blocks * u64::from(index.blocks.most_rows));
-        }
-        let segment_blocks = estimate.blocks;
-        for chunk in version.buffer.iter().filter(|chunk| chunk.data.may_match(&sieve)) {
-            estimate.blocks += 1;
-            estimate.rows += chunk.data.len() as u64;
-        }
+    /// Whether the replica has been left alone since it was opened, or for a while.
+    pub(crate) fn is_dormant(&self) -> bool {
+        self.0.dictionary.is_empty()
+    }
 
-        // Suppose that rows are spread evenly over the series, and over each segment's time.
-        let segments = version.segments.iter().map(|segment| &segment.data.index);
-        let chunks = version.buffer.iter().map(|chunk| (chunk.data.time, chunk.data.len() as u64));
-        let in_time = |(time, rows): (TimeRange, u64)| match time.overlaps(sieve.time) {
-            true => rows as f64 * length(time.intersect(sieve.time)) / length(time),
-            false => 0.0,
-        };
-        let flushed: f64 = segments.clone().map(|index| in_time((index.time, index.rows))).sum();
-        let in_time = flushed + chunks.map(in_time).sum::<f64>();
-        estimate.flushed_blocks = (segment_blocks > 0 && flushed > in_time / 4.0)
-            .then(|| (segment_blocks as f64 * in_time / flushed) as u64);
-        let share = |series: Selection| series.len() as f64 / version.dictionary.len() as f64;
-        let matching = in_time * sieve.series.map_or(1.0, share);
-        estimate.matching_rows = (matching.ceil() as u64).min(estimate.rows);
-        estimate.total_blocks =
-            (segments.map(|index| index.blocks.len()).sum::<usize>() + version.buffer.len()) as u64;
-        estimate
+    /// Whether its dictionary is in memory.
+    pub fn is_at_hand(&self) -> bool {
+        self.0.dictionary.is_at_hand()
     }
 
     /// Plans a scan of the rows that were live at `stamp` and pass `filter`: exactly, but
@@ -182,7 +140,8 @@ impl View {
     /// Refuses a stamp below the horizon.
     pub fn scan(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Result<Vec<Morsel>> {
         self.0.check_readable(stamp)?;
-        let scan = Arc::new(Scan::new(&self.0, Sieve::new(&self.0, stamp, filter), columns)?);
+        let awake = Self(self.0.awake()?);
+        let scan = Arc::new(Scan::new(&awake.0, Sieve::new(&awake.0, stamp, filter), columns)?);
 
         let mut morsels: Vec<Morsel> = Vec::new();
         let mut add = |piece: Piece, blocks: usize| {
@@ -200,7 +159,7 @@ impl View {
             morsel.blocks += blocks;
             morsel.pieces.push_back(piece);
         };
-        for piece in self.pieces(&scan.sieve) {
+        for piece in awake.pieces(&scan.sieve) {
             match piece {
                 Piece::Chunk(_) => add(piece, 1),
                 Piece::Segment(at, blocks) => {
@@ -233,10 +192,6 @@ impl View {
             self.0.buffer.iter().enumerate().filter(|(_, chunk)| chunk.data.may_match(sieve));
         segments.chain(chunks.map(|(at, _)| Piece::Chunk(at)))
     }
-}
-
-fn length(time: TimeRange) -> f64 {
-    time.last.abs_diff(time.first) as f64 + 1.0
 }
 
 /// What the morsels of one scan share.

@@ -9,11 +9,12 @@ use trefoil_model::{ErrorKind, LogPosition, Result, Stamp, Table};
 use crate::alarm::Alarm;
 use crate::buffer::Chunk;
 use crate::changes::Changes;
-use crate::directory::StoredFile;
+use crate::directory::{StoredFile, corrupt};
 use crate::marks::{Mark, Marked};
+use crate::rollup::Rollup;
 use crate::rowset::Life;
 use crate::segment::Segment;
-use crate::series::Dictionary;
+use crate::series::{Dictionary, Handle};
 
 /// Where a replica stands in its log, and what it then holds. Equal on all replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,16 +42,29 @@ pub struct SeriesFile {
     pub bytes: u64,
 }
 
+impl SeriesFile {
+    pub fn read(&self, table: &Arc<Table>) -> Result<Dictionary> {
+        let stored = Dictionary::load(Arc::clone(table), &self.file.path)?;
+        if stored.len() != self.series {
+            return Err(corrupt(&self.file.path, "is not the file that was written"));
+        }
+        Ok(stored)
+    }
+}
+
 /// A replica's content. Changes copy it if a view has it, so no reader ever waits or sees one.
 #[derive(Clone)]
 pub struct Version {
     pub table: Arc<Table>,
     /// That of the replica's layout. A segment in any other is foreign.
     pub order: Arc<[usize]>,
-    pub dictionary: Arc<Dictionary>,
+    /// Not to be used before the version is [awake](Self::awake).
+    pub dictionary: Handle,
     /// Covers every series in `segments`.
     pub series_file: Option<Arc<SeriesFile>>,
     pub segments: Arc<Vec<Marked<Segment>>>,
+    /// Of some of `segments`, the highest level first.
+    pub rollups: Arc<Vec<Rollup>>,
     /// Oldest first.
     pub buffer: Vec<Marked<Chunk>>,
     pub buffer_bytes: usize,
@@ -64,11 +78,12 @@ pub struct Version {
 impl Version {
     pub fn empty(table: Arc<Table>) -> Self {
         Self {
-            dictionary: Arc::new(Dictionary::new(Arc::clone(&table))),
+            dictionary: Handle::holding(Dictionary::new(Arc::clone(&table))),
             table,
             order: Arc::default(),
             series_file: None,
             segments: Arc::default(),
+            rollups: Arc::default(),
             buffer: Vec::new(),
             buffer_bytes: 0,
             applied: Progress::default(),
@@ -76,6 +91,28 @@ impl Version {
             changes: Arc::default(),
             alarm: Arc::default(),
         }
+    }
+
+    /// The same version, with its dictionary at hand even if the replica is dormant.
+    pub fn awake(self: &Arc<Self>) -> Result<Arc<Self>> {
+        if !self.dictionary.is_empty() {
+            return Ok(Arc::clone(self));
+        }
+        let filled = self.dictionary.filled(&self.table);
+        let dictionary = filled.inspect_err(|error| self.alarm.note(error))?;
+        Ok(Arc::new(Self { dictionary, ..Self::clone(self) }))
+    }
+
+    /// How many series there are.
+    pub fn series(&self) -> usize {
+        let stored = self.series_file.as_ref().filter(|_| self.dictionary.is_empty());
+        stored.map_or_else(|| self.dictionary.len(), |file| file.series)
+    }
+
+    /// Checks that its files are there and seem whole, without reading their rows.
+    pub fn check_files(&self) -> Result<()> {
+        self.dictionary.filled(&self.table)?;
+        self.indexed_files().try_for_each(Segment::check_ends)
     }
 
     /// Refuses a stamp below the horizon.
@@ -91,7 +128,13 @@ impl Version {
     /// The numbered files that the manifest names.
     pub fn files(&self) -> impl Iterator<Item = &StoredFile> {
         let series = self.series_file.iter().map(|series| &series.file);
-        series.chain(self.segments.iter().map(|segment| &segment.data.file))
+        series.chain(self.indexed_files().map(|segment| &segment.file))
+    }
+
+    /// The segments, and then the rollups.
+    pub fn indexed_files(&self) -> impl Iterator<Item = &Segment> {
+        let rollups = self.rollups.iter().map(|rollup| &*rollup.data);
+        self.segments.iter().map(|segment| &*segment.data).chain(rollups)
     }
 
     /// Adds segments that were made from rows as they were known at `stamp`, and hands them those

@@ -284,11 +284,13 @@ impl Host {
         let dir = self.workshop.disk.replicas().join(partition.id.to_string());
         let layout = table.layouts[placement.layout].clone();
         let sizes = self.workshop.sizes.clone();
+        // There may be thousands of sealed ones, and a restart must not read all their files.
+        use trefoil_store::Replica as Store;
+        let open = if partition.seal().is_some() { Store::open_on_trust } else { Store::open };
         // A store that cannot be opened is no reason for its member not to vote.
         let open = move || {
-            use trefoil_store::Replica as Store;
             let finding = Finding::load(&dir);
-            match Store::open(&dir, table.clone(), layout.clone(), sizes.clone()) {
+            match open(&dir, table.clone(), layout.clone(), sizes.clone()) {
                 Ok(store) => Ok((store, finding, None)),
                 Err(failure) => Store::wrecked(&dir, table, layout, sizes)
                     .map(|store| (store, finding, Some(failure))),

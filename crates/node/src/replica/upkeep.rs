@@ -19,7 +19,7 @@ use crate::threads::blocking;
 const FLUSH_WHEN_QUIET_FOR: Duration = Duration::from_secs(3);
 /// ...and otherwise this often. Until then, no layout helps to find its rows.
 const FLUSH_EVERY: Duration = Duration::from_secs(30);
-/// After so long without a flush, merging stops waiting for late rows.
+/// After so long without a flush, merging stops waiting for late rows, and the store goes dormant.
 const AT_REST_AFTER: Duration = Duration::from_secs(60);
 /// The backlog of merges, in segments, from which a replica does not wait for its turn.
 const HURRY_FROM: u64 = 48;
@@ -89,6 +89,8 @@ impl Replica {
                     _ = flushes.changed() => is_at_rest = false,
                     () = tokio::time::sleep(AT_REST_AFTER), if !is_at_rest => {
                         self.come_to_rest().await;
+                        let replica = self.clone();
+                        blocking(move || replica.store.doze()).await;
                         is_at_rest = true;
                     }
                 }

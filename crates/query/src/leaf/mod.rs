@@ -8,6 +8,8 @@
 //!
 //! An aggregate that the store can work out by itself needs no fragment. Its leaf ([`totals`]) takes
 //! the same route and the same fetch, and the scanner runs the store's [`aggregations`] for it.
+//!
+//! A scan of many windows is estimated from a [`sample`] of them, and treats the [`past`] apart.
 
 mod aggregations;
 mod batches;
@@ -18,8 +20,10 @@ mod fragment;
 mod hedge;
 mod inquiry;
 mod morsels;
+mod past;
 mod pushdown;
 mod route;
+mod sample;
 mod scanner;
 mod tally;
 mod totals;

@@ -16,6 +16,7 @@ use trefoil_router::{Candidate, Class, rank, wait_in};
 
 use super::estimates::Remembered;
 use super::inquiry::ByNode;
+use super::sample::Sample;
 use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
 use super::tally::{Tallies, Tally};
 use super::weather::Weather;
@@ -140,7 +141,9 @@ impl Route {
     /// About how many of the table's rows would pass another filter.
     pub async fn estimate_rows(&self, filter: &Filter) -> u64 {
         let partitions = self.entry.partitions_matching(filter);
-        matching_rows(&self.dispatcher.inquire(&partitions, filter).wait(Duration::ZERO).await)
+        let sample = Sample::of(&partitions);
+        let known = self.dispatcher.inquire(&sample.asked, filter).wait(Duration::ZERO).await;
+        matching_rows(&sample.spread(known))
     }
 }
 
@@ -197,7 +200,8 @@ impl Dispatcher {
         let partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
         let thresholds = self.cluster.thresholds(&partitions, stamp);
         assert_eq!(thresholds.len(), partitions.len(), "a partition would go unread");
-        let estimates = self.estimates(&partitions, filter, stamp, purpose).await;
+        let sample = Sample::of(&partitions);
+        let estimates = sample.spread(self.estimates(&sample.asked, filter, stamp, purpose).await);
 
         let mut blocks = vec![Vec::new(); table.layouts.len()];
         self.weather.note_loads(self.cluster.node(), self.scanner.loads());

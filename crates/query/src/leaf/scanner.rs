@@ -30,6 +30,7 @@ use trefoil_store::{Cache, Totals, View};
 use super::aggregations::{self, Turnstiles};
 use super::fragment;
 use super::morsels::{Backlog, Morsels};
+use super::past::{self, Begun, Question};
 use crate::Cluster;
 use crate::bulk::{self, Bulk};
 use crate::failure::{contain, from_datafusion};
@@ -191,15 +192,22 @@ impl Scanner {
 
     pub(super) async fn estimate(&self, partitions: &[PartitionId], filter: &Filter) -> Estimates {
         let views = join_all(partitions.iter().map(|&id| self.cluster.view(id, None))).await;
-        let replicas = views.into_iter().map(|view| Some(view.ok()?.estimate(filter))).collect();
-        Estimates { replicas, loads: self.loads() }
+        let estimate = |view: Result<View>| async move {
+            let view = view.ok()?;
+            if view.is_at_hand() {
+                return view.estimate(filter).ok();
+            }
+            let filter = filter.clone();
+            self.bulk.run(async move { view.estimate(&filter) }).await.ok()
+        };
+        Estimates { replicas: join_all(views.into_iter().map(estimate)).await, loads: self.loads() }
     }
 
     /// Runs a scan, until it ends or the stream is dropped.
     pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
         match read.scan.work.clone() {
             Work::Totals { grouping, shortcuts } => {
-                stream::once(async move { self.end(self.total(&read, &grouping, shortcuts)).await })
+                stream::once(async move { self.end(self.total(&read, grouping, shortcuts)).await })
                     .boxed()
             }
             Work::Probe => stream::once(async move {
@@ -232,21 +240,28 @@ impl Scanner {
     async fn total(
         &self,
         read: &Read,
-        grouping: &Grouping,
+        grouping: Arc<Grouping>,
         shortcuts: bool,
     ) -> Result<Summary, Failure> {
-        let Scan { stamp, filter, .. } = &*read.scan;
-        let cache = shortcuts.then_some(&self.cache);
-        let begin = |view: View| {
-            view.aggregate(*stamp, filter, grouping, cache)?.ok_or_else(aggregations::too_many)
-        };
-        let begun = self.open(read, begin).await?;
+        let cache = shortcuts.then(|| self.cache.clone());
+        let question = Question { scan: read.scan.clone(), grouping, cache };
+        let (mut begun, mut put_off, mut done) = (Vec::new(), Vec::new(), Vec::new());
+        for (partition, share) in self.open(read, |view| question.begin(view)).await? {
+            match share {
+                Begun::Planned(aggregation) => begun.push((partition, *aggregation)),
+                Begun::Recalled(totals) => done.push((totals, 0)),
+                Begun::PutOff(view, whole) => put_off.push((partition, view, whole)),
+            }
+        }
         let blocks: u64 = begun.iter().map(|(_, aggregation)| aggregation.blocks()).sum();
         let lanes = self.lanes_for(blocks)?;
         let turnstiles = &self.turnstiles[bulk::class() as usize];
         let bulk = (lanes > 1).then_some((&*self.bulk, lanes.min(self.states.threads)));
-        let (totals, blocks) =
-            aggregations::run(begun, self.backlog(), turnstiles, self.memory(), bulk).await?;
+        done.push(aggregations::run(begun, self.backlog(), turnstiles, self.memory(), bulk).await?);
+        let (lanes, shared) = ((self, self.states.threads), (self.backlog(), turnstiles));
+        done.extend(past::run(put_off, &question, lanes, shared).await?);
+        let blocks = done.iter().map(|(_, blocks)| blocks).sum();
+        let totals = Totals::merge(done.into_iter().map(|(totals, _)| totals).collect());
         Ok(self.summary(blocks, Some(totals)))
     }
 

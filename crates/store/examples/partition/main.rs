@@ -214,7 +214,7 @@ fn resend(replica: &Replica, workload: &Workload) -> Result<()> {
 }
 
 fn measure(view: &View, query: &Query, repeats: usize) -> Result<()> {
-    let (estimating, estimate) = quickest(repeats, || Ok(view.estimate(&query.filter)))?;
+    let (estimating, estimate) = quickest(repeats, || Ok(view.estimate(&query.filter)?))?;
     let (scanning, rows) = quickest(repeats, || {
         let batches =
             view.scan(Stamp(i64::MAX), &query.filter, &query.columns)?.into_iter().flatten();

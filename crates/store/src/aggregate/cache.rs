@@ -14,6 +14,7 @@ use trefoil_model::{Filter, Grid, Grouping, Stamp, TagSet, TimeRange};
 use super::excerpt::{Excerpt, Label};
 use super::groups::Groups;
 use super::sheet::{Part, Sheet};
+use super::{Totals, Whole};
 use crate::series::Selection;
 use crate::version::Version;
 
@@ -26,6 +27,8 @@ const CROWD: usize = 4096;
 const CROWDS_SHARE: u64 = 8;
 /// Excerpts save less for their size than slabs do, and must not push those out.
 const EXCERPTS_SHARE: u64 = 8;
+/// The share of the cache for the totals of [whole replicas](super::wholes).
+const WHOLES_SHARE: u64 = 8;
 
 /// Partial aggregates, for any number of replicas, in bounded memory. Clones share them.
 #[derive(Clone)]
@@ -33,6 +36,7 @@ pub struct Cache {
     slabs: Arc<Shelf<Key, Arc<Slabs>>>,
     crowds: Arc<Shelf<CrowdKey, Resolved>>,
     excerpts: Arc<Shelf<u64, Arc<Excerpt>>>,
+    wholes: Arc<Shelf<Whole, Totals>>,
 }
 
 type Shelf<K, V> = quick_cache::sync::Cache<K, V, ByBytes>;
@@ -45,13 +49,24 @@ impl Cache {
     /// A cache of about so many bytes at most.
     pub fn new(bytes: u64) -> Self {
         let (crowds, excerpts) = (bytes / CROWDS_SHARE, bytes / EXCERPTS_SHARE);
-        let slabs = shelf(bytes - crowds - excerpts);
-        Self { slabs, crowds: shelf(crowds), excerpts: shelf(excerpts) }
+        let wholes = bytes / WHOLES_SHARE;
+        let slabs = shelf(bytes - crowds - excerpts - wholes);
+        Self { slabs, crowds: shelf(crowds), excerpts: shelf(excerpts), wholes: shelf(wholes) }
     }
 
     /// The bytes that it holds.
     pub fn bytes(&self) -> u64 {
-        self.slabs.weight() + self.crowds.weight() + self.excerpts.weight()
+        self.slabs.weight() + self.crowds.weight() + self.excerpts.weight() + self.wholes.weight()
+    }
+
+    /// Keeps the totals of a whole replica.
+    pub fn remember(&self, whole: Whole, totals: Totals) {
+        self.wholes.insert(whole, totals);
+    }
+
+    /// Those totals, if it still has them.
+    pub fn recall(&self, whole: &Whole) -> Option<Totals> {
+        self.wholes.get(whole)
     }
 
     /// What `resolve` gives for a grouping and a filter that at `most` so many series pass, or gave
@@ -189,6 +204,12 @@ impl Weighter<CrowdKey, Resolved> for ByBytes {
 impl Weighter<u64, Arc<Excerpt>> for ByBytes {
     fn weight(&self, _: &u64, excerpt: &Arc<Excerpt>) -> u64 {
         (KEY_BYTES + excerpt.bytes().unwrap_or(0)) as u64
+    }
+}
+
+impl Weighter<Whole, Totals> for ByBytes {
+    fn weight(&self, whole: &Whole, totals: &Totals) -> u64 {
+        (key_bytes(&whole.filter) + totals.bytes()) as u64
     }
 }
 

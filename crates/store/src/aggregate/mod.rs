@@ -8,7 +8,7 @@
 //! a plain scan. The shortcuts all rest on that:
 //!
 //! - A segment has a summary of each series in each minute, which [stands in](summaries) for its
-//!   rows wherever the whole minute falls in one cell.
+//!   rows wherever the whole minute falls in one cell. Rollups do [the same](sources) for hours and days.
 //! - A window is cut into [tiles](tiles) on a fixed grid, and each tile's cells are
 //!   [cached](cache). When the window has moved on, only its edges are new, and those tiles that a
 //!   write has [touched](crate::changes) since.
@@ -20,10 +20,12 @@ mod cache;
 mod excerpt;
 mod groups;
 mod sheet;
+mod sources;
 mod summaries;
 mod sweep;
 mod tiles;
 mod totals;
+mod wholes;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -44,6 +46,7 @@ use sheet::{Part, Sheet};
 use sweep::Sweep;
 use tiles::{SECOND, Tile};
 pub use totals::Totals;
+pub use wholes::Whole;
 
 /// The most cells that one replica works on at once.
 const MAX_CELLS: u64 = 1 << 18;
@@ -98,7 +101,7 @@ impl View {
     ) -> Result<Option<Aggregation>> {
         self.0.check_readable(stamp)?;
         let question = Question {
-            version: Arc::clone(&self.0),
+            version: self.0.awake()?,
             stamp,
             filter: filter.clone(),
             grouping: grouping.clone(),

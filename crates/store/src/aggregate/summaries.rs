@@ -4,13 +4,15 @@
 //! marks hold their values, so they are simply taken off the count and the sum. The least value
 //! cannot be corrected so, if it is the one that went. All that is known then is a bound, which
 //! becomes a [`Doubt`]. Nearly always some other row of the cell is as small as that bound, and it
-//! does not matter. Otherwise that series' rows are read after all.
+//! does not matter. Otherwise that series' rows are read after all, or if the summary is a rollup's,
+//! those of its segments.
 
 use std::ops::Range;
 
 use trefoil_model::{Result, TimeRange};
 
 use super::sheet::{Kind, Part, Sheet};
+use super::sources::Source;
 use crate::cells::{Cells, float, is_float, key};
 use crate::marks::{Mark, Marked, series_of};
 use crate::scan::Sieve;
@@ -19,7 +21,7 @@ use crate::segment::{Segment, Skimmed, Summary};
 /// A bound on the least or the greatest value that a series has left in a period of a segment.
 #[derive(Clone, Copy)]
 pub struct Doubt {
-    pub segment: usize,
+    pub source: Source,
     pub period: usize,
     pub series: u32,
     pub cell: usize,
@@ -78,10 +80,11 @@ pub fn divide(
 
 /// Some pages of one segment, whose summaries are to be added.
 pub struct Skim {
-    /// Its position among the segments.
-    pub segment: usize,
+    pub source: Source,
     pub rosters: Vec<usize>,
     pub periods: Range<usize>,
+    /// Whether the sheet has counted their rows already, and wants only their extremes.
+    pub is_counted: bool,
 }
 
 impl Skim {
@@ -119,7 +122,7 @@ impl Skim {
                     for (kind, bound) in take_off(summary, cells, values) {
                         let wanted = Part { value: cells.value, kind };
                         doubts.extend(parts.binary_search(&wanted).map(|part| Doubt {
-                            segment: self.segment,
+                            source: self.source,
                             period,
                             series,
                             cell,
@@ -127,6 +130,12 @@ impl Skim {
                             bound,
                         }));
                     }
+                }
+            }
+            if self.is_counted {
+                rows = 0;
+                for it in summaries.iter_mut() {
+                    *it = Summary { least: it.least, greatest: it.greatest, ..Summary::default() };
                 }
             }
             sheet.add_summaries(cell, rows, columns_of_parts.iter().map(|&at| &summaries[at]));

@@ -9,13 +9,14 @@ use super::cache::{Cache, Slab};
 use super::excerpt::{Excerpt, Label};
 use super::groups::Groups;
 use super::sheet::{Kind, Part, Sheet};
+use super::sources::{Source, Taken, segments_of};
 use super::summaries::{Division, Doubt, Skim, divide};
 use super::tiles::add_gaps;
 use super::totals::Totals;
 use crate::cells::Cells;
 use crate::rowset::RowSet;
 use crate::scan::Sieve;
-use crate::segment::Reader;
+use crate::segment::{Reader, Segment};
 use crate::series::Selection;
 use crate::version::Version;
 
@@ -171,31 +172,42 @@ impl Sweep {
         let Self { version, sieve, intervals, rows, .. } = &*self;
         let (mut pruner, mut tasks) = (sieve.pruner(version), Vec::new());
         for &time in ranges {
-            let segments = version.segments.iter().enumerate();
-            for (at, segment) in segments.filter(|(_, one)| one.data.index.time.overlaps(time)) {
-                let before = tasks.len();
-                let division =
-                    match self.takes_summaries && segment.data.is_summarised_at(sieve.stamp) {
-                        true => divide(segment, time, intervals, sieve, &rows.values),
+            let mut taken = Taken::default();
+            for source in Source::all_in(version, time, self.takes_summaries.then_some(sieve)) {
+                let (file, before) = (source.file(version), tasks.len());
+                for time in taken.left_to(source, version, time) {
+                    let division = match self.takes_summaries && file.is_summarised_at(sieve.stamp)
+                    {
+                        true => {
+                            let marked = source.marked(version, sieve, time);
+                            divide(&marked, time, intervals, sieve, &rows.values)
+                        }
                         false => Division { scanned: vec![time], ..Division::default() },
                     };
-                for time in division.scanned {
-                    let blocks = pruner.blocks_in(&segment.data, time);
-                    tasks.extend((!blocks.is_empty()).then_some((time, Task::Blocks(at, blocks))));
-                }
-                for periods in division.summarised {
-                    let time_of = |period| segment.data.index.periods.time(period);
-                    let (first, last) =
-                        (time_of(periods.start).first, time_of(periods.end - 1).last);
-                    let rosters = segment.data.rosters_matching(pruner.ranks_in(&segment.data));
-                    for some in rosters.chunks(STEP_BLOCKS.div_ceil(periods.len())) {
-                        let skim =
-                            Skim { segment: at, rosters: some.into(), periods: periods.clone() };
-                        tasks.push((TimeRange { first, last }, Task::Skim(skim)));
+                    for time in division.scanned {
+                        if let Source::Segment(at) = source
+                            && let blocks = pruner.blocks_in(file, time)
+                            && !blocks.is_empty()
+                        {
+                            tasks.push((time, Task::Blocks(at, blocks)));
+                        }
+                    }
+                    for periods in division.summarised {
+                        let time_of = |period| file.index.periods.time(period);
+                        let (first, last) =
+                            (time_of(periods.start).first, time_of(periods.end - 1).last);
+                        let time = time.intersect(TimeRange { first, last });
+                        taken.add(source, time);
+                        let rosters = file.rosters_matching(pruner.ranks_in(file));
+                        for some in rosters.chunks(STEP_BLOCKS.div_ceil(periods.len())) {
+                            let (rosters, periods) = (some.into(), periods.clone());
+                            let skim = Skim { source, rosters, periods, is_counted: false };
+                            tasks.push((time, Task::Skim(skim)));
+                        }
                     }
                 }
                 if tasks.len() > before {
-                    segment.data.note_demand();
+                    file.note_demand();
                 }
             }
             for (at, chunk) in version.buffer.iter().enumerate() {
@@ -267,7 +279,7 @@ impl Sweep {
             }
             Task::Skim(skim) => {
                 self.blocks_read += skim.pages();
-                let segment = &version.segments[skim.segment];
+                let segment = &skim.source.marked(version, sieve, time);
                 let target = (&mut self.sheet, &self.parts[..], &rows.values[..]);
                 let cell_of = cell_finder(&self.intervals, &self.groups);
                 self.doubts.extend(skim.add(segment, sieve, target, cell_of)?);
@@ -282,12 +294,11 @@ impl Sweep {
         let Self { version, sheet, doubts, rows, cells, .. } = self;
         let matters = |doubt: &Doubt| sheet.would_change(doubt.part, doubt.cell, doubt.bound);
         while doubts.pop_if(|doubt| !matters(doubt)).is_some() {}
-        let Some(&Doubt { segment, period, .. }) = doubts.last() else { return Ok(()) };
-        let is_alike = |doubt: &mut Doubt| (doubt.segment, doubt.period) == (segment, period);
+        let Some(&Doubt { source, period, .. }) = doubts.last() else { return Ok(()) };
+        let is_alike = |doubt: &mut Doubt| (doubt.source, doubt.period) == (source, period);
         let series = doubts.extract_if(.., is_alike).filter(matters).map(|doubt| doubt.series);
 
-        let segment = &version.segments[segment];
-        let (index, path) = (&segment.data.index, &segment.data.file.path);
+        let Segment { index, file, .. } = &**source.file(version);
         let series = Some(Selection::of(index.series_bound as usize, series.collect()));
         let sieve = Sieve {
             stamp: self.sieve.stamp,
@@ -295,14 +306,40 @@ impl Sweep {
             series,
             ..Sieve::ALL
         };
+        let segment = match source {
+            Source::Segment(at) => &version.segments[at],
+            Source::Rollup(at) => return self.look_beneath(at, &sieve),
+        };
         let blocks = sieve.pruner(version).blocks_of(&segment.data);
         self.blocks += blocks.len() as u64;
         self.blocks_read += blocks.len() as u64;
-        let mut reader = Reader::open(index, path, blocks, rows)?;
+        let mut reader = Reader::open(index, &file.path, blocks, rows)?;
         while reader.read(segment, &sieve, rows)? {}
         find_cells(&self.intervals, &self.groups, rows, cells);
         sheet.add_extremes(&self.parts, cells, rows);
         rows.clear();
+        Ok(())
+    }
+
+    /// Adds the extremes that a rollup's segments have in one of its periods, which is the sieve's time.
+    fn look_beneath(&mut self, rollup: usize, sieve: &Sieve) -> Result<()> {
+        let mut pruner = sieve.pruner(&self.version);
+        for at in segments_of(&self.version, rollup, sieve.time) {
+            let segment = &self.version.segments[at];
+            let index = &segment.data.index;
+            let time = sieve.time.intersect(index.time);
+            let skim = Skim {
+                source: Source::Segment(at),
+                rosters: segment.data.rosters_matching(pruner.ranks_in(&segment.data)),
+                periods: index.periods.of(time.first)..index.periods.of(time.last) + 1,
+                is_counted: true,
+            };
+            self.blocks += skim.pages();
+            self.blocks_read += skim.pages();
+            let target = (&mut self.sheet, &self.parts[..], &self.rows.values[..]);
+            let cell_of = cell_finder(&self.intervals, &self.groups);
+            self.doubts.extend(skim.add(segment, sieve, target, cell_of)?);
+        }
         Ok(())
     }
 

@@ -1,13 +1,14 @@
 //! Segments: immutable files of rows in one layout's order.
 //!
 //! ```text
-//! magic | block ... | roster ... | page ... | stamps | list of blocks | index
+//! magic | block ... | roster ... | page ... | stamps | list of blocks | contents | index
 //!
 //! block = spans' keys | spans' stamps | one section for each value column
 //! ```
 //!
-//! The manifest holds the checksum of the index, and the index that of everything else. Only the
-//! index stays in memory. A file is open only while someone reads it, and the rest is left to the
+//! The manifest holds the index and its checksum, and from there checksums lead to everything else.
+//! Only the index, whose size is fixed, stays in memory. The list of blocks and the contents are
+//! [read when needed](lazy). A file is open only while someone reads it, and the rest is left to the
 //! operating system's cache.
 
 mod blocks;
@@ -16,11 +17,13 @@ mod census;
 mod column;
 mod frame;
 mod hidden;
+mod lazy;
 mod narrow;
 mod page;
 mod periods;
 mod picks;
 mod read;
+mod roll;
 mod skim;
 mod slots;
 mod sort;
@@ -32,6 +35,7 @@ mod write;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
@@ -41,9 +45,11 @@ use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
 use crate::directory::{MAGIC, StoredFile, check_magic, corrupt, unreadable};
 use blocks::Blocks;
 use bounds::Bounds;
+use lazy::Lazy;
 use page::PAGE_RANKS;
 pub use periods::Periods;
 pub use read::Reader;
+pub use roll::roll_up;
 pub use skim::Skimmed;
 pub use sort::Ranks;
 pub use summary::Summary;
@@ -104,15 +110,27 @@ pub struct Index {
     pub series_bound: u32,
     pub blocks: Blocks,
     pub periods: Periods,
+    contents: Lazy<Contents>,
+    stamps: Extent,
+}
+
+/// Where in a segment to look for what.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Contents {
+    /// The bounds of each [stripe](blocks) of blocks.
+    stripes: Vec<Bounds>,
     rosters: Vec<Extent>,
     /// The first and last series of each roster.
     roster_ends: Vec<[u32; 2]>,
     /// The page of each roster in the first period, then in the next, and so on.
     pages: Vec<Extent>,
-    stamps: Extent,
 }
 
 impl Index {
+    fn rosters(&self) -> usize {
+        (self.ranks as usize).div_ceil(PAGE_RANKS)
+    }
+
     /// The ranks in the roster at this position.
     fn ranks_in(&self, roster: usize) -> usize {
         PAGE_RANKS.min(self.ranks as usize - roster * PAGE_RANKS)
@@ -124,32 +142,42 @@ pub struct Segment {
     pub file: StoredFile,
     /// Where the index is, which is at the end.
     pub index_extent: Extent,
-    pub index: Index,
+    pub index: Arc<Index>,
     /// The scans that have wanted some of it since it was opened, and the estimates too: the router
     /// sends few scans to a segment in the wrong order.
     pub demand: AtomicU64,
 }
 
 impl Segment {
-    pub fn open(file: StoredFile, index_extent: Extent) -> Result<Self> {
-        let index = read_index(&file.path, index_extent)?;
-        Ok(Self { file, index_extent, index, demand: 0.into() })
+    pub fn new(file: StoredFile, index_extent: Extent, index: Arc<Index>) -> Self {
+        Self { file, index_extent, index, demand: 0.into() }
     }
 
     pub fn note_demand(&self) {
         self.demand.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Checks again all that [`open`](Self::open) checked, and the list of blocks.
+    fn contents(&self) -> Result<Arc<Contents>> {
+        self.index.contents.get(&self.file.path)
+    }
+
+    /// Checks that the file is there, as long as it was written, and ends with its index.
+    pub fn check_ends(&self) -> Result<()> {
+        read_index(&self.file.path, self.index_extent).map(drop)
+    }
+
+    /// Checks the same, and the parts of the index that reading might take from the cache.
     pub fn check_index(&self) -> Result<()> {
-        read_index(&self.file.path, self.index_extent)?.blocks.read(&self.file.path).map(drop)
+        self.check_ends()?;
+        self.index.contents.read(&self.file.path)?;
+        self.index.blocks.list.read(&self.file.path).map(drop)
     }
 }
 
 /// Checks every byte of a file against the checksum of its index, without decoding a row.
 pub fn check_bytes(path: &Path, index_extent: Extent) -> Result<()> {
-    let Index { blocks, rosters, pages, stamps, .. } = read_index(path, index_extent)?;
-    let blocks = blocks.read(path)?;
+    let Index { blocks, contents, stamps, .. } = read_index(path, index_extent)?;
+    let (blocks, Contents { rosters, pages, .. }) = (blocks.list.read(path)?, contents.read(path)?);
     let file = File::open(path).map_err(unreadable(path))?;
     let mut extents =
         blocks.iter().map(|block| block.extent).chain(rosters).chain(pages).chain([stamps]);

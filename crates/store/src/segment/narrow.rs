@@ -37,8 +37,9 @@ impl Segment {
         let reach = bounds().flat_map(|it| it.series).flat_map(ranks_of);
         let (lowest, highest) = (reach.clone().min(), reach.max());
         let mut rosters = self.rosters_matching(sieve.pruner(version).ranks_in(self));
+        let contents = self.contents()?;
         rosters.retain(|&at| {
-            let [first, last] = ranks_of(index.roster_ends[at]);
+            let [first, last] = ranks_of(contents.roster_ends[at]);
             Some(first) <= highest && Some(last) >= lowest
         });
 

@@ -19,14 +19,24 @@ pub struct Periods {
 impl Periods {
     /// The shortest that are worth having, for so many rows of so many series in `time`.
     pub fn choose(time: TimeRange, rows: u64, series: usize) -> Self {
-        let on_grid = |length: i64| {
-            let start = Grid { width: length, origin: 0 }.bucket(time.first).first;
-            let count = u32::try_from(time.last.abs_diff(start) / length as u64 + 1).ok()?;
-            let is_worthwhile = rows >= MIN_ROWS * series as u64 * u64::from(count);
-            is_worthwhile.then_some(Self { start, length, count })
-        };
+        let is_worthwhile = |it: &Self| rows >= MIN_ROWS * series as u64 * u64::from(it.count);
         let whole = Self { start: time.first, length: time.last - time.first + 1, count: 1 };
-        LENGTHS.into_iter().find_map(on_grid).unwrap_or(whole)
+        let mut all = LENGTHS.into_iter().filter_map(|length| Self::on_grid(time, length));
+        all.find(is_worthwhile).unwrap_or(whole)
+    }
+
+    /// Those of this length that `time` touches, unless they are countless.
+    pub fn on_grid(time: TimeRange, length: i64) -> Option<Self> {
+        let start = Grid { width: length, origin: 0 }.bucket(time.first).first;
+        let count = u32::try_from(time.last.abs_diff(start) / length as u64 + 1).ok()?;
+        Some(Self { start, length, count })
+    }
+
+    /// Whether the part of `time` in each lies within one period on the grid of `length`.
+    pub fn nest_in(self, length: i64, time: TimeRange) -> bool {
+        let grid = Grid { width: length, origin: 0 };
+        grid.bucket(time.first).contains(time.last)
+            || length % self.length == 0 && self.start % self.length == 0
     }
 
     pub fn len(self) -> usize {

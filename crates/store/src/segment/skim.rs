@@ -27,12 +27,13 @@ impl Segment {
         stamp >= self.index.last_written.max(self.index.last_replaced)
     }
 
-    /// The rosters that may have one of some ranks, or all.
+    /// The rosters that may have one of some ranks, or all. If it cannot tell, reading them will fail.
     pub fn rosters_matching(&self, ranks: Option<&SelectedRanks>) -> Vec<usize> {
-        let ends = self.index.roster_ends.iter().enumerate();
-        ends.filter(|(_, ends)| ranks.is_none_or(|ranks| ranks.any_in(**ends)))
-            .map(|(at, _)| at)
-            .collect()
+        let all = 0..self.index.rosters();
+        match ranks.and_then(|ranks| Some((ranks, self.contents().ok()?))) {
+            Some((ranks, it)) => all.filter(|&at| ranks.any_in(it.roster_ends[at])).collect(),
+            None => all.collect(),
+        }
     }
 
     /// Gives `visit` each series that passes and is in one of `rosters`, for each of `periods` in
@@ -45,21 +46,21 @@ impl Segment {
         columns: &[Cells],
         mut visit: impl FnMut(Skimmed),
     ) -> Result<()> {
-        let (index, path) = (&self.index, &*self.file.path);
+        let (index, path, contents) = (&self.index, &*self.file.path, self.contents()?);
         let file = (&File::open(path).map_err(unreadable(path))?, path);
         let mut wanted: Vec<(usize, Roster)> = Vec::new();
-        page::read_each(file, &index.rosters, rosters, |at, bytes| {
+        page::read_each(file, &contents.rosters, rosters, |at, bytes| {
             wanted.push((at, page::decode_roster(index, at, bytes, sieve.series.as_ref())?));
             Some(())
         })?;
         wanted.retain(|(_, roster)| !roster.is_empty());
         wanted.sort_unstable_by_key(|&(at, _)| at);
 
-        let count = index.rosters.len();
+        let count = index.rosters();
         let pages =
             periods.flat_map(|period| wanted.iter().map(move |(at, _)| period * count + at));
         let mut summaries = vec![Summary::default(); columns.len()];
-        page::read_each(file, &index.pages, &mut pages.collect::<Vec<_>>(), |at, bytes| {
+        page::read_each(file, &contents.pages, &mut pages.collect::<Vec<_>>(), |at, bytes| {
             let (number, roster) =
                 &wanted[wanted.partition_point(|(other, _)| *other < at % count)];
             let page = Page::parse(bytes, index.ranks_in(*number))?;

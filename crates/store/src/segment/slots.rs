@@ -53,8 +53,8 @@ impl Slots {
     pub fn new(index: &Index, values: impl Iterator<Item = usize>) -> Self {
         let column = |value| Frames { value, bits_before: vec![0], entries: Vec::new() };
         Self {
-            rosters: vec![None; index.rosters.len()],
-            starts: vec![UNREAD; index.pages.len()],
+            rosters: vec![None; index.rosters()],
+            starts: vec![UNREAD; index.rosters() * index.periods.len()],
             entries_before: vec![0],
             series: Vec::new(),
             slots: Vec::new(),
@@ -108,7 +108,7 @@ impl Slots {
         wanted: Option<&Selection>,
     ) -> Result<()> {
         let mut period_of = index.periods.finder();
-        let mut page_of = |span: &Span| period_of(span.time) * index.rosters.len() + span.roster();
+        let mut page_of = |span: &Span| period_of(span.time) * index.rosters() + span.roster();
         let mut placed = 0;
         loop {
             for span in &mut spans[placed..] {
@@ -141,20 +141,20 @@ impl Slots {
         pages: &mut [usize],
         wanted: Option<&Selection>,
     ) -> Result<()> {
-        let count = index.rosters.len();
+        let (count, contents) = (index.rosters(), index.contents.get(file.1)?);
         let mut rosters: Vec<usize> = pages.iter().map(|page| page % count).collect();
         rosters.sort_unstable();
         rosters.dedup();
         rosters.retain(|&at| self.rosters[at].is_none());
-        page::read_each(file, &index.rosters, &mut rosters, |at, bytes| {
+        page::read_each(file, &contents.rosters, &mut rosters, |at, bytes| {
             self.rosters[at] = Some(page::decode_roster(index, at, bytes, wanted)?);
             Some(())
         })?;
-        page::read_each(file, &index.pages, pages, |at, bytes| self.add(index, at, bytes))
+        page::read_each(file, &contents.pages, pages, |at, bytes| self.add(index, at, bytes))
     }
 
     fn add(&mut self, index: &Index, at: usize, bytes: &[u8]) -> Option<()> {
-        let (period, number) = (at / index.rosters.len(), at % index.rosters.len());
+        let (period, number) = (at / index.rosters(), at % index.rosters());
         let (roster, ranks) = (self.rosters[number].as_ref()?, index.ranks_in(number));
         let (page, start) = (Page::parse(bytes, ranks)?, self.entries_before.len() - 1);
         self.starts[at] = start as u32;

@@ -13,7 +13,7 @@
 //! the summary exactly, the summary is written out in full instead.
 
 use serde::{Deserialize, Serialize};
-use trefoil_exact::Sum;
+use trefoil_exact::{Sum, unrank};
 use trefoil_model::ColumnType;
 
 use super::frame::{Fitter, Frame};
@@ -182,6 +182,28 @@ impl Survey {
         summary.least = summary.least.min(key(ty, least));
         summary.greatest = summary.greatest.max(key(ty, greatest));
         summary.sum.merge(&gist.sum);
+    }
+
+    /// Takes in the values of a summary.
+    #[inline]
+    pub fn add_summary(&mut self, ty: ColumnType, other: &Summary) {
+        let summary = &mut self.summary;
+        let cell = |key: i64| match ty {
+            ColumnType::Float32 => (unrank(key) as f32).to_bits().into(),
+            ColumnType::Float64 => unrank(key).to_bits(),
+            _ => key as u64,
+        };
+        if other.least < summary.least {
+            summary.least = other.least;
+            self.fitter.add(cell(other.least));
+        }
+        if other.greatest > summary.greatest {
+            summary.greatest = other.greatest;
+            self.fitter.add(cell(other.greatest));
+        }
+        summary.count += other.count;
+        summary.sum.merge(&other.sum);
+        summary.integer_sum += other.integer_sum;
     }
 
     pub fn frame(&self) -> Frame {

@@ -10,15 +10,17 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use foldhash::HashMap;
+use serde::Serialize;
 use trefoil_exact::Digest;
 use trefoil_model::{Layout, Result, Stamp, TimeRange};
 
 use super::blocks::{Block, Blocks, STRIPE_BLOCKS};
 use super::census::Census;
+use super::lazy::Lazy;
 use super::page::{self, PAGE_RANKS};
 use super::sort::{Ranks, Run, Sorter};
 use super::spans::{self, Span};
-use super::{Bounds, Extent, Index, Periods, Reader, Segment, column};
+use super::{Bounds, Contents, Extent, Index, Periods, Reader, Segment, column};
 use crate::cells::Cells;
 use crate::directory::{Directory, Kind, MAGIC, StoredFile, failed};
 use crate::rowset::{Life, RowSet, range_of};
@@ -178,7 +180,7 @@ impl<'a> Writer<'a> {
         if self.blocks.is_empty() {
             return Ok((None, self.left_out));
         }
-        self.write_pages()?;
+        let mut contents = self.write_pages()?;
         let Self { mut index, mut out, file, stamps, outline: Outline { ranks, .. }, .. } = self;
         drop((self.census, self.sorter));
         index.last_written = stamps.iter().copied().max().unwrap_or(Life::ALWAYS);
@@ -196,40 +198,31 @@ impl<'a> Writer<'a> {
             let stretches = stretches.map(|ends| ends.map(|series| ranks.of[series as usize]));
             Bounds::new(times, stretches, &ranks.series)
         };
-        let stripes: Vec<Bounds> = self.blocks.chunks(STRIPE_BLOCKS).map(stripe).collect();
-        index.time = range_of(stripes.iter().flat_map(|s| [s.time.first, s.time.last]));
-        let list = postcard::to_stdvec(&self.blocks).expect("plain data serialises");
-        index.blocks = Blocks::new(&self.blocks, stripes, out.put(|bytes| bytes.extend(list))?);
+        contents.stripes = self.blocks.chunks(STRIPE_BLOCKS).map(stripe).collect();
+        index.time = range_of(contents.stripes.iter().flat_map(|s| [s.time.first, s.time.last]));
+        index.blocks = Blocks::new(&self.blocks, out.put_plain(&self.blocks)?);
+        index.contents = Lazy::at(out.put_plain(&contents)?);
 
         out.file.flush().map_err(failed(&file.path))?;
         index.digest = read_back(&index, &file.path, self.dictionary, self.blank)?;
-        let encoded = postcard::to_stdvec(&index).expect("plain data serialises");
-        let index_extent = out.put(|bytes| bytes.extend(encoded))?;
-        out.file.flush().map_err(failed(&file.path))?;
-        directory.sync(out.file.get_ref(), &file.path)?;
-        Ok((Some(Segment { file, index_extent, index, demand: 0.into() }), self.left_out))
+        Ok((Some(out.end(directory, file, index)?), self.left_out))
     }
 
     /// Pages lie in the order of the rows, so that what a layout keeps together is read in one go.
-    fn write_pages(&mut self) -> Result<()> {
+    fn write_pages(&mut self) -> Result<Contents> {
         let Self { index, out, census, outline: Outline { ranks, .. }, .. } = self;
-        for series in ranks.series.chunks(PAGE_RANKS) {
-            index.rosters.push(out.put(|bytes| page::encode_roster(series, bytes))?);
-            index.roster_ends.push([series[0], series[series.len() - 1]]);
-        }
-        let rosters = index.rosters.len();
-        index.pages = vec![Extent::default(); index.periods.len() * rosters];
-        let mut order: Vec<usize> = (0..index.pages.len()).collect();
+        let (mut contents, rosters) = (out.put_rosters(ranks, index.periods)?, index.rosters());
+        let mut order: Vec<usize> = (0..contents.pages.len()).collect();
         order.sort_by_key(|page| ranks.groups[page % rosters * PAGE_RANKS]);
         for at in order {
-            index.pages[at] =
+            contents.pages[at] =
                 out.put(|bytes| bytes.extend(census.page(at / rosters, at % rosters)))?;
         }
-        Ok(())
+        Ok(contents)
     }
 }
 
-fn empty_index(outline: &Outline) -> Index {
+pub(super) fn empty_index(outline: &Outline) -> Index {
     let series = &outline.ranks.series;
     Index {
         layout: outline.layout.clone(),
@@ -245,9 +238,7 @@ fn empty_index(outline: &Outline) -> Index {
         series_bound: series.iter().max().map_or(0, |id| id + 1),
         blocks: Blocks::default(),
         periods: outline.periods,
-        rosters: Vec::new(),
-        roster_ends: Vec::new(),
-        pages: Vec::new(),
+        contents: Lazy::default(),
         stamps: Extent::default(),
     }
 }
@@ -268,7 +259,7 @@ fn read_back(
 }
 
 /// A segment file that is being written.
-struct Output {
+pub(super) struct Output {
     path: PathBuf,
     file: BufWriter<File>,
     offset: u64,
@@ -276,14 +267,14 @@ struct Output {
 }
 
 impl Output {
-    fn create(path: &Path) -> Result<Self> {
+    pub fn create(path: &Path) -> Result<Self> {
         let mut file = BufWriter::with_capacity(1 << 18, File::create(path).map_err(failed(path))?);
         file.write_all(&MAGIC).map_err(failed(path))?;
         Ok(Self { path: path.into(), file, offset: MAGIC.len() as u64, scratch: Vec::new() })
     }
 
     /// Appends the bytes that `encode` makes.
-    fn put(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> Result<Extent> {
+    pub fn put(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> Result<Extent> {
         self.scratch.clear();
         encode(&mut self.scratch);
         self.file.write_all(&self.scratch).map_err(failed(&self.path))?;
@@ -291,5 +282,28 @@ impl Output {
         let extent = Extent { offset: self.offset, len, checksum };
         self.offset = extent.end();
         Ok(extent)
+    }
+
+    pub fn put_plain(&mut self, value: &impl Serialize) -> Result<Extent> {
+        self.put(|bytes| _ = postcard::to_io(value, bytes).expect("plain data serialises"))
+    }
+
+    /// Appends the rosters, and gives contents that have room for their pages.
+    pub fn put_rosters(&mut self, ranks: &Ranks, periods: Periods) -> Result<Contents> {
+        let mut contents = Contents::default();
+        for series in ranks.series.chunks(PAGE_RANKS) {
+            contents.rosters.push(self.put(|bytes| page::encode_roster(series, bytes))?);
+            contents.roster_ends.push([series[0], series[series.len() - 1]]);
+        }
+        contents.pages = vec![Extent::default(); periods.len() * contents.rosters.len()];
+        Ok(contents)
+    }
+
+    /// Appends the index, and makes the file durable.
+    pub fn end(mut self, directory: &Directory, file: StoredFile, index: Index) -> Result<Segment> {
+        let index_extent = self.put_plain(&index)?;
+        self.file.flush().map_err(failed(&self.path))?;
+        directory.sync(self.file.get_ref(), &self.path)?;
+        Ok(Segment::new(file, index_extent, index.into()))
     }
 }

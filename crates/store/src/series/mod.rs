@@ -4,6 +4,7 @@
 //! numbered as they first appear and never change, so the dictionary only grows and every view can
 //! share it: a series that is newer than a view simply has no rows there.
 
+mod handle;
 mod ranking;
 mod selection;
 mod stems;
@@ -21,12 +22,18 @@ use trefoil_exact::Digest;
 use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};
 
 use crate::directory::{corrupt, seal, unseal};
+pub use handle::Handle;
 pub use ranking::Ranking;
 pub use selection::{SelectedRanks, Selection};
 use stems::{Stems, UNKNOWN};
 
 /// The rows whose new series are added at a time. Readers wait for that long.
 const TILE: usize = 1024;
+
+/// About the memory of a series with a ranking, of each of its tags, and of a tag's distinct value.
+const SERIES_BYTES: usize = 52;
+const TAG_BYTES: usize = 6;
+const VALUE_BYTES: usize = 160;
 
 /// The series of one replica, shared between its writer and its readers.
 pub struct Dictionary {
@@ -72,9 +79,9 @@ impl Dictionary {
         Self { table, series, rankings: Mutex::default() }
     }
 
-    /// Reads a series file, and says how long it is.
-    pub fn load(table: Arc<Table>, path: &Path) -> Result<(Self, u64)> {
-        let (stored, bytes): (Stored, u64) = unseal(path)?;
+    /// Reads a series file.
+    pub fn load(table: Arc<Table>, path: &Path) -> Result<Self> {
+        let stored: Stored = unseal(path)?;
         let width = table.tags.len();
         let known = |(&code, values): (&u32, &Vec<Tag>)| (code as usize) < values.len();
         if stored.values.len() != width
@@ -90,10 +97,11 @@ impl Dictionary {
                 tag.intern(value);
             }
         }
+        series.hashes.reserve_exact(stored.series as usize);
         for id in 0..stored.series as usize {
             series.intern(&stored.codes[id * width..][..width]);
         }
-        Ok((dictionary, bytes))
+        Ok(dictionary)
     }
 
     /// The bytes of a series file, and how many series it holds.
@@ -114,6 +122,13 @@ impl Dictionary {
 
     pub fn len(&self) -> usize {
         self.read().len()
+    }
+
+    /// About the memory that it takes.
+    fn bytes(&self) -> u64 {
+        let series = self.read();
+        let tag = |tag: &TagValues| TAG_BYTES * series.len() + VALUE_BYTES * tag.values.len();
+        (SERIES_BYTES * series.len() + series.tags.iter().map(tag).sum::<usize>()) as u64
     }
 
     /// The series of each row, adding those that are new.
@@ -246,7 +261,7 @@ impl Series {
         if (id as usize) < self.len() {
             return id;
         }
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(128);
         for (tag, &code) in self.tags.iter_mut().zip(key) {
             tag.postings[code as usize].push(id);
             match &tag.values[code as usize] {

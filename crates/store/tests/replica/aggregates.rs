@@ -121,7 +121,7 @@ impl Fleet {
 }
 
 /// A filter, a grouping, and the length of a window.
-fn panel(random: &mut Random, table: &Table) -> (Filter, Grouping, i64) {
+pub fn panel(random: &mut Random, table: &Table) -> (Filter, Grouping, i64) {
     let (filter, rng) = (random.filter(table), &mut random.rng);
     let tags = table.tags.iter().copied().filter(|_| rng.random_bool(0.35)).collect();
     let width = *[7, 10, 60, 120, 3_600].choose(rng).unwrap() * SECOND;
@@ -142,7 +142,7 @@ fn panel(random: &mut Random, table: &Table) -> (Filter, Grouping, i64) {
     (filter, Grouping { tags, grid, measures }, length)
 }
 
-fn aggregate(
+pub fn aggregate(
     view: &View,
     stamp: Stamp,
     filter: &Filter,
@@ -158,7 +158,7 @@ fn aggregate(
 }
 
 /// The answer, or nothing if a sum is out of range.
-fn rows(totals: Totals, table: &Table, grouping: &Grouping) -> Option<Vec<Row>> {
+pub fn rows(totals: Totals, table: &Table, grouping: &Grouping) -> Option<Vec<Row>> {
     let batch = match totals.into_batch(table, grouping) {
         Err(error) if error.kind == ErrorKind::NumberOutOfRange => return None,
         batch => batch.unwrap(),
@@ -167,7 +167,12 @@ fn rows(totals: Totals, table: &Table, grouping: &Grouping) -> Option<Vec<Row>> 
     Some((0..batch.num_rows()).map(row).collect())
 }
 
-fn expected(model: &Model, stamp: Stamp, filter: &Filter, grouping: &Grouping) -> Option<Vec<Row>> {
+pub fn expected(
+    model: &Model,
+    stamp: Stamp,
+    filter: &Filter,
+    grouping: &Grouping,
+) -> Option<Vec<Row>> {
     let columns: Vec<usize> = (0..model.table.columns.len()).collect();
     let mut groups: BTreeMap<Row, Vec<Row>> = BTreeMap::new();
     if grouping.tags.is_empty() && grouping.grid.is_none() {
@@ -246,7 +251,7 @@ fn ten_minutes() -> (Model, Replica, tempfile::TempDir) {
     (model, replica, dir)
 }
 
-fn reading(second: i64, series: i64, value: f64) -> Row {
+pub fn reading(second: i64, series: i64, value: f64) -> Row {
     vec![Cell::Integer(EPOCH + second * SECOND), Cell::Integer(series), Cell::double(value)]
 }
 

@@ -43,6 +43,9 @@ fn run_history(seed: u64) {
                 model.apply(&replicas[at], random.rng.random_range(0..=model.log.len()));
                 model.apply(&replicas[at], model.log.len().saturating_sub(1));
                 assert_eq!(replicas[at].flush().unwrap(), replicas[at].applied());
+                if model.log.len().is_multiple_of(2) {
+                    replicas[at].doze();
+                }
             }
             62 => replicas[at].come_to_rest(),
             63..72 => assert_eq!(replicas[at].wants_merge(), replicas[at].merge().unwrap()),

@@ -57,7 +57,7 @@ fn a_copy_sorts_first_what_queries_have_asked_about() {
 
     let [oldest, middle, newest] = hours.map(|second| EPOCH + second * SECOND);
     let time = TimeRange { first: oldest, last: oldest };
-    replica.view().estimate(&Filter { time, ..Filter::default() });
+    replica.view().estimate(&Filter { time, ..Filter::default() }).unwrap();
     let mut sorted = Vec::new();
     while replica.merge().unwrap() {
         let segments = inspect(dirs[1].path(), 0).unwrap();
@@ -106,7 +106,7 @@ fn corrections_do_not_drag_later_blocks_into_a_query_of_the_past() {
     }
     // The ten blocks of the first segment, and none of the 190 after it.
     let time = TimeRange { first: EPOCH + 50 * SECOND, last: EPOCH + 60 * SECOND };
-    assert_eq!(replica.view().estimate(&Filter { time, ..Filter::default() }).blocks, 10);
+    assert_eq!(replica.view().estimate(&Filter { time, ..Filter::default() }).unwrap().blocks, 10);
 }
 
 /// Ten minutes of a small fleet, with gaps, clocks off the second, late batches and corrections.
@@ -177,7 +177,7 @@ fn each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout() {
         while replica.merge().unwrap() {}
         for (filter, blocks) in filters.iter().zip(&mut blocks) {
             model.check(&replica.view(), model.stamp(), filter, &[0, 4, 6]);
-            blocks[layout] = replica.view().estimate(filter).blocks;
+            blocks[layout] = replica.view().estimate(filter).unwrap().blocks;
         }
     }
     for (own, blocks) in blocks.iter().enumerate() {

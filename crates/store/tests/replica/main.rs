@@ -7,3 +7,4 @@ mod histories;
 mod layouts;
 mod model;
 mod random;
+mod rollups;

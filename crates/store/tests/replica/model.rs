@@ -155,7 +155,7 @@ impl Model {
         assert_eq!((difference, found.len()), (None, expected.len()), "{stamp} {filter:?}");
 
         let morsels = view.scan(stamp, filter, columns).unwrap();
-        let estimate = view.estimate(filter);
+        let estimate = view.estimate(filter).unwrap();
         assert_eq!(estimate.blocks, morsels.iter().map(|morsel| morsel.blocks()).sum::<u64>());
         assert!(estimate.rows >= found.len() as u64 && estimate.blocks <= estimate.total_blocks);
         self.check_bands(view, stamp, filter, columns, &expected);

@@ -1,0 +1,72 @@
+//! An aggregate's share in the dormant replicas of one node, of which a long window has hundreds.
+//!
+//! Those that it takes in whole have their totals remembered. Any other may have to read files even
+//! to be planned, and then holds a dictionary. So it is planned on the bulk threads, a few at a time.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use trefoil_model::{Error, Grouping, PartitionId, Result};
+use trefoil_store::{Aggregation, Cache, Totals, View, Whole};
+
+use super::aggregations::{self, Turnstiles};
+use super::morsels::Backlog;
+use super::scanner::{Failure, Scan, Scanner};
+
+/// What is asked of each replica.
+#[derive(Clone)]
+pub(super) struct Question {
+    pub scan: Arc<Scan>,
+    pub grouping: Arc<Grouping>,
+    pub cache: Option<Cache>,
+}
+
+/// How far one replica's share has come without any reading.
+pub(super) enum Begun {
+    Planned(Box<Aggregation>),
+    Recalled(Totals),
+    PutOff(View, Option<Whole>),
+}
+
+impl Question {
+    pub fn begin(&self, view: View) -> Result<Begun> {
+        let (Scan { stamp, filter, .. }, cache) = (&*self.scan, self.cache.as_ref());
+        let whole = cache.and_then(|_| view.whole(*stamp, filter, &self.grouping));
+        match cache.zip(whole.as_ref()).and_then(|(cache, whole)| cache.recall(whole)) {
+            Some(totals) => Ok(Begun::Recalled(totals)),
+            None if whole.is_some() || !view.is_at_hand() => Ok(Begun::PutOff(view, whole)),
+            None => self.plan(&view).map(|planned| Begun::Planned(planned.into())),
+        }
+    }
+
+    fn plan(&self, view: &View) -> Result<Aggregation> {
+        let Scan { stamp, filter, .. } = &*self.scan;
+        let planned = view.aggregate(*stamp, filter, &self.grouping, self.cache.as_ref())?;
+        planned.ok_or_else(aggregations::too_many)
+    }
+}
+
+/// The totals of each share that was put off, and the blocks that it read, so many `lanes` at once.
+pub(super) async fn run(
+    all: Vec<(PartitionId, View, Option<Whole>)>,
+    question: &Question,
+    (scanner, lanes): (&Scanner, usize),
+    shared: (&Arc<Backlog>, &Arc<Turnstiles>),
+) -> Result<Vec<(Totals, u64)>, Failure> {
+    let run = |(partition, view, whole): (PartitionId, View, Option<Whole>)| {
+        let (question, memory) = (question.clone(), scanner.memory().clone());
+        let (backlog, turnstiles) = (shared.0.clone(), shared.1.clone());
+        let job = async move {
+            let blame = |error: Error| Failure { partitions: vec![partition], ..error.into() };
+            let one = vec![(partition, question.plan(&view).map_err(blame)?)];
+            let done = aggregations::run(one, &backlog, &turnstiles, &memory, None).await?;
+            if let Some((cache, whole)) = question.cache.zip(whole) {
+                cache.remember(whole, done.0.clone());
+            }
+            Ok::<_, Failure>(done)
+        };
+        async { scanner.bulk().run_in_order(async { Ok(job.await) }).await? }
+    };
+    let runs: Vec<_> = all.into_iter().map(run).collect();
+    stream::iter(runs).buffer_unordered(lanes).try_collect().await
+}

@@ -1,0 +1,154 @@
+//! A version's way to its dictionary, which a *dormant* replica does not keep.
+//!
+//! Every partition of the past has a dictionary, of some 70 bytes a series. Those that nobody
+//! writes to share one cache for the whole process, and are read from their files again when needed.
+//!
+//! However a replica's versions come by its dictionary, there is never more than one copy. Cached
+//! tiles rely on that: none holds a series that a later reader's dictionary lacks.
+
+use std::ops::Deref;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock, Weak};
+
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use trefoil_model::{Result, Table};
+
+use super::Dictionary;
+use crate::version::SeriesFile;
+
+const CACHE_BYTES: u64 = 384 << 20;
+/// A dictionary of more than this share of the cache would be read for every query, so it is kept.
+const LARGEST_SHARE: u64 = 4;
+
+type Weighed = (Arc<Dictionary>, u64);
+
+static CACHE: LazyLock<Cache<u64, Weighed, ByBytes, FixedState>> = LazyLock::new(|| {
+    let mut options = quick_cache::OptionsBuilder::new();
+    options.weight_capacity(CACHE_BYTES).estimated_items_capacity(1 << 10).shards(1);
+    let options = options.build().expect("both capacities are given");
+    Cache::with_options(options, ByBytes, Default::default(), Default::default())
+});
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<u64, Weighed> for ByBytes {
+    fn weight(&self, _: &u64, (_, bytes): &Weighed) -> u64 {
+        *bytes
+    }
+}
+
+/// Derefs to the dictionary if it holds it. One that may not must be [filled](Self::filled) first.
+#[derive(Clone)]
+pub struct Handle {
+    held: Option<Arc<Dictionary>>,
+    shared: Arc<Shared>,
+}
+
+/// What all the handles of one replica have in common.
+struct Shared {
+    key: u64,
+    places: Mutex<Places>,
+}
+
+struct Places {
+    /// The one copy, if there is any.
+    copy: Weak<Dictionary>,
+    /// Has all its series, and is here only while they cannot change.
+    file: Option<Arc<SeriesFile>>,
+    /// Keeps the copy if there is no file, or if it is too large for the cache.
+    kept: Option<Arc<Dictionary>>,
+}
+
+impl Handle {
+    pub fn holding(dictionary: Dictionary) -> Self {
+        let dictionary = Arc::new(dictionary);
+        Self { shared: Shared::new(Some(Arc::clone(&dictionary)), None), held: Some(dictionary) }
+    }
+
+    pub fn to_file(file: Arc<SeriesFile>) -> Self {
+        Self { held: None, shared: Shared::new(None, Some(file)) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.held.is_none()
+    }
+
+    /// Whether filling it would read no file.
+    pub fn is_at_hand(&self) -> bool {
+        self.held.is_some()
+            || self.shared.places.try_lock().is_some_and(|it| it.copy.strong_count() > 0)
+    }
+
+    /// One that holds the dictionary.
+    pub fn filled(&self, table: &Arc<Table>) -> Result<Self> {
+        let cached = || CACHE.get(&self.shared.key).map(|(dictionary, _)| dictionary);
+        let held = self.held.clone().or_else(cached).map_or_else(|| self.shared.load(table), Ok)?;
+        Ok(Self { held: Some(held), shared: Arc::clone(&self.shared) })
+    }
+
+    /// Says that the dictionary which it holds is about to grow, and so outgrow its file.
+    pub fn take_back(&self) {
+        let mut places = self.shared.places.lock();
+        (places.file, places.kept) = (None, self.held.clone());
+        CACHE.remove(&self.shared.key);
+    }
+
+    /// Leaves the dictionary to the cache, if `file` has all of it.
+    pub fn put_away(&mut self, file: &Arc<SeriesFile>) {
+        if let Some(dictionary) = self.held.take_if(|held| held.len() == file.series) {
+            let mut places = self.shared.places.lock();
+            places.file = Some(Arc::clone(file));
+            self.shared.keep(&mut places, dictionary);
+        }
+    }
+}
+
+impl Deref for Handle {
+    type Target = Dictionary;
+
+    #[inline]
+    fn deref(&self) -> &Dictionary {
+        self.held.as_ref().expect("a dormant version is woken before it is read")
+    }
+}
+
+impl Shared {
+    fn new(kept: Option<Arc<Dictionary>>, file: Option<Arc<SeriesFile>>) -> Arc<Self> {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        let copy = kept.as_ref().map(Arc::downgrade).unwrap_or_default();
+        let places = Mutex::new(Places { copy, file, kept });
+        Arc::new(Self { key: NEXT.fetch_add(1, Ordering::Relaxed), places })
+    }
+
+    fn load(&self, table: &Arc<Table>) -> Result<Arc<Dictionary>> {
+        let mut places = self.places.lock();
+        let dictionary = match (places.copy.upgrade(), &places.file) {
+            (Some(dictionary), _) => dictionary,
+            (None, Some(file)) => Arc::new(file.read(table)?),
+            (None, None) => unreachable!("one without a file is kept"),
+        };
+        places.copy = Arc::downgrade(&dictionary);
+        if places.file.is_some() {
+            self.keep(&mut places, Arc::clone(&dictionary));
+        }
+        Ok(dictionary)
+    }
+
+    fn keep(&self, places: &mut Places, dictionary: Arc<Dictionary>) {
+        places.kept = None;
+        match dictionary.bytes() {
+            bytes if bytes > CACHE_BYTES / LARGEST_SHARE => places.kept = Some(dictionary),
+            bytes => CACHE.insert(self.key, (dictionary, bytes)),
+        }
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        CACHE.remove(&self.key);
+    }
+}
