@@ -43,14 +43,14 @@ impl View {
             estimate.rows += index.rows.min(blocks * u64::from(index.blocks.most_rows));
         }
         let segment_blocks = estimate.blocks;
-        for chunk in version.buffer.iter().filter(|chunk| chunk.data.may_match(&sieve)) {
+        for chunk in version.buffer.iter().filter(|chunk| chunk.may_match(&sieve)) {
             estimate.blocks += 1;
             estimate.rows += chunk.data.len() as u64;
         }
 
         // Suppose that rows are spread evenly over the series, and over each segment's time.
         let segments = version.segments.iter().map(|segment| &segment.data.index);
-        let chunks = version.buffer.iter().map(|chunk| (chunk.data.time, chunk.data.len() as u64));
+        let chunks = version.buffer.iter().map(|chunk| (chunk.time, chunk.data.len() as u64));
         let in_time = |(time, rows): (TimeRange, u64)| match time.overlaps(sieve.time) {
             true => rows as f64 * length(time.intersect(sieve.time)) / length(time),
             false => 0.0,

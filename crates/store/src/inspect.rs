@@ -180,7 +180,7 @@ fn describe(
         order: order.iter().copied().map(name).collect(),
         columns: columns().map(name).collect(),
         rows: index.rows,
-        series: index.ranks.into(),
+        series: index.series.ranks.into(),
         bytes: segment.data.index_extent.end(),
         time: index.time,
         blocks,

@@ -160,7 +160,7 @@ impl Lookup<'_> {
     fn search_buffer(&mut self) {
         let (mut found, mut sieve) = (self.rows.emptied(), None);
         for (at, chunk) in self.version.buffer.iter().enumerate() {
-            let Some(time) = self.index.times_in(chunk.data.time) else { continue };
+            let Some(time) = self.index.times_in(chunk.time) else { continue };
             let sieve = sieve.get_or_insert_with(|| self.index.sieve(TimeRange::default()));
             sieve.time = time;
             chunk.read(sieve, &mut found);
@@ -173,7 +173,7 @@ impl Lookup<'_> {
         let mut found = self.rows.emptied();
         for (at, segment) in self.version.segments.iter().enumerate() {
             let index = &segment.data.index;
-            let Some(time) = self.index.times_in(index.time) else { continue };
+            let Some(time) = self.index.times_in(segment.time) else { continue };
             let sieve = self.index.sieve(time);
             let mut blocks = sieve.pruner(self.version).blocks_of(&segment.data);
             if blocks.is_empty() {

@@ -49,7 +49,7 @@ impl Manifest {
     /// Describes the flushed part of `version`, given the writers as they then were.
     pub fn of(version: &Version, writers: &Writers) -> Self {
         // After a crash the later marks are made again, by the writes that made them.
-        let segment = |Marked { data, marks }: &Marked<Segment>| {
+        let segment = |Marked { data, marks, .. }: &Marked<Segment>| {
             (Entry::of(data), marks.as_of(version.flushed.stamp).cloned().collect())
         };
         let rollup = |it: &Rollup| (Entry::of(&it.data), it.level, Arc::clone(&it.segments));
@@ -111,7 +111,7 @@ impl Manifest {
         for (entry, marks) in &self.segments {
             let data = open(Kind::Segment, entry)?;
             numbers.insert(entry.number, data.file.number);
-            segments.push(Marked { data, marks: marks.clone() });
+            segments.push(Marked::with(data, marks.clone()));
         }
         let mut rollups = Vec::new();
         for (entry, level, own) in &self.rollups {

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use crate::bitset::BitSet;
+use crate::buffer::Chunk;
 use crate::rowset::{Life, RowSet, range_of, runs};
 use crate::scan::Sieve;
+use crate::segment::Segment;
 
 /// The row of this time and series was replaced at this stamp.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -131,13 +133,23 @@ pub fn series_of<'a>(marks: impl Iterator<Item = &'a Mark>) -> Option<BitSet> {
 pub struct Marked<T> {
     pub data: Arc<T>,
     pub marks: Marks,
+    /// That of its rows. Every query looks at hundreds of these, and should not miss the cache for each.
+    pub time: TimeRange,
+}
+
+impl Marked<Chunk> {
+    pub fn new(chunk: Chunk) -> Self {
+        Self { time: chunk.time, data: Arc::new(chunk), marks: Marks::default() }
+    }
+}
+
+impl Marked<Segment> {
+    pub fn with(data: Arc<Segment>, marks: Marks) -> Self {
+        Self { time: data.index.time, data, marks }
+    }
 }
 
 impl<T> Marked<T> {
-    pub fn new(data: T) -> Self {
-        Self { data: Arc::new(data), marks: Marks::default() }
-    }
-
     pub fn add(&mut self, marks: impl IntoIterator<Item = Mark>) {
         self.marks = self.marks.iter().cloned().chain(marks).collect();
     }
@@ -145,6 +157,6 @@ impl<T> Marked<T> {
 
 impl<T> Clone for Marked<T> {
     fn clone(&self) -> Self {
-        Self { data: Arc::clone(&self.data), marks: self.marks.clone() }
+        Self { data: Arc::clone(&self.data), marks: self.marks.clone(), time: self.time }
     }
 }

@@ -23,8 +23,8 @@ use crate::marks::Marked;
 use crate::policy::slice_micros;
 use crate::rowset::{RowSet, range_of};
 use crate::scan::Sieve;
-use crate::segment::{Outline, Periods, Ranks, Segment, Writer};
-use crate::series::Selection;
+use crate::segment::{Muster, Outline, Periods, Ranks, Segment, Writer};
+use crate::series::{Ranking, Selection};
 use crate::version::Version;
 
 /// The share of the largest segment that a plot should be, and the blocks that it always may be.
@@ -112,13 +112,17 @@ impl Rewriter<'_> {
         let (dictionary, layout, block_rows) =
             (&*self.version.dictionary, self.layout, self.options.block_rows);
         let time = range_of(inputs.spread.iter().flat_map(|(time, _)| [time.first, time.last]));
-        let ranks = self.ranks(inputs, time)?;
+        let ranking = dictionary.ranking(&layout.order, dictionary.len());
+        let ranks = inputs.ranks(&ranking, time)?;
         let rows = inputs.spread.iter().map(|&(_, rows)| rows).sum();
         let periods = Periods::choose(time, rows, ranks.series.len());
         let (stray, horizon) = (inputs.stray, self.stamp.horizon());
         let outline = Outline { layout, stray, ranks: &ranks, periods, block_rows, horizon };
         let blank = RowSet::new(&self.version.table);
-        let mut writer = Writer::create(self.directory, outline, dictionary, blank.clone())?;
+        let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
+        let muster = Muster::new((dictionary, &ranking), &ranks.series, (time, rows), &types);
+        let mut writer =
+            Writer::create(self.directory, outline, muster, dictionary, blank.clone())?;
 
         let is_foreign =
             inputs.segments.iter().any(|it| it.data.index.layout.order != layout.order);
@@ -137,19 +141,19 @@ impl Rewriter<'_> {
         drop(plots);
         writer.finish(self.directory)
     }
+}
 
-    /// The series that the inputs have in `time`.
-    fn ranks(&self, inputs: &Inputs, time: TimeRange) -> Result<Ranks> {
-        let dictionary = &self.version.dictionary;
-        let ranking = dictionary.ranking(&self.layout.order, dictionary.len());
+impl Inputs<'_> {
+    /// The series that they have in `time`.
+    fn ranks(&self, ranking: &Ranking, time: TimeRange) -> Result<Ranks> {
         let mut present = vec![false; ranking.len()];
-        for stretch in inputs.chunks.iter().flat_map(|chunk| chunk.data.series_in(time)) {
+        for stretch in self.chunks.iter().flat_map(|chunk| chunk.data.series_in(time)) {
             present[stretch].fill(true);
         }
-        for segment in inputs.segments {
+        for segment in self.segments {
             segment.data.for_each_series(|id| present[id as usize] = true)?;
         }
-        Ok(Ranks::new(&ranking, |id| present[id as usize]))
+        Ok(Ranks::new(ranking, |id| present[id as usize]))
     }
 }
 
@@ -243,7 +247,7 @@ impl Plots<'_> {
 
         self.rows.clear();
         self.rows.reserve_with_lives(expected + expected / 4);
-        for chunk in self.inputs.chunks.iter().filter(|chunk| chunk.data.may_match(&sieve)) {
+        for chunk in self.inputs.chunks.iter().filter(|chunk| chunk.may_match(&sieve)) {
             chunk.read_stored(&sieve, &mut self.rows)?;
             if is_too_large(&self.rows) {
                 return Ok(false);

@@ -81,7 +81,12 @@ pub fn next(version: &Version, front: i64, least: u64) -> Option<Plan> {
 
     let top = |&(file, level, _): &(&Arc<Segment>, _, _)| {
         let index = &file.index;
-        Top { level, time: index.time, periods: index.periods, ranks: index.ranks.into() }
+        Top {
+            level,
+            time: index.time,
+            periods: index.series.periods,
+            ranks: index.series.ranks.into(),
+        }
     };
     let (level, periods, chosen) = choose(&Vec::from_iter(files.iter().map(top)), front, least)?;
     let mut segments: Vec<u64> = chosen.iter().flat_map(|&at| files[at].2).copied().collect();

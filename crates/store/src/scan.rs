@@ -188,8 +188,7 @@ impl View {
                 Piece::Segment(at, blocks)
             })
         });
-        let chunks =
-            self.0.buffer.iter().enumerate().filter(|(_, chunk)| chunk.data.may_match(sieve));
+        let chunks = self.0.buffer.iter().enumerate().filter(|(_, chunk)| chunk.may_match(sieve));
         segments.chain(chunks.map(|(at, _)| Piece::Chunk(at)))
     }
 }

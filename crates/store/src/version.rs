@@ -148,7 +148,7 @@ impl Version {
         let later: Vec<&Mark> = marks.filter(|mark| mark.until > stamp).collect();
         Arc::make_mut(&mut self.segments).extend(segments.iter().map(|segment| {
             let own = later.iter().filter(|mark| segment.index.time.contains(mark.time));
-            Marked { data: Arc::clone(segment), marks: own.copied().cloned().collect() }
+            Marked::with(Arc::clone(segment), own.copied().cloned().collect())
         }));
     }
 }

@@ -74,7 +74,7 @@ impl Excerpt {
         let segments = || version.segments.iter().map(|segment| &*segment.data);
         let rates = segments().filter(|it| it.index.time.overlaps(edge)).map(|it| {
             let length = it.index.time.last.abs_diff(it.index.time.first) as f64 + SECOND as f64;
-            it.index.rows as f64 / f64::from(it.index.ranks.max(1)) / length
+            it.index.rows as f64 / f64::from(it.index.series.ranks.max(1)) / length
         });
         let span = ROWS / (series as f64 * rates.reduce(f64::max)?);
         let mut choices = choices(edge, span as i64, now).peekable();
@@ -134,7 +134,7 @@ impl Excerpt {
             let mut reader = Reader::open(index, path, blocks.clone(), &rows)?;
             while reader.read(segment, sieve, &mut rows)? {}
         }
-        for chunk in version.buffer.iter().filter(|chunk| chunk.data.may_match(sieve)) {
+        for chunk in version.buffer.iter().filter(|chunk| chunk.may_match(sieve)) {
             chunk.read(sieve, &mut rows);
         }
         // Whole runs are sorted, since there are far fewer of those than of rows.

@@ -9,6 +9,8 @@
 //!
 //! - A segment has a summary of each series in each minute, which [stands in](summaries) for its
 //!   rows wherever the whole minute falls in one cell. Rollups do [the same](sources) for hours and days.
+//! - A question that does not tell the series of a [cohort](crate::series::Grain) apart takes one
+//!   summary for them all, from a segment or from the buffer.
 //! - A window is cut into [tiles](tiles) on a fixed grid, and each tile's cells are
 //!   [cached](cache). When the window has moved on, only its edges are new, and those tiles that a
 //!   write has [touched](crate::changes) since.
@@ -36,14 +38,14 @@ use trefoil_model::{Filter, Grid, Grouping, Measure, Result, Stamp, TimeRange};
 use crate::View;
 use crate::rowset::range_of;
 use crate::scan::Sieve;
-use crate::series::Selection;
+use crate::series::{Grain, Selection};
 use crate::version::Version;
 pub use cache::Cache;
 use cache::{Key, Slab, Slabs};
 use excerpt::{Excerpt, Label};
 use groups::Groups;
-use sheet::{Part, Sheet};
-use sweep::Sweep;
+use sheet::{Kind, Part, Sheet};
+use sweep::{Shortcuts, Sweep};
 use tiles::{SECOND, Tile};
 pub use totals::Totals;
 pub use wholes::Whole;
@@ -127,10 +129,17 @@ impl Question {
         self.stamp.min(self.version.applied.stamp)
     }
 
+    fn shortcuts(&self) -> Shortcuts {
+        let summaries = self.cache.is_some() && self.parts.iter().all(|it| it.kind != Kind::Last);
+        let keeps = |grain: Grain| {
+            let mut tags = self.filter.tags.keys().chain(&self.grouping.tags);
+            summaries && tags.all(|&tag| grain.keeps(&self.version.table, tag))
+        };
+        Shortcuts { summaries, stems: keeps(Grain::Stem), cohorts: keeps(Grain::Cohort) }
+    }
+
     fn plan(&self, searches: bool) -> Option<(Sweep, Strategy)> {
         let Self { version, stamp, filter, grouping, parts, cache } = self;
-        let (time, grid) = (filter.time.intersect(times_held(version)), grouping.grid);
-
         // Most replicas that are asked about one value of a tag do not have it.
         let most = Selection::most_matching(&version.dictionary, filter);
         // The slabs are taken before the series are, so that they hold no series unknown to us.
@@ -151,13 +160,14 @@ impl Question {
             Some(cache) => cache.resolved(version, (filter, grouping), most, resolve),
             None => resolve(),
         };
-        let sieve = Sieve { stamp: *stamp, time: filter.time, series, bands: filter.bands.clone() };
+        let sieve = Sieve { stamp: *stamp, time: filter.time, series, ..Sieve::ALL };
         let series = sieve.series.as_ref().map_or(groups.series_bound, Selection::len);
         let is_crowded = tiles::is_crowded(series, groups.len());
-        let mut sweep = Sweep::new(version, sieve, groups, parts.clone(), cache.is_some());
-        if time.is_empty() || sweep.groups() == 0 {
+        let mut sweep = Sweep::new(version, sieve, groups, parts.clone(), self.shortcuts());
+        let time = (sweep.groups() > 0).then(|| filter.time.intersect(times_held(version)));
+        let (Some(time), grid) = (time.filter(|time| !time.is_empty()), grouping.grid) else {
             return Some((sweep, Strategy::Whole));
-        }
+        };
 
         let most_intervals = MAX_CELLS / sweep.groups() as u64;
         if buckets_in(time, grid) > most_intervals {
@@ -303,8 +313,8 @@ impl Aggregation {
 
 /// A range that holds the time of every row.
 fn times_held(version: &Version) -> TimeRange {
-    let segments = version.segments.iter().map(|segment| segment.data.index.time);
-    let chunks = version.buffer.iter().map(|chunk| chunk.data.time);
+    let segments = version.segments.iter().map(|segment| segment.time);
+    let chunks = version.buffer.iter().map(|chunk| chunk.time);
     range_of(segments.chain(chunks).flat_map(|time| [time.first, time.last]))
 }
 

@@ -31,7 +31,7 @@ impl Source {
                 && summaries_of.is_some_and(|sieve| it.data.is_summarised_at(sieve.stamp))
         };
         let rollups = (0..version.rollups.len()).filter(move |&at| is_usable(&version.rollups[at]));
-        let overlaps = move |&at: &usize| version.segments[at].data.index.time.overlaps(time);
+        let overlaps = move |&at: &usize| version.segments[at].time.overlaps(time);
         let segments = (0..version.segments.len()).filter(overlaps);
         rollups.map(Self::Rollup).chain(segments.map(Self::Segment))
     }
@@ -51,7 +51,7 @@ impl Source {
                 let segments = segments_of(version, at, time).map(|at| &version.segments[at]);
                 let marks = segments.flat_map(|segment| segment.marks.within(time));
                 let marks = marks.filter(|mark| sieve.wants(mark.series)).cloned().collect();
-                Marked { data: Arc::clone(self.file(version)), marks }
+                Marked::with(Arc::clone(self.file(version)), marks)
             }
         }
     }

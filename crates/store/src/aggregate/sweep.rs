@@ -3,21 +3,23 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use trefoil_model::{Grid, Grouping, Result, TimeRange};
+use trefoil_model::{Grid, Grouping, Result, Stamp, TimeRange};
 
 use super::cache::{Cache, Slab};
 use super::excerpt::{Excerpt, Label};
 use super::groups::Groups;
-use super::sheet::{Kind, Part, Sheet};
+use super::sheet::{Part, Sheet};
 use super::sources::{Source, Taken, segments_of};
-use super::summaries::{Division, Doubt, Skim, divide};
+use super::summaries::{Doubt, Skim, divide};
 use super::tiles::add_gaps;
 use super::totals::Totals;
+use crate::bitset::BitSet;
+use crate::buffer::CONDENSATION;
 use crate::cells::Cells;
 use crate::rowset::RowSet;
 use crate::scan::Sieve;
-use crate::segment::{Reader, Segment};
-use crate::series::Selection;
+use crate::segment::{Reader, Segment, Tier};
+use crate::series::{Grain, Selection};
 use crate::version::Version;
 
 /// The blocks that one step reads. A page of summaries is about as large, and counts as one.
@@ -27,12 +29,34 @@ const BATCH_ROWS: usize = 2048;
 
 /// Something to read, for the rows that it has in a range of time.
 enum Task {
-    /// The chunk at this position of the buffer.
-    Chunk(usize),
+    /// The chunks at these positions of the buffer, which count as one block.
+    Chunks(Vec<usize>),
     /// Some blocks of the segment at this position.
     Blocks(usize, Vec<u32>),
     Skim(Skim),
     Excerpt(Arc<Excerpt>),
+}
+
+/// What may stand in for rows: summaries at all, and those of whole stems or cohorts.
+#[derive(Clone, Copy)]
+pub struct Shortcuts {
+    pub summaries: bool,
+    pub stems: bool,
+    pub cohorts: bool,
+}
+
+impl Shortcuts {
+    /// What to condense chunks by.
+    fn grain(self) -> Option<Grain> {
+        self.stems.then_some(Grain::Stem).or(self.cohorts.then_some(Grain::Cohort))
+    }
+
+    /// The tiers of a file that can be used at `stamp`, the quickest to read first.
+    fn tiers(self, file: &Segment, stamp: Stamp) -> impl Iterator<Item = Tier> {
+        let cohorts = file.index.cohorts.iter().copied().filter(move |_| self.cohorts);
+        let are_usable = self.summaries && file.is_summarised_at(stamp);
+        cohorts.chain([file.index.series]).filter(move |_| are_usable)
+    }
 }
 
 /// A sheet that has a cell for each group in each interval, and the reading that will fill it.
@@ -42,7 +66,7 @@ pub struct Sweep {
     sieve: Sieve,
     groups: Arc<Groups>,
     parts: Vec<Part>,
-    takes_summaries: bool,
+    shortcuts: Shortcuts,
     /// In order, and apart.
     intervals: Vec<TimeRange>,
     sheet: Sheet,
@@ -64,13 +88,13 @@ impl Sweep {
         sieve: Sieve,
         groups: Arc<Groups>,
         parts: Vec<Part>,
-        shortcuts: bool,
+        shortcuts: Shortcuts,
     ) -> Self {
         let values = parts.chunk_by(|a, b| a.value == b.value);
         Self {
             rows: RowSet::of(values.map(|of| Cells::new(&version.table, of[0].value)).collect()),
             sheet: Sheet::new(&version.table, &parts),
-            takes_summaries: shortcuts && parts.iter().all(|part| part.kind != Kind::Last),
+            shortcuts,
             version: Arc::clone(version),
             sieve,
             groups,
@@ -173,17 +197,12 @@ impl Sweep {
         let (mut pruner, mut tasks) = (sieve.pruner(version), Vec::new());
         for &time in ranges {
             let mut taken = Taken::default();
-            for source in Source::all_in(version, time, self.takes_summaries.then_some(sieve)) {
+            for source in Source::all_in(version, time, self.shortcuts.summaries.then_some(sieve)) {
                 let (file, before) = (source.file(version), tasks.len());
                 for time in taken.left_to(source, version, time) {
-                    let division = match self.takes_summaries && file.is_summarised_at(sieve.stamp)
-                    {
-                        true => {
-                            let marked = source.marked(version, sieve, time);
-                            divide(&marked, time, intervals, sieve, &rows.values)
-                        }
-                        false => Division { scanned: vec![time], ..Division::default() },
-                    };
+                    let tiers = self.shortcuts.tiers(file, sieve.stamp);
+                    let marked = source.marked(version, sieve, time);
+                    let division = divide(&marked, tiers, time, intervals, (sieve, &rows.values));
                     for time in division.scanned {
                         if let Source::Segment(at) = source
                             && let blocks = pruner.blocks_in(file, time)
@@ -192,16 +211,16 @@ impl Sweep {
                             tasks.push((time, Task::Blocks(at, blocks)));
                         }
                     }
-                    for periods in division.summarised {
-                        let time_of = |period| file.index.periods.time(period);
+                    for (tier, periods) in division.summarised {
+                        let time_of = |period| tier.periods.time(period);
                         let (first, last) =
                             (time_of(periods.start).first, time_of(periods.end - 1).last);
                         let time = time.intersect(TimeRange { first, last });
                         taken.add(source, time);
-                        let rosters = file.rosters_matching(pruner.ranks_in(file));
+                        let rosters = file.rosters_matching(tier, pruner.ranks_in(file));
                         for some in rosters.chunks(STEP_BLOCKS.div_ceil(periods.len())) {
                             let (rosters, periods) = (some.into(), periods.clone());
-                            let skim = Skim { source, rosters, periods, is_counted: false };
+                            let skim = Skim { source, tier, rosters, periods, is_counted: false };
                             tasks.push((time, Task::Skim(skim)));
                         }
                     }
@@ -210,14 +229,15 @@ impl Sweep {
                     file.note_demand();
                 }
             }
-            for (at, chunk) in version.buffer.iter().enumerate() {
-                if chunk.data.time.overlaps(time) && chunk.data.may_match(sieve) {
-                    tasks.push((time, Task::Chunk(at)));
-                }
-            }
+            let wanted = |&at: &usize| {
+                version.buffer[at].time.overlaps(time) && version.buffer[at].may_match(sieve)
+            };
+            let chunks: Vec<usize> = (0..version.buffer.len()).filter(wanted).collect();
+            let at_once = self.shortcuts.grain().map_or(1, |_| CONDENSATION);
+            tasks.extend(chunks.chunks(at_once).map(|some| (time, Task::Chunks(some.into()))));
         }
         let blocks = |(_, task): &(TimeRange, Task)| match task {
-            Task::Chunk(_) => 1,
+            Task::Chunks(_) => 1,
             Task::Blocks(_, blocks) => blocks.len() as u64,
             Task::Skim(skim) => skim.pages(),
             Task::Excerpt(excerpt) => excerpt.blocks(),
@@ -264,8 +284,8 @@ impl Sweep {
         let Some((time, task)) = self.tasks.pop_front() else { return self.settle_a_doubt() };
         sieve.time = time;
         match task {
-            Task::Chunk(at) => {
-                version.buffer[at].read(sieve, rows);
+            Task::Chunks(chunks) => {
+                chunks.into_iter().for_each(|at| self.read_chunk(at));
                 self.blocks_read += 1;
             }
             Task::Blocks(at, blocks) => {
@@ -282,10 +302,29 @@ impl Sweep {
                 let segment = &skim.source.marked(version, sieve, time);
                 let target = (&mut self.sheet, &self.parts[..], &rows.values[..]);
                 let cell_of = cell_finder(&self.intervals, &self.groups);
-                self.doubts.extend(skim.add(segment, sieve, target, cell_of)?);
+                self.doubts.extend(skim.add(
+                    (segment, &version.dictionary),
+                    sieve,
+                    target,
+                    cell_of,
+                )?);
             }
         }
         Ok(())
+    }
+
+    fn read_chunk(&mut self, at: usize) {
+        let Self { version, sieve, parts, sheet, .. } = self;
+        let chunk = &version.buffer[at];
+        let condense = |grain| chunk.condensed(grain, &version.dictionary, sieve);
+        let Some(sets) = self.shortcuts.grain().and_then(condense) else {
+            return chunk.read(sieve, &mut self.rows);
+        };
+        let mut cell_of = cell_finder(&self.intervals, &self.groups);
+        sets.for_each(sieve, |time, leader, set| {
+            let summaries = parts.iter().map(|part| sets.summary(set, part.value));
+            sheet.add_summaries(cell_of(time, leader) as usize, sets.rows(set), summaries);
+        });
     }
 
     /// Drops the doubts that do not matter, and reads the rows of one period for the others there.
@@ -294,21 +333,29 @@ impl Sweep {
         let Self { version, sheet, doubts, rows, cells, .. } = self;
         let matters = |doubt: &Doubt| sheet.would_change(doubt.part, doubt.cell, doubt.bound);
         while doubts.pop_if(|doubt| !matters(doubt)).is_some() {}
-        let Some(&Doubt { source, period, .. }) = doubts.last() else { return Ok(()) };
-        let is_alike = |doubt: &mut Doubt| (doubt.source, doubt.period) == (source, period);
+        let Some(&Doubt { source, time, is_leader, .. }) = doubts.last() else { return Ok(()) };
+        let is_alike =
+            |it: &mut Doubt| (it.source, it.time, it.is_leader) == (source, time, is_leader);
         let series = doubts.extract_if(.., is_alike).filter(matters).map(|doubt| doubt.series);
 
         let Segment { index, file, .. } = &**source.file(version);
-        let series = Some(Selection::of(index.series_bound as usize, series.collect()));
-        let sieve = Sieve {
-            stamp: self.sieve.stamp,
-            time: index.periods.time(period),
-            series,
-            ..Sieve::ALL
-        };
+        let (mut series, bound): (Vec<u32>, _) = (series.collect(), index.series_bound);
+        if is_leader {
+            let (leaders, all) = (BitSet::of(bound as usize, series), version.dictionary.read());
+            series =
+                (0..bound).filter(|&id| leaders.contains(all.leader(Grain::Cohort, id))).collect();
+        }
+        let series = Some(Selection::of(bound as usize, series));
+        let sieve = Sieve { stamp: self.sieve.stamp, time, series, ..Sieve::ALL };
+        let has_finer =
+            is_leader && index.series.periods.nest_in(time.last - time.first + 1, index.time);
         let segment = match source {
+            Source::Segment(at) if has_finer => return self.look_beneath(vec![at], &sieve),
             Source::Segment(at) => &version.segments[at],
-            Source::Rollup(at) => return self.look_beneath(at, &sieve),
+            Source::Rollup(at) => {
+                let segments = segments_of(version, at, time).collect();
+                return self.look_beneath(segments, &sieve);
+            }
         };
         let blocks = sieve.pruner(version).blocks_of(&segment.data);
         self.blocks += blocks.len() as u64;
@@ -321,24 +368,33 @@ impl Sweep {
         Ok(())
     }
 
-    /// Adds the extremes that a rollup's segments have in one of its periods, which is the sieve's time.
-    fn look_beneath(&mut self, rollup: usize, sieve: &Sieve) -> Result<()> {
+    /// Adds the extremes that some segments' series have in the sieve's time, which their periods fit.
+    fn look_beneath(&mut self, segments: Vec<usize>, sieve: &Sieve) -> Result<()> {
         let mut pruner = sieve.pruner(&self.version);
-        for at in segments_of(&self.version, rollup, sieve.time) {
+        for at in segments {
             let segment = &self.version.segments[at];
             let index = &segment.data.index;
             let time = sieve.time.intersect(index.time);
             let skim = Skim {
                 source: Source::Segment(at),
-                rosters: segment.data.rosters_matching(pruner.ranks_in(&segment.data)),
-                periods: index.periods.of(time.first)..index.periods.of(time.last) + 1,
+                tier: index.series,
+                rosters: segment
+                    .data
+                    .rosters_matching(index.series, pruner.ranks_in(&segment.data)),
+                periods: index.series.periods.of(time.first)
+                    ..index.series.periods.of(time.last) + 1,
                 is_counted: true,
             };
             self.blocks += skim.pages();
             self.blocks_read += skim.pages();
             let target = (&mut self.sheet, &self.parts[..], &self.rows.values[..]);
             let cell_of = cell_finder(&self.intervals, &self.groups);
-            self.doubts.extend(skim.add(segment, sieve, target, cell_of)?);
+            self.doubts.extend(skim.add(
+                (segment, &self.version.dictionary),
+                sieve,
+                target,
+                cell_of,
+            )?);
         }
         Ok(())
     }

@@ -37,7 +37,7 @@ impl Counts {
 }
 
 pub struct Census {
-    periods: Periods,
+    pub periods: Periods,
     types: Vec<ColumnType>,
     /// The tract at hand. Its *places* are its ranks in its first period, then in the next.
     tract: (Range<u32>, Range<usize>),
@@ -100,6 +100,21 @@ impl Census {
                     (ColumnType::Text, _) => {}
                     (ty @ ColumnType::Float64, false) => column.add(ty, false, run, &places),
                     (ty, has_nulls) => column.add(ty, has_nulls, run, &places),
+                }
+            }
+        }
+    }
+
+    /// Takes in a closed census of the same ranks, each of whose periods lies in one of its own.
+    pub fn add_up(&mut self, finer: &Self) {
+        let ranks = self.tract.0.len();
+        for (period, from) in finer.tract.1.clone().zip((0..).step_by(ranks)) {
+            let into = self.shift(self.periods.of(finer.periods.time(period).first)) as usize;
+            for (into, from) in (into..into + ranks).zip(from..) {
+                self.counts.rows[into] += finer.counts.rows[from];
+                for (column, &ty) in self.types.iter().enumerate() {
+                    let summary = finer.counts.surveys[column][from].summary();
+                    self.counts.surveys[column][into].add_summary(ty, summary);
                 }
             }
         }

@@ -1,9 +1,10 @@
 //! Segments: immutable files of rows in one layout's order.
 //!
 //! ```text
-//! magic | block ... | roster ... | page ... | stamps | list of blocks | contents | index
+//! magic | block ... | tier ... | stamps | list of blocks | contents | index
 //!
 //! block = spans' keys | spans' stamps | one section for each value column
+//! tier  = roster ... | page ...
 //! ```
 //!
 //! The manifest holds the index and its checksum, and from there checksums lead to everything else.
@@ -30,6 +31,7 @@ mod sort;
 mod spans;
 mod stored;
 mod summary;
+mod tiers;
 mod write;
 
 use std::fs::File;
@@ -46,13 +48,14 @@ use crate::directory::{MAGIC, StoredFile, check_magic, corrupt, unreadable};
 use blocks::Blocks;
 use bounds::Bounds;
 use lazy::Lazy;
-use page::PAGE_RANKS;
 pub use periods::Periods;
 pub use read::Reader;
 pub use roll::roll_up;
 pub use skim::Skimmed;
 pub use sort::Ranks;
 pub use summary::Summary;
+use tiers::Places;
+pub use tiers::{Muster, Tier};
 pub use write::{Outline, Writer};
 
 /// A piece of a file, and its checksum.
@@ -104,12 +107,12 @@ pub struct Index {
     pub last_replaced: Stamp,
     /// The stamp of the newest row. A scan at or above it need not read stamps.
     pub last_written: Stamp,
-    /// The series that have rows here.
-    pub ranks: u32,
     /// Above every series that has rows here.
     pub series_bound: u32,
     pub blocks: Blocks,
-    pub periods: Periods,
+    /// The summaries of the series that have rows here, and any of their cohorts, the coarsest first.
+    pub series: Tier,
+    pub cohorts: Vec<Tier>,
     contents: Lazy<Contents>,
     stamps: Extent,
 }
@@ -119,22 +122,8 @@ pub struct Index {
 struct Contents {
     /// The bounds of each [stripe](blocks) of blocks.
     stripes: Vec<Bounds>,
-    rosters: Vec<Extent>,
-    /// The first and last series of each roster.
-    roster_ends: Vec<[u32; 2]>,
-    /// The page of each roster in the first period, then in the next, and so on.
-    pages: Vec<Extent>,
-}
-
-impl Index {
-    fn rosters(&self) -> usize {
-        (self.ranks as usize).div_ceil(PAGE_RANKS)
-    }
-
-    /// The ranks in the roster at this position.
-    fn ranks_in(&self, roster: usize) -> usize {
-        PAGE_RANKS.min(self.ranks as usize - roster * PAGE_RANKS)
-    }
+    /// By their numbers.
+    tiers: Vec<Places>,
 }
 
 /// A segment file and its index.
@@ -166,21 +155,28 @@ impl Segment {
         read_index(&self.file.path, self.index_extent).map(drop)
     }
 
-    /// Checks the same, and the parts of the index that reading might take from the cache.
+    /// Checks the same, and all else that reading every row would take from the cache or leave out.
     pub fn check_index(&self) -> Result<()> {
         self.check_ends()?;
-        self.index.contents.read(&self.file.path)?;
-        self.index.blocks.list.read(&self.file.path).map(drop)
+        let path = &self.file.path;
+        self.index.blocks.list.read(path)?;
+        check_each(
+            path,
+            self.index.contents.read(path)?.tiers[1..].iter().flat_map(Places::extents),
+        )
     }
 }
 
 /// Checks every byte of a file against the checksum of its index, without decoding a row.
 pub fn check_bytes(path: &Path, index_extent: Extent) -> Result<()> {
     let Index { blocks, contents, stamps, .. } = read_index(path, index_extent)?;
-    let (blocks, Contents { rosters, pages, .. }) = (blocks.list.read(path)?, contents.read(path)?);
+    let (blocks, tiers) = (blocks.list.read(path)?, contents.read(path)?.tiers);
+    let blocks = blocks.iter().map(|block| block.extent);
+    check_each(path, blocks.chain(tiers.iter().flat_map(Places::extents)).chain([stamps]))
+}
+
+fn check_each(path: &Path, mut extents: impl Iterator<Item = Extent>) -> Result<()> {
     let file = File::open(path).map_err(unreadable(path))?;
-    let mut extents =
-        blocks.iter().map(|block| block.extent).chain(rosters).chain(pages).chain([stamps]);
     extents.try_for_each(|extent| extent.read(&file, path).map(drop))
 }
 

@@ -26,7 +26,7 @@ impl Segment {
         if sieve.bands.is_empty() || !self.is_summarised_at(sieve.stamp) {
             return Ok(None);
         }
-        let (index, periods) = (&self.index, self.index.periods);
+        let (index, periods) = (&self.index, self.index.series.periods);
         let ranking = version.dictionary.ranking(&index.layout.order, index.series_bound as usize);
         let ranks_of = |ends: [u32; 2]| ends.map(|series| ranking.ranks[series as usize]);
         let list = index.blocks.list(&self.file.path)?;
@@ -36,10 +36,10 @@ impl Segment {
         let time = time.intersect(sieve.time);
         let reach = bounds().flat_map(|it| it.series).flat_map(ranks_of);
         let (lowest, highest) = (reach.clone().min(), reach.max());
-        let mut rosters = self.rosters_matching(sieve.pruner(version).ranks_in(self));
+        let mut rosters = self.rosters_matching(index.series, sieve.pruner(version).ranks_in(self));
         let contents = self.contents()?;
         rosters.retain(|&at| {
-            let [first, last] = ranks_of(contents.roster_ends[at]);
+            let [first, last] = ranks_of(contents.tiers[0].roster_ends[at]);
             Some(first) <= highest && Some(last) >= lowest
         });
 
@@ -53,7 +53,7 @@ impl Segment {
                 found.push((ranking.ranks[series as usize], period));
             }
         };
-        self.skim(&mut rosters, within, sieve, &columns.collect::<Vec<_>>(), note)?;
+        self.skim(index.series, &mut rosters, within, sieve, &columns.collect::<Vec<_>>(), note)?;
         found.sort_unstable();
 
         let has_any = |Block { bounds, .. }: &Block| {

@@ -19,7 +19,7 @@ use std::path::Path;
 use trefoil_model::{ColumnType, Result};
 
 use super::summary::Survey;
-use super::{Extent, Index, malformed};
+use super::{Extent, Index, Tier, malformed};
 use crate::directory::unreadable;
 use crate::series::Selection;
 use crate::wire::{Cursor, Numbers, put_numbers, put_section, put_unsigned, unzigzag, zigzag};
@@ -44,14 +44,14 @@ pub fn encode_roster(series: &[u32], out: &mut Vec<u8>) {
 /// The wanted series of a roster, each after its place.
 pub type Roster = Vec<(u8, u32)>;
 
-/// Decodes the roster at this position of the index.
+/// Decodes the roster at this position of one of the index's tiers.
 pub fn decode_roster(
-    index: &Index,
+    (index, tier): (&Index, Tier),
     at: usize,
     bytes: &[u8],
     wanted: Option<&Selection>,
 ) -> Option<Roster> {
-    let (ranks, bound) = (index.ranks_in(at), index.series_bound);
+    let (ranks, bound) = (tier.ranks_in(at), index.series_bound);
     let (mut bytes, mut roster, mut place, mut end) = (Cursor(bytes), Vec::new(), 0, 0u32);
     while place < ranks {
         let step = bytes.unsigned()?;

@@ -72,7 +72,7 @@ impl Reader {
             self.read_stamps(index)?;
         }
         if sieve.series.is_none() && self.slots.series.capacity() == 0 {
-            self.slots.reserve(index.ranks as usize);
+            self.slots.reserve(index.series.ranks as usize);
         }
         if !self.next_block(index, sieve.series.as_ref())? {
             return Ok(false);
@@ -85,7 +85,7 @@ impl Reader {
         });
         if !picks.is_empty() {
             let hidden = self.hidden.get_or_insert_with(|| Hidden::new(&of.marks, sieve));
-            picks.remove(&hidden.among(slots, index.periods, spans, picks.hits()));
+            picks.remove(&hidden.among(slots, index.series.periods, spans, picks.hits()));
         }
         self.decode(out).ok_or_else(|| self.malformed())?;
         Ok(true)
@@ -142,7 +142,7 @@ impl Reader {
         let mut bytes = Cursor(&self.window[start..end]);
         let mut decode = || {
             let (keys, stamps) = (bytes.compressed()?, bytes.compressed()?);
-            spans::decode_keys(keys, index.ranks, &mut self.scratch, &mut self.spans)?;
+            spans::decode_keys(keys, index.series.ranks, &mut self.scratch, &mut self.spans)?;
             if !self.stamps.is_empty() {
                 spans::decode_stamps(
                     stamps,

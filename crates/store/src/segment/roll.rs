@@ -7,7 +7,7 @@ use super::lazy::Lazy;
 use super::page::{self, PAGE_RANKS};
 use super::summary::Survey;
 use super::write::{Outline, Output, empty_index};
-use super::{Ranks, Segment, Skimmed};
+use super::{Contents, Ranks, Segment, Skimmed};
 use crate::cells::Cells;
 use crate::directory::{Directory, Kind};
 use crate::rollup::Plan;
@@ -42,7 +42,7 @@ pub fn roll_up(
 
     let file = directory.claim(Kind::Rollup);
     let mut out = Output::create(&file.path)?;
-    let mut contents = out.put_rosters(ranks, periods)?;
+    let mut tier = out.put_rosters(ranks, periods)?;
     let columns = RowSet::new(&version.table).values;
     let numbers: Vec<Cells> =
         columns.iter().filter(|it| it.ty != ColumnType::Text).cloned().collect();
@@ -56,7 +56,7 @@ pub fn roll_up(
         let sieve = Sieve { series, ..Sieve::ALL };
         let mut pruner = sieve.pruner(version);
         for source in sources {
-            let own = source.index.periods;
+            let own = source.index.series.periods;
             let period_of = |at| periods.of(own.time(at).first.max(source.index.time.first));
             let starts: Vec<usize> = (0..own.len()).map(|at| period_of(at) * ids.len()).collect();
             let add = |Skimmed { series, period, rows: more, summaries }: Skimmed| {
@@ -72,16 +72,16 @@ pub fn roll_up(
                     surveys[cells.value][place].add_summary(cells.ty, summary);
                 }
             };
-            let mut wanted = source.rosters_matching(pruner.ranks_in(source));
-            source.skim(&mut wanted, 0..own.len(), &sieve, &numbers, add)?;
+            let mut wanted = source.rosters_matching(source.index.series, pruner.ranks_in(source));
+            source.skim(source.index.series, &mut wanted, 0..own.len(), &sieve, &numbers, add)?;
         }
         for (roster, start) in (first..).zip((0..ids.len()).step_by(PAGE_RANKS)) {
             for period in 0..periods.len() {
                 let start = period * ids.len() + start;
-                let places = start..start + index.ranks_in(roster);
+                let places = start..start + index.series.ranks_in(roster);
                 let own =
                     columns.iter().zip(&surveys).map(|(it, all)| (it.ty, &all[places.clone()]));
-                contents.pages[period * index.rosters() + roster] =
+                tier.pages[period * index.series.rosters() + roster] =
                     out.put(|bytes| page::encode(&rows[places.clone()], own, bytes))?;
             }
         }
@@ -91,6 +91,6 @@ pub fn roll_up(
         return Err(ErrorKind::Corrupt.error(message));
     }
     index.blocks = Blocks::new(&[], out.put(|bytes| bytes.push(0))?);
-    index.contents = Lazy::at(out.put_plain(&contents)?);
+    index.contents = Lazy::at(out.put_plain(&Contents { stripes: Vec::new(), tiers: vec![tier] })?);
     out.end(directory, file, index)
 }

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use trefoil_model::{Result, Stamp};
 
-use super::Segment;
 use super::page::{self, Page, Roster};
 use super::summary::Summary;
+use super::{Segment, Tier};
 use crate::cells::Cells;
 use crate::directory::unreadable;
 use crate::scan::Sieve;
@@ -27,11 +27,13 @@ impl Segment {
         stamp >= self.index.last_written.max(self.index.last_replaced)
     }
 
-    /// The rosters that may have one of some ranks, or all. If it cannot tell, reading them will fail.
-    pub fn rosters_matching(&self, ranks: Option<&SelectedRanks>) -> Vec<usize> {
-        let all = 0..self.index.rosters();
+    /// The rosters of a tier that may have one of some ranks, or all. If it cannot tell, reading them will fail.
+    pub fn rosters_matching(&self, tier: Tier, ranks: Option<&SelectedRanks>) -> Vec<usize> {
+        let all = 0..tier.rosters();
         match ranks.and_then(|ranks| Some((ranks, self.contents().ok()?))) {
-            Some((ranks, it)) => all.filter(|&at| ranks.any_in(it.roster_ends[at])).collect(),
+            Some((ranks, it)) => {
+                all.filter(|&at| ranks.any_in(it.tiers[tier.number].roster_ends[at])).collect()
+            }
             None => all.collect(),
         }
     }
@@ -40,6 +42,7 @@ impl Segment {
     /// which it has rows, with a summary for each of `columns`.
     pub fn skim(
         &self,
+        tier: Tier,
         rosters: &mut [usize],
         periods: Range<usize>,
         sieve: &Sieve,
@@ -48,22 +51,24 @@ impl Segment {
     ) -> Result<()> {
         let (index, path, contents) = (&self.index, &*self.file.path, self.contents()?);
         let file = (&File::open(path).map_err(unreadable(path))?, path);
+        let places = &contents.tiers[tier.number];
         let mut wanted: Vec<(usize, Roster)> = Vec::new();
-        page::read_each(file, &contents.rosters, rosters, |at, bytes| {
-            wanted.push((at, page::decode_roster(index, at, bytes, sieve.series.as_ref())?));
+        page::read_each(file, &places.rosters, rosters, |at, bytes| {
+            wanted
+                .push((at, page::decode_roster((index, tier), at, bytes, sieve.series.as_ref())?));
             Some(())
         })?;
         wanted.retain(|(_, roster)| !roster.is_empty());
         wanted.sort_unstable_by_key(|&(at, _)| at);
 
-        let count = index.rosters();
+        let count = tier.rosters();
         let pages =
             periods.flat_map(|period| wanted.iter().map(move |(at, _)| period * count + at));
         let mut summaries = vec![Summary::default(); columns.len()];
-        page::read_each(file, &contents.pages, &mut pages.collect::<Vec<_>>(), |at, bytes| {
+        page::read_each(file, &places.pages, &mut pages.collect::<Vec<_>>(), |at, bytes| {
             let (number, roster) =
                 &wanted[wanted.partition_point(|(other, _)| *other < at % count)];
-            let page = Page::parse(bytes, index.ranks_in(*number))?;
+            let page = Page::parse(bytes, tier.ranks_in(*number))?;
             let stored = columns.iter().map(|cells| page.column(cells.value));
             let mut stored = stored.collect::<Option<Vec<_>>>()?;
             for &(place, series) in roster {

@@ -53,8 +53,8 @@ impl Slots {
     pub fn new(index: &Index, values: impl Iterator<Item = usize>) -> Self {
         let column = |value| Frames { value, bits_before: vec![0], entries: Vec::new() };
         Self {
-            rosters: vec![None; index.rosters()],
-            starts: vec![UNREAD; index.rosters() * index.periods.len()],
+            rosters: vec![None; index.series.rosters()],
+            starts: vec![UNREAD; index.series.rosters() * index.series.periods.len()],
             entries_before: vec![0],
             series: Vec::new(),
             slots: Vec::new(),
@@ -83,7 +83,7 @@ impl Slots {
 
     /// Starts afresh if there are too many, and says whether it did.
     pub fn forget_if_full(&mut self, index: &Index) -> bool {
-        let most = MAX_SLOTS.max(MAX_SLOTS_PER_RANK * index.ranks as usize);
+        let most = MAX_SLOTS.max(MAX_SLOTS_PER_RANK * index.series.ranks as usize);
         if self.entries_before.len() <= most {
             return false;
         }
@@ -107,8 +107,9 @@ impl Slots {
         spans: &mut [Span],
         wanted: Option<&Selection>,
     ) -> Result<()> {
-        let mut period_of = index.periods.finder();
-        let mut page_of = |span: &Span| period_of(span.time) * index.rosters() + span.roster();
+        let mut period_of = index.series.periods.finder();
+        let mut page_of =
+            |span: &Span| period_of(span.time) * index.series.rosters() + span.roster();
         let mut placed = 0;
         loop {
             for span in &mut spans[placed..] {
@@ -141,21 +142,23 @@ impl Slots {
         pages: &mut [usize],
         wanted: Option<&Selection>,
     ) -> Result<()> {
-        let (count, contents) = (index.rosters(), index.contents.get(file.1)?);
+        let (count, contents) = (index.series.rosters(), index.contents.get(file.1)?);
         let mut rosters: Vec<usize> = pages.iter().map(|page| page % count).collect();
         rosters.sort_unstable();
         rosters.dedup();
         rosters.retain(|&at| self.rosters[at].is_none());
-        page::read_each(file, &contents.rosters, &mut rosters, |at, bytes| {
-            self.rosters[at] = Some(page::decode_roster(index, at, bytes, wanted)?);
+        page::read_each(file, &contents.tiers[0].rosters, &mut rosters, |at, bytes| {
+            self.rosters[at] = Some(page::decode_roster((index, index.series), at, bytes, wanted)?);
             Some(())
         })?;
-        page::read_each(file, &contents.pages, pages, |at, bytes| self.add(index, at, bytes))
+        page::read_each(file, &contents.tiers[0].pages, pages, |at, bytes| {
+            self.add(index, at, bytes)
+        })
     }
 
     fn add(&mut self, index: &Index, at: usize, bytes: &[u8]) -> Option<()> {
-        let (period, number) = (at / index.rosters(), at % index.rosters());
-        let (roster, ranks) = (self.rosters[number].as_ref()?, index.ranks_in(number));
+        let (period, number) = (at / index.series.rosters(), at % index.series.rosters());
+        let (roster, ranks) = (self.rosters[number].as_ref()?, index.series.ranks_in(number));
         let (page, start) = (Page::parse(bytes, ranks)?, self.entries_before.len() - 1);
         self.starts[at] = start as u32;
         self.pages.push((self.series.len(), period));

@@ -65,9 +65,10 @@ impl Segment {
     pub fn for_each_series(&self, mut visit: impl FnMut(u32)) -> Result<()> {
         let (index, path) = (&self.index, &*self.file.path);
         let file = (&File::open(path).map_err(unreadable(path))?, path);
-        let mut all: Vec<usize> = (0..index.rosters()).collect();
-        page::read_each(file, &self.contents()?.rosters, &mut all, |at, bytes| {
-            page::decode_roster(index, at, bytes, None)?.into_iter().for_each(|(_, id)| visit(id));
+        let mut all: Vec<usize> = (0..index.series.rosters()).collect();
+        page::read_each(file, &self.contents()?.tiers[0].rosters, &mut all, |at, bytes| {
+            let roster = page::decode_roster((index, index.series), at, bytes, None)?;
+            roster.into_iter().for_each(|(_, id)| visit(id));
             Some(())
         })
     }

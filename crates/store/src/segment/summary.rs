@@ -42,6 +42,18 @@ impl Default for Summary {
 }
 
 impl Summary {
+    /// Takes in a cell that is not null.
+    #[inline(always)]
+    pub fn add(&mut self, ty: ColumnType, bits: u64) {
+        let key = key(ty, bits);
+        self.count += 1;
+        (self.least, self.greatest) = (self.least.min(key), self.greatest.max(key));
+        match is_float(ty) {
+            true => self.sum.add(float(ty, bits)),
+            false => self.integer_sum += i128::from(bits as i64),
+        }
+    }
+
     /// From the record of so many `rows`, whose frame has this `width`.
     #[inline]
     pub fn decode(record: &[u8], width: u8, ty: ColumnType, rows: u32) -> Option<Self> {
@@ -145,13 +157,7 @@ impl Survey {
     #[inline(always)]
     pub fn add(&mut self, ty: ColumnType, bits: u64) {
         self.fitter.add(bits);
-        let (summary, key) = (&mut self.summary, key(ty, bits));
-        summary.count += 1;
-        (summary.least, summary.greatest) = (summary.least.min(key), summary.greatest.max(key));
-        match is_float(ty) {
-            true => summary.sum.add(float(ty, bits)),
-            false => summary.integer_sum += i128::from(bits as i64),
-        }
+        self.summary.add(ty, bits);
     }
 
     /// Shows the frame a cell that is in a [`Gist`].
@@ -204,6 +210,10 @@ impl Survey {
         summary.count += other.count;
         summary.sum.merge(&other.sum);
         summary.integer_sum += other.integer_sum;
+    }
+
+    pub fn summary(&self) -> &Summary {
+        &self.summary
     }
 
     pub fn frame(&self) -> Frame {

@@ -20,6 +20,7 @@ use super::lazy::Lazy;
 use super::page::{self, PAGE_RANKS};
 use super::sort::{Ranks, Run, Sorter};
 use super::spans::{self, Span};
+use super::tiers::{Muster, Places, Tier};
 use super::{Bounds, Contents, Extent, Index, Periods, Reader, Segment, column};
 use crate::cells::Cells;
 use crate::directory::{Directory, Kind, MAGIC, StoredFile, failed};
@@ -49,6 +50,7 @@ pub struct Writer<'a> {
     index: Index,
     blocks: Vec<Block>,
     census: Census,
+    muster: Option<Muster>,
     sorter: Sorter,
     /// The rows' stamps as they first appear, and the position of each.
     stamps: Vec<Stamp>,
@@ -63,6 +65,7 @@ impl<'a> Writer<'a> {
     pub fn create(
         directory: &Directory,
         outline: Outline<'a>,
+        muster: Option<Muster>,
         dictionary: &'a Dictionary,
         blank: RowSet,
     ) -> Result<Self> {
@@ -73,6 +76,7 @@ impl<'a> Writer<'a> {
             index: empty_index(&outline),
             blocks: Vec::new(),
             census: Census::new(outline.periods, types),
+            muster,
             sorter: Sorter::default(),
             stamps: Vec::new(),
             stamp_positions: HashMap::default(),
@@ -94,17 +98,18 @@ impl<'a> Writer<'a> {
     /// Takes some of the tract's rows, in any order, with their [instants](RowSet::instants).
     pub fn survey(&mut self, rows: &RowSet, instants: &[Range<usize>]) {
         self.census.survey(rows, instants, self.outline.ranks);
+        self.muster.iter_mut().for_each(|muster| muster.survey(rows, instants));
     }
 
     pub fn end_survey(&mut self) {
-        self.census.close(self.index.ranks);
+        self.census.close(self.index.series.ranks);
     }
 
     /// Sorts and writes rows of the tract that all belong after those written so far.
     pub fn append(&mut self, rows: &RowSet, instants: &[Range<usize>]) -> Result<()> {
         let mut sorter = std::mem::take(&mut self.sorter);
         sorter.sort(rows, instants, self.outline.ranks);
-        let (mut period_of, mut expired) = (self.index.periods.finder(), Vec::new());
+        let (mut period_of, mut expired) = (self.index.series.periods.finder(), Vec::new());
         let mut stamp_of_life = vec![None; rows.lives.len()];
         for &Run { time, life, mut rank, start, len } in &sorter.runs {
             let mut positions = &sorter.rows[start as usize..][..len as usize];
@@ -180,7 +185,7 @@ impl<'a> Writer<'a> {
         if self.blocks.is_empty() {
             return Ok((None, self.left_out));
         }
-        let mut contents = self.write_pages()?;
+        let mut contents = Contents { tiers: self.write_tiers()?, stripes: Vec::new() };
         let Self { mut index, mut out, file, stamps, outline: Outline { ranks, .. }, .. } = self;
         drop((self.census, self.sorter));
         index.last_written = stamps.iter().copied().max().unwrap_or(Life::ALWAYS);
@@ -208,17 +213,16 @@ impl<'a> Writer<'a> {
         Ok((Some(out.end(directory, file, index)?), self.left_out))
     }
 
-    /// Pages lie in the order of the rows, so that what a layout keeps together is read in one go.
-    fn write_pages(&mut self) -> Result<Contents> {
-        let Self { index, out, census, outline: Outline { ranks, .. }, .. } = self;
-        let (mut contents, rosters) = (out.put_rosters(ranks, index.periods)?, index.rosters());
-        let mut order: Vec<usize> = (0..contents.pages.len()).collect();
-        order.sort_by_key(|page| ranks.groups[page % rosters * PAGE_RANKS]);
-        for at in order {
-            contents.pages[at] =
-                out.put(|bytes| bytes.extend(census.page(at / rosters, at % rosters)))?;
+    fn write_tiers(&mut self) -> Result<Vec<Places>> {
+        let mut tiers = vec![self.out.put_tier(self.outline.ranks, &self.census)?];
+        if let Some((censuses, ranks)) = self.muster.take().map(Muster::finish) {
+            for census in censuses {
+                let (number, periods) = (tiers.len(), census.periods);
+                self.index.cohorts.push(Tier { number, ranks: ranks.series.len() as u32, periods });
+                tiers.push(self.out.put_tier(&ranks, &census)?);
+            }
         }
-        Ok(contents)
+        Ok(tiers)
     }
 }
 
@@ -234,10 +238,10 @@ pub(super) fn empty_index(outline: &Outline) -> Index {
         replaced_rows: 0,
         last_replaced: Life::ALWAYS,
         last_written: Life::ALWAYS,
-        ranks: series.len() as u32,
         series_bound: series.iter().max().map_or(0, |id| id + 1),
         blocks: Blocks::default(),
-        periods: outline.periods,
+        series: Tier { number: 0, ranks: series.len() as u32, periods: outline.periods },
+        cohorts: Vec::new(),
         contents: Lazy::default(),
         stamps: Extent::default(),
     }
@@ -288,15 +292,28 @@ impl Output {
         self.put(|bytes| _ = postcard::to_io(value, bytes).expect("plain data serialises"))
     }
 
-    /// Appends the rosters, and gives contents that have room for their pages.
-    pub fn put_rosters(&mut self, ranks: &Ranks, periods: Periods) -> Result<Contents> {
-        let mut contents = Contents::default();
+    /// Appends the rosters, and gives places that have room for their pages.
+    pub fn put_rosters(&mut self, ranks: &Ranks, periods: Periods) -> Result<Places> {
+        let mut places = Places::default();
         for series in ranks.series.chunks(PAGE_RANKS) {
-            contents.rosters.push(self.put(|bytes| page::encode_roster(series, bytes))?);
-            contents.roster_ends.push([series[0], series[series.len() - 1]]);
+            places.rosters.push(self.put(|bytes| page::encode_roster(series, bytes))?);
+            places.roster_ends.push([series[0], series[series.len() - 1]]);
         }
-        contents.pages = vec![Extent::default(); periods.len() * contents.rosters.len()];
-        Ok(contents)
+        places.pages = vec![Extent::default(); periods.len() * places.rosters.len()];
+        Ok(places)
+    }
+
+    /// Pages lie in the order of the rows, so that what a layout keeps together is read in one go.
+    fn put_tier(&mut self, ranks: &Ranks, census: &Census) -> Result<Places> {
+        let mut places = self.put_rosters(ranks, census.periods)?;
+        let rosters = places.rosters.len();
+        let mut order: Vec<usize> = (0..places.pages.len()).collect();
+        order.sort_by_key(|page| ranks.groups[page % rosters * PAGE_RANKS]);
+        for at in order {
+            places.pages[at] =
+                self.put(|bytes| bytes.extend(census.page(at / rosters, at % rosters)))?;
+        }
+        Ok(places)
     }
 
     /// Appends the index, and makes the file durable.

@@ -4,6 +4,7 @@
 //! numbered as they first appear and never change, so the dictionary only grows and every view can
 //! share it: a series that is newer than a view simply has no rows there.
 
+mod cohorts;
 mod handle;
 mod ranking;
 mod selection;
@@ -22,6 +23,8 @@ use trefoil_exact::Digest;
 use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};
 
 use crate::directory::{corrupt, seal, unseal};
+use cohorts::Cohorts;
+pub use cohorts::Grain;
 pub use handle::Handle;
 pub use ranking::Ranking;
 pub use selection::{SelectedRanks, Selection};
@@ -31,7 +34,7 @@ use stems::{Stems, UNKNOWN};
 const TILE: usize = 1024;
 
 /// About the memory of a series with a ranking, of each of its tags, and of a tag's distinct value.
-const SERIES_BYTES: usize = 52;
+const SERIES_BYTES: usize = 56;
 const TAG_BYTES: usize = 6;
 const VALUE_BYTES: usize = 160;
 
@@ -47,6 +50,7 @@ pub struct Dictionary {
 pub struct Series {
     tags: Vec<TagValues>,
     stems: Stems,
+    cohorts: Cohorts,
     /// A hash of each series' tags, which is the same on every replica.
     hashes: Vec<u128>,
 }
@@ -74,8 +78,8 @@ struct Stored {
 impl Dictionary {
     pub fn new(table: Arc<Table>) -> Self {
         let tags = table.tags.iter().map(|_| TagValues::default()).collect();
-        let series =
-            RwLock::new(Series { tags, stems: Stems::new(table.tags.len()), hashes: Vec::new() });
+        let (stems, cohorts) = (Stems::new(table.tags.len()), Cohorts::new(&table));
+        let series = RwLock::new(Series { tags, stems, cohorts, hashes: Vec::new() });
         Self { table, series, rankings: Mutex::default() }
     }
 
@@ -189,6 +193,15 @@ impl Series {
         self.stems.code(id, tag)
     }
 
+    /// The first series of the set that has this one.
+    #[inline]
+    pub fn leader(&self, grain: Grain, id: u32) -> u32 {
+        match grain {
+            Grain::Stem => self.stems.leader(id),
+            Grain::Cohort => self.cohorts.leader(id),
+        }
+    }
+
     /// How many distinct values a tag has.
     pub fn codes_of(&self, tag: usize) -> usize {
         self.tags[tag].values.len()
@@ -272,6 +285,7 @@ impl Series {
                 }
             }
         }
+        self.cohorts.add(&self.stems, id);
         self.hashes.push(Digest::of(&bytes).0);
         id
     }

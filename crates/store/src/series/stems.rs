@@ -23,6 +23,8 @@ pub struct Stems {
     by_codes: HashTable<u32>,
     hasher: RandomState,
     members: Vec<Members>,
+    /// The first series of each stem.
+    leaders: Vec<u32>,
     /// The stem and last code of each series.
     series: Vec<(u32, u32)>,
 }
@@ -57,6 +59,11 @@ impl Stems {
     pub fn code(&self, id: u32, tag: usize) -> u32 {
         let (stem, last) = self.series[id as usize];
         if tag < self.width { self.codes[stem as usize * self.width + tag] } else { last }
+    }
+
+    #[inline]
+    pub fn leader(&self, id: u32) -> u32 {
+        self.leaders[self.series[id as usize].0 as usize]
     }
 
     /// The first of each run of `ids` that has one stem.
@@ -96,6 +103,7 @@ impl Stems {
     fn add(&mut self, stem: &[u32]) -> u32 {
         let (at, width) = (self.members.len() as u32, self.width);
         self.members.push(Members::default());
+        self.leaders.push(self.series.len() as u32);
         self.codes.extend(stem);
         let hash_of = |&at: &u32| self.hasher.hash_one(&self.codes[at as usize * width..][..width]);
         self.by_codes.insert_unique(hash_of(&at), at, hash_of);

@@ -1,7 +1,8 @@
 //! Grouped aggregates, with every shortcut and with none, held against the model's rows.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
 
 use rand::prelude::*;
 use trefoil_exact::{Sum, quotient, rank};
@@ -22,24 +23,55 @@ fn shortcuts_give_the_bits_of_a_scan_whatever_has_happened() {
     let (mut with, mut without) = (0, 0);
     for seed in seeds(0..10) {
         println!("seed {seed}");
-        let blocks = refresh_panels(seed);
+        let mut random = Random::new(seed);
+        random.tag_values = 2;
+        let table = random.table();
+        let panels = [(); 4].map(|()| panel(&mut random, &table));
+        let blocks = refresh_panels(random, &table, &panels, 20 * SECOND);
         (with, without) = (with + blocks[0], without + blocks[1]);
     }
     assert!(with * 5 < without * 4, "shortcuts were hardly taken: {with} blocks, or {without}");
 }
 
-/// Returns the blocks that were read with shortcuts, and without.
-fn refresh_panels(seed: u64) -> [u64; 2] {
-    let mut random = Random::new(seed);
-    random.tag_values = 2;
-    let table = random.table();
-    let mut model = Model::new(&table);
+/// The same where there are few cohorts of many series, and the panels leave them whole.
+#[test]
+fn summaries_of_cohorts_give_the_bits_of_a_scan_whatever_has_happened() {
+    for seed in seeds(0..4) {
+        println!("seed {seed}");
+        let (mut random, table) = (Random::new(seed), table_of_cohorts());
+        random.tag_values = 2;
+        let panels = [1, 1, 1, 5].map(|last_tag| {
+            let (mut filter, mut grouping, length) = panel(&mut random, &table);
+            filter.tags.retain(|&tag, _| tag <= last_tag);
+            grouping.tags.retain(|&tag| tag <= last_tag);
+            (filter, grouping, length)
+        });
+        refresh_panels(random, &table, &panels, SECOND);
+    }
+}
+
+/// Its cohorts keep only the first of six tags.
+fn table_of_cohorts() -> Arc<Table> {
+    use ColumnType::{Float64, Int32, Text, Timestamp};
+    let tags = ["a", "b", "c", "d", "e", "f"].map(|name| (name, Int32));
+    let values = [("note", Text), ("value", Float64), ("number", Int32)];
+    let layouts: [(_, &[_]); 3] = [("x", &["time"]), ("y", &["a", "time"]), ("z", &["time", "f"])];
+    table(&[&[("time", Timestamp)], &tags[..], &values].concat(), 7, &layouts)
+}
+
+/// A new series begins each `interval`. Returns the blocks that were read with shortcuts, and without.
+fn refresh_panels(
+    mut random: Random,
+    table: &Arc<Table>,
+    panels: &[(Filter, Grouping, i64)],
+    interval: i64,
+) -> [u64; 2] {
+    let (mut model, first_layout) = (Model::new(table), random.rng.random_range(0..3));
     let homes = [(); 2].map(|()| (tempfile::tempdir().unwrap(), random.options()));
-    let reopen = |at: usize| open(homes[at].0.path(), &table, at + seed as usize, &homes[at].1);
+    let reopen = |at: usize| open(homes[at].0.path(), table, first_layout + at, &homes[at].1);
     let mut replicas: Vec<Replica> = (0..2).map(|at| reopen(at).unwrap()).collect();
-    let panels = [(); 4].map(|()| panel(&mut random, &table));
     let (cache, mut blocks) = (Cache::new(16 << 20), [0; 2]);
-    let mut fleet = Fleet { now: EPOCH, sent: Vec::new() };
+    let mut fleet = Fleet { now: EPOCH, interval, sent: Vec::new() };
     let mut old_view = replicas[0].view();
 
     for _ in 0..300 {
@@ -74,7 +106,7 @@ fn refresh_panels(seed: u64) -> [u64; 2] {
                 let expected = expected(&model, stamp.min(reached), &filter, grouping);
                 for (cache, blocks) in [Some(&cache), None].into_iter().zip(&mut blocks) {
                     let (totals, read) = aggregate(&view, stamp, &filter, grouping, cache).unwrap();
-                    let found = rows(totals, &table, grouping);
+                    let found = rows(totals, table, grouping);
                     assert_eq!(found, expected, "{stamp} {filter:?} {grouping:?}");
                     *blocks += read;
                 }
@@ -86,6 +118,7 @@ fn refresh_panels(seed: u64) -> [u64; 2] {
 
 struct Fleet {
     now: i64,
+    interval: i64,
     sent: Vec<Row>,
 }
 
@@ -96,7 +129,7 @@ impl Fleet {
         for _ in 0..*[0, 1, 3, 20].choose(&mut random.rng).unwrap() {
             self.now += [SECOND, SECOND, SECOND + 1, 2 * SECOND].choose(&mut random.rng).unwrap();
             // Series begin one after another, so that groups come to be while tiles are cached.
-            for series in 0..series.min(1 + (self.now - EPOCH) / (20 * SECOND)) {
+            for series in 0..series.min(1 + (self.now - EPOCH) / self.interval) {
                 let row = random.row(table, self.now, series);
                 rows.extend(random.rng.random_bool(0.9).then_some(row));
             }
@@ -329,6 +362,40 @@ fn summaries_stand_in_for_whole_minutes_even_with_a_replaced_row() {
     replica.flush().unwrap();
     model.write(1, &[reading(701, 0, 0.5)]);
     assert_eq!(blocks(&model), 16);
+}
+
+#[test]
+fn a_cohorts_summaries_stand_in_for_its_series_even_when_its_extremes_are_replaced() {
+    let table = table_of_cohorts();
+    let (mut model, dir) = (Model::new(&table), tempfile::tempdir().unwrap());
+    let row = |second: i64, series: i64, value: f64| {
+        let tags = [series % 2, 0, 0, 0, 0, series].map(Cell::Integer);
+        let values = [Cell::Null, Cell::double(value), Cell::Null];
+        [&[Cell::Integer(EPOCH + second * SECOND)], &tags[..], &values].concat()
+    };
+    for second in 0..300 {
+        let value = |series: i64| (second * 600 + series) as f64;
+        model.write(1, &Vec::from_iter((0..600).map(|it| row(second, it, value(it)))));
+    }
+    let replica = open(dir.path(), &table, 0, &Options::default()).unwrap();
+    let blocks = |model: &Model, seconds: Range<i64>| {
+        model.catch_up(&replica);
+        let measures = vec![Measure::Rows, Measure::Sum(8), Measure::Min(8), Measure::Max(8)];
+        let grouping = Grouping { tags: vec![1], grid: None, measures };
+        let (first, last) = (EPOCH + seconds.start * SECOND, EPOCH + seconds.end * SECOND - 1);
+        let filter = Filter { time: TimeRange { first, last }, ..Filter::default() };
+        let stamp = Stamp(i64::MAX);
+        let found = aggregate(&replica.view(), stamp, &filter, &grouping, Some(&Cache::new(0)));
+        let (totals, blocks) = found.unwrap();
+        assert_eq!(rows(totals, &table, &grouping), expected(model, stamp, &filter, &grouping));
+        blocks
+    };
+    assert_eq!(blocks(&model, 20..120), 13);
+    replica.flush().unwrap();
+    assert_eq!([blocks(&model, 20..120), blocks(&model, 0..9_000)], [5, 1]);
+    model.write(1, &[row(20, 0, 5e4), row(119, 599, 5e4), row(0, 1, 5e4), row(299, 598, 5e4)]);
+    blocks(&model, 20..120);
+    blocks(&model, 0..9_000);
 }
 
 #[test]

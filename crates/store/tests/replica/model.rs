@@ -59,6 +59,7 @@ pub fn table(
         columns: columns.iter().map(|&(name, ty)| Column { name: name.into(), ty }).collect(),
         primary_key: columns[..key].iter().map(|&(name, _)| name.into()).collect(),
         layouts: layouts.iter().map(|&(name, order)| (name.into(), names(order))).collect(),
+        shard_by: columns[1..key].iter().take(1).map(|&(name, _)| name.into()).collect(),
         ..TableDefinition::default()
     };
     Arc::new(Table::new(definition).unwrap())

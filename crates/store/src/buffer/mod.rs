@@ -4,7 +4,10 @@
 //! chunk keeps its keys as *instants* and *stretches*, at under a byte a row, and a scan tests a
 //! whole stretch against the series that it wants with one mask.
 
+mod condensed;
+
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use trefoil_exact::Digest;
 use trefoil_model::{Result, Stamp, TimeRange};
@@ -13,7 +16,9 @@ use crate::cells::Cells;
 use crate::marks::{Absorber, Marked, series_of};
 use crate::rowset::{Life, RowSet, range_of, runs};
 use crate::scan::Sieve;
-use crate::series::{Dictionary, Selection};
+use crate::series::{Dictionary, Grain, Selection};
+use condensed::Condensed;
+pub use condensed::MIN_ROWS as CONDENSATION;
 
 /// The most rows in a stretch: the bits of a mask.
 const MAX_STRETCH: usize = 64;
@@ -30,12 +35,21 @@ pub struct Chunk {
     shared_codes: Vec<Option<u32>>,
     /// The least and the greatest of its series.
     series: [u32; 2],
-    instants: Vec<Instant>,
-    /// Rows of consecutive series within an instant: the first series, and how many.
-    stretches: Vec<(u32, u32)>,
+    keys: Keys,
     values: Vec<Cells>,
     rows: usize,
+    /// By each grain, once a query has wanted that.
+    condensed: [OnceLock<Option<Condensed>>; 2],
 }
+
+#[derive(Default)]
+struct Keys {
+    instants: Vec<Instant>,
+    stretches: Vec<Stretch>,
+}
+
+/// Rows of consecutive series within an instant: the first series, and how many.
+type Stretch = (u32, u32);
 
 /// Consecutive rows of one time and life.
 struct Instant {
@@ -44,6 +58,23 @@ struct Instant {
     /// Where its rows and its stretches end.
     rows_end: u32,
     stretches_end: u32,
+}
+
+impl Instant {
+    fn passes(&self, sieve: &Sieve) -> bool {
+        sieve.time.contains(self.time) && self.life.covers(sieve.stamp)
+    }
+}
+
+impl Keys {
+    /// Each instant, with its rows and its stretches.
+    fn instants(&self) -> impl Iterator<Item = (&Instant, Range<usize>, &[Stretch])> {
+        self.instants.iter().scan((0, 0), |starts, instant| {
+            let ends = (instant.rows_end as usize, instant.stretches_end as usize);
+            let (row, stretch) = std::mem::replace(starts, ends);
+            Some((instant, row..ends.0, &self.stretches[stretch..ends.1]))
+        })
+    }
 }
 
 impl Chunk {
@@ -75,16 +106,16 @@ impl Chunk {
             [least.min(first), greatest.max(first + len - 1)]
         };
         let series = stretches.iter().fold([u32::MAX, 0], ends);
-        let stretches = stretches.as_slice().into();
+        let keys = Keys { instants, stretches: stretches.as_slice().into() };
         Self {
             time,
             digest,
             shared_codes,
             series,
-            instants,
-            stretches,
+            keys,
             rows: end,
             values: rows.values,
+            condensed: Default::default(),
         }
     }
 
@@ -94,7 +125,7 @@ impl Chunk {
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        let keys = size_of_val(&*self.instants) + size_of_val(&*self.stretches);
+        let keys = size_of_val(&*self.keys.instants) + size_of_val(&*self.keys.stretches);
         keys + 8 * self.rows * self.values.len() + self.text_bytes()
     }
 
@@ -104,31 +135,14 @@ impl Chunk {
 
     /// The time of each instant, and how many rows it has.
     pub fn counts(&self) -> impl Iterator<Item = (i64, usize)> {
-        self.instants().map(|(instant, rows, _)| (instant.time, rows.len()))
+        self.keys.instants().map(|(instant, rows, _)| (instant.time, rows.len()))
     }
 
     /// The series that have rows in `time`, some of them many times over.
     pub fn series_in(&self, time: TimeRange) -> impl Iterator<Item = Range<usize>> {
-        let in_time = self.instants().filter(move |(instant, ..)| time.contains(instant.time));
+        let in_time = self.keys.instants().filter(move |(instant, ..)| time.contains(instant.time));
         let stretches = in_time.flat_map(|(.., stretches)| stretches);
         stretches.map(|&(first, len)| first as usize..(first + len) as usize)
-    }
-
-    /// Whether any row might pass.
-    pub fn may_match(&self, sieve: &Sieve) -> bool {
-        self.time.overlaps(sieve.time)
-            && sieve.series.as_ref().is_none_or(|series| {
-                series.admits(&self.shared_codes) && series.any_in(self.series)
-            })
-    }
-
-    /// Each instant, with its rows and its stretches.
-    fn instants(&self) -> impl Iterator<Item = (&Instant, Range<usize>, &[(u32, u32)])> {
-        self.instants.iter().scan((0, 0), |starts, instant| {
-            let ends = (instant.rows_end as usize, instant.stretches_end as usize);
-            let (row, stretch) = std::mem::replace(starts, ends);
-            Some((instant, row..ends.0, &self.stretches[stretch..ends.1]))
-        })
     }
 
     /// Appends the rows of these series in those instants that pass, and calls `after` with each.
@@ -141,25 +155,22 @@ impl Chunk {
     ) {
         // A write tends to come from one source, of which a query wants either little or all.
         let lacks_some = |series: &&Selection| {
-            self.stretches.iter().any(|&(first, len)| series.window(first).trailing_ones() < len)
+            let mut stretches = self.keys.stretches.iter();
+            stretches.any(|&(first, len)| series.window(first).trailing_ones() < len)
         };
         let (series, mut picks) = (series.filter(lacks_some), Vec::new());
-        for (instant, rows, stretches) in self.instants().filter(|(instant, ..)| passes(instant)) {
+        for (instant, rows, stretches) in
+            self.keys.instants().filter(|(instant, ..)| passes(instant))
+        {
             let Some(series) = series else {
                 self.copy(instant.time, rows, stretches, out);
                 after(instant, out);
                 continue;
             };
-            let mut row = rows.start;
-            for &(first, len) in stretches {
-                let mut found = series.window(first) & u64::MAX >> (u64::BITS - len);
-                while found != 0 {
-                    picks.push(row + found.trailing_zeros() as usize);
-                    out.series.push(first + found.trailing_zeros());
-                    found &= found - 1;
-                }
-                row += len as usize;
-            }
+            for_each_member(rows.start, stretches, Some(series), |row, id| {
+                picks.push(row);
+                out.series.push(id);
+            });
             out.times.resize(out.len(), instant.time);
             after(instant, out);
         }
@@ -179,7 +190,7 @@ impl Chunk {
     }
 
     /// Appends one whole instant, without its life.
-    fn copy(&self, time: i64, rows: Range<usize>, stretches: &[(u32, u32)], out: &mut RowSet) {
+    fn copy(&self, time: i64, rows: Range<usize>, stretches: &[Stretch], out: &mut RowSet) {
         let mut end = out.len();
         out.series.resize(end + rows.len() + STRIDE, 0);
         for &(first, len) in stretches {
@@ -197,9 +208,28 @@ impl Chunk {
     }
 }
 
+/// Gives `visit` each row of some stretches, counting from `row`, that is of a wanted series.
+#[inline(always)]
+fn for_each_member(
+    mut row: usize,
+    stretches: &[Stretch],
+    wanted: Option<&Selection>,
+    mut visit: impl FnMut(usize, u32),
+) {
+    for &(first, len) in stretches {
+        let mut found =
+            wanted.map_or(u64::MAX, |wanted| wanted.window(first)) & u64::MAX >> (u64::BITS - len);
+        while found != 0 {
+            visit(row + found.trailing_zeros() as usize, first + found.trailing_zeros());
+            found &= found - 1;
+        }
+        row += len as usize;
+    }
+}
+
 /// Cuts `series` wherever one does not follow the last. The cuts are found a mask at a time, since a
 /// branch for each row would be mispredicted at every one.
-fn add_stretches(series: &[u32], stretches: &mut Vec<(u32, u32)>) {
+fn add_stretches(series: &[u32], stretches: &mut Vec<Stretch>) {
     for series in series.chunks(MAX_STRETCH) {
         let breaks = series.iter().zip(&series[1..]).map(|(&id, &next)| id + 1 != next);
         let mut ends = (breaks.enumerate())
@@ -214,6 +244,14 @@ fn add_stretches(series: &[u32], stretches: &mut Vec<(u32, u32)>) {
 }
 
 impl Marked<Chunk> {
+    /// Whether any row might pass.
+    pub fn may_match(&self, sieve: &Sieve) -> bool {
+        self.time.overlaps(sieve.time)
+            && sieve.series.as_ref().is_none_or(|series| {
+                series.admits(&self.data.shared_codes) && series.any_in(self.data.series)
+            })
+    }
+
     /// One chunk with the rows of this one and of the next.
     pub fn joined(&self, next: &Chunk) -> Result<Chunk> {
         let own = &self.data;
@@ -236,13 +274,17 @@ impl Marked<Chunk> {
         marks.finish()
     }
 
+    /// What stands for the rows that pass, if that is much smaller and none of them is marked.
+    pub fn condensed(&self, grain: Grain, of: &Dictionary, sieve: &Sieve) -> Option<&Condensed> {
+        let condense = || Condensed::of(&self.data, grain, of);
+        let condensed = self.data.condensed[grain as usize].get_or_init(condense).as_ref();
+        condensed.filter(|_| self.marks.hiding(sieve).next().is_none())
+    }
+
     /// Appends the rows that pass.
     pub fn read(&self, sieve: &Sieve, out: &mut RowSet) {
-        let passes = |instant: &Instant| {
-            sieve.time.contains(instant.time) && instant.life.covers(sieve.stamp)
-        };
         let start = out.len();
-        self.data.select(sieve.series.as_ref(), passes, out, |_, _| {});
+        self.data.select(sieve.series.as_ref(), |it| it.passes(sieve), out, |_, _| {});
         if let Some(marked) = series_of(self.marks.hiding(sieve)) {
             let is_hidden = |&row: &usize| {
                 marked.contains(out.series[row])
