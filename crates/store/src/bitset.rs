@@ -1,5 +1,7 @@
 //! A set of small integers: series, ranks or dictionary codes.
 
+use std::ops::Range;
+
 /// One bit for each integer below a bound that is fixed at the start.
 #[derive(Clone, Debug, Default)]
 pub struct BitSet(Vec<u64>);
@@ -10,6 +12,19 @@ impl BitSet {
         let mut words = vec![0; bound.div_ceil(64)];
         for member in members {
             words[member as usize / 64] |= 1 << (member % 64);
+        }
+        Self(words)
+    }
+
+    /// The same for members that are given in runs.
+    pub fn of_runs(bound: usize, runs: impl Iterator<Item = Range<u32>>) -> Self {
+        let mut words = vec![0; bound.div_ceil(64)];
+        for Range { mut start, end } in runs {
+            while start < end {
+                let len = (end - start).min(64 - start % 64);
+                words[start as usize / 64] |= u64::MAX >> (64 - len) << (start % 64);
+                start += len;
+            }
         }
         Self(words)
     }
@@ -103,6 +118,13 @@ mod tests {
             let expected: u64 = (0..64).map(|at| u64::from(set.contains(first + at)) << at).sum();
             assert_eq!(set.window(first), expected);
         }
+    }
+
+    #[test]
+    fn runs_may_begin_and_end_anywhere_in_a_word() {
+        let runs = [0..1, 5..64, 65..65, 100..300, 319..320];
+        let set = BitSet::of_runs(320, runs.clone().into_iter());
+        assert!(set.iter().eq(runs.into_iter().flatten()));
     }
 
     #[test]

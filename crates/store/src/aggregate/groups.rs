@@ -1,8 +1,9 @@
 //! Which group each series belongs to.
 
 use foldhash::HashMap;
-use trefoil_model::{ColumnRole, Tag};
+use trefoil_model::ColumnRole;
 
+use super::names::Names;
 use crate::bitset::{BitSet, CountedBitSet};
 use crate::series::Selection;
 use crate::version::Version;
@@ -112,14 +113,12 @@ impl Groups {
         }
     }
 
-    /// The tags of each of these groups, end to end.
-    pub fn tags_of(&self, version: &Version, groups: &[u32]) -> Vec<Tag> {
-        let series = &version.dictionary.read();
-        let tags = |&group: &u32| {
-            self.tags
-                .iter()
-                .map(move |&tag| series.value(self.leaders[group as usize], tag).clone())
-        };
-        groups.iter().flat_map(tags).collect()
+    pub fn names_of(&self, version: &Version, groups: &[u32]) -> Names {
+        let (series, mut names) = (version.dictionary.read(), Names::default());
+        for &group in groups {
+            let leader = self.leaders[group as usize];
+            names.push_tags(self.tags.iter().map(|&tag| series.value(leader, tag)));
+        }
+        names
     }
 }

@@ -21,6 +21,7 @@
 mod cache;
 mod excerpt;
 mod groups;
+mod names;
 mod sheet;
 mod sources;
 mod summaries;

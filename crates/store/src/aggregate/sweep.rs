@@ -432,8 +432,8 @@ impl Sweep {
                 }
             }
         }
-        let tags = self.groups.tags_of(&self.version, &seen);
-        Totals::new(grouping.tags.len(), tags, keys, sheet.select(cells.into_iter()))
+        let names = self.groups.names_of(&self.version, &seen);
+        Totals::new(names, keys, sheet.select(cells.into_iter()))
     }
 }
 

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, Float64Array, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray,
+    ArrayRef, Float64Array, Int64Array, RecordBatch, RecordBatchOptions, StringViewBuilder,
     TimestampMicrosecondArray,
 };
 use arrow::compute::cast;
 use arrow::datatypes::{Field, Schema};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 use trefoil_exact::{quotient, unrank};
-use trefoil_model::{ColumnType, ErrorKind, Grouping, Measure, Result, Table, Tag};
+use trefoil_model::{ColumnType, ErrorKind, Grouping, Measure, Result, Table};
 
+use super::names::{Names, take_integer, take_text};
 use super::sheet::{Column, Part, Sheet};
 use crate::cells::is_float;
 use crate::scan::bug;
@@ -24,38 +25,25 @@ pub struct Totals(Option<Cells>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Cells {
-    /// The tags of each group, end to end, and how many a group has.
-    tags: Vec<Tag>,
-    width: usize,
+    names: Names,
     /// The bucket and the group of each cell. There is at least one, and each has rows.
     keys: Vec<(i64, u32)>,
     sheet: Sheet,
 }
 
 impl Cells {
-    fn groups(&self) -> u32 {
-        self.tags.len().checked_div(self.width).unwrap_or(1) as u32
-    }
-
-    fn tags_of(&self, group: u32) -> &[Tag] {
-        &self.tags[group as usize * self.width..][..self.width]
-    }
-
     /// The cells in order of bucket and tags.
     fn order(&self) -> Vec<usize> {
-        let mut groups: Vec<u32> = (0..self.groups()).collect();
-        groups.sort_by_key(|&group| self.tags_of(group));
-        let mut ranks = vec![0; groups.len()];
-        (0u32..).zip(groups).for_each(|(rank, group)| ranks[group as usize] = rank);
+        let ranks = self.names.ranks();
         let mut order: Vec<usize> = (0..self.keys.len()).collect();
-        order.sort_by_key(|&cell| (self.keys[cell].0, ranks[self.keys[cell].1 as usize]));
+        order.sort_by_cached_key(|&cell| (self.keys[cell].0, ranks[self.keys[cell].1 as usize]));
         order
     }
 }
 
 impl Totals {
-    pub(super) fn new(width: usize, tags: Vec<Tag>, keys: Vec<(i64, u32)>, sheet: Sheet) -> Self {
-        Self((!keys.is_empty()).then_some(Cells { tags, width, keys, sheet }))
+    pub(super) fn new(names: Names, keys: Vec<(i64, u32)>, sheet: Sheet) -> Self {
+        Self((!keys.is_empty()).then_some(Cells { names, keys, sheet }))
     }
 
     /// How many pairs of a bucket and a group have rows.
@@ -70,8 +58,8 @@ impl Totals {
 
     /// About the memory that they take.
     pub fn bytes(&self) -> usize {
-        self.0.as_ref().map_or(0, |Cells { tags, keys, sheet, .. }| {
-            2 * size_of_val(&tags[..]) + size_of_val(&keys[..]) + sheet.bytes()
+        self.0.as_ref().map_or(0, |Cells { names, keys, sheet }| {
+            names.bytes() + size_of_val(&keys[..]) + sheet.bytes()
         })
     }
 
@@ -81,18 +69,19 @@ impl Totals {
         if all.len() < 2 {
             return Self(all.pop());
         }
-        let (mut tags, mut keys, mut sheet) = (Vec::new(), Vec::new(), all[0].sheet.emptied(0));
-        let mut groups: HashMap<&[Tag], u32> = HashMap::default();
-        let mut cells: HashMap<(i64, u32), usize> = HashMap::default();
+        let (mut names, mut keys, mut sheet) =
+            (Names::default(), Vec::new(), all[0].sheet.emptied(0));
+        let mut groups = HashMap::with_capacity(all.iter().map(|it| it.names.len()).sum());
+        let mut cells = HashMap::with_capacity(all.iter().map(|it| it.keys.len()).sum());
         for other in &all {
             let group = |group: u32| {
                 let next = groups.len() as u32;
-                *groups.entry(other.tags_of(group)).or_insert_with(|| {
-                    tags.extend_from_slice(other.tags_of(group));
+                *groups.entry(other.names.get(group)).or_insert_with(|| {
+                    names.push(other.names.get(group));
                     next
                 })
             };
-            let own_groups: Vec<u32> = (0..other.groups()).map(group).collect();
+            let own_groups: Vec<u32> = (0..other.names.len() as u32).map(group).collect();
             let cell = |&(bucket, group): &(i64, u32)| {
                 *cells.entry((bucket, own_groups[group as usize])).or_insert_with_key(|&key| {
                     keys.push(key);
@@ -103,7 +92,7 @@ impl Totals {
             sheet.grow(keys.len());
             sheet.merge(own_cells.iter().copied().zip(0..), &other.sheet);
         }
-        Self::new(all[0].width, tags, keys, sheet)
+        Self::new(names, keys, sheet)
     }
 
     /// The answer: the start of the bucket if there is a grid, the tags, and the measures. Rows are
@@ -116,7 +105,9 @@ impl Totals {
         let cells = self.0.unwrap_or_else(|| {
             let len = usize::from(grouping.tags.is_empty() && grouping.grid.is_none());
             let (keys, sheet) = (vec![(0, 0); len], Sheet::new(table, &parts).emptied(len));
-            Cells { tags: Vec::new(), width: grouping.tags.len(), keys, sheet }
+            let mut names = Names::default();
+            names.push(&[]);
+            Cells { names, keys, sheet }
         });
         let order = cells.order();
         let keys = || order.iter().map(|&cell| cells.keys[cell]);
@@ -126,9 +117,9 @@ impl Totals {
             let starts = TimestampMicrosecondArray::from_iter_values(keys().map(|key| key.0));
             columns.push(Arc::new(starts.with_data_type(ColumnType::Timestamp.arrow())));
         }
-        for (at, &column) in grouping.tags.iter().enumerate() {
-            let tags = keys().map(|(_, group)| &cells.tags_of(group)[at]);
-            columns.push(tag_array(table.columns[column].ty, tags)?);
+        let mut names: Vec<&[u8]> = keys().map(|(_, group)| cells.names.get(group)).collect();
+        for &column in &grouping.tags {
+            columns.push(take_tags(table.columns[column].ty, &mut names)?);
         }
         for &measure in &grouping.measures {
             let needed = Part::needed_by(table, measure)?;
@@ -147,12 +138,14 @@ impl Totals {
     }
 }
 
-fn tag_array<'a>(ty: ColumnType, tags: impl Iterator<Item = &'a Tag>) -> Result<ArrayRef> {
-    if ty == ColumnType::Text {
-        let text = |tag: &'a Tag| if let Tag::Text(text) = tag { Some(&**text) } else { None };
-        return Ok(Arc::new(tags.map(text).collect::<StringViewArray>()));
+/// Takes the next tag off each name.
+fn take_tags(ty: ColumnType, names: &mut [&[u8]]) -> Result<ArrayRef> {
+    if ty != ColumnType::Text {
+        return from_keys(ty, names.iter_mut().map(take_integer));
     }
-    from_keys(ty, tags.map(|tag| if let Tag::Integer(key) = tag { Some(*key) } else { None }))
+    let (mut texts, mut room) = (StringViewBuilder::with_capacity(names.len()), Vec::new());
+    names.iter_mut().for_each(|name| texts.append_option(take_text(name, &mut room)));
+    Ok(Arc::new(texts.finish()))
 }
 
 /// The numbers that have these [keys](crate::cells::key).

@@ -55,12 +55,16 @@ impl Segment {
     /// blocks.
     pub fn stripes(&self, time: TimeRange, ranks: Option<&SelectedRanks>) -> Vec<Range<usize>> {
         let (count, contents) = (self.index.blocks.count, self.contents().ok());
-        let admits = |first: &usize| {
-            let stripe = contents.as_ref().and_then(|it| it.stripes.get(first / STRIPE_BLOCKS));
-            stripe.is_none_or(|stripe| stripe.admit(time, ranks))
+        let all = 0..count.div_ceil(STRIPE_BLOCKS);
+        let matching: Vec<usize> = match contents.as_ref().map(|it| &it.stripes[..]) {
+            Some(stripes) => {
+                let near = ranks.map_or(all, |ranks| ranks.among(stripes, Bounds::ends));
+                near.filter(|&at| stripes[at].admit(time, ranks)).collect()
+            }
+            None => all.collect(),
         };
-        let matching = (0..count).step_by(STRIPE_BLOCKS).filter(admits);
-        matching.map(|first| first..count.min(first + STRIPE_BLOCKS)).collect()
+        let blocks = |at: usize| at * STRIPE_BLOCKS..count.min((at + 1) * STRIPE_BLOCKS);
+        matching.into_iter().map(blocks).collect()
     }
 
     /// The blocks that may have such rows.

@@ -29,13 +29,11 @@ impl Segment {
 
     /// The rosters of a tier that may have one of some ranks, or all. If it cannot tell, reading them will fail.
     pub fn rosters_matching(&self, tier: Tier, ranks: Option<&SelectedRanks>) -> Vec<usize> {
-        let all = 0..tier.rosters();
-        match ranks.and_then(|ranks| Some((ranks, self.contents().ok()?))) {
-            Some((ranks, it)) => {
-                all.filter(|&at| ranks.any_in(it.tiers[tier.number].roster_ends[at])).collect()
-            }
-            None => all.collect(),
-        }
+        let Some((ranks, contents)) = ranks.and_then(|it| Some((it, self.contents().ok()?))) else {
+            return (0..tier.rosters()).collect();
+        };
+        let ends = &contents.tiers[tier.number].roster_ends;
+        ranks.among(ends, |&ends| ends).filter(|&at| ranks.any_in(ends[at])).collect()
     }
 
     /// Gives `visit` each series that passes and is in one of `rosters`, for each of `periods` in

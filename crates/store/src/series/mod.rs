@@ -6,6 +6,7 @@
 
 mod cohorts;
 mod handle;
+mod posting;
 mod ranking;
 mod selection;
 mod stems;
@@ -26,6 +27,7 @@ use crate::directory::{corrupt, seal, unseal};
 use cohorts::Cohorts;
 pub use cohorts::Grain;
 pub use handle::Handle;
+use posting::Posting;
 pub use ranking::Ranking;
 pub use selection::{SelectedRanks, Selection};
 use stems::{Stems, UNKNOWN};
@@ -35,7 +37,7 @@ const TILE: usize = 1024;
 
 /// About the memory of a series with a ranking, of each of its tags, and of a tag's distinct value.
 const SERIES_BYTES: usize = 56;
-const TAG_BYTES: usize = 6;
+const TAG_BYTES: usize = 4;
 const VALUE_BYTES: usize = 160;
 
 /// The series of one replica, shared between its writer and its readers.
@@ -61,7 +63,7 @@ struct TagValues {
     values: Vec<Tag>,
     codes: HashMap<Tag, u32>,
     /// The series that have each value.
-    postings: Vec<Vec<u32>>,
+    postings: Vec<Posting>,
     /// `values` for scans to gather from, made when one needs it.
     array: OnceLock<Result<ArrayRef, String>>,
 }
@@ -301,7 +303,7 @@ impl TagValues {
             let code = self.values.len() as u32;
             self.codes.insert(value.clone(), code);
             self.values.push(value.clone());
-            self.postings.push(Vec::new());
+            self.postings.push(Posting::default());
             self.array.take();
             code
         })

@@ -1,12 +1,16 @@
 //! From a filter on tags to the series that pass it.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_model::{ColumnRole, Filter, TagSet};
 
 use super::{Dictionary, Ranking, TagValues};
 use crate::bitset::{BitSet, IndexedBitSet};
+
+/// So many runs of a posting are read in the time that finding one series' code takes.
+const RUNS_PER_LOOKUP: usize = 8;
 
 /// Some series, but in general not all.
 #[derive(Clone)]
@@ -20,7 +24,8 @@ pub struct Selection {
 impl Selection {
     /// The series that pass `filter`, or `None` if all do.
     ///
-    /// Walks the postings of the most selective tag, and checks the others by code.
+    /// Walks the postings of the most selective tag. Looking up a code misses the cache, so another
+    /// tag is checked by its own postings if those are short.
     pub fn matching(dictionary: &Dictionary, filter: &Filter) -> Option<Self> {
         let series = dictionary.read();
         let restriction = |(&column, set): (&usize, &TagSet)| match dictionary.table.role(column) {
@@ -35,9 +40,15 @@ impl Selection {
 
         let ((tag, codes), others) = allowed.split_first()?;
         let mut ids: Vec<u32> = Vec::new();
-        codes.iter().for_each(|code| ids.extend(postings(*tag, code)));
+        codes.iter().for_each(|code| ids.extend(postings(*tag, code).runs().flatten()));
         for (tag, codes) in others {
-            ids.retain(|&id| codes.contains(series.code(id, *tag)));
+            let runs = || codes.iter().map(|code| postings(*tag, code).runs());
+            if runs().map(|runs| runs.len()).sum::<usize>() <= RUNS_PER_LOOKUP * ids.len() {
+                let having = BitSet::of_runs(series.len(), runs().flatten());
+                ids.retain(|&id| having.contains(id));
+            } else {
+                ids.retain(|&id| codes.contains(series.code(id, *tag)));
+            }
         }
         (ids.len() < series.len()).then(|| Self { allowed, ..Self::of(series.len(), ids) })
     }
@@ -102,7 +113,9 @@ impl Selection {
     /// The ranks of those members that `ranking` knows.
     pub fn ranks(&self, ranking: Arc<Ranking>) -> SelectedRanks {
         let ranks = self.ids.iter().filter_map(|&id| ranking.ranks.get(id as usize).copied());
-        SelectedRanks { members: BitSet::of(ranking.len(), ranks).indexed(), ranking }
+        let mut hull = [u32::MAX, 0];
+        let ranks = ranks.inspect(|&rank| hull = [hull[0].min(rank), hull[1].max(rank)]);
+        SelectedRanks { members: BitSet::of(ranking.len(), ranks).indexed(), hull, ranking }
     }
 }
 
@@ -110,9 +123,21 @@ impl Selection {
 pub struct SelectedRanks {
     pub ranking: Arc<Ranking>,
     members: IndexedBitSet,
+    /// The least and the greatest, if there are any.
+    hull: [u32; 2],
 }
 
 impl SelectedRanks {
+    /// The positions of those `items` that lie among the members' groups. They are in the layout's
+    /// order, and `ends` gives the first and the last series of one.
+    pub fn among<T>(&self, items: &[T], ends: impl Fn(&T) -> [u32; 2]) -> Range<usize> {
+        let Ranking { ranks, groups, .. } = &*self.ranking;
+        let Some(&first) = groups.get(self.hull[0] as usize) else { return 0..0 };
+        let group = |series: u32| groups[ranks[series as usize] as usize];
+        items.partition_point(|item| group(ends(item)[1]) < first)
+            ..items.partition_point(|item| group(ends(item)[0]) <= groups[self.hull[1] as usize])
+    }
+
     /// Whether a member lies from one series to another, both included.
     #[inline]
     pub fn any_in(&self, ends: [u32; 2]) -> bool {
