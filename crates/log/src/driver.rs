@@ -129,6 +129,7 @@ impl Driver {
                 reboots,
                 emptied: BTreeSet::new(),
                 health: Health::default(),
+                ticks: 0,
             },
             members: BTreeMap::new(),
             loading: BTreeMap::new(),
@@ -153,6 +154,7 @@ impl Driver {
         match input {
             Input::Tick => {
                 self.context.health.tick();
+                self.context.ticks += 1;
                 for group in std::mem::take(&mut self.awake) {
                     self.with(group, Member::tick);
                 }

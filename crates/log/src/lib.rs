@@ -5,8 +5,8 @@
 //! pulls committed entries with [`Group::read`], on its own threads. The log knows nothing of rows.
 //!
 //! ```text
-//!  Log, Group ──inputs──▶ driver ──control packets──────────────▶ Transport
-//!                          │ ▲ │ └─bulk packets──▶ sender thread ─▶
+//!  Log, Group ──inputs──▶ driver ──small packets────────────────▶ Transport
+//!                          │ ▲ │ └─large packets─▶ sender thread ─▶
 //!              one batch   ▼ │ ▼ old entries
 //!              writer thread ┴ reader thread      (one raft-engine for all groups)
 //! ```

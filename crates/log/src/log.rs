@@ -59,7 +59,7 @@ impl Log {
         }
     }
 
-    /// The driver's thread, on which to read the packets of [`Lane::Control`]. Nothing that takes long
+    /// The driver's thread, on which to read packets. Nothing that takes long
     /// may run there. A stepped log has none.
     pub fn runtime(&self) -> Option<&tokio::runtime::Handle> {
         self.threads.runtime.as_ref()

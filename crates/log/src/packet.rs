@@ -101,9 +101,13 @@ impl Packet {
         self.messages.first().map_or(Lane::Control, |(_, message)| message.lane())
     }
 
+    /// The bytes of the entries that it carries.
+    pub fn payload(&self) -> usize {
+        self.messages.iter().map(|(_, message)| message.payload()).sum()
+    }
+
     pub fn encode(&self) -> Bytes {
-        let frames = self.messages.iter().map(|(_, message)| FRAME_BYTES + message.payload());
-        let mut out = Vec::with_capacity(FRAME_BYTES + frames.sum::<usize>());
+        let mut out = Vec::with_capacity(FRAME_BYTES * (1 + self.messages.len()) + self.payload());
         out.put_u8(VERSION);
         out.put_u64_le(raft_id(self.from));
         out.put_u64_le(raft_id(self.to));

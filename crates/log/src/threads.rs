@@ -1,15 +1,16 @@
 //! Runs the driver against a real clock, disk and network.
 //!
 //! The driver's thread does nothing that takes long. Four others do: one writes batches, one reads
-//! old entries, one deletes old files, and one copies entries into packets. If any of them fails or
+//! old entries, one deletes old files, and one copies large entries into packets. If any of them fails or
 //! panics (raft-engine panics on a failed fsync), the driver stops every group, for good.
 //!
-//! The driver's thread waits in a runtime, so that it can wait for its peers' small packets too. No
-//! other thread then stands between it and a heartbeat.
+//! The driver's thread waits in a runtime, so that it can wait for its peers' packets too. No other
+//! thread then stands between it and a heartbeat, or a small write.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -31,6 +32,8 @@ use crate::{Lane, Options, Transport};
 const INPUTS_PER_ROUND: usize = 512;
 /// Beyond this many, packets that wait to be encoded are dropped, as the network may.
 const QUEUED_PACKETS: usize = 1024;
+/// Up to this many bytes of entries are sent in about the time that it takes to wake a thread for it.
+const SENT_IN_PLACE: usize = 256 << 10;
 /// raft-engine moves a busy group's entries after nine purges in which they were not released.
 const TICKS_PER_PURGE: u32 = 100;
 /// How often the writer looks for room on the disk, when it has nothing to write or no room for it.
@@ -78,7 +81,25 @@ struct Outlets {
     batches: Sender<Batch>,
     reads: Sender<Read>,
     bulk: SyncSender<Packet>,
+    /// The packets that have been put in `bulk`, and have yet to leave.
+    unsent: Arc<AtomicUsize>,
     _purger: Sender<()>,
+}
+
+impl Outlets {
+    fn send(&self, packet: Packet) {
+        let lane = packet.lane();
+        // Entries that overtook others would be rejected.
+        if lane == Lane::Control
+            || (packet.payload() <= SENT_IN_PLACE && self.unsent.load(SeqCst) == 0)
+        {
+            return self.transport.send(packet.to.node, lane, packet.encode());
+        }
+        self.unsent.fetch_add(1, SeqCst);
+        if self.bulk.try_send(packet).is_err() {
+            self.unsent.fetch_sub(1, SeqCst);
+        }
+    }
 }
 
 impl Threads {
@@ -121,16 +142,18 @@ impl Threads {
         })?;
 
         let (bulk, queue) = mpsc::sync_channel::<Packet>(QUEUED_PACKETS);
-        let network = transport.clone();
+        let unsent = Arc::<AtomicUsize>::default();
+        let (network, left) = (transport.clone(), unsent.clone());
         threads.assist("log-sender", move |_| {
-            queue
-                .iter()
-                .for_each(|packet| network.send(packet.to.node, Lane::Bulk, packet.encode()));
+            for packet in queue {
+                network.send(packet.to.node, Lane::Bulk, packet.encode());
+                left.fetch_sub(1, SeqCst);
+            }
             Ok(())
         })?;
 
         let reboots = wal.reboots()?;
-        let outlets = Outlets { transport, batches, reads, bulk, _purger };
+        let outlets = Outlets { transport, batches, reads, bulk, unsent, _purger };
         let (started, start) = mpsc::channel();
         threads.assist("log-driver", move |_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -238,14 +261,7 @@ async fn drive(
         let output = driver.finish_round()?;
         output.batch.into_iter().for_each(|batch| drop(outlets.batches.send(batch)));
         output.reads.into_iter().for_each(|read| drop(outlets.reads.send(read)));
-        for packet in output.packets {
-            match packet.lane() {
-                Lane::Control => {
-                    outlets.transport.send(packet.to.node, Lane::Control, packet.encode())
-                }
-                Lane::Bulk => drop(outlets.bulk.try_send(packet)),
-            }
-        }
+        output.packets.into_iter().for_each(|packet| outlets.send(packet));
         if is_flooded {
             // The sockets must have their turn.
             tokio::task::yield_now().await;

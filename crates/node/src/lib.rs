@@ -11,6 +11,7 @@ mod acquaintances;
 mod catalog;
 mod cluster;
 mod config;
+mod crew;
 mod cuts;
 mod disk;
 mod fence;

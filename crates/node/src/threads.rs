@@ -10,14 +10,19 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use trefoil_query::STACK_BYTES;
 
+use crate::crew::Crew;
+
 pub(crate) struct Threads {
     /// Peers, stamps and fences: many small tasks that never compute for long. One thread is
     /// plenty, and a second would be woken in vain for most of them.
     pub control: Handle,
     /// Clients and queries.
     pub queries: Handle,
-    /// Rows that come by Flight SQL, which must not queue behind panels.
+    /// Rows that come by Flight SQL, which must not queue behind panels. One thread here too:
+    /// whatever is large is done beside it.
     pub intake: Handle,
+    /// Applying the logs.
+    pub applying: Crew,
     /// Flushes. The allocator keeps memory for each thread, so few should ever need that much.
     pub flushing: Handle,
     /// Merges and audits, at a lower priority than everything else.
@@ -34,13 +39,15 @@ impl Threads {
         };
         let control = runtime("control", 1).build()?;
         let queries = runtime("query", cores).thread_stack_size(STACK_BYTES).build()?;
-        let intake = runtime("intake", cores.div_ceil(2)).thread_stack_size(STACK_BYTES).build()?;
+        let intake = runtime("intake", 1).thread_stack_size(STACK_BYTES).build()?;
         let flushing = runtime("flush", 1).build()?;
         let background = runtime("background", 1).on_thread_start(step_aside).build()?;
         Ok(Self {
             control: control.handle().clone(),
             queries: queries.handle().clone(),
             intake: intake.handle().clone(),
+            // More than a small machine has cores, since some may be waiting for the disk.
+            applying: Crew::start("apply", cores.clamp(4, 16), control.handle())?,
             flushing: flushing.handle().clone(),
             background: background.handle().clone(),
             runtimes: vec![control, queries, intake, flushing, background],
@@ -51,13 +58,15 @@ impl Threads {
     #[cfg(all(test, target_os = "linux"))]
     pub fn only(runtime: &Handle) -> Self {
         let [control, queries, intake, flushing, background] = [(); 5].map(|()| runtime.clone());
-        Self { control, queries, intake, flushing, background, runtimes: Vec::new() }
+        let (applying, runtimes) = Default::default();
+        Self { control, queries, intake, applying, flushing, background, runtimes }
     }
 }
 
 impl Drop for Threads {
     /// Nothing needs to be finished: a node survives being killed at any moment.
     fn drop(&mut self) {
+        self.applying.dismiss();
         self.runtimes.drain(..).for_each(Runtime::shutdown_background);
     }
 }

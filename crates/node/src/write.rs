@@ -21,8 +21,8 @@ use crate::replica::repeats::may_be_repeats;
 use crate::threads::blocking;
 
 const WRITES_AT_ONCE: usize = 256;
-/// Fewer rows than this are encoded in less time than it takes to find a thread for it.
-const ENCODE_IN_PLACE_BELOW: usize = 4096;
+/// Fewer rows than this are encoded in about the time that it takes to find a thread for it, and back.
+const ENCODE_IN_PLACE_BELOW: usize = 32 << 10;
 /// How long before a window ends, at most, the next one is opened.
 const OPEN_AHEAD: Duration = Duration::from_secs(600);
 

@@ -21,6 +21,8 @@ use crate::outlet::Outlet;
 const SILENT_TICKS: u32 = 4;
 /// A probe may be stuck behind a long frame, so its reader shows unasked that it is there.
 const ALIVE_EVERY_BYTES: usize = 1 << 20;
+/// A busy connection lets its thread's other tasks run after reading this much.
+const TURN_BYTES: usize = 1 << 20;
 
 /// One end of a connection.
 pub(crate) trait End {
@@ -54,7 +56,7 @@ async fn keep_reading(
     mut reader: Pin<Box<dyn AsyncRead + Send>>,
     heard: &AtomicBool,
 ) -> io::Result<std::convert::Infallible> {
-    let (mut buffer, mut unanswered_bytes) = (BytesMut::new(), 0);
+    let (mut buffer, mut unanswered_bytes, mut turn_bytes) = (BytesMut::new(), 0, 0);
     loop {
         while let Some(frame) = frame::take(&mut buffer)? {
             unanswered_bytes = 0;
@@ -68,10 +70,15 @@ async fn keep_reading(
             unanswered_bytes = 0;
             show_life(end.outlet());
         }
-        match reader.read_buf(&mut buffer).await? {
-            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            bytes => unanswered_bytes += bytes,
+        if turn_bytes >= TURN_BYTES {
+            turn_bytes = 0;
+            tokio::task::yield_now().await;
         }
+        let bytes = reader.read_buf(&mut buffer).await?;
+        if bytes == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        (unanswered_bytes, turn_bytes) = (unanswered_bytes + bytes, turn_bytes + bytes);
         heard.store(true, SeqCst);
     }
 }

@@ -56,6 +56,7 @@ pub(crate) struct Context {
     /// Members whose disks are known to be gone.
     pub emptied: BTreeSet<MemberId>,
     pub health: Health,
+    pub ticks: usize,
 }
 
 pub(crate) struct Member {
@@ -243,7 +244,13 @@ impl Member {
                 raft.become_follower(raft.term, INVALID_ID);
             }
         }
-        self.raft.tick();
+        // All the leaders on a node beat on the same ticks, and so share their packets. One that is
+        // out of step lets a tick pass.
+        if self.raft.state != StateRole::Leader
+            || self.raft.heartbeat_elapsed() == context.ticks % HEARTBEAT_TICKS
+        {
+            self.raft.tick();
+        }
         let has_leader = self.has_leader();
         if self.doubt.as_mut().is_some_and(|doubt| doubt.tick(has_leader)) {
             self.survey(true, context);

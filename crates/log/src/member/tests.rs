@@ -25,6 +25,7 @@ fn start(reboots: u64) -> (Member, Context) {
         reboots: Reboots { count: reboots, bound: None },
         emptied: BTreeSet::new(),
         health: Health::default(),
+        ticks: 0,
     };
     let applied = LogPosition::default();
     let spec = GroupSpec { id: GROUP, founders, newcomer: false, preferred_leader: None, applied };

@@ -9,4 +9,4 @@ pub(crate) mod copy;
 pub(crate) mod oracle;
 pub(crate) mod steward;
 pub(crate) mod voter;
-mod witness;
+pub(crate) mod witness;

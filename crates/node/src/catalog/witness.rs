@@ -71,7 +71,7 @@ pub(super) fn serve(voter: &Arc<Voter>, handlers: &mut Handlers) {
 }
 
 /// A member's status shows a term before any vote in that term has left it.
-fn latest_term(status: &Status) -> Option<Term> {
+pub(crate) fn latest_term(status: &Status) -> Option<Term> {
     (status.doubt.is_none() && status.stopped.is_none()).then_some(status.term)
 }
 
@@ -116,7 +116,7 @@ impl Witnesses {
 }
 
 /// Just enough voters to make a majority with the leader: this node, and then others in turn.
-fn choose(
+pub(crate) fn choose(
     voters: &[NodeId],
     leader: NodeId,
     me: NodeId,

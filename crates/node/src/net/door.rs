@@ -135,10 +135,9 @@ impl Door {
         let (stream, control) = (stream.into_std()?, Handle::current());
         let (runtime, service): (_, Arc<dyn Service>) = match lane {
             Lane::Control | Lane::Stamps | Lane::Bulk => (&control, lanes.calls.clone()),
-            Lane::Heartbeats => {
+            Lane::Heartbeats | Lane::Entries => {
                 (lanes.packets.0.runtime().unwrap_or(&control), lanes.packets.clone())
             }
-            Lane::Entries => (&control, lanes.packets.clone()),
             Lane::Panels => (&lanes.panel_threads, lanes.engine.leaf_service()),
             Lane::Analysts => (lanes.engine.analysts_runtime(), lanes.engine.leaf_service()),
             Lane::Stages => return lanes.stages.send(stream).await.map_err(io::Error::other),

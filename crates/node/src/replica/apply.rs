@@ -12,8 +12,8 @@ use super::delay::Delay;
 use super::host::Workshop;
 use super::retry::Backoff;
 use super::{Command, Replica};
+use crate::crew::in_place;
 use crate::net::leaders::why_stopped;
-use crate::threads::blocking;
 
 const READ_BYTES: usize = 4 << 20;
 /// A marked view pins files, so one that nobody comes for is let go.
@@ -21,7 +21,7 @@ const MARKS_KEPT: usize = 16;
 const MARKS_KEPT_FOR: Duration = Duration::from_secs(60);
 
 impl Replica {
-    /// Applies committed entries for as long as the store can take them.
+    /// Applies committed entries for as long as the store can take them. For a crew's thread.
     pub(super) async fn keep_applying(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
         let mut status = self.group.status();
         let mut flushes = self.flushes.subscribe();
@@ -53,7 +53,7 @@ impl Replica {
             } else if applied < now.committed && !is_full {
                 let last = delay.wait(workshop, applied, now.committed).await;
                 let replica = self.clone();
-                blocking(move || replica.apply_some(last)).await
+                in_place(move || replica.apply_some(last)).await
             } else {
                 tokio::select! {
                     changed = status.changed() => changed.map_err(|_| why_stopped(&self.group)),

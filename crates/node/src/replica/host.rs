@@ -19,9 +19,10 @@ use super::buffers::Buffers;
 use super::damage::{self, Finding};
 use super::lead::{self, Inbox};
 use super::pace::{Meter, Throttle};
-use super::{Progress, Replica, delay, lend, roster, strain, upkeep};
+use super::{Progress, Replica, delay, lend, quorum, roster, strain, upkeep};
 use crate::Config;
 use crate::catalog::client::CatalogClient;
+use crate::crew::Crew;
 use crate::disk::{Disk, remove_dir_if_present};
 use crate::net::call::Handlers;
 use crate::net::leaders::Rebuff;
@@ -40,6 +41,7 @@ pub(crate) struct Workshop {
     pub(super) disk: Arc<Disk>,
     pub(super) sizes: trefoil_store::Options,
     pub(super) buffers: Buffers,
+    applying: Crew,
     pub(super) flushes: Pool,
     pub(super) merges: Pool,
     /// Held for a merge that is in no hurry.
@@ -72,6 +74,7 @@ impl Workshop {
             disk,
             sizes: trefoil_store::Options::default(),
             buffers: Buffers::default(),
+            applying: threads.applying.clone(),
             // Writes wait for flushes, so these keep the normal priority.
             flushes: Pool::new(&threads.flushing, slots),
             merges: Pool::new(&threads.background, slots),
@@ -141,6 +144,7 @@ impl Host {
         let slots = watch::Sender::default();
         let host = Arc::new(Self { workshop, log, catalog, vitals: vitals.clone(), slots });
         lead::serve(&host, handlers);
+        quorum::serve(&host, handlers);
         roster::serve(&host, handlers);
         upkeep::serve(&host, handlers);
         lend::serve(&host, handlers);
@@ -308,6 +312,7 @@ impl Host {
         let (inbox, requests) = Inbox::new();
         let replica = Arc::new(Replica {
             id: partition.id,
+            quorum_turn: (partition.id.0 as usize).into(),
             partition: partition.into(),
             store,
             group: self.log.start(spec).await?,
@@ -333,15 +338,8 @@ impl Host {
 
         let (host, running, stop) = (self.clone(), replica.clone(), stop.clone());
         self.vitals.spawn("a replica", async move {
-            let store = async {
-                let outcome = tokio::try_join!(
-                    running.keep_applying(&host.workshop),
-                    running.keep_flushing(&host.workshop),
-                    running.keep_merging(&host.workshop),
-                );
-                outcome.unwrap_or_else(|error| (running.fail(&error), (), ()))
-            };
-            let leading = running.keep_leading(requests, &host.catalog);
+            let store = host.workshop.applying.run(host.clone().keep_storing(running.clone()));
+            let leading = running.keep_leading(requests, &host.catalog, &host.workshop.peers);
             let auditing = running.keep_clearing_suspicion(&host.workshop);
             let all =
                 async { tokio::join!(store, leading, auditing, running.keep_dropping_marks()) };
@@ -352,6 +350,19 @@ impl Host {
             }
         });
         Ok(replica)
+    }
+
+    /// All that follows each entry is one task with applying it, so that it wakes no other thread.
+    async fn keep_storing(self: Arc<Self>, replica: Arc<Replica>) {
+        let store = async {
+            let outcome = tokio::try_join!(
+                replica.keep_applying(&self.workshop),
+                replica.keep_flushing(&self.workshop),
+                replica.keep_merging(&self.workshop),
+            );
+            outcome.unwrap_or_else(|error| (replica.fail(&error), (), ()))
+        };
+        tokio::join!(store, replica.keep_readmitting());
     }
 
     /// The directory goes last, so that a removal which is cut short is taken up again.

@@ -14,11 +14,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use trefoil_catalog::{Phase, window_has_expired};
 use trefoil_log::Failure;
 use trefoil_model::{EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Stamp, Term, WriteId};
@@ -29,6 +29,7 @@ use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Rebuff, leading_term};
+use crate::net::peers::Peers;
 
 const QUEUE: usize = 1024;
 /// The encoded rows that a leader admits ahead of what its own store has applied.
@@ -148,6 +149,8 @@ pub(super) struct Inbox {
     requests: mpsc::Sender<Request>,
     unapplied_bytes: Arc<Semaphore>,
     unapplied_large_bytes: Arc<Semaphore>,
+    /// What each committed write took of those, until it is applied.
+    shares: Mutex<Vec<(LogIndex, OwnedSemaphorePermit)>>,
     last_activity: Mutex<Instant>,
 }
 
@@ -156,8 +159,8 @@ impl Inbox {
         let (requests, waiting) = mpsc::channel(QUEUE);
         let unapplied_bytes = Semaphore::new(UNAPPLIED_BYTES).into();
         let unapplied_large_bytes = Semaphore::new(UNAPPLIED_LARGE_BYTES).into();
-        let last_activity = Instant::now().into();
-        (Self { requests, unapplied_bytes, unapplied_large_bytes, last_activity }, waiting)
+        let (shares, last_activity) = (Mutex::default(), Instant::now().into());
+        (Self { requests, unapplied_bytes, unapplied_large_bytes, shares, last_activity }, waiting)
     }
 
     /// Puts off sealing.
@@ -187,11 +190,23 @@ impl Replica {
 
         let index =
             self.request(|ticket| Request::Write(PendingWrite { id, rows, ticket })).await?;
-        tokio::spawn(async move {
-            let _ = self.wait_until(|applied| applied.index >= index, Duration::MAX).await;
-            drop(share);
-        });
+        self.inbox.shares.lock().push((index, share));
+        self.readmit();
         Ok(())
+    }
+
+    /// Gives back the shares of the writes that have been applied, or all if the store has stopped.
+    fn readmit(&self) {
+        let (mut shares, now) = (self.inbox.shares.lock(), self.progress.borrow());
+        shares.retain(|&(index, _)| now.setback.is_none() && now.applied.index < index);
+    }
+
+    pub(super) async fn keep_readmitting(&self) {
+        let mut progress = self.progress.subscribe();
+        loop {
+            self.readmit();
+            progress.changed().await.expect("the replica holds the sender");
+        }
     }
 
     /// A fence that replicas can pass even if this leader is lost now, and no other is elected.
@@ -218,6 +233,7 @@ impl Replica {
         &self,
         mut waiting: mpsc::Receiver<Request>,
         catalog: &CatalogClient,
+        peers: &Arc<Peers>,
     ) {
         let mut batch = Vec::new();
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
@@ -235,8 +251,8 @@ impl Replica {
                 continue;
             }
 
-            let stamped =
-                async { self.stamp_while_open(term?, writes.len() as u32, catalog).await }.await;
+            let count = writes.len() as u32;
+            let stamped = async { self.stamp_while_open(term?, count, catalog, peers).await }.await;
             for (nth, PendingWrite { id, rows, ticket }) in (0..).zip(writes) {
                 let append = |(term, first): (Term, Stamp)| {
                     let stamp = Stamp(first.0 + nth);
@@ -253,11 +269,13 @@ impl Replica {
         term: Term,
         count: u32,
         client: &CatalogClient,
+        peers: &Arc<Peers>,
     ) -> Result<(Term, Stamp), Rebuff> {
         let key = self.partition.lock().key();
         for _ in 0..STAMPINGS {
             self.inbox.note_activity();
-            let first = self.stamp(term, count, client).await?;
+            let stamps = client.write_stamps(Some(self.id), count).map_err(Rebuff::Refused);
+            let (first, ()) = tokio::try_join!(stamps, self.find_majority(term, peers))?;
             let catalog = client.copy.get();
             let partition = catalog.partition(key).ok_or_else(window_has_expired);
             let partition = partition.map_err(Rebuff::Refused)?;
@@ -269,21 +287,5 @@ impl Replica {
             }
         }
         Err(Rebuff::Refused(self.unavailable("was sealed again before it could take the write")))
-    }
-
-    /// Gets stamps for `count` writes. Meanwhile it checks that a majority is still there: without
-    /// one, writes that were never appended can be refused outright instead of left in doubt.
-    async fn stamp(
-        &self,
-        term: Term,
-        count: u32,
-        catalog: &CatalogClient,
-    ) -> Result<Stamp, Rebuff> {
-        let stamps =
-            async { catalog.write_stamps(Some(self.id), count).await.map_err(Rebuff::Refused) };
-        let majority =
-            async { self.group.fence(term).await.map_err(|f| Rebuff::of(f, &self.group)) };
-        let (first, _) = tokio::try_join!(stamps, majority)?;
-        Ok(first)
     }
 }

@@ -1,6 +1,7 @@
 //! A running replica: a store, its member of the partition's Raft group, and the tasks between them.
 //!
 //! - [lead] stamps writes and appends them, and places fences, while this member leads;
+//! - [quorum] has it refuse them if its followers are gone;
 //! - [repeats] keeps rows that it holds already out of the log;
 //! - [apply] feeds committed entries to the store, and [arrears] says how late it is;
 //! - [threshold] has a query wait until the store holds all that it must see;
@@ -23,6 +24,7 @@ pub(crate) mod host;
 pub(crate) mod lead;
 mod lend;
 mod pace;
+mod quorum;
 pub(crate) mod repeats;
 mod retry;
 pub(crate) mod roster;
@@ -36,7 +38,7 @@ pub(crate) mod upkeep;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -80,6 +82,8 @@ pub(crate) struct Replica {
     group: Group,
     progress: watch::Sender<Progress>,
     inbox: lead::Inbox,
+    /// Where among the voters it begins to look for a majority.
+    quorum_turn: AtomicUsize,
     own_fences: threshold::OwnFences,
     arrears: Mutex<arrears::Arrears>,
     /// Whether it holds all of a sealed partition, and so needs no leader.

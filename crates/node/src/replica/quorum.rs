@@ -1,0 +1,68 @@
+//! Looking for a majority before writes are appended.
+//!
+//! A leader that has just lost its followers does not know it for a while, and what it appends meanwhile
+//! is left in doubt. If it looks first, those writes can be refused outright. No promise rests on this.
+//!
+//! A fence would do, but asks every voter, through the log's driver at both ends. So the leader first
+//! asks just enough of them itself, and places a fence only if one lets it down.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use trefoil_model::{NodeId, PartitionId, Term};
+
+use super::Replica;
+use super::host::Host;
+use crate::catalog::witness::{choose, latest_term};
+use crate::net::call::{Call, Handlers};
+use crate::net::leaders::Rebuff;
+use crate::net::peers::Peers;
+
+const PATIENCE: Duration = Duration::from_millis(10);
+
+/// Asks whether a member would take entries of this term.
+#[derive(Serialize, Deserialize)]
+struct Follows(PartitionId, Term);
+
+impl Call for Follows {
+    type Reply = bool;
+    const NAME: &'static str = "follows";
+}
+
+pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    handlers.serve(host, |host, Follows(id, term)| async move {
+        host.member_of(id).is_ok_and(|it| latest_term(&it.group.status().borrow()) == Some(term))
+    });
+}
+
+impl Replica {
+    pub(super) async fn find_majority(&self, term: Term, peers: &Arc<Peers>) -> Result<(), Rebuff> {
+        let (me, turn) = (peers.me.node, self.quorum_turn.load(Relaxed));
+        let voters: Vec<NodeId> =
+            self.group.status().borrow().voters.iter().map(|voter| voter.node).collect();
+        let question = Follows(self.id, term);
+        let chosen = choose(&voters, me, me, turn, |node| peers.is_suspect(node));
+        let answers = join_all(chosen.map(|node| peers.call(node, &question)));
+        let are_enough = answers.map(|answers| {
+            answers.into_iter().flatten().filter(|&follows| follows).count() == voters.len() / 2
+        });
+        let mut are_enough = pin!(are_enough.fuse());
+        if timeout(PATIENCE, &mut are_enough).await == Ok(true) {
+            return Ok(());
+        }
+        self.quorum_turn.fetch_add(1, Relaxed);
+        tokio::select! {
+            biased;
+            true = are_enough => Ok(()),
+            fence = self.group.fence(term) => {
+                fence.map(drop).map_err(|failure| Rebuff::of(failure, &self.group))
+            }
+        }
+    }
+}
