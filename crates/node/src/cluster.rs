@@ -86,6 +86,7 @@ impl Cluster for ClusterHandle {
             let unchecked = format!("the replica of partition {partition} is being rebuilt");
             return Err(ErrorKind::Unavailable.error(unchecked));
         }
+        self.host.workshop.leisure.note_query();
         match threshold {
             Some(threshold) => replica.view_at(threshold, &self.leaders, REPLICA_PATIENCE).await,
             None => replica.view(None, REPLICA_PATIENCE).await,

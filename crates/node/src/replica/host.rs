@@ -18,6 +18,7 @@ use trefoil_model::{
 use super::buffers::Buffers;
 use super::damage::{self, Finding};
 use super::lead::{self, Inbox};
+use super::leisure::Leisure;
 use super::pace::{Meter, Throttle};
 use super::{Progress, Replica, delay, lend, quorum, roster, strain, upkeep};
 use crate::Config;
@@ -44,8 +45,7 @@ pub(crate) struct Workshop {
     applying: Crew,
     pub(super) flushes: Pool,
     pub(super) merges: Pool,
-    /// Held for a merge that is in no hurry.
-    pub(super) leisure: Semaphore,
+    pub leisure: Leisure,
     /// Looking up writes that may be repeats.
     pub(super) comparisons: Pool,
     pub(super) copies: Semaphore,
@@ -78,7 +78,7 @@ impl Workshop {
             // Writes wait for flushes, so these keep the normal priority.
             flushes: Pool::new(&threads.flushing, slots),
             merges: Pool::new(&threads.background, slots),
-            leisure: Semaphore::new(1),
+            leisure: Leisure::new(),
             comparisons: Pool::new(&threads.background, slots.min(2)),
             copies: Semaphore::new(COPIES_AT_ONCE),
             sources: Mutex::default(),

@@ -6,7 +6,7 @@
 //! - [apply] feeds committed entries to the store, and [arrears] says how late it is;
 //! - [threshold] has a query wait until the store holds all that it must see;
 //! - [upkeep] flushes and merges, and lets the log go behind what is flushed, within the node's
-//!   budget for [buffers];
+//!   budget for [buffers] and at its [leisure];
 //! - [strain] holds writers back when that falls behind;
 //! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
 //! - [damage] has that replace a store that is damaged, which [scrub] looks out for;
@@ -22,6 +22,7 @@ pub(crate) mod damage;
 mod delay;
 pub(crate) mod host;
 pub(crate) mod lead;
+mod leisure;
 mod lend;
 mod pace;
 mod quorum;

@@ -119,19 +119,20 @@ impl Replica {
 
     /// Merges until nothing is due, giving other replicas their turn between pieces.
     ///
-    /// All busy partitions are due at the same moment, and have minutes to spare. So they go one at
-    /// a time, unless somebody waits for them, they are far behind, or they are sorting a copy.
+    /// It goes at the node's [leisure](super::leisure), unless somebody waits for it, it is far behind,
+    /// or it is sorting a copy.
     async fn merge(self: &Arc<Self>, workshop: &Workshop, is_awaited: bool) -> Result<()> {
-        let mut flushes = self.flushes.subscribe();
+        let (mut flushes, due) = (self.flushes.subscribe(), Instant::now());
         while self.store.wants_merge() && !self.is_condemned() {
-            let is_urgent = is_awaited
-                || self.store.merge_backlog() >= HURRY_FROM
-                || self.store.stats().foreign_segments > 0;
+            let is_urgent = || {
+                is_awaited
+                    || self.store.merge_backlog() >= HURRY_FROM
+                    || self.store.stats().foreign_segments > 0
+            };
             let _turn = tokio::select! {
                 biased;
-                () = std::future::ready(()), if is_urgent => None,
-                turn = workshop.leisure.acquire() => Some(turn),
-                _ = flushes.wait_for(|()| self.store.merge_backlog() >= HURRY_FROM) => None,
+                _ = flushes.wait_for(|()| is_urgent()) => None,
+                turn = workshop.leisure.turn(due) => Some(turn),
             };
             let replica = self.clone();
             if !workshop.merges.run(move || replica.store.merge()).await? {

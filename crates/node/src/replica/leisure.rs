@@ -1,0 +1,83 @@
+//! Spreading out the merges that are in no hurry.
+//!
+//! All busy partitions fall due at the same moment, on every node, and have minutes to spare. So a node
+//! merges one at a time and, if it is being queried, rests after each for several times as long as it took.
+//! No merge is put off until the next ones fall due, so resting cannot run up a debt.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::Instant;
+
+/// Merging then takes a fifth of one thread.
+const REST_PER_WORK: u32 = 4;
+const LONGEST_WAIT: Duration = Duration::from_secs(240);
+
+pub(crate) struct Leisure {
+    /// When the rest after the last merge ends. Whoever holds it has the turn.
+    rested: Mutex<Instant>,
+    /// Since the last turn was taken.
+    was_queried: AtomicBool,
+}
+
+/// The right to merge, until it is dropped.
+pub(super) struct Turn<'a> {
+    rested: MutexGuard<'a, Instant>,
+    began: Instant,
+}
+
+impl Leisure {
+    pub fn new() -> Self {
+        Self { rested: Instant::now().into(), was_queried: false.into() }
+    }
+
+    pub fn note_query(&self) {
+        // Only reading leaves the cache line shared among the query threads.
+        if !self.was_queried.load(Relaxed) {
+            self.was_queried.store(true, Relaxed);
+        }
+    }
+
+    /// Waits for the turn of a replica that has had merges to do since `due`.
+    pub(super) async fn turn(&self, due: Instant) -> Turn<'_> {
+        let rested = self.rested.lock().await;
+        if self.was_queried.swap(false, Relaxed) {
+            tokio::time::sleep_until(start(*rested, due)).await;
+        }
+        Turn { rested, began: Instant::now() }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        *self.rested = end_of_rest(self.began, Instant::now());
+    }
+}
+
+fn start(rested: Instant, due: Instant) -> Instant {
+    rested.min(due + LONGEST_WAIT)
+}
+
+fn end_of_rest(began: Instant, ended: Instant) -> Instant {
+    ended + (ended - began) * REST_PER_WORK
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merges_that_fall_due_together_are_spread_out_but_not_put_off_for_long() {
+        let due = Instant::now();
+        for (seconds, starts) in [(1, [0, 5, 10, 15]), (30, [0, 150, 240, 270])] {
+            let (mut ended, mut rested) = (due, due);
+            for expected in starts {
+                let began = start(rested, due).max(ended);
+                assert_eq!((began - due).as_secs(), expected);
+                ended = began + Duration::from_secs(seconds);
+                rested = end_of_rest(began, ended);
+            }
+        }
+    }
+}
