@@ -5,7 +5,7 @@
 //! ballast file holds some room, and gives up only as much at a time as the next batch needs.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use fs2::FileExt;
 use trefoil_model::Result;
@@ -27,7 +27,6 @@ impl Plan {
 }
 
 pub(crate) struct Reserve {
-    path: PathBuf,
     file: File,
     size: u64,
     plan: Plan,
@@ -38,7 +37,7 @@ impl Reserve {
         let path = dir.join("ballast");
         let file = File::options().create(true).write(true).truncate(false).open(&path)?;
         let plan = Plan { ballast: file.metadata()?.len(), is_full: false };
-        Ok(Self { path, file, size, plan })
+        Ok(Self { file, size, plan })
     }
 
     pub fn is_full(&self) -> bool {
@@ -47,7 +46,8 @@ impl Reserve {
 
     /// Looks at the disk, and says whether a write that takes `bytes` fits now.
     pub fn make_room(&mut self, bytes: u64) -> Result<bool> {
-        let (free, held) = (fs2::available_space(&self.path)?, self.plan.ballast);
+        let disk = rustix::fs::fstatvfs(&self.file).map_err(std::io::Error::from)?;
+        let (free, held) = (disk.f_frsize * disk.f_bavail, self.plan.ballast);
         self.plan = self.plan.next(self.size, free, bytes);
         if self.plan.ballast < held {
             self.file.set_len(self.plan.ballast)?;

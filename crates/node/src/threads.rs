@@ -46,8 +46,8 @@ impl Threads {
             control: control.handle().clone(),
             queries: queries.handle().clone(),
             intake: intake.handle().clone(),
-            // More than a small machine has cores, since some may be waiting for the disk.
-            applying: Crew::start("apply", cores.clamp(4, 16), control.handle())?,
+            // More than a small machine has cores, as some may be waiting for the disk.
+            applying: Crew::start("apply", (2 * cores).min(16), control.handle())?,
             flushing: flushing.handle().clone(),
             background: background.handle().clone(),
             runtimes: vec![control, queries, intake, flushing, background],

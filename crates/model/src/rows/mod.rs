@@ -12,7 +12,7 @@ mod steps;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use encode::EncodedRows;
 
@@ -22,7 +22,12 @@ pub enum Tag {
     /// An integer of any width.
     Integer(i64),
     /// Text.
-    Text(Arc<str>),
+    Text(#[serde(deserialize_with = "text")] Arc<str>),
+}
+
+/// With one allocation, where serde would make two. Each write has hundreds of these.
+fn text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<str>, D::Error> {
+    <&str>::deserialize(deserializer).map(Arc::from)
 }
 
 impl From<&str> for Tag {

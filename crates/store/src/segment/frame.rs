@@ -228,12 +228,15 @@ impl Fitter {
             return;
         }
         let old = *self;
-        let cells = match old.least <= old.greatest {
-            true => [cell, old.scale.cell(old.least), old.scale.cell(old.greatest)],
-            false => [cell; 3],
+        let (least, greatest) = match old.least <= old.greatest {
+            true => (old.scale.cell(old.least), old.scale.cell(old.greatest)),
+            false => (cell, cell),
         };
         for &scale in ladder(self.ty).iter().skip_while(|&&scale| scale != old.scale) {
-            if let [Some(a), Some(b), Some(c)] = cells.map(|cell| scale.integer(cell)) {
+            if let Some(a) = scale.integer(cell)
+                && let Some(b) = scale.integer(least)
+                && let Some(c) = scale.integer(greatest)
+            {
                 *self = Self { scale, least: a.min(b).min(c), greatest: a.max(b).max(c), ..old };
                 return;
             }
