@@ -314,6 +314,22 @@ def test_ingest_matches_columns_by_name_and_casts_them(node, table):
     assert readings.read(node, table) == sorted(row._replace(value=round(row.value)) for row in rows)
 
 
+def test_an_ingest_goes_to_the_table_that_has_its_name_now(shared_cluster):
+    """Each ingest leaves its node a recent snapshot, in which the name is still the old table's."""
+    now = pa.array([datetime.now().astimezone()])
+    with flight.connect(shared_cluster.node(1)) as connection, connection.cursor() as cursor:
+        for turn, column in enumerate("aabbaabb"):
+            other = shared_cluster.node(1 + turn % 3)
+            other.sql("DROP TABLE IF EXISTS reborn")
+            other.sql(f"CREATE TABLE reborn (time timestamptz PRIMARY KEY, {column} int) WITH (shards = 1)")
+            for value in [-1, turn]:
+                assert cursor.adbc_ingest("reborn", pa.table({"time": now, column: [value]}), mode="append") == 1
+                assert other.sql(f"SELECT {column} FROM reborn") == [(value,)]
+        other.sql("DROP TABLE reborn")
+        with pytest.raises(Exception, match="42P01"):
+            cursor.adbc_ingest("reborn", pa.table({"time": now, "b": [0]}), mode="append")
+
+
 def test_flight_runs_statements_and_queries(node):
     with flight.connect(node) as connection, connection.cursor() as cursor:
         cursor.execute("CREATE TABLE by_flight (time timestamptz PRIMARY KEY, v int)")

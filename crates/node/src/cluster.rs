@@ -63,6 +63,10 @@ impl Cluster for ClusterHandle {
         Ok(Snapshot { stamp, catalog: self.catalog() })
     }
 
+    fn recent_snapshot(&self) -> Option<Snapshot> {
+        Some(Snapshot { stamp: self.catalog.recent_stamp()?, catalog: self.catalog() })
+    }
+
     fn lease_cuts(&self) -> CutLease {
         self.cuts.lease()
     }

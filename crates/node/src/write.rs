@@ -11,7 +11,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use trefoil_catalog::{Partition, TableEntry, window_has_expired};
-use trefoil_model::{EncodedRows, ErrorKind, Result, Rows, Stamp, TableId, TimeRange, WriteId};
+use trefoil_model::{
+    EncodedRows, Error, ErrorKind, Result, Rows, Stamp, TableId, TimeRange, WriteId,
+};
 
 use crate::catalog::client::CatalogClient;
 use crate::net::call::MAX_MESSAGE_BYTES;
@@ -60,7 +62,7 @@ impl Writer {
 
     fn table(&self, table: TableId) -> Result<Arc<TableEntry>> {
         let entry = self.catalog.copy.get().tables.get(&table).cloned();
-        entry.ok_or_else(|| ErrorKind::UndefinedTable.error("the table has been dropped"))
+        entry.ok_or_else(table_was_dropped)
     }
 
     /// The table once it has all these windows.
@@ -113,6 +115,10 @@ impl Writer {
         self.ledger.lock().settle(id);
         outcome.map(|()| count)
     }
+}
+
+pub(crate) fn table_was_dropped() -> Error {
+    ErrorKind::UndefinedTable.error("the table has been dropped")
 }
 
 /// The rows of a statement that fall in one partition.

@@ -77,6 +77,12 @@ pub trait Cluster: Send + Sync + 'static {
         self.snapshot(None).await
     }
 
+    /// The last such snapshot, if it was taken a moment ago. It may have a table that has been dropped
+    /// since, and a write to that is refused.
+    fn recent_snapshot(&self) -> Option<Snapshot> {
+        None
+    }
+
     /// Says that a connection allows stale reads.
     fn lease_cuts(&self) -> CutLease;
 

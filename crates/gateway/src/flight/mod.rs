@@ -4,6 +4,7 @@
 
 mod ipc;
 mod meter;
+mod upload;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -34,8 +35,7 @@ use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::Session;
 use trefoil_query::session::{Outcome, Statement, literal};
 
-use crate::{MAX_MESSAGE_BYTES, Shared, asynchronous, stopped, supervise, unless_silent};
-use ipc::{Decoded, Decoder};
+use crate::{MAX_MESSAGE_BYTES, Shared, asynchronous, stopped, supervise};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 256;
 /// What a call may send before it is read.
@@ -122,12 +122,15 @@ impl FlightSqlService for Door {
         command: CommandStatementIngest,
         request: Request<PeekableFlightDataStream>,
     ) -> Result<i64, Status> {
-        let mut upload = request.into_inner();
-        let rows =
-            call(&self.shared, async |session| ingest(session, &command, &mut upload).await).await;
+        let mut messages = request.into_inner().fuse();
+        let ingest = async |session: &mut Session| {
+            check_appends(&command)?;
+            upload::save(session, &command.table, &mut messages).await
+        };
+        let rows = call(&self.shared, ingest).await;
         if rows.is_err() {
             // A client that is cut off while it sends may report only that, and not our error.
-            let rest = async { while let Some(Ok(_)) = upload.next().await {} };
+            let rest = async { while let Some(Ok(_)) = messages.next().await {} };
             let _ = tokio::time::timeout(DRAIN_TIME, rest).await;
         }
         rows.map(|rows| rows as i64)
@@ -197,28 +200,6 @@ impl FlightSqlService for Door {
     async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
 }
 
-async fn ingest(
-    session: &Session,
-    command: &CommandStatementIngest,
-    upload: &mut PeekableFlightDataStream,
-) -> Result<usize> {
-    check_appends(command)?;
-    let (mut decoder, mut ingest) = (Decoder::default(), None);
-    while let Some(data) = unless_silent(upload.try_next()).await?.map_err(broken)? {
-        match (decoder.decode(data)?, &mut ingest) {
-            (Decoded::Schema(schema), _) => {
-                ingest = Some(session.ingest(&command.table, &schema).await?)
-            }
-            (Decoded::Batch(batch, bytes), Some(ingest)) => ingest.append(&batch, bytes).await?,
-            _ => {}
-        }
-    }
-    match ingest {
-        Some(ingest) => ingest.finish().await,
-        None => Ok(0),
-    }
-}
-
 /// A table needs a primary key, which Arrow cannot express, so an ingest never creates one.
 fn check_appends(command: &CommandStatementIngest) -> Result<()> {
     let if_exists = command.table_definition_options.unwrap_or_default().if_exists();
@@ -258,14 +239,6 @@ async fn update(session: &mut Session, statement: &Statement) -> Result<i64> {
             unsupported("COPY needs the PostgreSQL protocol")
         }
     }
-}
-
-/// The error that ended an upload. Those of the [`meter`] come back to us by way of tonic.
-fn broken(status: Status) -> Error {
-    let ours = std::error::Error::source(&status).and_then(|source| source.downcast_ref::<Error>());
-    let theirs =
-        || ErrorKind::Protocol.error(format!("the upload broke off: {}", status.message()));
-    ours.cloned().unwrap_or_else(theirs)
 }
 
 /// The SQLSTATE begins the message, since not every client shows metadata.

@@ -5,10 +5,10 @@
 //! arrived: its stamps might be older than a write that was acknowledged in between.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use trefoil_catalog::{Applicant, Catalog, Change, Ledger, Partition, Transition};
@@ -25,6 +25,8 @@ use crate::vital::Vitals;
 
 const QUEUE: usize = 1 << 14;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A node that has been cut off for longer sends no write on, and so leaves none in doubt.
+const RECENT_FOR: Duration = Duration::from_millis(250);
 
 /// Asks any node of a cluster to have the catalog admit the caller.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +45,8 @@ pub(crate) struct CatalogClient {
     pub copy: Arc<CatalogCopy>,
     /// Covers every stamp that [`Self::stamp`] has returned.
     pub ledger: RwLock<Ledger>,
+    /// The last stamp for writes, and when it was asked for.
+    recent: Mutex<Option<(Stamp, Instant)>>,
     leaders: Arc<Leaders>,
     readers: mpsc::Sender<Reader>,
     writers: mpsc::Sender<Writer>,
@@ -59,8 +63,8 @@ impl CatalogClient {
         let (readers, reading) = mpsc::channel(QUEUE);
         let (writers, writing) = mpsc::channel(QUEUE);
         let (reopeners, reopening) = mpsc::channel(QUEUE);
-        let ledger = RwLock::default();
-        let client = Arc::new(Self { copy, ledger, leaders, readers, writers, reopeners });
+        let (ledger, recent) = Default::default();
+        let client = Arc::new(Self { copy, ledger, recent, leaders, readers, writers, reopeners });
         handlers.serve(&client, |client, Join(applicant)| async move {
             // The catalog takes its first node for the founder of its group. Another node in that
             // place would elect itself, and lead a second catalog.
@@ -100,6 +104,11 @@ impl CatalogClient {
     /// named may log them: without one, they just show a statement the catalog and the time.
     pub async fn write_stamps(&self, partition: Option<PartitionId>, count: u32) -> Result<Stamp> {
         join_next_batch(&self.writers, (partition, count)).await
+    }
+
+    /// A stamp that [`Self::write_stamps`] gave a moment ago, if there is one.
+    pub fn recent_stamp(&self) -> Option<Stamp> {
+        self.recent.lock().filter(|(_, asked)| asked.elapsed() < RECENT_FOR).map(|(stamp, _)| stamp)
     }
 
     /// Has a partition that is closing or sealed take writes again.
@@ -188,9 +197,10 @@ impl CatalogClient {
         let mut witnesses = Witnesses::new(self.leaders.clone(), Lane::Control);
         let mut batch = Vec::new();
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
-            let counts = batch.iter().map(|&(count, _)| count).collect();
+            let (counts, asked) = (batch.iter().map(|&(count, _)| count).collect(), Instant::now());
             let outcome = self.ask_for_stamps(&mut witnesses, Wish::Writes(counts)).await;
             let mut next = outcome.map(|grant| grant.stamp);
+            *self.recent.lock() = next.as_ref().ok().map(|&stamp| (stamp, asked));
             for ((_, count), reply) in batch.drain(..) {
                 let _ = reply.send(next.clone());
                 next = next.map(|stamp| Stamp(stamp.0 + i64::from(count)));

@@ -30,6 +30,7 @@ use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Rebuff, leading_term};
 use crate::net::peers::Peers;
+use crate::write::table_was_dropped;
 
 const QUEUE: usize = 1024;
 /// The encoded rows that a leader admits ahead of what its own store has applied.
@@ -271,12 +272,18 @@ impl Replica {
         client: &CatalogClient,
         peers: &Arc<Peers>,
     ) -> Result<(Term, Stamp), Rebuff> {
-        let key = self.partition.lock().key();
+        let known = self.partition.lock().clone();
+        let (table, key) = (known.table, known.key());
         for _ in 0..STAMPINGS {
             self.inbox.note_activity();
             let stamps = client.write_stamps(Some(self.id), count).map_err(Rebuff::Refused);
             let (first, ()) = tokio::try_join!(stamps, self.find_majority(term, peers))?;
             let catalog = client.copy.get();
+            // The writer may have found the table in an old snapshot.
+            let dropped = catalog.tables.get(&table).and_then(|table| table.dropped);
+            if dropped.is_some_and(|dropped| dropped < first) {
+                return Err(Rebuff::Refused(table_was_dropped()));
+            }
             let partition = catalog.partition(key).ok_or_else(window_has_expired);
             let partition = partition.map_err(Rebuff::Refused)?;
             if partition.was_open_at(first) {

@@ -29,7 +29,7 @@ use variables::Variables;
 pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Reservation};
 use write::{Load, Progress, insert};
 
-use crate::{Answer, CutLease, Engine, Query};
+use crate::{Answer, CutLease, Engine, Query, Snapshot};
 
 /// One client's connection.
 pub struct Session {
@@ -299,16 +299,35 @@ impl Session {
     }
 
     /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
-    pub async fn ingest(&self, table: &str, schema: &Schema) -> Result<Ingest> {
+    /// The table is that of the `snapshot`, or else of a fresh one.
+    pub async fn ingest(
+        &self,
+        table: &str,
+        schema: &Schema,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Ingest> {
         let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
-        Ingest::new(self.load(table).await?, &names, names.len())
+        Ingest::new(self.load_at(snapshot, table).await?, &names, names.len())
+    }
+
+    /// See [`Cluster::recent_snapshot`](crate::Cluster::recent_snapshot).
+    pub fn recent_snapshot(&self) -> Option<Snapshot> {
+        self.engine.cluster().recent_snapshot()
     }
 
     async fn load(&self, table: &str) -> Result<Load> {
+        self.load_at(None, table).await
+    }
+
+    async fn load_at(&self, snapshot: Option<Snapshot>, table: &str) -> Result<Load> {
         self.check_writable()?;
         let cluster = self.engine.cluster().clone();
+        let snapshot = match snapshot {
+            Some(snapshot) => snapshot,
+            None => cluster.snapshot_to_write().await?,
+        };
         let (memory, recency) = (self.loads.reservation(), self.variables.settings.recency.clone());
-        Load::begin(cluster, table, self.zone(), memory, self.progress.clone(), recency).await
+        Load::begin(cluster, snapshot, table, self.zone(), memory, self.progress.clone(), recency)
     }
 
     /// Changes the catalog. An error of the `harmless` kind means that there was nothing to do.

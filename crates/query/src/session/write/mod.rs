@@ -1,6 +1,6 @@
 //! The one way in which rows are written, whichever protocol brought them.
 //!
-//! A [`Load`] takes a fresh snapshot and finds the table. Its source (`INSERT`, `COPY` or Arrow)
+//! A [`Load`] finds the table in a snapshot. Its source (`INSERT`, `COPY` or Arrow)
 //! gathers rows and checks their types. The load then checks their times and saves them. Nothing is
 //! saved before the input ends or passes [`BATCH_BYTES`], so a statement of up to that size is
 //! refused whole or not at all.
@@ -114,15 +114,15 @@ pub(super) struct Load {
 }
 
 impl Load {
-    pub async fn begin(
+    pub fn begin(
         cluster: Arc<dyn Cluster>,
+        snapshot: Snapshot,
         name: &str,
         zone: Tz,
         memory: Reservation,
         progress: Arc<Mutex<Progress>>,
         recency: Recency,
     ) -> Result<Self> {
-        let snapshot = cluster.snapshot_to_write().await?;
         let (id, table) = find_table(&snapshot, name)?;
         progress.lock().unfinished = Some(Tally::default());
         let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
