@@ -6,8 +6,8 @@
 //! ```text
 //! a day, whole       |-----------------------------------------------|
 //! a day, by hours    |-----------|-----------|-----------|-----------|
-//! an hour, by 5 min  |--|--|--|--|--|--|--|--|--|--|--|--|--|--|--|--|
-//! segments           |..|..|..|..|..|..|..|..|..|..|..|..|..|..|..|..|  and later ones:  |..|
+//! an hour, by 10 min |-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|
+//! segments           |||||||||||||||||||||||||||||||||||||||||||||||||  and later ones: |||
 //! ```
 //!
 //! A rollup names its segments, and is of their rows as they were written. Segments never change, so
@@ -30,7 +30,7 @@ const MINUTE: i64 = 60_000_000;
 const HOUR: i64 = 60 * MINUTE;
 const DAY: i64 = 24 * HOUR;
 /// The time that one rollup is for, and the length of its periods.
-const LEVELS: [(i64, i64); 3] = [(HOUR, 5 * MINUTE), (DAY, HOUR), (DAY, DAY)];
+const LEVELS: [(i64, i64); 3] = [(HOUR, 10 * MINUTE), (DAY, HOUR), (DAY, DAY)];
 /// A rollup must have so many times fewer summaries than what it is made from.
 const GAIN: u64 = 3;
 
@@ -136,12 +136,12 @@ mod tests {
     #[test]
     fn what_has_settled_is_rolled_up_a_level_at_a_time() {
         let (spells, at_rest) = (in_a_row(None, 30, 5 * MINUTE, MINUTE), i64::MAX);
-        let hours = in_a_row(Some(0), 24, HOUR, 5 * MINUTE);
+        let hours = in_a_row(Some(0), 24, HOUR, 10 * MINUTE);
         let seldom = in_a_row(None, 24, HOUR, HOUR);
         for (case, tops, front, least, expected) in [
             ("late rows may yet come", &spells, HOUR, 0, None),
-            ("an hour", &spells, 2 * HOUR, 0, Some((0, 12, 0..12))),
-            ("the latest first", &spells, at_rest, 0, Some((0, 6, 24..30))),
+            ("an hour", &spells, 2 * HOUR, 0, Some((0, 6, 0..12))),
+            ("the latest first", &spells, at_rest, 0, Some((0, 3, 24..30))),
             ("an hour that is too small", &spells, at_rest, 7_000, Some((1, 3, 0..30))),
             ("a day that is too small", &spells, at_rest, 20_000, None),
             ("a day that goes on", &hours, DAY, 0, None),

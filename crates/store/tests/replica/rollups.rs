@@ -151,7 +151,7 @@ fn a_day_is_read_from_the_longest_summaries_that_fit_its_buckets() {
     let dir = tempfile::tempdir().unwrap();
     let (mut model, replica) = a_day(dir.path(), 1, (0..86_400).step_by(5));
     let read = |model: &Model, seconds| blocks(model, &replica.view(), &Filter::default(), seconds);
-    assert_eq!([60, 600, 7_200, 86_400].map(|seconds| read(&model, seconds)), [1_440, 288, 24, 1]);
+    assert_eq!([60, 600, 7_200, 86_400].map(|seconds| read(&model, seconds)), [1_440, 144, 24, 1]);
 
     // A correction costs a look at the buffer. Of the least value, also the minutes and then one's rows.
     model.write(1, &[reading(MIDNIGHT + 50, 0, 7.0)]);
