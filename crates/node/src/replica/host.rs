@@ -157,7 +157,10 @@ impl Host {
 
     /// This node's replica of a partition.
     pub async fn replica(&self, partition: PartitionId) -> Result<Arc<Replica>> {
-        self.wait_for_slot(partition, |_| true).await
+        match self.member_of(partition) {
+            Ok(replica) => Ok(replica),
+            Err(_) => self.wait_for_slot(partition, |_| true).await,
+        }
     }
 
     async fn wait_for_slot(

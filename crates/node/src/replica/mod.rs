@@ -123,6 +123,10 @@ impl Replica {
     /// The replica once it has passed `fence`, or as it is now.
     pub async fn view(&self, fence: Option<Fence>, patience: Duration) -> Result<View> {
         let passed = |applied| fence.is_none_or(|fence| fence.is_passed_by(applied));
+        let is_there = |now: &Progress| now.setback.is_none() && passed(now.applied);
+        if is_there(&self.progress.borrow()) {
+            return Ok(self.store.view());
+        }
         // A query should turn to another replica at once, and not wait for somebody to make room.
         let no_room = || self.unavailable("is behind, and has no room for more");
         if self.is_out_of_room() && !passed(self.store.applied()) {

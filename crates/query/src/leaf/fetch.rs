@@ -147,8 +147,9 @@ impl Fetch {
             targets.iter().all(|target| target.replicas[1..].iter().any(is_trusted));
         let note_wait = |elapsed, work| {
             let partitions = targets.iter().map(|target| target.partition);
-            // An analyst's request waits for the processor by design.
-            if bulk::class() == Class::Panel {
+            // An analyst's request waits for the processor by design, and a long one for the disk.
+            // Hundreds of replicas would be thought late for that, and then be probed.
+            if bulk::class() == Class::Panel && !targets.iter().any(|target| target.is_long_ago) {
                 self.dispatcher.weather.note_wait(node, partitions, wait_in(elapsed, work));
             }
         };

@@ -45,6 +45,8 @@ pub(crate) struct Target {
     pub threshold: Threshold,
     /// The replicas that may still be asked, best first. Never empty.
     pub replicas: Vec<Choice>,
+    /// Whether it is in the far past of a long scan, and was left out of the [`Sample`].
+    pub is_long_ago: bool,
 }
 
 impl Target {
@@ -252,7 +254,8 @@ impl Dispatcher {
                     .error(message)
                     .with_hint("RESET trefoil.layout."));
             }
-            targets.push(Target { partition: partition.id, threshold, replicas });
+            let is_long_ago = !sample.has(targets.len());
+            targets.push(Target { partition: partition.id, threshold, replicas, is_long_ago });
         }
         let chosen = targets.iter().zip(&estimates);
         let chosen = chosen.filter_map(|(target, known)| known.get(&target.replicas[0].node));

@@ -32,6 +32,11 @@ impl<'a> Sample<'a> {
         Self { all, asked, places }
     }
 
+    /// Whether the partition at this position is asked.
+    pub fn has(&self, at: usize) -> bool {
+        self.places[at].is_some()
+    }
+
     /// The estimates of all, given those of the ones that were asked.
     pub fn spread(&self, known: Vec<ByNode>) -> Vec<ByNode> {
         if self.asked.len() == self.all.len() {

@@ -310,7 +310,16 @@ impl Scanner {
         read: &Read,
         begin: impl Fn(View) -> Result<T>,
     ) -> Result<Vec<(PartitionId, T)>, Failure> {
-        let views = read.partitions.iter().map(|&(partition, threshold, patience)| async move {
+        // Sealed replicas may be thousands, and nearly always have nothing to wait for.
+        let (mut ready, mut awaited) = (Vec::new(), Vec::new());
+        for one @ &(partition, threshold, _) in &read.partitions {
+            let at_once = || self.cluster.view(partition, Some(threshold)).now_or_never();
+            match matches!(threshold, Threshold::Fence(_)).then(at_once).flatten() {
+                Some(view) => ready.push((partition, Ok(view))),
+                None => awaited.push(one),
+            }
+        }
+        let views = awaited.into_iter().map(|&(partition, threshold, patience)| async move {
             tokio::select! {
                 biased;
                 view = self.cluster.view(partition, Some(threshold)) => (partition, Ok(view)),
@@ -318,7 +327,7 @@ impl Scanner {
             }
         });
         let (mut all, mut failure) = (Vec::new(), None::<Failure>);
-        for (partition, view) in join_all(views).await {
+        for (partition, view) in join_all(views).await.into_iter().chain(ready) {
             let view = match view {
                 Ok(view) => view,
                 Err(lag) => {
