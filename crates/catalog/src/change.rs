@@ -53,6 +53,8 @@ pub enum Change {
     Repair(Vec<Step>),
     /// Closes, seals and reopens partitions.
     Transitions(Vec<Transition>),
+    /// Sets the number of shards in the windows that a table opens from now on.
+    SetShards(TableId, u32),
 }
 
 /// A node that asks to be in the cluster.
@@ -78,6 +80,11 @@ impl Catalog {
             Change::CreateTable { table, request } => self.create_table(stamp, table, *request)?,
             Change::DropTable(table) => {
                 Arc::make_mut(self.table_mut(*table)?).dropped.get_or_insert(stamp);
+            }
+            Change::SetShards(table, shards) => {
+                let entry = self.table_mut(*table)?;
+                let table = entry.table.with_shards(*shards)?;
+                Arc::make_mut(entry).table = table.into();
             }
             Change::Drain { node, draining } => self.drain(*node, *draining)?,
             Change::Repair(steps) => steps.iter().for_each(|step| self.take_step(step)),

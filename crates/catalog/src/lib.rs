@@ -3,6 +3,7 @@
 //! The [`Catalog`] is a deterministic state machine, replicated by a Raft group of its own and
 //! copied to every node. Nothing here touches a socket, a disk or a clock.
 
+mod balance;
 mod change;
 #[cfg(test)]
 mod example;
@@ -14,6 +15,7 @@ mod seal;
 mod stamps;
 mod state;
 
+pub use balance::balance;
 pub use change::{Applicant, Change};
 pub use ledger::{Excerpt, Ledger};
 pub use placement::{REPLICAS, ShardPlan, place};

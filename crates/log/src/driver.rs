@@ -206,6 +206,12 @@ impl Driver {
         }
     }
 
+    /// Whether a tick would do anything.
+    pub fn needs_ticks(&self) -> bool {
+        let Health { writing, full, .. } = self.context.health;
+        !self.awake.is_empty() || writing.or(full).is_some()
+    }
+
     /// Acts on a group's member, if it runs.
     fn with(&mut self, group: PartitionId, act: impl FnOnce(&mut Member, &mut Context)) {
         if let Some(member) = self.members.get_mut(&group) {

@@ -240,7 +240,7 @@ async fn drive(
         tokio::select! {
             biased;
             1.. = events.recv_many(&mut round, INPUTS_PER_ROUND) => {}
-            () = &mut next_tick => {}
+            () = &mut next_tick, if driver.needs_ticks() => {}
         }
         let is_flooded = round.len() == INPUTS_PER_ROUND;
         for event in round.drain(..) {

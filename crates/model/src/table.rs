@@ -179,12 +179,9 @@ impl Table {
             shard_by.clone_from(&tags);
         }
 
-        let shards = definition.shards.unwrap_or(1);
+        let shards = checked_shards(definition.shards.unwrap_or(1))?;
         let time_window = definition.time_window.unwrap_or(Duration::from_secs(86_400));
         let out_of_range = |message: String| Err(ErrorKind::InvalidParameter.error(message));
-        if !(1..=MAX_SHARDS).contains(&shards) {
-            return out_of_range(format!("shards must be from 1 to {MAX_SHARDS}"));
-        }
         if !(MIN_WINDOW..=MAX_WINDOW).contains(&time_window) {
             return out_of_range("time_window must be from a second to ten years".into());
         }
@@ -204,6 +201,11 @@ impl Table {
             time_window,
             retention: definition.retention,
         })
+    }
+
+    /// The same table, with another number of shards in its new windows.
+    pub fn with_shards(&self, shards: u32) -> Result<Self> {
+        Ok(Self { shards: checked_shards(shards)?, ..self.clone() })
     }
 
     /// The table's columns as Arrow fields. Only values can be null.
@@ -278,6 +280,14 @@ impl Table {
         matching.dedup();
         matching
     }
+}
+
+fn checked_shards(shards: u32) -> Result<u32> {
+    if !(1..=MAX_SHARDS).contains(&shards) {
+        let message = format!("shards must be from 1 to {MAX_SHARDS}");
+        return Err(ErrorKind::InvalidParameter.error(message));
+    }
+    Ok(shards)
 }
 
 fn invalid(message: String) -> Error {

@@ -43,6 +43,15 @@ pub(crate) struct ClusterHandle {
     pub cuts: Arc<Cuts>,
 }
 
+impl ClusterHandle {
+    async fn table_named(&self, name: &str) -> Result<TableId> {
+        let Snapshot { stamp, catalog } = self.snapshot(None).await?;
+        let missing =
+            || ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"));
+        Ok(catalog.table_at(name, stamp).ok_or_else(missing)?.id)
+    }
+}
+
 #[async_trait]
 impl Cluster for ClusterHandle {
     fn node(&self) -> NodeId {
@@ -121,12 +130,12 @@ impl Cluster for ClusterHandle {
             .await
     }
 
+    async fn set_shards(&self, name: &str, shards: u32) -> Result<()> {
+        self.catalog.change(Change::SetShards(self.table_named(name).await?, shards)).await
+    }
+
     async fn drop_table(&self, name: &str) -> Result<()> {
-        let Snapshot { stamp, catalog } = self.snapshot(None).await?;
-        let entry = catalog.table_at(name, stamp).ok_or_else(|| {
-            ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"))
-        })?;
-        self.catalog.change(Change::DropTable(entry.id)).await
+        self.catalog.change(Change::DropTable(self.table_named(name).await?)).await
     }
 
     async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Rows) -> Result<()> {

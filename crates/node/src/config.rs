@@ -37,6 +37,8 @@ pub struct Config {
     pub log_tail_bytes: Option<u64>,
     /// How much of its log a replica may have yet to flush before it takes no more.
     pub log_limit_bytes: Option<u64>,
+    /// The size at which its write-ahead log drops old files.
+    pub wal_bytes: Option<u64>,
     /// How long a partition that it leads goes without a write before it is sealed; five minutes by
     /// default.
     pub seal_after: Option<Duration>,

@@ -161,6 +161,9 @@ async fn assemble(
     if let Some(bytes) = config.log_limit_bytes {
         log_options.unreleased_bytes = bytes as usize;
     }
+    if let Some(bytes) = config.wal_bytes {
+        log_options.wal_bytes = bytes as usize;
+    }
     let log = Log::open(&disk.log(), me, log_options, Outbox::new(peers.clone()))?;
     vitals.spawn("the log", log.failed().map(Err));
     let log = Arc::new(log);

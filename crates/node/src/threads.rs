@@ -12,6 +12,9 @@ use trefoil_query::STACK_BYTES;
 
 use crate::crew::Crew;
 
+/// Bounds the threads that open, save and read for the replicas, of which there may be thousands.
+const JOBS_PER_CORE: usize = 4;
+
 pub(crate) struct Threads {
     /// Peers, stamps and fences: many small tasks that never compute for long. One thread is
     /// plenty, and a second would be woken in vain for most of them.
@@ -37,11 +40,15 @@ impl Threads {
             builder.enable_all().thread_name(name).worker_threads(workers);
             builder
         };
-        let control = runtime("control", 1).build()?;
+        let control = runtime("control", 1).max_blocking_threads(JOBS_PER_CORE * cores).build()?;
         let queries = runtime("query", cores).thread_stack_size(STACK_BYTES).build()?;
         let intake = runtime("intake", 1).thread_stack_size(STACK_BYTES).build()?;
-        let flushing = runtime("flush", 1).build()?;
-        let background = runtime("background", 1).on_thread_start(step_aside).build()?;
+        // These run only blocking jobs, and so have no thread while they have no job.
+        let flushing = Builder::new_current_thread().thread_name("flush").build()?;
+        let background = Builder::new_current_thread()
+            .thread_name("background")
+            .on_thread_start(step_aside)
+            .build()?;
         Ok(Self {
             control: control.handle().clone(),
             queries: queries.handle().clone(),

@@ -118,6 +118,9 @@ pub trait Cluster: Send + Sync + 'static {
     /// Creates a table. Fails with `DuplicateTable` if the name is taken.
     async fn create_table(&self, table: Table) -> Result<()>;
 
+    /// Sets the number of shards in the windows that a table has yet to open.
+    async fn set_shards(&self, name: &str, shards: u32) -> Result<()>;
+
     /// Drops a table. Fails with `UndefinedTable` if there is none.
     async fn drop_table(&self, name: &str) -> Result<()>;
 

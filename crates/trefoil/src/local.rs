@@ -4,6 +4,7 @@
 //! That file says everything about it, so starting a dead node again by hand gives the same node.
 //! The file is written once and never again: edits to it survive a resume.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::process::ExitStatusExt;
@@ -12,6 +13,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tokio::process::{Child, Command};
@@ -19,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::{self, Client};
 use crate::display::{self, counted};
-use crate::settings::{DEFAULT_BASE_PORT, Ports, Service, Settings, Tuning};
+use crate::settings::{DEFAULT_BASE_PORT, Ports, Service, Settings, Size, Tuning};
 use crate::{claim, node};
 
 /// Replicas of a partition, and so the size of a cluster unless one is given.
@@ -28,6 +30,13 @@ const DEFAULT_NODES: usize = 3;
 const SEEDS: usize = 3;
 /// How long all the nodes may take to be ready. A resumed cluster then does with fewer.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+const START_TIMEOUT_PER_NODE: Duration = Duration::from_millis(100);
+/// How many nodes are asked whether they see all the others, which has them connect to all.
+const SURVEYORS: usize = 6;
+const PROBES_AT_ONCE: usize = 32;
+/// Up to this many nodes have write-ahead logs of the usual size. More share as much between them.
+const FULL_WALS: u64 = 32;
+const WAL_BYTES: u64 = 512 << 20;
 /// How long one look at one node may take.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long nodes may take to stop before they are killed.
@@ -124,22 +133,18 @@ impl LocalCluster {
     /// A new cluster must start whole. A resumed one holds data, so it is better served by the
     /// nodes that can start than by none.
     pub async fn until_ready(&mut self) -> Result<()> {
-        let deadline = Instant::now() + START_TIMEOUT;
+        let patience = START_TIMEOUT + START_TIMEOUT_PER_NODE * self.nodes.len() as u32;
+        let (deadline, mut serving) = (Instant::now() + patience, BTreeSet::new());
         loop {
             while let Some(death) = self.reap() {
                 let living = self.living().count();
                 ensure!(self.resumed && living > self.nodes.len() / 2, "{death}");
                 display::warn(death);
             }
-            let living: Vec<_> = self.living().map(|node| node.number).collect();
-            let probes = self.living().map(|node| node.probe(&living, self.nodes.len()));
-            let obstacles: Vec<_> = futures::future::join_all(probes).await;
-            let obstacles: Vec<_> = obstacles.into_iter().filter_map(Result::err).collect();
-            let Some(first) = obstacles.first() else { return Ok(()) };
-
+            let Err(first) = self.check_ready(&mut serving).await else { return Ok(()) };
             if Instant::now() >= deadline {
-                let late = format!("not ready after {START_TIMEOUT:?}: {first:#}");
-                ensure!(self.resumed && self.any_serves().await, "{late}");
+                let late = format!("not ready after {patience:?}: {first:#}");
+                ensure!(self.resumed && !serving.is_empty(), "{late}");
                 display::warn(late);
                 return Ok(());
             }
@@ -186,9 +191,21 @@ impl LocalCluster {
         self.nodes.iter().filter(|node| !matches!(node.process, Process::Dead))
     }
 
-    async fn any_serves(&self) -> bool {
-        let probes = self.living().map(|node| node.probe(&[], self.nodes.len()));
-        futures::future::join_all(probes).await.iter().any(Result::is_ok)
+    /// Looks at the nodes that are not yet known to be `serving`, until one is not, and then has a
+    /// few look at the whole cluster.
+    async fn check_ready(&self, serving: &mut BTreeSet<usize>) -> Result<()> {
+        let unknown: Vec<_> =
+            self.living().filter(|node| !serving.contains(&node.number)).collect();
+        for nodes in unknown.chunks(PROBES_AT_ONCE) {
+            let outcomes = join_all(nodes.iter().map(|node| node.probe(None))).await;
+            let passed = nodes.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
+            serving.extend(passed.map(|(node, _)| node.number));
+            outcomes.into_iter().collect::<Result<()>>()?;
+        }
+        let living: Vec<_> = self.living().map(|node| node.number).collect();
+        let survey = Some((&living[..], self.nodes.len()));
+        let surveys = self.living().take(SURVEYORS).map(|node| node.probe(survey));
+        join_all(surveys).await.into_iter().collect()
     }
 
     /// Finds a node that has ended since the last call, and says what became of it.
@@ -226,6 +243,8 @@ impl Plan {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let postgres = ports_of(number, base_port)?.of(Service::Postgres);
         let threads = self.tuning.threads.or(NonZeroUsize::new(share_of_threads(cores, count)));
+        let share = (count as u64 > FULL_WALS).then(|| Size(WAL_BYTES * FULL_WALS / count as u64));
+        let wal_size = self.tuning.wal_size.or(share);
         Ok(Settings {
             id: NonZeroU32::new(number.try_into()?),
             data_dir: Some("data".into()),
@@ -235,7 +254,7 @@ impl Plan {
             peers_file: Some("peers".into()),
             pid_file: Some("pid".into()),
             log_file: Some("log".into()),
-            tuning: Tuning { threads, ..self.tuning.clone() },
+            tuning: Tuning { threads, wal_size, ..self.tuning.clone() },
             ..Settings::default()
         })
     }
@@ -265,11 +284,12 @@ impl LocalNode {
         Ok(())
     }
 
-    /// Succeeds if this node serves a fresh snapshot and sees nothing [`missing`].
-    async fn probe(&self, living: &[usize], count: usize) -> Result<()> {
+    /// Succeeds if this node serves a fresh snapshot and sees nothing [`missing`] from a `survey`.
+    async fn probe(&self, survey: Option<(&[usize], usize)>) -> Result<()> {
         let look = async {
             let client = Client::connect(&self.ports.url()).await?;
             client.run("SELECT trefoil_snapshot()").await?;
+            let Some((living, count)) = survey else { return Ok(()) };
             let seen =
                 client.records("SELECT node, state, catalog_voter FROM system.nodes").await?;
             missing(&client::typed(&seen)?, living, count).map_or(Ok(()), |what| Err(anyhow!(what)))
@@ -318,9 +338,10 @@ fn missing(seen: &[Seen], living: &[usize], count: usize) -> Option<String> {
         .then(|| format!("the catalog has {} of {wanted}", counted(voters, "voter")))
 }
 
-/// Twice an even share, since nodes are seldom all busy at once, but enough to be parallel.
+/// Twice an even share, since nodes are seldom all busy at once, but enough to be parallel, unless
+/// the nodes are so many that they are parallel enough.
 fn share_of_threads(cores: usize, nodes: usize) -> usize {
-    (2 * cores / nodes).max(4).min(cores)
+    if nodes > 4 * cores { 1 } else { (2 * cores / nodes).max(4).min(cores) }
 }
 
 /// The ports of node `number` in a cluster that starts at `base_port`.
@@ -376,7 +397,9 @@ mod tests {
 
     #[test]
     fn nodes_share_the_host_without_any_taking_more_than_all_of_it() {
-        for (cores, nodes, threads) in [(32, 1, 32), (32, 6, 10), (32, 100, 4), (2, 3, 2)] {
+        for (cores, nodes, threads) in
+            [(32, 1, 32), (32, 6, 10), (32, 100, 4), (2, 3, 2), (32, 999, 1)]
+        {
             assert_eq!(share_of_threads(cores, nodes), threads);
         }
     }

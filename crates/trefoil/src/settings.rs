@@ -111,6 +111,11 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_LOG_LIMIT", value_name = "SIZE")]
     pub log_limit: Option<Size>,
 
+    /// The size at which the write-ahead log drops old files. A sixteenth as much is set aside for a
+    /// full disk [default: 512MiB; under `up`, less if there are over 32 nodes]
+    #[arg(long, env = "TREFOIL_WAL_SIZE", value_name = "SIZE")]
+    pub wal_size: Option<Size>,
+
     /// How long a partition goes without a write before it is sealed and sleeps [default: 5m]
     #[arg(long, env = "TREFOIL_SEAL_AFTER", value_name = "TIME")]
     pub seal_after: Option<Span>,
@@ -140,6 +145,7 @@ impl Tuning {
             tolerated_wait: self.tolerated_wait.or(fallback.tolerated_wait),
             log_tail: self.log_tail.or(fallback.log_tail),
             log_limit: self.log_limit.or(fallback.log_limit),
+            wal_size: self.wal_size.or(fallback.wal_size),
             seal_after: self.seal_after.or(fallback.seal_after),
             grace: self.grace.or(fallback.grace),
             copy_rate: self.copy_rate.or(fallback.copy_rate),
@@ -250,6 +256,7 @@ impl Settings {
             threads: tuning.threads.map(NonZeroUsize::get),
             log_tail_bytes: tuning.log_tail.map(|size| size.0),
             log_limit_bytes: tuning.log_limit.map(|size| size.0),
+            wal_bytes: tuning.wal_size.map(|size| size.0),
             seal_after: tuning.seal_after.map(|span| span.0),
             zone: self.zone.clone(),
             grace: tuning.grace.map(|span| span.0),
@@ -344,7 +351,7 @@ impl Ports {
 /// A number of bytes, written as `512MiB`, `4GB` or `1048576`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "toml::Value", into = "String")]
-pub struct Size(u64);
+pub struct Size(pub u64);
 
 impl Size {
     const UNITS: [(&str, u64); 9] = [

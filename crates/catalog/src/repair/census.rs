@@ -16,7 +16,7 @@ pub(super) enum Duty {
 /// A node's share of a duty: among the partitions of one window, and among all.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Share {
-    in_window: i64,
+    pub in_window: i64,
     overall: i64,
 }
 
@@ -57,8 +57,12 @@ impl Census {
         let window = (partition.table, partition.time.first, duty, node);
         Share {
             in_window: self.in_window.get(&window).copied().unwrap_or(0),
-            overall: self.overall.get(&(duty, node)).copied().unwrap_or(0),
+            overall: self.overall(duty, node),
         }
+    }
+
+    pub fn overall(&self, duty: Duty, node: NodeId) -> i64 {
+        self.overall.get(&(duty, node)).copied().unwrap_or(0)
     }
 
     /// How many replicas a node is building.

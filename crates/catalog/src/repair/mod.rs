@@ -11,6 +11,7 @@
 
 mod census;
 mod plan;
+mod queue;
 mod step;
 #[cfg(test)]
 mod tests;

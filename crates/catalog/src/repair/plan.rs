@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use trefoil_model::{MemberId, NodeId};
 
 use super::census::{Census, Duty};
+use super::queue::Queues;
 use super::{Action, Step};
 use crate::{Catalog, Incoming, NodeEntry, Partition, Placement, REPLICAS};
 
@@ -29,7 +30,8 @@ pub struct Health {
 pub fn plan_repairs(catalog: &Catalog, health: &Health) -> Vec<Step> {
     let mut partitions: Vec<&Partition> = catalog.live_partitions().map(|p| &**p).collect();
     partitions.sort_by_key(|partition| Reverse(partition.time.first));
-    let mut planner = Planner { catalog, health, census: Census::of(catalog) };
+    let takers = takers(catalog, health).map(|entry| entry.member.node).collect();
+    let mut planner = Planner { catalog, health, queues: Queues::new(Census::of(catalog), takers) };
 
     let mut steps = Vec::from_iter(planner.voters());
     steps.extend(partitions.iter().filter_map(|partition| planner.restore(partition)));
@@ -40,13 +42,39 @@ pub fn plan_repairs(catalog: &Catalog, health: &Health) -> Vec<Step> {
     steps
 }
 
+/// The nodes that can be given something.
+fn takers<'a>(catalog: &'a Catalog, health: &'a Health) -> impl Iterator<Item = &'a NodeEntry> {
+    let nodes = catalog.nodes.values().map(|entry| &**entry);
+    nodes.filter(|entry| !health.down.contains(&entry.member.node) && !entry.draining)
+}
+
+/// How many of `members` are in the zone of `node`.
+fn zone_mates(
+    catalog: &Catalog,
+    node: &NodeEntry,
+    members: impl Iterator<Item = MemberId>,
+) -> usize {
+    members.filter(|other| catalog.nodes[&other.node].shares_zone_with(node)).count()
+}
+
+/// How many replicas would share a zone with one on `node`, once `without` has gone.
+fn crowding(
+    catalog: &Catalog,
+    partition: &Partition,
+    node: NodeId,
+    without: Option<MemberId>,
+) -> usize {
+    let others = partition.replicas.iter().map(|replica| replica.member);
+    zone_mates(catalog, &catalog.nodes[&node], others.filter(|&other| Some(other) != without))
+}
+
 struct Planner<'a> {
     catalog: &'a Catalog,
     health: &'a Health,
-    census: Census,
+    queues: Queues,
 }
 
-impl<'a> Planner<'a> {
+impl Planner<'_> {
     fn is_gone(&self, member: MemberId) -> bool {
         !self.catalog.is_current(member) || self.health.lost.contains(&member.node)
     }
@@ -57,17 +85,6 @@ impl<'a> Planner<'a> {
 
     fn answers(&self, member: MemberId) -> bool {
         self.catalog.is_current(member) && !self.health.down.contains(&member.node)
-    }
-
-    /// The nodes that can be given something.
-    fn takers(&self) -> impl Iterator<Item = &'a NodeEntry> {
-        let nodes = self.catalog.nodes.values().map(|entry| &**entry);
-        nodes.filter(|entry| self.answers(entry.member) && !entry.draining)
-    }
-
-    /// How many of `members` are in the zone of `node`.
-    fn zone_mates(&self, node: &NodeEntry, members: impl Iterator<Item = MemberId>) -> usize {
-        members.filter(|other| self.catalog.nodes[&other.node].shares_zone_with(node)).count()
     }
 
     /// Replaces one voter at a time, and adds as many as are missing.
@@ -84,8 +101,9 @@ impl<'a> Planner<'a> {
             let is_new = |entry: &&NodeEntry| {
                 !to.contains(&entry.member) && !leaving_voters.contains(&entry.member)
             };
-            let crowding = |entry: &&NodeEntry| self.zone_mates(entry, to.iter().copied());
-            let Some(taker) = self.takers().filter(is_new).min_by_key(crowding) else { break };
+            let crowding = |entry: &&NodeEntry| zone_mates(self.catalog, entry, to.iter().copied());
+            let takers = takers(self.catalog, self.health).filter(is_new);
+            let Some(taker) = takers.min_by_key(crowding) else { break };
             to.push(taker.member);
         }
         // A voter that is away may come back, so it is not dropped below three with no successor.
@@ -130,8 +148,8 @@ impl<'a> Planner<'a> {
                 continue;
             };
             let (from, to) = (old.member.node, incoming.placement.member.node);
-            let crowding = |node| self.crowding(partition, node, Some(old.member));
-            let share = |node| self.census.share(partition, Duty::Layout(old.layout), node);
+            let crowding = |node| crowding(self.catalog, partition, node, Some(old.member));
+            let share = |node| self.queues.census.share(partition, Duty::Layout(old.layout), node);
             let is_better = crowding(to) < crowding(from)
                 || (crowding(to) == crowding(from) && share(from).should_give_to(share(to)));
             if is_better {
@@ -139,53 +157,48 @@ impl<'a> Planner<'a> {
             }
         }
 
-        let share = |node| self.census.share(partition, Duty::Lead, node);
+        let share = |node| self.queues.census.share(partition, Duty::Lead, node);
         let fit = partition.replicas.iter().filter(|replica| !self.must_go(replica.member));
         let to = fit.map(|replica| replica.member.node).min_by_key(|&node| share(node))?;
         let from = partition.preferred_leader;
         share(from).should_give_to(share(to)).then(|| {
-            self.census.count(partition, Duty::Lead, from, -1);
-            self.census.count(partition, Duty::Lead, to, 1);
+            self.queues.census.count(partition, Duty::Lead, from, -1);
+            self.queues.census.count(partition, Duty::Lead, to, 1);
             partition.step(Action::Prefer(to))
         })
     }
 
-    /// How many replicas would share a zone with one on `node`, once `without` has gone.
-    fn crowding(&self, partition: &Partition, node: NodeId, without: Option<MemberId>) -> usize {
-        let others = partition.replicas.iter().map(|replica| replica.member);
-        self.zone_mates(&self.catalog.nodes[&node], others.filter(|&other| Some(other) != without))
-    }
-
     /// The node that is furthest from the other replicas, and then has least of the layout.
     fn best_move(
-        &self,
+        &mut self,
         partition: &Partition,
         layout: usize,
         replaces: Option<MemberId>,
     ) -> Option<Incoming> {
-        let is_free = |entry: &&NodeEntry| partition.placements().all(|p| p.member != entry.member);
-        let cost = |entry: &&NodeEntry| {
-            let node = entry.member.node;
-            let mut share = self.census.share(partition, Duty::Layout(layout), node);
-            // A node that has a new disk is still counted as holding what it has lost.
-            if replaces.is_some_and(|old| old.node == node) {
-                share = Default::default();
-            }
-            (self.crowding(partition, node, replaces), share, self.census.building(node))
-        };
-        // Two replicas never share a node, even if one of them is on a disk that is gone.
-        let is_apart = |entry: &&NodeEntry| {
+        let catalog = self.catalog;
+        let crowding = |node| {
+            let is_free = partition.placements().all(|p| p.member != catalog.nodes[&node].member);
+            // Two replicas never share a node, even if one of them is on a disk that is gone.
             let mut others = partition.replicas.iter().filter(|r| Some(r.member) != replaces);
-            others.all(|replica| replica.member.node != entry.member.node)
+            let is_apart = others.all(|replica| replica.member.node != node);
+            (is_free && is_apart).then(|| crowding(catalog, partition, node, replaces))
         };
-        let member = self.takers().filter(is_free).filter(is_apart).min_by_key(cost)?.member;
+        // A node that has a new disk is still counted as holding what it has lost.
+        let renewed = replaces.map(|old| &catalog.nodes[&old.node]);
+        let renewed = renewed.filter(|entry| self.answers(entry.member) && !entry.draining);
+        let renewed = renewed.map(|entry| entry.member.node).and_then(|node| {
+            Some((crowding(node)?, Default::default(), self.queues.census.building(node), node))
+        });
+        let (.., node) =
+            self.queues.best(partition, layout, crowding).into_iter().chain(renewed).min()?;
+        let member = catalog.nodes[&node].member;
         Some(Incoming { placement: Placement { member, layout, newcomer: true }, replaces })
     }
 
     /// Begins a move, unless its node is busy: then it waits, since a worse node would last longer.
     fn begin(&mut self, partition: &Partition, incoming: Incoming, limit: usize) -> Option<Step> {
-        (self.census.building(incoming.placement.member.node) < limit).then(|| {
-            self.census.begin(partition, incoming);
+        (self.queues.census.building(incoming.placement.member.node) < limit).then(|| {
+            self.queues.begin(partition, incoming);
             partition.step(Action::Begin(incoming))
         })
     }

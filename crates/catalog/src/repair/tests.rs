@@ -33,6 +33,7 @@ impl Story {
         self.change(Change::Join(Applicant { node, disk, addresses, zone, expected_nodes: 1 }));
     }
 
+    /// Opens the window of the first day that has none.
     fn open_window(&mut self, shards: u32) {
         let column = |name: &str, ty| Column { name: name.into(), ty };
         let key =
@@ -44,8 +45,9 @@ impl Story {
         });
         self.change(Change::CreateTable { table: table.unwrap().into(), request: 1 });
         let nodes: Vec<&NodeEntry> = self.catalog.nodes.values().map(|entry| &**entry).collect();
-        let shards = place(&nodes, &[], shards, 3, 0);
-        self.change(Change::OpenWindow { table: TableId(1), time: 0, shards });
+        let shards = place(&nodes, &[], shards, 3, self.catalog.partitions_placed);
+        let time = self.catalog.tables[&TableId(1)].windows.len() as i64 * 86_400_000_000;
+        self.change(Change::OpenWindow { table: TableId(1), time, shards });
     }
 
     fn stop(&mut self, node: u32, past_grace: bool) {
@@ -237,4 +239,17 @@ fn a_step_that_arrives_late_changes_nothing() {
     let before = story.catalog.clone();
     story.change(Change::Repair(early));
     assert_eq!((&story.catalog.tables, &story.catalog.voters), (&before.tables, &before.voters));
+}
+
+#[test]
+fn a_thousand_nodes_begin_even_and_rebuild_only_what_is_lost() {
+    let mut story = Story::with(1000, 64);
+    (1..90).for_each(|_| story.open_window(64));
+    assert_eq!(story.repair(), 0);
+
+    let is_lost = |node: NodeId| (101..=130).contains(&node.0);
+    let lost = story.catalog.partitions().flat_map(|p| p.nodes()).filter(|&it| is_lost(it)).count();
+    (101..=130).for_each(|node| story.stop(node, true));
+    assert_eq!(story.repair(), lost);
+    assert!(!story.catalog.partitions().flat_map(|p| p.nodes()).any(is_lost));
 }

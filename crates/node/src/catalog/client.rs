@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use trefoil_catalog::{Applicant, Catalog, Change, Ledger, Partition, Transition};
 use trefoil_model::{ErrorKind, PartitionId, Result, Stamp, TableId};
 
@@ -27,6 +27,9 @@ const QUEUE: usize = 1 << 14;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A node that has been cut off for longer sends no write on, and so leaves none in doubt.
 const RECENT_FOR: Duration = Duration::from_millis(250);
+/// For each node of the cluster, how long one waits before it asks for changes again. So the leader
+/// answers at most 500 such calls a second, however many nodes there are and however much changes.
+const FOLLOWING_PAUSE: Duration = Duration::from_millis(2);
 
 /// Asks any node of a cluster to have the catalog admit the caller.
 #[derive(Serialize, Deserialize)]
@@ -48,6 +51,7 @@ pub(crate) struct CatalogClient {
     /// The last stamp for writes, and when it was asked for.
     recent: Mutex<Option<(Stamp, Instant)>>,
     leaders: Arc<Leaders>,
+    hurry: Notify,
     readers: mpsc::Sender<Reader>,
     writers: mpsc::Sender<Writer>,
     reopeners: mpsc::Sender<Reopener>,
@@ -63,8 +67,9 @@ impl CatalogClient {
         let (readers, reading) = mpsc::channel(QUEUE);
         let (writers, writing) = mpsc::channel(QUEUE);
         let (reopeners, reopening) = mpsc::channel(QUEUE);
-        let (ledger, recent) = Default::default();
-        let client = Arc::new(Self { copy, ledger, recent, leaders, readers, writers, reopeners });
+        let (ledger, recent, hurry) = Default::default();
+        let client =
+            Arc::new(Self { copy, ledger, recent, leaders, hurry, readers, writers, reopeners });
         handlers.serve(&client, |client, Join(applicant)| async move {
             // The catalog takes its first node for the founder of its group. Another node in that
             // place would elect itself, and lead a second catalog.
@@ -152,6 +157,11 @@ impl CatalogClient {
         self.copy.get()
     }
 
+    /// Has the copy brought up to date without a pause, since a peer seems to know more.
+    pub fn hurry(&self) {
+        self.hurry.notify_waiters();
+    }
+
     async fn petition(&self, wish: Wish) -> Result<Grant, Unconfirmed> {
         let catalog = self.copy.get();
         let petition = Petition { version: catalog.version, wish };
@@ -227,7 +237,11 @@ impl CatalogClient {
             let catalog = self.copy.get();
             let watch = Watch { version: catalog.version };
             match self.leaders.ask(&Electorate::from(&*catalog), &watch).await {
-                Ok(update) => self.copy.accept(update),
+                Ok(update) => {
+                    self.copy.accept(update);
+                    let pause = FOLLOWING_PAUSE * catalog.nodes.len() as u32;
+                    let _ = tokio::time::timeout(pause, self.hurry.notified()).await;
+                }
                 Err(_) => tokio::time::sleep(RETRY_AFTER).await,
             }
         }

@@ -1,9 +1,11 @@
 //! This node's copy of the catalog. It only ever moves forward, and changes travel as differences.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -11,11 +13,15 @@ use trefoil_catalog::{Catalog, Change};
 use trefoil_model::{ErrorKind, Result, Stamp};
 
 use crate::disk::Disk;
+use crate::net::call::encode;
 use crate::threads::blocking;
 
 /// A node that is further behind than this gets the whole catalog.
-const REMEMBERED_CHANGES: usize = 256;
+const REMEMBERED_CHANGES: usize = 4096;
 const FILE: &str = "catalog";
+/// For each node of the cluster, the least time between saves: the file grows with the cluster, and so
+/// does the rate of changes. An old file only puts off deleting, unless its voters are not the present ones.
+const SAVING_PAUSE: Duration = Duration::from_millis(10);
 
 /// What brings a copy up to date.
 #[derive(Serialize, Deserialize)]
@@ -25,7 +31,35 @@ pub(crate) enum Update {
         after: u64,
         changes: Vec<(Stamp, Change)>,
     },
-    Whole(Arc<Catalog>),
+    Whole(Whole),
+}
+
+/// A whole catalog, which is encoded only once: after a restart, every node may need it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(into = "Bytes", try_from = "Bytes")]
+pub(crate) struct Whole {
+    catalog: Arc<Catalog>,
+    encoded: Arc<OnceLock<Bytes>>,
+}
+
+impl From<Arc<Catalog>> for Whole {
+    fn from(catalog: Arc<Catalog>) -> Self {
+        Self { catalog, encoded: Arc::default() }
+    }
+}
+
+impl From<Whole> for Bytes {
+    fn from(whole: Whole) -> Self {
+        whole.encoded.get_or_init(|| encode(&whole.catalog)).clone()
+    }
+}
+
+impl TryFrom<Bytes> for Whole {
+    type Error = postcard::Error;
+
+    fn try_from(bytes: Bytes) -> postcard::Result<Self> {
+        postcard::from_bytes::<Arc<Catalog>>(&bytes).map(Self::from)
+    }
 }
 
 pub(crate) struct CatalogCopy {
@@ -33,6 +67,7 @@ pub(crate) struct CatalogCopy {
     /// The changes that led up to `current`, which changes only under this lock.
     recent: Mutex<VecDeque<(Stamp, Change)>>,
     settled: watch::Sender<Option<Arc<Catalog>>>,
+    last_sent: Mutex<Whole>,
 }
 
 pub(crate) fn save(disk: &Disk, catalog: &Catalog) -> Result<()> {
@@ -47,8 +82,8 @@ impl CatalogCopy {
     }
 
     fn new(catalog: Catalog) -> Arc<Self> {
-        let (recent, settled) = Default::default();
-        Arc::new(Self { current: watch::Sender::new(catalog.into()), recent, settled })
+        let (recent, settled, last_sent) = Default::default();
+        Arc::new(Self { current: watch::Sender::new(catalog.into()), recent, settled, last_sent })
     }
 
     pub fn get(&self) -> Arc<Catalog> {
@@ -74,7 +109,13 @@ impl CatalogCopy {
                 after: version,
                 changes: recent.range(known..).cloned().collect(),
             },
-            None => Update::Whole(current),
+            None => {
+                let mut last_sent = self.last_sent.lock();
+                if last_sent.catalog.version != current.version {
+                    *last_sent = current.into();
+                }
+                Update::Whole(last_sent.clone())
+            }
         }
     }
 
@@ -84,9 +125,9 @@ impl CatalogCopy {
         let mut catalog = self.get();
         let before = catalog.version;
         match update {
-            Update::Whole(whole) if whole.version > before => {
+            Update::Whole(whole) if whole.catalog.version > before => {
                 recent.clear();
-                catalog = whole;
+                catalog = whole.catalog;
             }
             Update::Whole(_) => {}
             Update::Changes { after, changes } => {
@@ -112,7 +153,13 @@ impl CatalogCopy {
         while changes.changed().await.is_ok() {
             let (disk, catalog) = (disk.clone(), changes.borrow_and_update().clone());
             match blocking(move || save(&disk, &catalog).map(|()| catalog)).await {
-                Ok(saved) => _ = self.settled.send_replace(Some(saved)),
+                Ok(saved) => {
+                    self.settled.send_replace(Some(saved.clone()));
+                    let mut news = self.watch();
+                    let new_voters = news.wait_for(|now| now.voters != saved.voters).map(drop);
+                    let pause = SAVING_PAUSE * saved.nodes.len() as u32;
+                    let _ = tokio::time::timeout(pause, new_voters).await;
+                }
                 Err(error) => {
                     tracing::warn!("cannot save the catalog: {error}");
                     tokio::time::sleep(Duration::from_secs(1)).await;
@@ -152,5 +199,11 @@ mod tests {
         advance(&ahead, REMEMBERED_CHANGES + 1);
         assert!(matches!(ahead.since(0), Update::Whole(_)));
         assert!(matches!(ahead.since(1), Update::Changes { .. }));
+        for _ in 0..2 {
+            let behind = CatalogCopy::new(Catalog::default());
+            behind.accept(postcard::from_bytes(&encode(&ahead.since(0))).unwrap());
+            assert_eq!(behind.get(), ahead.get());
+            advance(&ahead, 1);
+        }
     }
 }

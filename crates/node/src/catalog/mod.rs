@@ -9,4 +9,5 @@ pub(crate) mod copy;
 pub(crate) mod oracle;
 pub(crate) mod steward;
 pub(crate) mod voter;
+mod windows;
 pub(crate) mod witness;

@@ -11,21 +11,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use trefoil_catalog::{
-    Catalog, Change, Excerpt, Ledger, NodeEntry, StampIssuer, Step, majority_time, place,
-};
+use trefoil_catalog::{Catalog, Change, Excerpt, Ledger, StampIssuer, Step, majority_time};
 use trefoil_log::{Failure, Group, Roster, Status};
 use trefoil_model::{ErrorKind, PartitionId, Stamp, TableId, Term};
 
 use super::copy::Update;
 use super::voter::{Command, State, Voter};
+use super::windows;
 use super::witness::{self, Claim, OnTrust};
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Rebuff, leading_term};
-use crate::net::peers::Ping;
 
 /// Each node has only a few requests under way at a time.
 const QUEUE: usize = 4096;
@@ -92,6 +89,8 @@ struct Request {
 pub(crate) struct Oracle {
     voter: Arc<Voter>,
     requests: mpsc::Sender<Request>,
+    /// Held while a window is opened. All nodes ask for the next one at once, and only one is planned.
+    opening: tokio::sync::Mutex<()>,
 }
 
 /// The task behind an [`Oracle`].
@@ -103,7 +102,8 @@ pub(crate) struct OracleTask {
 impl Oracle {
     pub fn serve(voter: Arc<Voter>, handlers: &mut Handlers) -> OracleTask {
         let (sender, requests) = mpsc::channel(QUEUE);
-        let oracle = Arc::new(Self { voter: voter.clone(), requests: sender });
+        let oracle =
+            Arc::new(Self { voter: voter.clone(), requests: sender, opening: Default::default() });
         handlers.serve(&oracle, Self::petition);
         handlers.serve(&oracle, Self::on_trust);
         handlers.serve(&oracle, Self::watch);
@@ -117,11 +117,10 @@ impl Oracle {
 
     async fn petition(self: Arc<Self>, petition: Petition) -> Result<(Grant, Update), Rebuff> {
         self.check_leading()?;
-        let wish = match petition.wish {
-            Wish::Window { table, time } => Wish::Change(self.plan_window(table, time).await?),
-            wish => wish,
+        let grant = match petition.wish {
+            Wish::Window { table, time } => self.open_window(table, time).await?,
+            wish => self.submit(wish, None).await?,
         };
-        let grant = self.submit(wish, None).await?;
         Ok((grant, self.voter.copy.since(petition.version)))
     }
 
@@ -157,7 +156,8 @@ impl Oracle {
         Ok(self.voter.copy.since(version))
     }
 
-    async fn plan_window(&self, table: TableId, time: i64) -> Result<Change, Rebuff> {
+    async fn open_window(&self, table: TableId, time: i64) -> Result<Grant, Rebuff> {
+        let turn = self.opening.lock().await;
         let catalog = self.voter.copy.get();
         let (joined, expected) = (catalog.nodes.len(), catalog.expected_nodes);
         if joined < expected {
@@ -165,18 +165,13 @@ impl Oracle {
             return Err(Rebuff::Refused(ErrorKind::Unavailable.error(waiting)));
         }
         // A new leader's copy may lack the table for a moment yet.
-        let definition = &catalog.tables.get(&table).ok_or(Rebuff::NotLeader(None))?.table;
-
-        let nodes: Vec<&NodeEntry> =
-            catalog.nodes.values().map(|entry| &**entry).filter(|entry| !entry.draining).collect();
-        let pings = nodes.iter().map(|entry| self.voter.peers.call(entry.member.node, &Ping));
-        let (mut up, mut away) = (Vec::new(), Vec::new());
-        for (&entry, answer) in nodes.iter().zip(join_all(pings).await) {
-            if answer.is_ok() { &mut up } else { &mut away }.push(entry);
+        let entry = catalog.tables.get(&table).ok_or(Rebuff::NotLeader(None))?;
+        if entry.windows.contains_key(&entry.table.window_of(time).first) {
+            drop(turn);
+            return self.submit(Wish::Writes(vec![(None, 1)]), None).await;
         }
-        let layouts = definition.layouts.len();
-        let shards = place(&up, &away, definition.shards, layouts, catalog.partitions_placed);
-        Ok(Change::OpenWindow { table, time, shards })
+        let shards = windows::plan(&self.voter.peers, &catalog, entry, time).await;
+        self.submit(Wish::Change(Change::OpenWindow { table, time, shards }), None).await
     }
 }
 
@@ -214,10 +209,7 @@ impl OracleTask {
                     group.fence(term).await.map_err(|failure| Rebuff::of(failure, group))?;
                     time = self.time(group).unwrap_or(time);
                 }
-                for request in batch.drain(..) {
-                    let outcome = reign.grant(request.wish, time).await;
-                    let _ = request.reply.send(outcome);
-                }
+                reign.grant_all(&mut batch, time).await;
                 Ok(())
             };
             if let Err(rebuff) = outcome.await {
@@ -260,6 +252,27 @@ impl Reign {
             proposed: ceiling,
             deposed: false,
         })
+    }
+
+    /// Every node seals its own partitions, and each change holds up all stamps for an fsync. So the
+    /// transitions of a batch make one change, after the rest.
+    async fn grant_all(&mut self, batch: &mut Vec<Request>, time: Stamp) {
+        let (mut transitions, mut waiting) = (Vec::new(), Vec::new());
+        for Request { wish, reply, .. } in batch.drain(..) {
+            if let Wish::Change(Change::Transitions(more)) = wish {
+                transitions.extend(more);
+                waiting.push(reply);
+            } else {
+                let _ = reply.send(self.grant(wish, time).await);
+            }
+        }
+        if !waiting.is_empty() {
+            let outcome = self.change(Change::Transitions(transitions), time).await;
+            for reply in waiting {
+                let grant = |stamp| Grant { stamp, writes: Excerpt::default() };
+                let _ = reply.send(outcome.clone().map(grant));
+            }
+        }
     }
 
     async fn grant(&mut self, wish: Wish, time: Stamp) -> Result<Grant, Rebuff> {

@@ -19,6 +19,7 @@ use super::voter::Voter;
 use crate::net::leaders::{Electorate, Leaders};
 use crate::replica::lead::Mark;
 use crate::replica::roster::{Inspect, Steer};
+use crate::threads::blocking;
 use crate::verify::{AuditAt, DigestAt};
 
 const ROUND: Duration = Duration::from_millis(100);
@@ -33,7 +34,11 @@ pub(crate) struct Steward {
 
 impl Steward {
     pub async fn run(self) -> Result<()> {
+        let (me, mut catalog) = (self.leaders.peers.me, self.catalog.copy.watch());
         loop {
+            let has_seat =
+                |it: &Arc<Catalog>| it.voters.contains(&me) || it.leaving_voters.contains(&me);
+            drop(catalog.wait_for(has_seat).await);
             tokio::time::sleep(ROUND).await;
             self.serve_while_leading().await;
         }
@@ -49,7 +54,8 @@ impl Steward {
             let situation = (catalog.version, health);
             let mut steps = Vec::new();
             if planned_for.as_ref() != Some(&situation) {
-                steps = plan_repairs(&catalog, &situation.1);
+                let (catalog, health) = (catalog.clone(), situation.1.clone());
+                steps = blocking(move || plan_repairs(&catalog, &health)).await;
                 planned_for = steps.is_empty().then_some(situation);
             }
 

@@ -78,7 +78,7 @@ impl Voter {
         handlers: &mut Handlers,
     ) -> Result<Arc<Self>> {
         let state: State = disk.load(FILE)?.unwrap_or_default();
-        copy.accept(Update::Whole(state.catalog.clone()));
+        copy.accept(Update::Whole(state.catalog.clone().into()));
         let state = watch::Sender::new(state);
         let voter = Arc::new(Self { group: Mutex::default(), state, copy, peers, disk });
         handlers.serve(&voter, |voter, CopyState| async move { voter.state.borrow().clone() });
@@ -189,7 +189,7 @@ impl Voter {
                     Err(error) if error.kind == ErrorKind::DiskFull => break,
                     outcome => outcome?,
                 }
-                self.copy.accept(Update::Whole(state.catalog.clone()));
+                self.copy.accept(Update::Whole(state.catalog.clone().into()));
                 let position = state.applied;
                 self.state.send_replace(state);
                 return group.restore(position).await;

@@ -19,6 +19,8 @@ use super::peers::Peers;
 /// How long a request looks for a leader: several elections' worth.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
+/// All nodes look for the catalog's leader at once, and must not keep its voters from electing one.
+const CATALOG_PAUSE_PER_NODE: Duration = Duration::from_micros(250);
 /// The memory of leaders is only a shortcut, so it is simply emptied when it reaches this size.
 const MAX_REMEMBERED: usize = 1 << 16;
 
@@ -87,6 +89,7 @@ impl Unconfirmed {
 pub(crate) struct Electorate {
     group: PartitionId,
     nodes: Vec<NodeId>,
+    longest_pause: Duration,
 }
 
 impl From<&Partition> for Electorate {
@@ -99,7 +102,8 @@ impl From<&Partition> for Electorate {
 impl From<&Catalog> for Electorate {
     fn from(catalog: &Catalog) -> Self {
         let voters = catalog.voters.iter().chain(&catalog.leaving_voters);
-        Self::new(PartitionId::CATALOG, voters.map(|voter| voter.node))
+        let longest_pause = LONGEST_PAUSE.max(CATALOG_PAUSE_PER_NODE * catalog.nodes.len() as u32);
+        Self { longest_pause, ..Self::new(PartitionId::CATALOG, voters.map(|voter| voter.node)) }
     }
 }
 
@@ -157,7 +161,7 @@ impl Leaders {
             if !pause.is_zero() {
                 tokio::time::sleep(pause).await;
             }
-            pause = (pause * 2).clamp(Duration::from_millis(1), LONGEST_PAUSE);
+            pause = (pause * 2).clamp(Duration::from_millis(1), electorate.longest_pause);
         }
     }
 
@@ -173,7 +177,8 @@ impl Leaders {
 impl Electorate {
     fn new(group: PartitionId, members: impl Iterator<Item = NodeId>) -> Self {
         let mut seen = HashSet::new();
-        Self { group, nodes: members.filter(|&node| seen.insert(node)).collect() }
+        let nodes = members.filter(|&node| seen.insert(node)).collect();
+        Self { group, nodes, longest_pause: LONGEST_PAUSE }
     }
 
     /// Whom to ask after `asked`: whom it named, or else the next member in turn.
@@ -205,7 +210,7 @@ mod tests {
 
     #[test]
     fn hints_are_followed_and_otherwise_every_member_gets_its_turn() {
-        let electorate = Electorate { group: PartitionId(1), nodes: [4, 2, 6].map(NodeId).into() };
+        let electorate = Electorate::new(PartitionId(1), [4, 2, 6].map(NodeId).into_iter());
         for (asked, hint, next) in
             [(4, None, 2), (6, None, 4), (4, Some(6), 6), (2, Some(2), 6), (2, Some(9), 6)]
         {
@@ -216,8 +221,8 @@ mod tests {
 
     #[test]
     fn a_member_that_keeps_naming_a_former_leader_keeps_nobody_from_being_asked() {
-        let nodes = [2, 1, 3, 5].map(NodeId).into();
-        let (electorate, mut round) = (Electorate { group: PartitionId(1), nodes }, Vec::new());
+        let nodes = [2, 1, 3, 5].map(NodeId).into_iter();
+        let (electorate, mut round) = (Electorate::new(PartitionId(1), nodes), Vec::new());
         let next = |&asked: &NodeId| {
             Some(electorate.next(&mut round, asked, (asked == NodeId(5)).then_some(NodeId(3))))
         };

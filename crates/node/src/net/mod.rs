@@ -12,3 +12,4 @@ pub(crate) mod leaders;
 pub(crate) mod packets;
 mod peer;
 pub(crate) mod peers;
+pub(crate) mod vigil;

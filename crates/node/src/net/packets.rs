@@ -49,6 +49,7 @@ impl Transport for Outbox {
             trefoil_log::Lane::Bulk => Lane::Entries,
         };
         peer.is_used.store(true, Relaxed);
+        peer.is_watched.store(true, Relaxed);
         self.peers.caller(&peer, lane).tell(packet);
     }
 }

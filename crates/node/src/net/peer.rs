@@ -4,7 +4,7 @@
 //! that their callers can turn elsewhere. Suspicion only ever costs a retry; no promise rests on it.
 //!
 //! Replies show as well as pings do that a peer is there. So it is pinged promptly only when it owes
-//! one, or when its replies have just ceased, and otherwise seldom. They cease when all requests are
+//! one, or when its replies have just ceased, and otherwise [seldom](super::vigil). They cease when all requests are
 //! stuck on a lost node, and the next step of those requests must not have to find it out all over again.
 
 use std::pin::pin;
@@ -39,6 +39,8 @@ pub(super) struct Peer {
     pub called: Notify,
     /// Whether anyone has wanted it since this was last cleared.
     pub is_used: AtomicBool,
+    /// Whether it has been sent a packet, or had its clock read, since this was last cleared.
+    pub is_watched: AtomicBool,
     /// Whether it has been sent a request since its last reply.
     pub owes_reply: AtomicBool,
     /// Whether it has replied since this was last cleared.
@@ -59,6 +61,7 @@ impl Peer {
             suspect: watch::Sender::new(false),
             called: Notify::new(),
             is_used: true.into(),
+            is_watched: false.into(),
             owes_reply: false.into(),
             has_replied: false.into(),
             timeouts: 0.into(),
@@ -77,7 +80,8 @@ impl Peer {
     }
 
     pub fn needs_prompt_ping(&self) -> bool {
-        self.is_suspect() || self.owes_reply.load(Relaxed)
+        let lacks_clock = self.is_watched.load(Relaxed) && self.clock.lock().is_none();
+        self.is_suspect() || self.owes_reply.load(Relaxed) || lacks_clock
     }
 
     pub fn note_reply(&self) {

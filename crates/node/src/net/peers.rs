@@ -24,15 +24,10 @@ use trefoil_wire::Caller;
 use super::call::{self, Call, Handlers, NoReply};
 use super::lane::{self, ClusterId, Greeting, Lane};
 use super::peer::{PING_TIMEOUT, Peer};
+use super::vigil::{SMALL_CLUSTER, Signs, Vigil};
 
 /// All peers are looked at on the same beat, which then wakes a thread only once.
 const BEAT: Duration = Duration::from_millis(200);
-/// How often a peer that owes nothing is pinged.
-const BEATS_PER_PING: u32 = 5;
-/// For how long after its last reply it is pinged on every beat.
-const BEATS_AFTER_REPLIES: u32 = 2;
-/// A peer that has not been used for this long is forgotten, and its connections are closed.
-const IDLE_BEATS: u32 = 150;
 
 /// Asks whether a node is there, and what its clock says.
 #[derive(Serialize, Deserialize)]
@@ -226,7 +221,9 @@ impl Peers {
         if node == self.me.node {
             return Some(wall_clock());
         }
-        self.peer(node).ok()?.clock()
+        let peer = self.peer(node).ok()?;
+        peer.is_watched.store(true, Relaxed);
+        peer.clock()
     }
 
     /// The node as the catalog now knows it. Asking counts as using it.
@@ -240,7 +237,7 @@ impl Peers {
         }
         let peer = Arc::new(Peer::at(entry.member, entry.addresses.peer.clone()));
         in_use.insert(node, peer.clone());
-        self.control.spawn(self.clone().keep_watching(Arc::downgrade(&peer)));
+        self.control.spawn(self.clone().keep_watching(node, Arc::downgrade(&peer)));
         Ok(peer)
     }
 
@@ -272,8 +269,9 @@ impl Peers {
         }
     }
 
-    async fn keep_watching(self: Arc<Self>, peer: Weak<Peer>) {
-        let (mut is_due, mut idle_beats, mut quiet_beats) = (true, 0, u32::MAX);
+    async fn keep_watching(self: Arc<Self>, turn: NodeId, peer: Weak<Peer>) {
+        let is_small = || self.catalog.borrow().nodes.len() <= SMALL_CLUSTER;
+        let (mut is_due, mut vigil) = (is_small(), Vigil::new(turn.0));
         while let Some(peer) = peer.upgrade() {
             if is_due || peer.needs_prompt_ping() {
                 let ping = self.carry(&peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
@@ -281,13 +279,13 @@ impl Peers {
             }
             let beat = (self.epoch.elapsed().as_millis() / BEAT.as_millis()) as u32 + 1;
             let _ = tokio::time::timeout_at(self.epoch + BEAT * beat, peer.called.notified()).await;
-            // In turns, so that a node which watches a thousand others does not ping them all at once.
-            is_due = beat % BEATS_PER_PING == peer.member.node.0 % BEATS_PER_PING;
-            let has_replied = peer.has_replied.swap(false, Relaxed);
-            quiet_beats = if has_replied { 0 } else { quiet_beats.saturating_add(1) };
-            is_due |= (1..=BEATS_AFTER_REPLIES).contains(&quiet_beats);
-            idle_beats = if peer.is_used.swap(false, Relaxed) { 0 } else { idle_beats + 1 };
-            if idle_beats >= IDLE_BEATS || !self.is_current(&peer) {
+            let signs = Signs {
+                was_used: peer.is_used.swap(false, Relaxed),
+                was_watched: peer.is_watched.swap(false, Relaxed) || is_small(),
+                has_replied: peer.has_replied.swap(false, Relaxed),
+            };
+            is_due = vigil.note(beat, signs);
+            if vigil.is_over() || !self.is_current(&peer) {
                 self.forget(&peer);
             }
         }

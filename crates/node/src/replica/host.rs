@@ -169,7 +169,12 @@ impl Host {
         is_ready: impl Fn(&Slot) -> bool,
     ) -> Result<Arc<Replica>> {
         let mut slots = self.slots.subscribe();
-        let started = slots.wait_for(|slots| slots.get(&partition).is_some_and(&is_ready));
+        let started = slots.wait_for(|slots| {
+            slots.get(&partition).is_some_and(&is_ready) || {
+                self.catalog.hurry();
+                false
+            }
+        });
         match tokio::time::timeout(START_PATIENCE, started).await {
             Ok(Ok(slots)) => slots[&partition].replica.clone(),
             _ => Err(ErrorKind::Unavailable
@@ -181,7 +186,10 @@ impl Host {
     pub(super) fn member_of(&self, partition: PartitionId) -> Result<Arc<Replica>, Rebuff> {
         let slots = self.slots.borrow();
         let replica = slots.get(&partition).and_then(|slot| slot.replica.clone().ok());
-        replica.ok_or(Rebuff::NotLeader(None))
+        replica.ok_or_else(|| {
+            self.catalog.hurry();
+            Rebuff::NotLeader(None)
+        })
     }
 
     /// How long a replica has been behind its own log.

@@ -239,6 +239,10 @@ impl Session {
                 self.define(engine.cluster().create_table(table.clone()), harmless).await?;
                 Outcome::Done("CREATE TABLE")
             }
+            Command::SetShards { name, shards } => {
+                self.define(engine.cluster().set_shards(name, *shards), None).await?;
+                Outcome::Done("ALTER TABLE")
+            }
             Command::DropTables { names, if_exists } => {
                 self.drop_tables(names, *if_exists).await?;
                 Outcome::Done("DROP TABLE")

@@ -167,6 +167,10 @@ impl Cluster for Node {
         self.world.change(Change::CreateTable { table: table.into(), request: rand::random() })
     }
 
+    async fn set_shards(&self, _: &str, _: u32) -> Result<()> {
+        Err(trefoil_model::ErrorKind::Unsupported.error("these tests alter no table"))
+    }
+
     async fn drop_table(&self, name: &str) -> Result<()> {
         let id = self.catalog().table_at(name, self.world.stamp()).unwrap().id;
         self.world.change(Change::DropTable(id))

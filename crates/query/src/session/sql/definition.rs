@@ -1,4 +1,4 @@
-//! `CREATE TABLE`. A clause that Trefoil would not honour is an error, never ignored.
+//! `CREATE TABLE` and `ALTER TABLE`. A clause that Trefoil would not honour is an error, never ignored.
 
 use trefoil_model::{Column, ColumnType, Error, ErrorKind, Result, Table, TableDefinition};
 
@@ -78,6 +78,25 @@ pub(super) fn create_table(lexer: &mut Lexer) -> Result<Command> {
     Ok(Command::CreateTable { table, if_not_exists })
 }
 
+/// Parses what follows `ALTER TABLE`.
+pub(super) fn alter_table(lexer: &mut Lexer) -> Result<Command> {
+    let name = table_name(lexer)?;
+    if !(lexer.keywords("set") && lexer.symbol(b'(') && lexer.keywords("shards")) {
+        return Err(ErrorKind::Unsupported
+            .error("only a table's number of shards can be altered")
+            .with_hint("Write ALTER TABLE name SET (shards = 16)."));
+    }
+    lexer.expect_symbol(b'=')?;
+    let shards = shards(&lexer.value()?)?;
+    lexer.expect_symbol(b')')?;
+    Ok(Command::SetShards { name, shards })
+}
+
+fn shards(value: &str) -> Result<u32> {
+    let invalid = format!("\"{}\" is not a number of shards", excerpt(value.as_bytes()));
+    value.parse().map_err(|_| ErrorKind::InvalidParameter.error(invalid))
+}
+
 /// A column, or a constraint on the table.
 fn element(
     lexer: &mut Lexer,
@@ -137,11 +156,7 @@ fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<(
             definition.layouts = list_in(value, layout)?;
         }
         "shard_by" => definition.shard_by = list_in(value, |lexer| lexer.name())?,
-        "shards" => {
-            let invalid = format!("\"{}\" is not a number of shards", excerpt(value.as_bytes()));
-            let shards = value.parse().map_err(|_| ErrorKind::InvalidParameter.error(invalid))?;
-            definition.shards = Some(shards);
-        }
+        "shards" => definition.shards = Some(shards(value)?),
         "time_window" => definition.time_window = Some(literal::duration(value, "s")?),
         "retention" => definition.retention = Some(literal::duration(value, "s")?),
         _ => {

@@ -28,6 +28,7 @@ pub struct Statement(pub(super) Arc<Command>);
 pub(super) enum Command {
     Query(Query),
     CreateTable { table: Table, if_not_exists: bool },
+    SetShards { name: String, shards: u32 },
     DropTables { names: Vec<String>, if_exists: bool },
     InsertValues(Target, Values),
     InsertQuery(Target, Query),
@@ -133,6 +134,7 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "copy" => copy::parse(lexer, allowance)?,
         "create" if lexer.keywords("external table") => return Err(touches_files()),
         "create" if lexer.keywords("table") => definition::create_table(lexer)?,
+        "alter" if lexer.keywords("table") => definition::alter_table(lexer)?,
         "drop" if lexer.keywords("table") => {
             let if_exists = lexer.keywords("if exists");
             let names = lexer.list(table_name)?;
