@@ -16,6 +16,8 @@ import psycopg
 from .command import spawn, trefoil
 from .waiting import PATIENCE, wait_until
 
+MOST_SEEDS = 8
+
 
 def _named_rows(cursor):
     """As psycopg's `namedtuple_row`, but for answers with two columns of one name, too."""
@@ -133,7 +135,7 @@ class Cluster:
     def running(self):
         return [node for node in self.nodes if node.is_running()]
 
-    def start(self, env=None):
+    def start(self, env=None, patience=PATIENCE):
         """Runs `trefoil up`, which starts or resumes the cluster, until it says that it is ready."""
         options = {"nodes": len(self.nodes), "dir": self.dir, "base_port": self.base_port}
         flags = [f"--{k.replace('_', '-')}={v}" for k, v in (options | self.options).items()]
@@ -145,13 +147,13 @@ class Cluster:
             assert self.up.poll() is None, f"up exited:\n{self.output()}"
             return any(line.startswith("ready") for line in self.output()[earlier:].splitlines())
 
-        wait_until(is_ready, "up is ready")
+        wait_until(is_ready, "up is ready", patience)
         return self
 
     def add_node(self, *arguments):
         """Starts one more node by hand, with the settings of the first, and has it join."""
         node = Node(self, len(self.nodes) + 1)
-        seeds = ",".join(f"127.0.0.1:{seed.peer_port}" for seed in self.nodes)
+        seeds = ",".join(f"127.0.0.1:{seed.peer_port}" for seed in self.nodes[:MOST_SEEDS])
         node.start(
             *("--config", self.node(1).dir / "config.toml", "--id", node.number, "--join", seeds),
             *("--base-port", node.port, "--data-dir", node.data, *arguments),

@@ -22,6 +22,7 @@ usage: cargo xtask test             run every test
        cargo xtask stalls [ROUNDS]  measure the stalls after losing a leader, on 3 and 6 nodes
        cargo xtask differential --queries 100000
                                     try random queries with new seeds (--help lists the rest)
+       cargo xtask scale --nodes N  measure N nodes on this host, and kill many of them (--help)
        cargo xtask peers ARGS...    measure Trefoil beside ClickHouse and DuckDB (--help)
 
 TREFOIL_BIN names a server for any of these to run, instead of building one.";
@@ -47,7 +48,9 @@ fn main() -> ExitCode {
         Some((task, rest)) if task == "test" => pytest(rest),
         Some((task, rest)) if task == "faults" => faults(rest),
         Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),
-        Some((task, rest)) if task == "differential" => differential(rest),
+        Some((task, rest)) if task == "differential" || task == "scale" => {
+            python_module(task, rest)
+        }
         Some((task, rest)) if task == "peers" => peers(rest),
         _ => {
             eprintln!("{USAGE}");
@@ -94,9 +97,9 @@ fn pytest(arguments: &[String]) -> Result<()> {
         .env("TREFOIL_BIN", server()?))
 }
 
-fn differential(arguments: &[String]) -> Result<()> {
+fn python_module(name: &str, arguments: &[String]) -> Result<()> {
     run(Command::new(install_python_packages(TEST_PACKAGES)?)
-        .args(["-m", "differential"])
+        .args(["-m", name])
         .args(arguments)
         .current_dir(root().join("tests"))
         .env("TREFOIL_BIN", server()?))

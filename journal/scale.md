@@ -1,0 +1,3 @@
+# A thousand nodes
+
+    cargo xtask scale --nodes 300 --save figures.json
