@@ -192,7 +192,7 @@ impl Execution {
     fn size(&self, plan: LogicalPlan) -> datafusion::common::Result<(LogicalPlan, Size)> {
         let native = native::rewrite(plan.clone(), |table, _, grouping| {
             let holds = |route: &Route| native::holds_for(grouping, route.times());
-            self.native && table.exact_route().is_some_and(holds)
+            self.native && table.route().is_some_and(holds)
         })?;
         Ok(match size::of(&native.data, self.settings.distribute) {
             Size::Staged => {

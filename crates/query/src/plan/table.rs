@@ -73,9 +73,9 @@ impl UserTable {
         self.routed.as_ref().map(|(route, _)| &**route)
     }
 
-    /// Its route, if all of its predicates fit the filter.
-    pub fn exact_route(&self) -> Option<&Route> {
-        self.routed.as_ref().filter(|(_, residual)| residual.is_empty()).map(|(route, _)| &**route)
+    /// Those of its predicates that do not fit its route's filter, once it has one.
+    pub fn residual(&self) -> &[Expr] {
+        self.routed.as_ref().map_or(&[], |(_, residual)| residual)
     }
 }
 

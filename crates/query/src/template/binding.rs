@@ -51,7 +51,33 @@ impl Scope {
         Some(match condition {
             Condition::Not(inner) => !self.bind(inner, arguments)?,
             Condition::Both(left, op, right) => {
-                binary_expr(self.bind(left, arguments)?, *op, self.bind(right, arguments)?)
+                let (left, right) = (self.bind(left, arguments)?, self.bind(right, arguments)?);
+                // A constant either decides the whole, or leaves it to the other side.
+                let decisive = ScalarValue::from(*op == Operator::Or);
+                match (left.as_literal(), right.as_literal()) {
+                    (Some(constant), _) => {
+                        if *constant == decisive {
+                            left
+                        } else {
+                            right
+                        }
+                    }
+                    (_, Some(constant)) => {
+                        if *constant == decisive {
+                            right
+                        } else {
+                            left
+                        }
+                    }
+                    _ => binary_expr(left, *op, right),
+                }
+            }
+            Condition::Same(left, right) => {
+                use ScalarValue::Int64;
+                lit(match (self.value(left, arguments)?, self.value(right, arguments)?) {
+                    (Int64(Some(left)), Int64(Some(right))) => left == right,
+                    (left, right) => left.try_as_str()?? == right.try_as_str()??,
+                })
             }
             Condition::Test(name, test) => self.test(name, test, arguments)?,
         })
@@ -111,6 +137,15 @@ impl Scope {
             Value::Parameter(at) => arguments.parameters.get(*at)?.clone(),
             Value::Now => self.now(arguments.stamp),
             Value::Epoch(seconds) => self.now(Stamp(dialect::micros_of(*seconds)?)),
+            Value::Truncated(seconds, time) => match inner(time).filter(|_| self.is_utc())? {
+                ScalarValue::TimestampMicrosecond(Some(time), Some(zone))
+                    if zone == self.zone.0 =>
+                {
+                    let time = time.checked_sub(time.rem_euclid(seconds * 1_000_000))?;
+                    self.time(self.now(Stamp(time)))?
+                }
+                _ => return None,
+            },
             Value::AsClock(value) => self.time(inner(value)?).filter(|_| self.is_utc())?,
             Value::AsTime(value) => self.time(inner(value)?)?,
             Value::AsInterval(value) => interval(inner(value)?)?,

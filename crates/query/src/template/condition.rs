@@ -4,9 +4,11 @@
 //! condition   [NOT] test | [NOT] ( condition ) | condition AND condition | condition OR condition
 //! test        column op value | column [NOT] BETWEEN value AND value | column [NOT] LIKE value
 //!             | column [NOT] IN ( value, ... ) | column = ANY ( parameter | ARRAY [ value, ... ] )
+//!             | value = value | TRUE
 //! value       constant | value + constant | value - constant
-//! constant    'text' | integer | parameter | now() | current_timestamp | to_timestamp( number )
-//!             | ( value ) | type 'text' | constant::type | CAST ( value AS type )
+//! constant    'text' | integer | parameter | now() | current_timestamp | ( value )
+//!             | to_timestamp( number [/ number] ) | date_trunc( 'unit', value )
+//!             | type 'text' | interval 'digits' unit | constant::type | CAST ( value AS type )
 //! type        timestamptz | timestamp | interval
 //! ```
 //!
@@ -22,12 +24,17 @@ const MAX_NESTING: usize = 8;
 const MAX_STEPS: usize = 4;
 const MAX_BRACKETS: usize = 3;
 
+/// Units of time, and the seconds that each has in UTC.
+const UNITS: [(&str, i64); 4] = [("second", 1), ("minute", 60), ("hour", 3_600), ("day", 86_400)];
+
 #[derive(Clone, Debug)]
 pub(super) enum Condition {
     Not(Box<Self>),
     /// The operator is `AND` or `OR`.
     Both(Box<Self>, Operator, Box<Self>),
     Test(Name, Test),
+    /// As in `1 = 1`, or `'All' = 'All'`, which is how a dashboard leaves a test out.
+    Same(Value, Value),
 }
 
 /// A column, and perhaps its table.
@@ -62,6 +69,8 @@ pub(super) enum Value {
     Now,
     /// The time that is so many seconds after 1970 began.
     Epoch(f64),
+    /// A time, rounded down to a unit of so many seconds.
+    Truncated(i64, Box<Self>),
     AsTime(Box<Self>),
     /// A time without a zone.
     AsClock(Box<Self>),
@@ -110,6 +119,13 @@ impl Reader<'_, '_> {
             return self.either(nesting + 1).filter(|_| self.lexer.symbol(b')'));
         }
         self.tests += 1;
+        if self.lexer.keywords("true") {
+            return Some(Condition::Same(Value::Integer(1), Value::Integer(1)));
+        }
+        if let Ok(Token::Text(_) | Token::Number(_) | Token::Parameter(_)) = self.lexer.peek() {
+            let (left, ()) = (self.value(0)?, self.lexer.operator(&[("=", ())])?);
+            return Some(Condition::Same(left, self.value(0)?));
+        }
         let name = match (self.word()?, self.lexer.symbol(b'.')) {
             (table, true) => Name { table: Some(table), column: self.word()? },
             (column, false) => Name { table: None, column },
@@ -195,7 +211,13 @@ impl Reader<'_, '_> {
             return Some(Value::Text(text.into_owned()));
         }
         if let Some(cast) = self.type_name() {
-            return Some(cast(Value::Text(self.lexer.plain_text()?.into_owned()).into()));
+            let text = self.lexer.plain_text()?.into_owned();
+            let Some(unit) = self.lexer.any_of(&UNITS.map(|(unit, _)| unit)) else {
+                return Some(cast(Value::Text(text).into()));
+            };
+            let is_count = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+            let length = cast(Value::Text(format!("{text} {unit}")).into());
+            return (is_count && matches!(length, Value::AsInterval(_))).then_some(length);
         }
         if brackets < MAX_BRACKETS && { *self.lexer }.symbol(b'(') {
             return self.bracketed(|inside| inside.value(brackets + 1));
@@ -218,15 +240,31 @@ impl Reader<'_, '_> {
         match name {
             "current_timestamp" => Some(Value::Now),
             "now" => self.bracketed(|_| Some(Value::Now)),
-            "to_timestamp" => self.bracketed(|inside| match inside.lexer.next().ok()? {
-                Token::Number(seconds) => seconds.parse().ok().map(Value::Epoch),
-                _ => None,
+            "to_timestamp" => self.bracketed(Self::seconds).map(Value::Epoch),
+            "date_trunc" if brackets < MAX_BRACKETS => self.bracketed(|inside| {
+                let name = inside.lexer.plain_text().filter(|_| inside.lexer.symbol(b','))?;
+                let (_, seconds) = UNITS.into_iter().find(|(unit, _)| *unit == name)?;
+                Some(Value::Truncated(seconds, inside.value(brackets + 1)?.into()))
             }),
             "cast" if brackets < MAX_BRACKETS => self.bracketed(|inside| {
                 let value = inside.value(brackets + 1).filter(|_| inside.lexer.keywords("as"))?;
                 inside.type_name().map(|cast| cast(value.into()))
             }),
             _ => None,
+        }
+    }
+
+    /// A number, or a quotient, which is rounded down if both are integers.
+    fn seconds(&mut self) -> Option<f64> {
+        let Token::Number(number) = self.lexer.next().ok()? else { return None };
+        if self.lexer.operator(&[("/", ())]).is_none() {
+            return number.parse().ok();
+        }
+        let Token::Number(divisor) = self.lexer.next().ok()? else { return None };
+        let whole: i64 = number.parse().ok()?;
+        match divisor.contains('.') {
+            true => Some(whole as f64 / divisor.parse::<f64>().ok()?),
+            false => Some(whole.checked_div(divisor.parse().ok()?)? as f64),
         }
     }
 

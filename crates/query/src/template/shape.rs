@@ -105,10 +105,16 @@ mod tests {
             ("a = 1.5", false),
             ("a > = 1", false),
             ("a =-1", false),
-            ("t > now() - interval '1' day", false),
+            ("t > now() - interval '1' day to hour", false),
             ("t > now() at time zone 'UTC'", false),
             ("a = 'x' collate c", false),
             ("a = b", false),
+            (
+                "1 = 1 and ('a' = $2 or true) and t > date_trunc('day', now() - interval '1' day)",
+                true,
+            ),
+            ("true is null", false),
+            ("1 = a", false),
         ] {
             let shape = Shape::of(&format!("select 1 from r where {clause} limit $9")).unwrap();
             assert_eq!(shape.condition.is_some(), is_cut, "{clause}");

@@ -229,6 +229,38 @@ async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_condition_that_fits_no_filter_is_checked_on_the_groups_if_it_can_be() {
+    let cluster = TestCluster::with_readings(20).await;
+    let (each, present) = ("date_bin('1 second', time), turbine, sensor", "value IS NOT NULL");
+    let pivot = "site, avg(value) FILTER (WHERE sensor = 's1')";
+    for (items, condition, keys, is_native) in [
+        ("site, avg(value)", "site LIKE 'a_site%3'", "1", true),
+        ("sensor, count(*)", "sensor ~ '[135]$' AND upper(sensor) <> 'S3'", "1", true),
+        ("turbine, sensor, last(value, time)", "turbine = 1 OR sensor = 's1'", "1, 2", true),
+        ("site, count(DISTINCT turbine)", "turbine % 2 = 0", "1", true),
+        ("site, last_value(value ORDER BY time)", "sensor ILIKE 'S_'", "1", true),
+        (pivot, "sensor ~ '[12]' AND value IS NOT NULL", "1", true),
+        (&format!("{each}, count(*), count(value), min(value)"), present, "1, 2, 3", true),
+        (&format!("{each}, count(DISTINCT site)"), present, "1, 2, 3", true),
+        ("count(*), sum(value)", present, "()", true),
+        ("turbine, avg(value)", "sensor ~ '[135]$'", "1", false),
+        ("turbine, sensor, last(value, time)", present, "1, 2", false),
+        ("turbine, avg(value)", "turbine < 3 OR value IS NOT NULL", "1", false),
+        ("turbine, count(*)", "value IS NULL", "1", false),
+    ] {
+        let keys = format!("GROUP BY {keys}").replace("GROUP BY ()", "");
+        let sql = format!("SELECT {items} FROM readings r WHERE ({condition}) {keys} ORDER BY 1");
+        let plan = cluster.rows(&format!("EXPLAIN {sql}")).await.join("\n");
+        assert_eq!(plan.contains("| Totals"), is_native, "{sql}\n{plan}");
+        let expected = cluster.try_rows(&sql, &staged()).await.unwrap();
+        assert!(!expected.is_empty(), "{sql}");
+        for _ in 0..3 {
+            assert_eq!(cluster.rows(&sql).await, expected, "{sql}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_window_that_keeps_only_the_latest_rows_reads_only_those() {
     let cluster = TestCluster::with_readings(20).await;
     for (window, kept, is_native) in [

@@ -115,7 +115,7 @@ pub(super) fn of_latest_row(request: &mut Request, expr: Expr) -> Option<Expr> {
 }
 
 /// The columns of an expression, in order, if all are tags.
-fn only_tags(request: &Request, expr: &Expr) -> Option<Vec<usize>> {
+pub(super) fn only_tags(request: &Request, expr: &Expr) -> Option<Vec<usize>> {
     let columns = expr.column_refs().into_iter();
     let mut tags: Vec<_> =
         columns.map(|it| request.tag(&it.clone().into())).collect::<Option<_>>()?;
@@ -171,7 +171,7 @@ fn measure(request: &Request, call: &AggregateFunction, arguments: &[Expr]) -> O
 }
 
 /// The value that `expr` is, if the store can measure it.
-fn number(request: &Request, expr: &Expr) -> Option<usize> {
+pub(super) fn number(request: &Request, expr: &Expr) -> Option<usize> {
     request.column(expr).filter(|&column| numbers(request).any(|number| number == column))
 }
 

@@ -1,14 +1,16 @@
 //! Finds the aggregates that the store can work out by itself, from its summaries if it has them.
 //!
-//! One qualifies if it reads a scan whose predicates all fit the filter, its keys are tags and at
-//! most one [`grid`] of time, and its [`functions`] can be had from the store's measures. It then
-//! reads a scan of the groups in place of the rows. Mostly that leaves it nothing to do, and it
-//! becomes a projection. A window that only picks the [`latest`] rows reads such a scan too.
+//! One qualifies if it reads a scan whose predicates fit the filter or can be checked on groups
+//! ([`residual`]), its keys are tags and at most one [`grid`] of time, and its [`functions`] can be
+//! had from the store's measures. It then reads a scan of the groups in place of the rows. Mostly that
+//! leaves it nothing to do, and it becomes a projection. A window that only picks the [`latest`] rows
+//! reads such a scan too.
 
 mod functions;
 mod grid;
 mod inline;
 mod latest;
+mod residual;
 
 use std::sync::Arc;
 
@@ -16,6 +18,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, TableScan,
 };
@@ -66,9 +69,15 @@ pub(crate) fn holds_for(grouping: &Grouping, times: TimeRange) -> bool {
 struct Request<'a> {
     table: &'a Table,
     grouping: Grouping,
+    /// What each group of the answer must pass.
+    checks: Vec<Expr>,
 }
 
-impl Request<'_> {
+impl<'a> Request<'a> {
+    fn new(table: &'a Table) -> Self {
+        Self { table, grouping: Grouping::default(), checks: Vec::new() }
+    }
+
     fn column(&self, expr: &Expr) -> Option<usize> {
         self.table.column(&expr.try_as_col()?.name)
     }
@@ -91,7 +100,11 @@ impl Request<'_> {
         let schema = Arc::new(self.schema(&scan.source.schema()));
         let groups = GroupedTable { rows: rows.clone(), grouping: Arc::new(self.grouping), schema };
         let source = provider_as_source(Arc::new(groups));
-        LogicalPlanBuilder::scan(scan.table_name.clone(), source, None)?.build().map(Arc::new)
+        let mut plan = LogicalPlanBuilder::scan(scan.table_name.clone(), source, None)?;
+        if let Some(check) = conjunction(self.checks) {
+            plan = plan.filter(check)?;
+        }
+        plan.build().map(Arc::new)
     }
 
     /// The columns of the answer, given those of the rows.
@@ -128,7 +141,7 @@ impl<'a> Found<'a> {
     fn in_aggregate(aggregate: &Aggregate, source: &'a UserTable) -> Option<Self> {
         let table = &*source.entry.table;
         let time = Time { name: &table.columns[table.time].name, zone: &source.zone };
-        let mut request = Request { table, grouping: Grouping::default() };
+        let mut request = Request::new(table);
         let mut keys = inline::all(&aggregate.group_expr, &aggregate.input)?;
         for (key, written) in keys.iter_mut().zip(&aggregate.group_expr) {
             if let Some(tag) = request.tag(key) {
@@ -148,7 +161,7 @@ impl<'a> Found<'a> {
         }
         let calls = inline::all(&aggregate.aggr_expr, &aggregate.input)?;
         let (request, functions) = functions::translate(request, &calls)?;
-        Some(Self { request, keys, functions })
+        Some(Self { request: residual::absorb(request, source.residual())?, keys, functions })
     }
 
     fn plan(
