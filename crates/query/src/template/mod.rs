@@ -14,6 +14,7 @@ mod binding;
 mod cache;
 mod condition;
 mod recent;
+mod regroup;
 mod shape;
 mod tail;
 

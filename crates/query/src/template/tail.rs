@@ -1,4 +1,4 @@
-//! What a panel does to its groups: projections, `HAVING`, a sort and a limit, on one batch.
+//! What a panel does to its groups: projections, `HAVING`, regrouping, a sort and a limit, on one batch.
 //!
 //! DataFusion's operators would have to be planned again for each run, and bring streams, metrics
 //! and reservations that cost more than a few hundred rows do. The expressions and kernels here are
@@ -12,16 +12,17 @@ use arrow::compute::{
     take_record_batch,
 };
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use trefoil_model::Grouping;
 
+use super::regroup::Regroup;
 use crate::plan::table::GroupedTable;
 
-type Formula = Arc<dyn PhysicalExpr>;
+pub(super) type Formula = Arc<dyn PhysicalExpr>;
 
 /// A whole plan that reads the groups of one scan.
 pub(super) struct Tail {
@@ -35,6 +36,7 @@ enum Step {
     /// A column without a formula is `now()`.
     Project(Vec<Option<Formula>>, SchemaRef),
     Filter(Formula),
+    Regroup(Regroup),
     Sort(Vec<(Formula, SortOptions)>, Option<usize>),
     Limit {
         skip: usize,
@@ -63,14 +65,11 @@ impl Tail {
                     Expr::Placeholder(_) => Some(None),
                     _ => formula(expr).map(Some),
                 };
-                // The planner's opinion of what can be null is not always that of the kernels.
-                let fields = plan.schema().fields().iter();
-                let fields: Vec<Field> =
-                    fields.map(|it| (**it).clone().with_nullable(true)).collect();
                 let columns = projection.expr.iter().map(column).collect::<Option<_>>()?;
-                Step::Project(columns, Arc::new(Schema::new(fields)))
+                Step::Project(columns, nullable(plan.schema()))
             }
             LogicalPlan::Filter(filter) => Step::Filter(formula(&filter.predicate)?),
+            LogicalPlan::Aggregate(aggregate) => Step::Regroup(Regroup::of(aggregate, props)?),
             LogicalPlan::Sort(sort) if !sort.expr.is_empty() => {
                 let keys = sort.expr.iter().map(|key| {
                     Some((formula(&key.expr)?, SortOptions::new(!key.asc, key.nulls_first)))
@@ -95,10 +94,20 @@ impl Tail {
         for step in &self.steps {
             if batch.num_rows() > 0 {
                 batch = step.run(batch, now)?;
+            } else if let Step::Regroup(regroup) = step
+                && let Some(nothing) = regroup.empty_input()
+            {
+                batch = regroup.run(&nothing)?;
             }
         }
         Ok((batch.num_rows() > 0).then_some(batch))
     }
+}
+
+/// The planner's opinion of what can be null is not always that of the kernels.
+pub(super) fn nullable(schema: &DFSchema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|it| (**it).clone().with_nullable(true));
+    Arc::new(Schema::new(fields.collect::<Vec<Field>>()))
 }
 
 impl Step {
@@ -119,6 +128,7 @@ impl Step {
                 // It is of the type that holds only nulls.
                 None => batch.slice(0, 0),
             },
+            Self::Regroup(regroup) => regroup.run(&batch)?,
             Self::Sort(keys, fetch) => {
                 let key = |(formula, options): &(Formula, SortOptions)| {
                     Ok(SortColumn { values: evaluate(formula)?, options: Some(*options) })

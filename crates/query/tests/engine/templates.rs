@@ -29,6 +29,24 @@ const SELECTS: &[(&str, bool)] = &[
         "SELECT site, count(DISTINCT turbine), now() FROM readings WHERE ? GROUP BY 1 ORDER BY 1",
         true,
     ),
+    ("SELECT count(DISTINCT turbine), now() FROM readings WHERE ?", true),
+    ("SELECT DISTINCT ON (site) site, time, value FROM readings WHERE ? ORDER BY site, time DESC", true),
+    (
+        "SELECT site, avg(value) FILTER (WHERE sensor = 's1'), max(CASE WHEN sensor = 's2' THEN value END)
+         FROM readings WHERE ? GROUP BY 1 ORDER BY 1",
+        true,
+    ),
+    (
+        "SELECT count(*), sum(v), array_agg(n ORDER BY v DESC), median(v), bool_and(v > 9), count(DISTINCT n)
+         FROM (SELECT avg(value) v, count(*) n FROM readings WHERE ? GROUP BY turbine) a WHERE n > 0",
+        true,
+    ),
+    (
+        "SELECT round(v) * 0, turbine % 2, stddev(v), string_agg(sensor, ',') FILTER (WHERE v > 63)
+         FROM (SELECT turbine, sensor, avg(value) v FROM readings WHERE ? GROUP BY 1, 2) a
+         GROUP BY 1, 2 ORDER BY 1, 2",
+        true,
+    ),
     ("SELECT now() - time, value FROM readings WHERE ? ORDER BY 2, 1 LIMIT 20", true),
     (
         "WITH a AS (SELECT sensor, avg(value) v FROM readings WHERE ? GROUP BY 1)
@@ -83,6 +101,18 @@ fn conditions(is_utc: bool) -> Vec<(String, bool)> {
         (&format!("time >= timestamp '{}' + interval '1 second'", early.naive_utc()), is_utc),
         (&format!("time > CAST('{}+00:00' AS timestamp)", late.naive_utc()), is_utc),
         (&format!("time > '{local}+05:45'::timestamp"), is_utc),
+        (
+            "1 = 1 AND ('All' = 'All' OR turbine = 1) AND ('s1' = 'All' OR sensor = 's1') AND true",
+            true,
+        ),
+        ("1 = 2 AND turbine = 1", false),
+        ("NOT (1 = 1 OR turbine = 1)", false),
+        ("1 = '1' AND turbine = 1", false),
+        ("time > now() - interval '1' minute + interval '25' second", true),
+        ("time < date_trunc('minute', now()) - interval '2 seconds'", is_utc),
+        ("time >= date_trunc('second', now() - interval '7.5 seconds')", is_utc),
+        (&format!("time >= to_timestamp({}999/1000)", late.timestamp()), true),
+        (&format!("time >= to_timestamp({}001 / 1000.0)", late.timestamp()), true),
         ("turbine = '3'", false),
         ("turbine = 1 OR sensor = 's1'", false),
         ("site LIKE 'a%3'", false),

@@ -1,0 +1,102 @@
+//! An aggregate over one batch of the store's groups: a pivot, the latest row of each turbine, or a
+//! sum of averages. It uses the accumulators that DataFusion's operator would.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::Result;
+use datafusion::common::cast::as_boolean_array;
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{Aggregate, EmitTo, Expr};
+use datafusion::physical_expr::aggregate::{LoweredAggregate, LoweredAggregateBuilder};
+use datafusion::physical_expr::create_physical_expr;
+use datafusion::physical_plan::aggregates::group_values::new_group_values;
+use datafusion::physical_plan::aggregates::order::GroupOrdering;
+use datafusion::physical_plan::filter::batch_filter;
+
+use super::tail::{Formula, nullable};
+
+pub(super) struct Regroup {
+    input: SchemaRef,
+    keys: Vec<Formula>,
+    key_schema: SchemaRef,
+    calls: Vec<LoweredAggregate>,
+    /// That of the keys and then the calls.
+    schema: SchemaRef,
+}
+
+impl Regroup {
+    /// The same as `plan`, unless that has grouping sets, or a function that needs more of an operator.
+    pub fn of(plan: &Aggregate, props: &ExecutionProps) -> Option<Self> {
+        let (columns, context) = (plan.input.schema(), PhysicalPlanningContext::default());
+        let (input, schema) = (nullable(columns), nullable(&plan.schema));
+        let key = |key| create_physical_expr(key, columns, props, &context).ok();
+        let call = |call: &Expr| {
+            let call = LoweredAggregateBuilder::new(call, columns, &input, props, &context);
+            call.build().ok().filter(|LoweredAggregate { aggregate, .. }| {
+                let order = aggregate.order_sensitivity();
+                (order.is_insensitive() || order.is_beneficial())
+                    && (plan.group_expr.is_empty() || aggregate.groups_accumulator_supported())
+            })
+        };
+        let keys: Vec<_> = plan.group_expr.iter().map(key).collect::<Option<_>>()?;
+        let calls: Vec<_> = plan.aggr_expr.iter().map(call).collect::<Option<_>>()?;
+        let key_schema = Arc::new(Schema::new(schema.fields().get(..keys.len())?.to_vec()));
+        let is_plain = schema.fields().len() == keys.len() + calls.len();
+        is_plain.then_some(Self { input, keys, key_schema, calls, schema })
+    }
+
+    /// What stands for no rows, if it makes a row even of those.
+    pub fn empty_input(&self) -> Option<RecordBatch> {
+        self.keys.is_empty().then(|| RecordBatch::new_empty(self.input.clone()))
+    }
+
+    pub fn run(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let (columns, count) = match self.keys.is_empty() {
+            true => (self.calls.iter().map(|it| of_all(it, batch)).collect::<Result<_>>()?, 1),
+            false => self.by_keys(batch)?,
+        };
+        let options = RecordBatchOptions::new().with_row_count(Some(count));
+        Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?)
+    }
+
+    /// The columns, and how many rows they have.
+    fn by_keys(&self, batch: &RecordBatch) -> Result<(Vec<ArrayRef>, usize)> {
+        let keys = self.keys.iter().map(|key| evaluate(key, batch)).collect::<Result<Vec<_>>>()?;
+        let mut distinct = new_group_values(self.key_schema.clone(), &GroupOrdering::None)?;
+        let mut groups = Vec::new();
+        distinct.intern(&keys, &mut groups)?;
+        let (count, mut columns) = (distinct.len(), distinct.emit(EmitTo::All)?);
+        for call in &self.calls {
+            let filter = call.filter.as_ref().map(|it| evaluate(it, batch)).transpose()?;
+            let filter = filter.as_deref().map(as_boolean_array).transpose()?;
+            let mut states = call.aggregate.create_groups_accumulator()?;
+            states.update_batch(&arguments(call, batch)?, &groups, filter, count)?;
+            columns.push(states.evaluate(EmitTo::All)?);
+        }
+        Ok((columns, count))
+    }
+}
+
+/// A call's one result, where there are no keys.
+fn of_all(call: &LoweredAggregate, batch: &RecordBatch) -> Result<ArrayRef> {
+    let passed = call.filter.as_ref().map(|filter| batch_filter(batch, filter)).transpose()?;
+    let (batch, mut state) =
+        (passed.as_ref().unwrap_or(batch), call.aggregate.create_accumulator()?);
+    if batch.num_rows() > 0 {
+        state.update_batch(&arguments(call, batch)?)?;
+    }
+    state.evaluate()?.to_array()
+}
+
+/// What an accumulator is given: the function's own arguments, and then the keys of its order.
+fn arguments(call: &LoweredAggregate, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+    let order = call.aggregate.order_bys().iter().map(|key| key.expr.clone());
+    call.aggregate.expressions().into_iter().chain(order).map(|it| evaluate(&it, batch)).collect()
+}
+
+fn evaluate(formula: &Formula, batch: &RecordBatch) -> Result<ArrayRef> {
+    formula.evaluate(batch)?.into_array_of_size(batch.num_rows())
+}
