@@ -3,6 +3,9 @@
 //! All busy partitions fall due at the same moment, on every node, and have minutes to spare. So a node
 //! merges one at a time and, if it is being queried, rests after each for several times as long as it took.
 //! No merge is put off until the next ones fall due, so resting cannot run up a debt.
+//!
+//! Sorting a copy cannot wait like that, since panels are slower until it is done. It takes no rests, but
+//! on a node that is being queried it too goes one piece at a time.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,8 +20,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(240);
 pub(crate) struct Leisure {
     /// When the rest after the last merge ends. Whoever holds it has the turn.
     rested: Mutex<Instant>,
-    /// Since the last turn was taken.
-    was_queried: AtomicBool,
+    sorting: Mutex<()>,
+    /// Since the last turn was taken to merge, and to sort.
+    was_queried: [AtomicBool; 2],
 }
 
 /// The right to merge, until it is dropped.
@@ -29,23 +33,30 @@ pub(super) struct Turn<'a> {
 
 impl Leisure {
     pub fn new() -> Self {
-        Self { rested: Instant::now().into(), was_queried: false.into() }
+        let (sorting, was_queried) = Default::default();
+        Self { rested: Instant::now().into(), sorting, was_queried }
     }
 
     pub fn note_query(&self) {
         // Only reading leaves the cache line shared among the query threads.
-        if !self.was_queried.load(Relaxed) {
-            self.was_queried.store(true, Relaxed);
+        for flag in self.was_queried.iter().filter(|flag| !flag.load(Relaxed)) {
+            flag.store(true, Relaxed);
         }
     }
 
     /// Waits for the turn of a replica that has had merges to do since `due`.
     pub(super) async fn turn(&self, due: Instant) -> Turn<'_> {
         let rested = self.rested.lock().await;
-        if self.was_queried.swap(false, Relaxed) {
+        if self.was_queried[0].swap(false, Relaxed) {
             tokio::time::sleep_until(start(*rested, due)).await;
         }
         Turn { rested, began: Instant::now() }
+    }
+
+    /// Waits until a piece of a copy may be sorted. Others wait for as long as the result is kept.
+    pub(super) async fn turn_to_sort(&self) -> Option<MutexGuard<'_, ()>> {
+        let turn = self.sorting.lock().await;
+        self.was_queried[1].swap(false, Relaxed).then_some(turn)
     }
 }
 
@@ -66,6 +77,17 @@ fn end_of_rest(began: Instant, ended: Instant) -> Instant {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copies_are_sorted_one_at_a_time_only_while_there_are_queries() {
+        let leisure = Leisure::new();
+        let turn = || futures::FutureExt::now_or_never(leisure.turn_to_sort());
+        let unqueried = [turn(), turn()];
+        assert!(unqueried.iter().all(Option::is_some));
+        leisure.note_query();
+        let (first, second) = (turn(), turn());
+        assert!(first.is_some() && second.is_none());
+    }
 
     #[test]
     fn merges_that_fall_due_together_are_spread_out_but_not_put_off_for_long() {

@@ -119,20 +119,20 @@ impl Replica {
 
     /// Merges until nothing is due, giving other replicas their turn between pieces.
     ///
-    /// It goes at the node's [leisure](super::leisure), unless somebody waits for it, it is far behind,
-    /// or it is sorting a copy.
+    /// It goes at the node's [leisure](super::leisure), unless somebody waits for it or it is far behind.
     async fn merge(self: &Arc<Self>, workshop: &Workshop, is_awaited: bool) -> Result<()> {
         let (mut flushes, due) = (self.flushes.subscribe(), Instant::now());
         while self.store.wants_merge() && !self.is_condemned() {
-            let is_urgent = || {
-                is_awaited
-                    || self.store.merge_backlog() >= HURRY_FROM
-                    || self.store.stats().foreign_segments > 0
-            };
+            let is_urgent = || is_awaited || self.store.merge_backlog() >= HURRY_FROM;
+            let is_copy = || self.store.stats().foreign_segments > 0;
             let _turn = tokio::select! {
                 biased;
-                _ = flushes.wait_for(|()| is_urgent()) => None,
+                _ = flushes.wait_for(|()| is_urgent() || is_copy()) => None,
                 turn = workshop.leisure.turn(due) => Some(turn),
+            };
+            let _turn_to_sort = match is_copy() && !is_urgent() {
+                true => workshop.leisure.turn_to_sort().await,
+                false => None,
             };
             let replica = self.clone();
             if !workshop.merges.run(move || replica.store.merge()).await? {
