@@ -93,6 +93,9 @@ impl Situation {
     /// Every choice leaves fewer segments, or fewer that are foreign, marked or expired, so merging
     /// comes to an end.
     pub fn next_merge(&self) -> Option<Vec<usize>> {
+        if let cheap @ Some(_) = self.cheap_merge() {
+            return cheap;
+        }
         let segments = &self.segments;
         let those = |wanted: fn(&Candidate) -> bool| {
             (0..segments.len()).filter(move |&at| wanted(&segments[at]))
@@ -103,8 +106,7 @@ impl Situation {
         {
             return Some(vec![foreign]);
         }
-        let best = |inputs: &Vec<usize>| (Reverse(inputs.len()), self.bytes(inputs));
-        self.due().into_iter().min_by_key(best).or_else(|| {
+        self.best(self.due()).or_else(|| {
             let worn = those(|segment| {
                 segment.marks * MARKED_SHARE > segment.rows
                     || segment.expired_rows * EXPIRED_SHARE > segment.rows
@@ -114,6 +116,18 @@ impl Situation {
             let most_marked = marked.min_by_key(|&at| segments[at].rows / segments[at].marks);
             worn.max_by_key(|&at| segments[at].time.last).or(most_marked).map(|at| vec![at])
         })
+    }
+
+    /// A merge that is due and takes next to no time, if there is one. It comes before all others, since
+    /// a query pays about as much for a small segment as for a large one.
+    pub fn cheap_merge(&self) -> Option<Vec<usize>> {
+        let mut due = self.due();
+        due.retain(|inputs| self.bytes(inputs) <= self.max_bytes / CHEAP_SHARE);
+        self.best(due)
+    }
+
+    fn best(&self, merges: Vec<Vec<usize>>) -> Option<Vec<usize>> {
+        merges.into_iter().min_by_key(|inputs| (Reverse(inputs.len()), self.bytes(inputs)))
     }
 
     /// How many fewer segments there would be after one round of the merges that are due, and some
@@ -269,11 +283,18 @@ mod tests {
 
     #[test]
     fn the_most_wanted_foreign_segment_goes_first_and_otherwise_the_newest() {
-        let mut situation = in_a_row(&[100; 4], 30, 120);
+        let mut situation = in_a_row(&[2000; 4], 30, 900);
         (situation.segments[0].foreign, situation.segments[2].foreign) = (true, true);
         assert_eq!(next(&situation), [2]);
         (situation.segments[0].demand, situation.segments[1].demand) = (1, 9);
         assert_eq!(next(&situation), [0]);
+    }
+
+    #[test]
+    fn a_cheap_merge_goes_before_any_other() {
+        let mut situation = in_a_row(&[&[2000; 10][..], &[100; 3]].concat(), 30, 600);
+        situation.segments[0].foreign = true;
+        assert_eq!(next(&situation), [10, 11, 12]);
     }
 
     #[test]

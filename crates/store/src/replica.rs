@@ -46,6 +46,7 @@ pub struct Replica {
     /// Whether rows have stopped coming since the last flush.
     is_at_rest: AtomicBool,
     wants_merge: AtomicBool,
+    wants_cheap_merge: AtomicBool,
     merge_backlog: AtomicU64,
 }
 
@@ -150,6 +151,7 @@ impl Replica {
             current: RwLock::new(Arc::new(version)),
             is_at_rest: AtomicBool::default(),
             wants_merge: AtomicBool::default(),
+            wants_cheap_merge: AtomicBool::default(),
             merge_backlog: AtomicU64::default(),
         };
         replica.reconsider_merging();
@@ -339,6 +341,11 @@ impl Replica {
         self.wants_merge.load(Ordering::Relaxed)
     }
 
+    /// Whether the next thing that it would do takes next to no time.
+    pub fn wants_cheap_merge(&self) -> bool {
+        self.wants_cheap_merge.load(Ordering::Relaxed)
+    }
+
     /// How many fewer segments there would be if merging were not behind. Cheap.
     pub fn merge_backlog(&self) -> u64 {
         self.merge_backlog.load(Ordering::Relaxed)
@@ -496,6 +503,7 @@ impl Replica {
         let wants_merge =
             situation.next_merge().is_some() || self.next_rollup(&version, &situation).is_some();
         self.wants_merge.store(wants_merge, Ordering::Relaxed);
+        self.wants_cheap_merge.store(situation.cheap_merge().is_some(), Ordering::Relaxed);
         self.merge_backlog.store(situation.backlog(), Ordering::Relaxed);
     }
 

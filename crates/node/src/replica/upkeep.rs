@@ -119,11 +119,16 @@ impl Replica {
 
     /// Merges until nothing is due, giving other replicas their turn between pieces.
     ///
-    /// It goes at the node's [leisure](super::leisure), unless somebody waits for it or it is far behind.
+    /// It goes at the node's [leisure](super::leisure), unless somebody waits for it, it is cheap,
+    /// or it is far behind.
     async fn merge(self: &Arc<Self>, workshop: &Workshop, is_awaited: bool) -> Result<()> {
         let (mut flushes, due) = (self.flushes.subscribe(), Instant::now());
         while self.store.wants_merge() && !self.is_condemned() {
-            let is_urgent = || is_awaited || self.store.merge_backlog() >= HURRY_FROM;
+            let is_urgent = || {
+                is_awaited
+                    || self.store.wants_cheap_merge()
+                    || self.store.merge_backlog() >= HURRY_FROM
+            };
             let is_copy = || self.store.stats().foreign_segments > 0;
             let _turn = tokio::select! {
                 biased;

@@ -31,7 +31,7 @@ struct Life {
 
 /// A general shape's estimates are used by many queries. An exact one's may serve only one panel, and
 /// renewing them at each refresh would cost as much as the refresh.
-const GENERAL: Life = Life { usual: Duration::from_secs(10), unsettled: Duration::from_secs(2) };
+const GENERAL: Life = Life { usual: Duration::from_secs(30), unsettled: Duration::from_secs(5) };
 const EXACT: Life = Life { usual: Duration::from_secs(180), unsettled: Duration::from_secs(25) };
 /// After so many usual lives in which nobody has wanted them, estimates are not used at all.
 const MAX_LIVES: u32 = 10;

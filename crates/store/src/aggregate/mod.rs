@@ -136,7 +136,11 @@ impl Question {
             let mut tags = self.filter.tags.keys().chain(&self.grouping.tags);
             summaries && tags.all(|&tag| grain.keeps(&self.version.table, tag))
         };
-        Shortcuts { summaries, stems: keeps(Grain::Stem), cohorts: keeps(Grain::Cohort) }
+        Shortcuts {
+            summaries,
+            stems: self.parts.is_empty() && keeps(Grain::Stem),
+            cohorts: keeps(Grain::Cohort),
+        }
     }
 
     fn plan(&self, searches: bool) -> Option<(Sweep, Strategy)> {

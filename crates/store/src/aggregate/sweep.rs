@@ -37,7 +37,7 @@ enum Task {
     Excerpt(Arc<Excerpt>),
 }
 
-/// What may stand in for rows: summaries at all, and those of whole stems or cohorts.
+/// What may stand in for rows: summaries at all, counts of whole stems, and summaries of whole cohorts.
 #[derive(Clone, Copy)]
 pub struct Shortcuts {
     pub summaries: bool,
@@ -254,7 +254,11 @@ impl Sweep {
             let is_unseen = |&id: &u32| rows[self.groups.of(id) as usize] == 0;
             self.sieve.series = Some(match self.sieve.series.take() {
                 Some(selection) => selection.only(is_unseen),
-                None => Selection::of(total, (0..total as u32).filter(is_unseen).collect()),
+                None => {
+                    let mut ids: Vec<u32> = (0..total as u32).collect();
+                    ids.retain(is_unseen);
+                    Selection::of(total, ids)
+                }
             });
         }
         unseen > 0

@@ -7,7 +7,6 @@ use foldhash::HashMap;
 use trefoil_model::ColumnType;
 
 use super::{Chunk, Instant, Keys, add_stretches, for_each_member};
-use crate::rowset::RowSet;
 use crate::scan::Sieve;
 use crate::segment::Summary;
 use crate::series::{Dictionary, Grain};
@@ -20,24 +19,23 @@ pub struct Condensed {
     keys: Keys,
     /// The chunk's rows in each set.
     rows: Vec<u32>,
-    /// For each value column, a summary of each set, unless it is text.
+    /// For each value column, a summary of each set, unless it is text. Stems have none: they are for
+    /// asking which sources there are, and their values have nothing in common.
     summaries: Vec<Vec<Summary>>,
 }
 
 impl Condensed {
     /// Nothing, if there would be too many sets.
     pub(super) fn of(chunk: &Chunk, grain: Grain, dictionary: &Dictionary) -> Option<Self> {
-        let (mut keys, mut rows, mut sets) = (Keys::default(), Vec::new(), Vec::new());
-        let (mut numbers, mut leaders) = (HashMap::default(), Vec::new());
-        let (series, mut instant_rows) = (dictionary.read(), RowSet::of(Vec::new()));
-        for (instant, own, stretches) in chunk.keys.instants() {
-            chunk.copy(instant.time, own, stretches, &mut instant_rows);
-            sets.extend(instant_rows.series.iter().map(|&id| {
-                *numbers.entry(series.leader(grain, id)).or_insert_with_key(|&leader| {
-                    leaders.push(leader);
-                    rows.len() + leaders.len() - 1
-                })
-            }));
+        let (mut keys, mut rows) = (Keys::default(), Vec::new());
+        let (series, mut numbering) = (dictionary.read(), Numbering::default());
+        let mut sets = Vec::with_capacity(chunk.len());
+        for (instant, _, stretches) in chunk.keys.instants() {
+            for &(first, len) in stretches {
+                let set = |id| rows.len() + numbering.number(series.leader(grain, id));
+                sets.extend((first..first + len).map(set));
+            }
+            let leaders = std::mem::take(&mut numbering).leaders;
             rows.resize(rows.len() + leaders.len(), 0);
             if rows.len() * MIN_ROWS > chunk.len() {
                 return None;
@@ -45,14 +43,11 @@ impl Condensed {
             add_stretches(&leaders, &mut keys.stretches);
             let (rows_end, stretches_end) = (rows.len() as u32, keys.stretches.len() as u32);
             keys.instants.push(Instant { rows_end, stretches_end, ..*instant });
-            instant_rows.clear();
-            numbers.clear();
-            leaders.clear();
         }
         drop(series);
 
         sets.iter().for_each(|&set| rows[set] += 1);
-        let summaries = chunk.values.iter().map(|cells| {
+        let summaries = chunk.values.iter().filter(|_| grain == Grain::Cohort).map(|cells| {
             let len = if cells.ty == ColumnType::Text { 0 } else { rows.len() };
             let mut summaries = vec![Summary::default(); len];
             for (row, &set) in sets.iter().enumerate() {
@@ -75,8 +70,32 @@ impl Condensed {
         self.rows[set]
     }
 
-    /// Of one of the table's values that is a number.
+    /// Of a cohort, in one of the table's values that is a number.
     pub fn summary(&self, set: usize, value: usize) -> &Summary {
         &self.summaries[value][set]
+    }
+}
+
+/// Numbers the leaders of one instant as they first come.
+#[derive(Default)]
+struct Numbering {
+    leaders: Vec<u32>,
+    numbers: HashMap<u32, usize>,
+    last: usize,
+}
+
+impl Numbering {
+    /// Like sources send like series in like order, so a row is mostly in the last one's set or the next.
+    #[inline]
+    fn number(&mut self, leader: u32) -> usize {
+        let Self { leaders, numbers, last } = self;
+        let guess = [*last + 1, *last].into_iter().find(|&at| leaders.get(at) == Some(&leader));
+        *last = guess.unwrap_or_else(|| {
+            *numbers.entry(leader).or_insert_with(|| {
+                leaders.push(leader);
+                leaders.len() - 1
+            })
+        });
+        *last
     }
 }

@@ -16,7 +16,6 @@ use crate::directory::unreadable;
 use crate::marks::Marked;
 use crate::rowset::{Life, RowSet};
 use crate::scan::Sieve;
-use crate::series::Selection;
 use crate::wire::Cursor;
 
 /// The most that is read ahead in one call.
@@ -74,7 +73,7 @@ impl Reader {
         if sieve.series.is_none() && self.slots.series.capacity() == 0 {
             self.slots.reserve(index.series.ranks as usize);
         }
-        if !self.next_block(index, sieve.series.as_ref())? {
+        if !self.next_block(index, sieve)? {
             return Ok(false);
         }
 
@@ -93,7 +92,7 @@ impl Reader {
 
     /// Appends every row of the next block, without its life, or says that there is none left.
     pub fn read_all(&mut self, index: &Index, out: &mut RowSet) -> Result<bool> {
-        if !self.next_block(index, None)? {
+        if !self.next_block(index, &Sieve::ALL)? {
             return Ok(false);
         }
         self.picks.pick(&self.spans, &self.slots, |_| true);
@@ -112,7 +111,7 @@ impl Reader {
         if self.stamps.is_empty() {
             self.read_stamps(index)?;
         }
-        if !self.next_block(index, sieve.series.as_ref())? {
+        if !self.next_block(index, sieve)? {
             return Ok(false);
         }
         self.picks.pick(&self.spans, &self.slots, |span| sieve.time.contains(span.time));
@@ -133,7 +132,7 @@ impl Reader {
     }
 
     /// Reads the next block, decodes its spans, and reads the pages that they refer to.
-    fn next_block(&mut self, index: &Index, wanted: Option<&Selection>) -> Result<bool> {
+    fn next_block(&mut self, index: &Index, sieve: &Sieve) -> Result<bool> {
         let Some(extent) = self.blocks.next() else { return Ok(false) };
         let start = self.fetch(extent)?;
         let end = start + extent.len as usize;
@@ -154,10 +153,19 @@ impl Reader {
             Some(end - bytes.0.len())
         };
         self.values_at = decode().ok_or_else(|| self.malformed())?;
+        // A window's edge often falls between two instants of a block. Its pages cost more than it does.
+        if !self.spans.iter().any(|span| sieve.time.contains(span.time)) {
+            self.spans.clear();
+        }
         if self.slots.forget_if_full(index) {
             self.hidden.iter_mut().for_each(Hidden::forget);
         }
-        self.slots.place(index, (&self.file, &self.path), &mut self.spans, wanted)?;
+        self.slots.place(
+            index,
+            (&self.file, &self.path),
+            &mut self.spans,
+            sieve.series.as_ref(),
+        )?;
         Ok(true)
     }
 
