@@ -33,17 +33,24 @@ fn shortcuts_give_the_bits_of_a_scan_whatever_has_happened() {
     assert!(with * 5 < without * 4, "shortcuts were hardly taken: {with} blocks, or {without}");
 }
 
-/// The same where there are few cohorts of many series, and the panels leave them whole.
+/// The same where there are few cohorts of many series, and some panels leave them or their stems whole.
 #[test]
 fn summaries_of_cohorts_give_the_bits_of_a_scan_whatever_has_happened() {
     for seed in seeds(0..4) {
         println!("seed {seed}");
         let (mut random, table) = (Random::new(seed), table_of_cohorts());
         random.tag_values = 2;
-        let panels = [1, 1, 1, 5].map(|last_tag| {
-            let (mut filter, mut grouping, length) = panel(&mut random, &table);
-            filter.tags.retain(|&tag, _| tag <= last_tag);
-            grouping.tags.retain(|&tag| tag <= last_tag);
+        // The tag that each filters by, and the one that it groups by.
+        let panels = [(1, 1), (1, 1), (1, 1), (1, 2), (3, 1), (2, 3), (6, 2), (2, 6)].map(|tags| {
+            let (_, mut grouping, length) = panel(&mut random, &table);
+            let (mut filter, rng) = (Filter::default(), &mut random.rng);
+            if tags.0 > 1 || rng.random() {
+                filter.tags.insert(tags.0, TagSet::of([Tag::Integer(-20)]));
+            }
+            grouping.tags = vec![tags.1];
+            if tags.0.min(tags.1) > 1 {
+                grouping.measures.retain(|&measure| measure == Measure::Rows);
+            }
             (filter, grouping, length)
         });
         refresh_panels(random, &table, &panels, SECOND);
