@@ -53,6 +53,12 @@ impl RecentWait {
         self.0 = (self.0 * 3 + wait) / 4;
     }
 
+    /// Adds that of a reply which does not say what it waited for. It may have been for something that
+    /// held up every replica, such as an election, so one such wait never makes a replica late.
+    pub fn note_unexplained(&mut self, wait: Duration, usual: UsualWait) {
+        self.note(wait.min(4 * self.0.max(usual.tolerated())));
+    }
+
     /// How much later than the others it is expected to answer.
     pub fn lateness(self, usual: UsualWait) -> Duration {
         self.0.saturating_sub(usual.tolerated())
@@ -70,7 +76,8 @@ mod tests {
             ("prompt", 1, &[1, 5, 1, 7][..], 0, false),
             ("a hiccup", 1, &[1, 1, 25], 0, false),
             ("slow", 1, &[25, 25], 0, true),
-            ("seconds behind", 1, &[3_000], 0, true),
+            ("an election", 1, &[3_000], 0, false),
+            ("seconds behind", 1, &[3_000, 3_000], 0, true),
             ("it had much to read", 1, &[90, 90, 90], 45, false),
             ("all are slow", 40, &[60, 90, 70, 90], 0, false),
             ("recovered", 1, &recovered, 0, false),
@@ -79,7 +86,8 @@ mod tests {
                 (UsualWait::new(Duration::from_millis(8)), RecentWait::default());
             (0..500).for_each(|_| usual.note(Duration::from_millis(others)));
             own.iter().for_each(|&ms| {
-                recent.note(wait_in(Duration::from_millis(ms), Duration::from_millis(work)))
+                let wait = wait_in(Duration::from_millis(ms), Duration::from_millis(work));
+                recent.note_unexplained(wait, usual)
             });
             assert_eq!(!recent.lateness(usual).is_zero(), is_late, "{case}");
         }

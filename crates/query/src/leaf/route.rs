@@ -26,6 +26,8 @@ use crate::{Cluster, EngineOptions, Settings};
 const FIRST_WAIT: Duration = Duration::from_millis(300);
 const SUSPICION_CHECK: Duration = Duration::from_millis(50);
 const PROBE_PATIENCE: Duration = Duration::from_millis(500);
+/// On a saturated node, more work must save so many times as much waiting.
+const SATURATED_PRICE: u32 = 4;
 
 /// One node's means of sending scans to replicas, its own included.
 pub(crate) struct Dispatcher {
@@ -207,17 +209,18 @@ impl Dispatcher {
 
         let mut blocks = vec![Vec::new(); table.layouts.len()];
         self.weather.note_loads(self.cluster.node(), self.scanner.loads());
-        let (class, cost) = match purpose {
-            // With no processor to spare, another replica's cold cache is paid for in full.
-            Purpose::Run(class, _) if self.is_saturated(class) => (class, None),
-            Purpose::Run(class, cost) => (class, cost),
-            Purpose::Explain => (Class::Panel, None),
+        let (class, cost, lateness_divisor) = match purpose {
+            // With no processor to spare, another replica's cold cache is paid for in full, and by all.
+            Purpose::Run(class, _) if self.is_saturated(class) => (class, None, SATURATED_PRICE),
+            Purpose::Run(class, cost) => (class, cost, 1),
+            Purpose::Explain => (Class::Panel, None, 1),
         };
         let mut candidates = Vec::with_capacity(partitions.len());
         for ((partition, known), &threshold) in partitions.iter().zip(&estimates).zip(&thresholds) {
-            let all = self.candidates(partition, known, class, |node| {
+            let mut all = self.candidates(partition, known, class, |node| {
                 self.probe(node, (partition.id, threshold), stamp);
             });
+            all.iter_mut().for_each(|candidate| candidate.lateness /= lateness_divisor);
             for (layout, blocks) in blocks.iter_mut().enumerate() {
                 let of_layout = all.iter().filter(|candidate| candidate.layout == layout);
                 blocks.extend(of_layout.filter_map(|candidate| candidate.blocks).min());

@@ -64,7 +64,8 @@ impl Weather {
     pub fn note_wait(&self, node: NodeId, of: impl Iterator<Item = PartitionId>, wait: Duration) {
         let (mut state, now) = (self.0.lock(), Instant::now());
         state.usual.note(wait);
-        of.for_each(|partition| state.record(node, partition, now).wait.note(wait));
+        let usual = state.usual;
+        of.for_each(|id| state.record(node, id, now).wait.note_unexplained(wait, usual));
     }
 
     /// Probes go only to the late, and only they tell of lag. Neither says what is usual.
