@@ -77,6 +77,7 @@ fn table() -> Result<Table> {
             ("by_region".into(), names(&["region", "model", "time"])),
             ("by_sensor".into(), names(&["sensor", "model", "time"])),
         ],
+        shard_by: names(&["site"]),
         ..TableDefinition::default()
     })?)
 }

@@ -13,7 +13,8 @@ use trefoil_model::{Filter, Grid, Grouping, Stamp, TagSet, TimeRange};
 
 use super::excerpt::{Excerpt, Label};
 use super::groups::Groups;
-use super::sheet::{Part, Sheet};
+use super::packed::Packed;
+use super::sheet::Part;
 use super::{Totals, Whole};
 use crate::series::Selection;
 use crate::version::Version;
@@ -24,11 +25,11 @@ const KEY_BYTES: usize = 1 << 10;
 /// Finding the groups of so many series takes longer than the rest of a refresh, so they are kept,
 /// in this share of the cache.
 const CROWD: usize = 4096;
-const CROWDS_SHARE: u64 = 8;
+const CROWDS_SHARE: u64 = 16;
 /// Excerpts save less for their size than slabs do, and must not push those out.
 const EXCERPTS_SHARE: u64 = 8;
 /// The share of the cache for the totals of [whole replicas](super::wholes).
-const WHOLES_SHARE: u64 = 8;
+const WHOLES_SHARE: u64 = 16;
 
 /// Partial aggregates, for any number of replicas, in bounded memory. Clones share them.
 #[derive(Clone)]
@@ -159,7 +160,7 @@ pub struct Slab {
     pub time: TimeRange,
     /// How many there then were.
     pub groups: usize,
-    pub sheet: Sheet,
+    pub cells: Packed,
     pub bytes: usize,
 }
 

@@ -22,6 +22,7 @@ mod cache;
 mod excerpt;
 mod groups;
 mod names;
+mod packed;
 mod sheet;
 mod sources;
 mod summaries;
@@ -348,7 +349,11 @@ impl Slab {
         // It can have more groups only by series that came as it was planned, and had no rows.
         let len = self.groups.min(groups);
         for at in 0..intervals(self.time, grid).count() {
-            sheet.merge_run((first + at) * groups, &self.sheet, at * self.groups, len);
+            self.cells.add_to(
+                at * self.groups..at * self.groups + len,
+                sheet,
+                (first + at) * groups,
+            );
         }
     }
 }

@@ -162,11 +162,6 @@ impl Sheet {
         size_of::<Self>() + 8 * self.len() + columns.sum::<usize>()
     }
 
-    /// Merges `len` cells of `other`, from `from` on, into as many of its own from `into` on.
-    pub fn merge_run(&mut self, into: usize, other: &Self, from: usize, len: usize) {
-        self.merge((into..).zip(from..from + len), other);
-    }
-
     /// For each pair of cells, merges the second, which is of `other`, into the first.
     pub fn merge(&mut self, pairs: impl Iterator<Item = (usize, usize)> + Clone, other: &Self) {
         use Column::{Counts, Greatest, IntegerSums, Lasts, Least, Sums};

@@ -8,6 +8,7 @@ use trefoil_model::{Grid, Grouping, Result, Stamp, TimeRange};
 use super::cache::{Cache, Slab};
 use super::excerpt::{Excerpt, Label};
 use super::groups::Groups;
+use super::packed::Packed;
 use super::sheet::{Part, Sheet};
 use super::sources::{Source, Taken, segments_of};
 use super::summaries::{Doubt, Skim, divide};
@@ -414,8 +415,8 @@ impl Sweep {
         let first = self.intervals.partition_point(|interval| interval.last < time.first);
         let end = self.intervals.partition_point(|interval| interval.last <= time.last);
         let groups = self.groups.len();
-        let sheet = self.sheet.select(first * groups..end * groups);
-        Slab { time, groups, bytes: size_of::<Slab>() + sheet.bytes(), sheet }
+        let cells = Packed::of(&self.sheet, first * groups..end * groups);
+        Slab { time, groups, bytes: size_of::<Slab>() + cells.bytes(), cells }
     }
 
     /// The cells that have rows, of a sheet that has these intervals.

@@ -33,7 +33,7 @@ fn shortcuts_give_the_bits_of_a_scan_whatever_has_happened() {
     assert!(with * 5 < without * 4, "shortcuts were hardly taken: {with} blocks, or {without}");
 }
 
-/// The same where there are few cohorts of many series, and some panels leave them or their stems whole.
+/// The same where there are few cohorts of many series, and some panels leave them whole.
 #[test]
 fn summaries_of_cohorts_give_the_bits_of_a_scan_whatever_has_happened() {
     for seed in seeds(0..4) {
@@ -41,16 +41,13 @@ fn summaries_of_cohorts_give_the_bits_of_a_scan_whatever_has_happened() {
         let (mut random, table) = (Random::new(seed), table_of_cohorts());
         random.tag_values = 2;
         // The tag that each filters by, and the one that it groups by.
-        let panels = [(1, 1), (1, 1), (1, 1), (1, 2), (3, 1), (2, 3), (6, 2), (2, 6)].map(|tags| {
+        let panels = [(1, 1), (1, 1), (1, 1), (1, 2), (3, 1)].map(|tags| {
             let (_, mut grouping, length) = panel(&mut random, &table);
             let (mut filter, rng) = (Filter::default(), &mut random.rng);
             if tags.0 > 1 || rng.random() {
                 filter.tags.insert(tags.0, TagSet::of([Tag::Integer(-20)]));
             }
             grouping.tags = vec![tags.1];
-            if tags.0.min(tags.1) > 1 {
-                grouping.measures.retain(|&measure| measure == Measure::Rows);
-            }
             (filter, grouping, length)
         });
         refresh_panels(random, &table, &panels, SECOND);
@@ -403,6 +400,32 @@ fn a_cohorts_summaries_stand_in_for_its_series_even_when_its_extremes_are_replac
     model.write(1, &[row(20, 0, 5e4), row(119, 599, 5e4), row(0, 1, 5e4), row(299, 598, 5e4)]);
     blocks(&model, 20..120);
     blocks(&model, 0..9_000);
+}
+
+#[test]
+fn stems_are_counted_whole_unless_their_last_tag_matters() {
+    let table = table_of_cohorts();
+    let (mut model, dir) = (Model::new(&table), tempfile::tempdir().unwrap());
+    for second in 0..20 {
+        let row = |series: i64| {
+            let key = [EPOCH + second * SECOND, 0, series / 50, 0, 0, 0, series % 50];
+            [&key.map(Cell::Integer)[..], &[Cell::Null, Cell::Null, Cell::Null]].concat()
+        };
+        model.write(SECOND, &Vec::from_iter((second..2_000 - 50 * second).map(row)));
+    }
+    let replica = open(dir.path(), &table, 0, &Options::default()).unwrap();
+    model.catch_up(&replica);
+    let only = |tag, value| BTreeMap::from([(tag, TagSet::of([Tag::Integer(value)]))]);
+    for (tags, by) in [(only(1, 0), 2), (only(2, 1), 6), (only(6, 7), 2)] {
+        for measures in [vec![], vec![Measure::Rows]] {
+            let grouping = Grouping { tags: vec![by], grid: None, measures };
+            let (filter, stamp) =
+                (Filter { tags: tags.clone(), ..Filter::default() }, model.stamp());
+            let found = aggregate(&replica.view(), stamp, &filter, &grouping, Some(&Cache::new(0)));
+            let expected = expected(&model, stamp, &filter, &grouping);
+            assert_eq!(rows(found.unwrap().0, &table, &grouping), expected, "{filter:?} by {by}");
+        }
+    }
 }
 
 #[test]
