@@ -104,3 +104,100 @@ improvements are not:
 
 Old rows that are really new, or changed, are still applied by everyone. Large writes now have an allowance of their own, so
 about one is ahead of a live write, and not eight. That case was not measured.
+
+## A second at a time
+
+`shard` live is 73 writes a second of 1,600 rows each. It took 0.16 million rows per CPU-second, against ClickHouse's 0.8.
+**That bar is still missed, by a factor of about three.** The changes below gained a sixth.
+
+```sh
+scripts/bench.sh --seed 14 --history 5s --scenario cost --panel-rate 20 --warmup 5s --duration 40s
+```
+
+All of this ran side by side on eight cores that others were using too, at load averages of 25 to 400. Times are too high,
+and waits mean nothing. Threads' figures are from `/proc/PID/task`, over 30 s without panels, summed over six nodes.
+
+| rows per CPU-second, live | 35fe557 | with the changes | and with cohorts' summaries (a923506) |
+| --- | --- | --- | --- |
+| the command above | 220,000 | **257,000** | 256,000 |
+| `--seed 12 --history 1m` | 187,000 | **218,000** | 181,000 |
+| the same again | 180,000 | | 177,000 |
+
+In the last two rows a923506 was cheaper than 35fe557 with panels running (20.4 CPU-seconds against 22.1, and 21.0 against 24.1), and dearer
+only in the stage that ends with a `CHECKPOINT`. We suspect that it merged the history once more there, and did not find out.
+
+### Where it goes
+
+| threads | CPU in ms a second: before | now | sleeps a second: before | now | idle now: CPU | sleeps |
+| --- | --- | --- | --- | --- | --- | --- |
+| control | 227 | 101 | 1,695 | 834 | 38 | 400 |
+| apply | with control | 64 | | 225 | 1 | 22 |
+| the log's driver | 147 | 137 | 1,280 | 1,043 | 73 | 555 |
+| its writer | 88 | 86 | 1,045 | 1,095 | 6 | 68 |
+| its sender | 9 | 0 | 98 | 0 | | |
+| intake | 100 | 85 | 506 | 164 | | |
+| flushing, and the rest | 45 | 46 | | | | |
+| all | 616 | **519** | 4,644 | **3,386** | 118 | 1,045 |
+
+The idle figures are from another run. The bar allows 143 ms a second. **Heartbeats and pings take 118 of that, and the
+three fsyncs of each write another 80**, before a row is touched. ClickHouse, embedded, has neither peers nor a door.
+
+Net of idling and flushing, a write went from about 49 sleeps to 32, but only from 6.1 ms to 4.9. **We had guessed that the cost would fall with the sleeps.** But at this
+rate all code runs cold, whichever thread it is on: intake lost two thirds of its sleeps and a seventh of its time. The profile (after the first
+change) is flat: the kernel 47%, of which switching is 16 and loopback TCP 9; tokio 10%; the allocator 8%; and the store and the rows' coding 7%.
+
+### What was built
+
+| design | what it spares | |
+| --- | --- | --- |
+| A replica's task runs on a [crew](../crates/node/src/crew.rs), which the log's driver wakes directly. | Two of the three wake-ups of each apply, and applying no longer waits for the control thread. | 9e253d5 |
+| The driver sends and reads small entries itself. | Three wake-ups a write. | the same |
+| The leader asks [one follower](../crates/node/src/replica/quorum.rs) whether it is there, instead of placing a fence. | Four of six. | the same |
+| One intake thread, and writes of up to 32,768 rows are encoded on it. | A second worker that was woken in vain. | the same |
+| A node's leaders send their heartbeats on the same tick. | Little with two leaders a node: an idle driver's sleeps went from 592 to 555. | the same |
+| A small upload is [tried on the node's last snapshot](../crates/gateway/src/flight/upload.rs). | The first of its two stamps. | a923506 |
+
+The wake-ups in that column are counted from the code. The first five together took 613 ms a second to 543.
+
+The last has a price. For 250 ms after a node is cut off, an upload can now end as unknown where the failure of its first stamp would have had it refused.
+`INSERT` and `COPY` still take both stamps.
+
+A tokio runtime could not stand in for the crew: with one worker a lookup on the disk holds up every replica, and with several each wake-up wakes two.
+Nor could its blocking threads, since a new one inherits the priority of whoever woke the task, and that may be an analyst's scan.
+
+### On the whole fleet's partitions
+
+An eighth of `wide` (`--turbines 5000 --sites 50 --shards 8 --history 5s`, no panels) went from 808 ms a second to 712, and in a second run
+from 718 to 647. The whole of it was not run. What is left, by `perf` on a923506:
+
+| threads | share | the largest parts, as shares of all |
+| --- | --- | --- |
+| flush | 34% | the kernel 4.9, surveying 4.6, coding 4.1, reading back and digesting 4.0, sorting 2.3 |
+| apply | 20% | the kernel 5.4, the digest 2.2, the allocator 2.1, decoding 1.7 |
+| intake | 14% | the kernel 4.8, our coding of rows 1.7, the allocator 1.3, Arrow 1.1 |
+| the log's driver and writer | 21% | the kernel 13 |
+| control | 10% | the kernel 4.5 |
+
+### Tried or weighed, and not kept
+
+- **Keeping freed memory for longer** is worth as much as all of the above there. `MIMALLOC_PURGE_DELAY=10000` took 686 ms a second to 589 and halved the page
+  faults, for a peak of 534 MiB against 466. On a quarter of `wide`, 5 s gave 1,152 against 1,261, for 734 MiB against 649. The default stays, since
+  `wide` is at its limit of memory after a loss. An operator with room to spare should set it.
+- **A cheaper fsync.** In a loop of 7 KB writes and `fdatasync`, each took 0.41 ms of CPU in a file with room set aside, as the log's are. In one that was
+  filled with zeros beforehand it took 0.36 to 0.41, and with `O_DIRECT` 0.35 to 0.40. That is not worth writing every byte twice.
+- **The commit index riding on the next append, followers that apply in batches, or fewer fsyncs by waiting for company.** A query waits until its replica has applied the last
+  write that was stamped, and on `shard` the next is 170 ms away. Not built.
+- **A third replica that syncs lazily**, and applies entries that are not on its disk yet. By the table that is at most a tenth, and the log's recovery rests on
+  the opposite. Not built.
+- **Not looking for a majority at all.** Two more wake-ups, but writes just after a loss would end as unknown.
+- **The fixed costs of a flush**, and parsing the upload's schema. Neither shows among the larger parts of a profile.
+
+## Twice the rate
+
+```sh
+scripts/bench.sh --profile wide --turbines 5000 --sites 50 --shards 8 --history 9m --panel-rate 0 --analyst-rate 0 --warmup 5s --duration 60s --scenario double
+```
+
+This eighth of the fleet took its 1.15 million rows a second in 1.3 cores, and none was refused. By thirds of the run, the backlog of merges was 50, 20 and 1 segments, and the
+fullest node had 627, 335 and 429 MiB (957 at the peak). Merges were [paced](merging.md#spreading-them-out) throughout, by a build that rested even without queries. The
+writes' p99 was 375 ms, and 479 in the steady stage before it, on cores that were overloaded by others. So 100 ms was not shown.

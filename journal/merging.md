@@ -46,6 +46,23 @@ each hour was never 2.5 times its largest part. A small hour now needs to grow o
 All busy partitions fall due at the same moment. So a node merges one at a time unless it is far behind, and each
 replica flushes at a phase of its own (7493fe3). That was reasoned, and its effect on panels was not measured.
 
+### Spreading them out
+
+One at a time still means a whole core on every node at once: on the whole fleet, by arithmetic, six cores for 45 s of every five minutes. So a node that is being
+queried now [rests](../crates/node/src/replica/leisure.rs) after each merge for four times as long as it took (4d224b2). No merge waits for more than four minutes,
+so a node that cannot afford to rest does not. A random delay for each replica would spread them too, but would make a trickle's small merges wait as long as the large ones.
+
+Two clusters side by side on eight shared cores, just after loading (`--seed 11 --history 30m --panel-rate 150 --warmup 1s --duration 60s`):
+
+| | cores that merged, in each 5 s | backlog, by thirds of the minute |
+| --- | --- | --- |
+| one at a time | **3.0**, 2.4, 0.2, and then none | 123, 0, 0 |
+| with rests | none for 20 s, then **0.7**, 0.3, 0.4, 0, 0.3, 0.2, 0.1 | 127, 106, 36 |
+
+The first rest was long, probably because the merge before it had waited for a core, and that counts as work. **What this does for panels was not shown.** Their p99 was
+better with rests (1.6 s against a time-out in the first 10 s), but the cores were overloaded, and the two loads ended 7 s apart. Two attempts to repeat it one
+after the other had no merges due when their loads ended.
+
 ## How to merge
 
 The usual way is a heap of cursors over sorted inputs. It does nothing for a flush, whose input is unsorted, or for a

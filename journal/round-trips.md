@@ -170,4 +170,4 @@ the peer is back, or when they have been silent for five seconds themselves.
 - **Not asking the nodes that cannot hold a tag.** Only a replica knows whether a write brought a new series.
 - **A write's own wake-ups.** A small write costs about 4 ms on this machine, in some 95 switches: two stamps, the check
   for a majority, three fsyncs, and three threads that apply. Without the check, a write just after the loss of a
-  majority would end as unknown instead of refused, so it stays.
+  majority would end as unknown instead of refused, so it stays. [Later](ingest.md#a-second-at-a-time), a third of a write's wake-ups were removed.
