@@ -41,6 +41,7 @@ DataFusion's physical plans hold their leaves, and some of its operators cannot 
 does to its groups is projections, a filter, a sort and a limit, on one small batch. Those are kept as a list of
 DataFusion's own expressions and applied with Arrow's kernels (`template/tail.rs`). Any other plan is kept
 optimised, and gets a new physical plan at each run, since that depends on how many rows there are.
+[Later](cost-of-a-panel.md), regrouping became such a step too.
 
 ## What it is worth
 
