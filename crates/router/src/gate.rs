@@ -34,6 +34,9 @@ const SLOWING: u32 = 32;
 const CALM: Duration = Duration::from_secs(1);
 /// Until then, a gate that has been full for so many times [`Budget::brief`] refuses.
 const BRIEFS_FULL: u32 = 3;
+/// A panel also waits for its stamp, its writes and the network, and no less on a small node. With the
+/// budget of fewer threads than this, one would refuse panels while it had processor time to spare.
+const LEAST_THREADS: usize = 4;
 const MAX_BACKLOG: usize = 8192;
 
 /// The limits of one gate.
@@ -62,8 +65,8 @@ impl Budget {
         match class {
             // A panel should be answered in 100 ms. The patience outlasts an election and its wake.
             Class::Panel => Self {
-                cost: ms(6) * threads as u32,
-                at_least: threads.max(2),
+                cost: ms(6) * threads.max(LEAST_THREADS) as u32,
+                at_least: threads.max(LEAST_THREADS),
                 lease: ms(50),
                 brief: ms(30),
                 patience: ms(3_000),
