@@ -4,13 +4,13 @@
 //! backlog's size: clients have only so many connections, so a backlog stops growing however great
 //! the overload. So their product decides. The greater the excess, the sooner it is refused.
 //!
-//! Two kinds of backlog are let be. One that is *draining* needs no help. And one may have a cause
+//! Two kinds of backlog are let be. One that is short or *draining* needs no help. And one may have a cause
 //! other than the number of queries, such as an election, or cold caches after a node is lost. That
 //! shows in the queries that did start: they *overstay*, which under mere overload the gate prevents.
 
 use std::time::{Duration, Instant};
 
-use super::Budget;
+use super::{BRIEFS_FULL, Budget};
 
 /// Something else is to blame while one start in so many has overstayed...
 const EXCUSING_SHARE: u64 = 16;
@@ -52,6 +52,7 @@ impl Spell {
         let to_drain = length.as_secs_f64() * backlog.div_duration_f64(self.started_cost);
         !is_draining
             && !is_excused
+            && to_drain > (budget.brief * BRIEFS_FULL).as_secs_f64()
             && to_drain * length.as_secs_f64() > budget.burst.as_secs_f64().powi(2)
     }
 }

@@ -103,10 +103,10 @@ fn clumps_that_overflow_the_line_do_not_keep_an_overload_going() {
 }
 
 #[test]
-fn a_backlog_that_stands_is_refused_though_none_of_it_waits_for_long() {
+fn a_backlog_that_stands_is_refused_early_though_it_does_not_grow() {
     // Each client asks again as soon as it is answered, and has more waiting behind that.
     let (start, mut gate) = (Instant::now(), Gate::new(Budget::of(Class::Panel, THREADS)));
-    (0..1_000).for_each(|_| _ = gate.arrive(MS, start));
+    (0..4_000).for_each(|_| _ = gate.arrive(MS, start));
     let mut running = VecDeque::new();
     let is_refused_at = |&ms: &u32| {
         let now = start + MS * ms;
@@ -120,7 +120,7 @@ fn a_backlog_that_stands_is_refused_though_none_of_it_waits_for_long() {
         running.extend(admitted.into_iter().map(|(ticket, _)| ticket));
         !refused.is_empty()
     };
-    assert!((1..5_000).find(is_refused_at).is_some());
+    assert!((1..1_500).find(is_refused_at).is_some());
 }
 
 #[test]
