@@ -65,9 +65,12 @@ class Trial:
         pause = len(self.cluster.nodes) / 500
         return wait_until(lambda: condition() or time.sleep(pause), what, PATIENCE)
 
+    def leader(self):
+        leaders = self.until(lambda: self.sql("SELECT node FROM system.nodes WHERE catalog_leader"), "one leads")
+        return self.cluster.node(leaders[0].node)
+
     def meter(self):
-        leader = self.until(lambda: self.sql("SELECT node FROM system.nodes WHERE catalog_leader"), "one leads")
-        return Meter(self.living, self.cluster.node(leader[0].node))
+        return Meter(self.living, self.leader())
 
     def voters(self):
         return {r.node for r in self.sql("SELECT node FROM system.nodes WHERE catalog_voter")}
@@ -133,10 +136,11 @@ class Trial:
 
     @step
     def fill(self):
-        """One row for each site on each day, through another node for each day."""
-        self.sql(readings.create(shards=self.options.shards))
+        """One row for each site on each day, through another node for each day. It can be resumed."""
+        self.sql(readings.create("IF NOT EXISTS readings", self.options.shards))
+        [[rows]] = self.sql("SELECT count(*) FROM readings WHERE sensor = 'history'")
         meter = self.meter()
-        for day in range(self.options.days):
+        for day in range(rows // SITES, self.options.days):
             at = self.today - timedelta(day)
             rows = (f"('{at}', 'r', 's{s}', 'm', 't', 'history', {(s + 1) * (day + 1)})" for s in range(SITES))
             statement, node = f"INSERT INTO readings VALUES {', '.join(rows)}", self.dice.choice(self.living)
@@ -149,9 +153,9 @@ class Trial:
     @step
     def idle(self):
         self.until_sealed()
-        leader = self.meter().leader
+        leader = self.leader()
         time.sleep(COOLING)
-        meter = Meter(self.living, next(node for node in self.living if node.pid == leader))
+        meter = Meter(self.living, leader)
         time.sleep(self.options.seconds)
         return meter.read()
 
@@ -173,6 +177,18 @@ class Trial:
             costs = meter.read()
         self.check_all()
         return traffic.figures() | costs
+
+    @step
+    def lose_leader(self):
+        """Under load, freezes the catalog's leader, so that only its silence shows that it is gone."""
+        leader = self.leader()
+        self.traffics.append(Traffic([it for it in self.living if it is not leader], self.options))
+        with self.traffics[-1] as traffic:
+            time.sleep(self.options.seconds / 2)
+            with leader.paused():
+                time.sleep(self.options.seconds / 2)
+        self.check_all()
+        return traffic.figures()
 
     @step
     def kill_apart(self):
