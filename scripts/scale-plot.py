@@ -19,7 +19,7 @@ PANELS = [
     ("Idle: % of a core", "idle", "cpu_percent", ["mean", "max", "leader"]),
     ("Idle: private MiB", "idle", "private_mib", ["mean", "max", "leader"]),
     ("Idle: open files and sockets", "idle", "files", ["mean", "max", "leader"]),
-    ("Under load: % of a core", "load", "cpu_percent", ["mean", "max", "leader"]),
+    ("Idle: threads", "idle", "threads", ["mean", "max", "leader"]),
 ]
 LABELS = {"mean": "mean node", "max": "busiest other node", "leader": "catalog's leader"}
 
