@@ -36,7 +36,7 @@ const CALM: Duration = Duration::from_secs(1);
 const BRIEFS_FULL: u32 = 3;
 /// A panel also waits for its stamp, its writes and the network, and no less on a small node. With the
 /// budget of fewer threads than this, one would refuse panels while it had processor time to spare.
-const LEAST_THREADS: usize = 4;
+const LEAST_THREADS: usize = 2;
 const MAX_BACKLOG: usize = 8192;
 
 /// The limits of one gate.
