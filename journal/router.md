@@ -91,7 +91,8 @@ Goodput is over capacity because the dearest panels are the ones refused, and be
 and given to the second. The budget also went from 10 to 6 ms a thread between the two.
 
 A gate cannot tell an overload from the wake of an election except by waiting, and refusing after a loss is the worse
-mistake. So **the first 3 s of an overload are refused late**: the p99 of refusals was 2.9 s in that run.
+mistake. So **the first 3 s of an overload were refused late**: the p99 of refusals was 2.9 s in that run. [Below](#refusing-sooner)
+is a better way to tell.
 
 ## Analysts
 
@@ -135,3 +136,87 @@ They are good for comparing rows of one table, and for little else.
         --versus trefoil.routing=fewest_blocks --versus trefoil.routing=round_robin
     scripts/bench.sh --turbines 500 --history 20m --warmup 5s --duration 15s --capacity 4400 --scenario overload,loss
     scripts/bench.sh --warmup 20s --duration 30s --panel-rate 1200 --scenario loss
+
+## Second round: lag, silence and overload
+
+Everything from here on ran on eight cores that other clusters and compilers were using, at a low priority, with data in memory. Over
+half of the runs were swamped, with a *healthy* p99 of seconds, and say nothing. The rest are single runs on seed 7305, of the named commit before it was rebased.
+`RUST_LOG=trefoil_query::leaf=debug` logs each hedge, each report of lag and each failed request, and those counts are firmer than the times.
+
+### Lag
+
+On an hour of `shard`, the first 10 s of `lag` had a p99 of 305 ms. Only a hedge could spare a panel the replica's 300 ms of patience, and
+we infer that the allowance ran out.
+
+Shortening that patience was rejected unbuilt: a write that is slow to *commit* is late on all three, and every panel would move to a cold
+replica. But a replica knows when it alone is at fault, since it holds a committed entry that it has not applied. It now says so (ec2a2c9),
+at once if that is older than another replica would take. No work is done twice, so no allowance is needed.
+
+| an hour of `shard`, 10 s with the onset (c7685ca) | `adaptive` | `fewest_blocks` | `round_robin` |
+| --- | --- | --- | --- |
+| p50, p95, p99 in ms | 9.6, **34, 56** | 14, 311, 338 | 12, 316, 340 |
+| requests that waited out the 300 ms | **0** | 276 | 374 |
+
+In a quieter run of 12 s (021ce38), `adaptive` had a p99 of **36.5 ms against 19.4**, which is 1.46 times the bar's 25 ms. That is narrow. What
+is left seems to be the first, cold read of `fleet_sensor` and `top_ten` in another layout: they reached 640 and 311 ms in the table's run.
+
+    scripts/bench.sh --seed 7305 --scenario lag,slow --warmup 6s --duration 10s \
+        --versus trefoil.routing=fewest_blocks --versus trefoil.routing=round_robin
+
+### A node that is slow or silent
+
+A hedge was priced at the dearest *one* of its request's partitions. On `wide` a request has about ten, so the allowance bounded little. It is now
+priced at their sum. And "saturated" meant more scans than threads, which is seldom so when six nodes each have 32 threads on one host. A node now also
+compares its scans' processor time with the clock. While saturated it sends no paid hedge. We did not measure either change on `wide`.
+
+That would leave a paused node without hedges. So an overdue request is followed by an empty one, a *knock*. A node that does not answer it is doing
+no work to duplicate: hedges around it are free, and later panels avoid it without waiting at all.
+
+The benchmark could not show this through the noise, so three light clients ran side by side through one healthy node, one for each policy. Each charted one
+sensor of 250 turbines and 10 minutes, about 20 times a second, with no writes. The two versions ran at the same time. In ms, p50, p90 and the longest:
+
+| another node is | version | `adaptive` | `fewest_blocks` | `round_robin` |
+| --- | --- | --- | --- | --- |
+| healthy | c7685ca | 4.3, 6.7, 20 | 4.1, 6.7, 24 | 4.0, 7.2, 25 |
+| paused for 1 s, six times | 35fe557 | 3.6, 58, 72 | 2.7, 10, 770 | 2.9, 619, 778 |
+| | c7685ca | 3.2, **5.7, 83** | 3.5, 671, 824 | 3.5, 668, 823 |
+| stopped for 30 ms in every 40 | 35fe557 | 12, 30, 35 | 9.7, 30, 36 | 13, 30, 38 |
+| | c7685ca | 12, 30, 37 | 13, 30, 36 | 13, 32, 37 |
+
+Only the first panel of a pause now waits. **Against the slowed node `adaptive` still gains nothing.** The other replicas are predicted to take
+about 50 ms, which is longer than any one stop, so it stays. That prediction is for a cold read, and `round_robin` shows that a warm one takes
+4 ms. A router that counted on the cold read being paid only once would move.
+
+Lateness was also too easily bought. On a busy host, small scans were seen to go to a layout with ten times the blocks. Now one long wait, which may be
+an election's, never makes a replica late, and a saturated node counts a quarter of any lateness (c7685ca). Both figures are reasoned.
+
+### Refusing sooner
+
+The gate waited until some query had stood for 3 s. CoDel's test, a queue that stands for an interval, is not enough here: the wake of an election
+stands for seconds too. Nor is growth, since a backlog stops growing when the clients run out of connections. So (e6d9945):
+
+- The backlog's length in time is multiplied by how long it would take to drain, and over one second squared is overload.
+- A backlog is excused while one start in sixteen *overstays*. Under mere overload the gate keeps those that it admits quick, so slow ones point to another cause.
+- Overload used to last while anything was set aside each second, which the six panels of a dashboard can see to on a node that is merely busy. That may be
+  part of the 12.5% that `wide` refused. Now the gate must also have been full for 90 ms.
+
+Serving the backlog late, and refusing only newcomers, would make every refusal instant. It would also spend over a second of the node on stale panels, so we did not build it.
+
+| six nodes on two cores | budget a node | offered, and the capacity given | goodput over that | p99 until refused |
+| --- | --- | --- | --- | --- |
+| 35fe557 | 12 ms | 1,500 and 500 | 0.92 | 3,005 ms |
+| ec2a2c9, at the same time | 12 ms | the same | **1.26** | **1,020 ms** |
+| c7685ca | 12 ms | 1,800 and 600 | 1.02 | 754 ms |
+| 021ce38 | 24 ms | 1,500 and 500 | 0.95 | 3,116 ms |
+
+The capacities were guesses. In stages of 12 or 15 s the onset is over 1% of the refusals, so this p99 is **still not "at once"**. In the gate's own test, refusals
+take under 1 ms from 0.8 s on, and bursts of twice the capacity for 0.9 s, or three times for 0.5 s, are answered in full. In the second and third runs the stage
+after the overload refused nothing, but missed its p99 for 10 s. We could not tell that from the noise.
+
+    taskset -c 0-1 trefoil up --nodes 6 &
+    trefoil bench --turbines 250 --history 10m --scenario overload --capacity 500 --warmup 8s --duration 15s
+
+**Small nodes.** Three nodes with one thread each refused 2,399 of 7,200 panels with cores to spare, and beside them three with two threads refused 976. On that host a
+panel spent most of its time waiting, and held its place meanwhile. Giving every node the budget of four threads (021ce38) is the table's last row: where nodes share cores
+it let in so much that, we infer, panels overstayed, which excused the overload. The least is now that of two (dbdaa32). So **two threads may still be too tight on a slow network, and many
+threads too loose on a shared host.** A budget that follows the panels' latency would serve both, but would shrink just when a node is lost, and we had no quiet machine to tune it on.

@@ -109,3 +109,34 @@ Two outages turned up on the way:
 - The first resignation did nothing. The leader's last heartbeat, of the same tick, left after it and reinstated it. The simulation
   caught that, and real processes had not.
 - Elections 1.9 s into a stall looked like its cause. They were the leads going back to the previous victim.
+
+## A killed leader need not be timed out
+
+A process that dies closes its connections, and its followers still waited 0.6 to 1.0 s to be sure. Now, when a peer's connection for heartbeats ends and a ping fails,
+its followers act as if it had resigned, and stand within 0.2 s (ccf8218). No promise rests on that: nothing uses a lease, a pre-vote still needs a majority, and a
+leader that lives undoes it with its next heartbeat. Two stories in the log's simulation try the true word and the false one. The first found a bug before any process did:
+a word that came in the same round as a tick reached no group.
+
+The two versions ran side by side, on eight cores that others were using too, with data in memory:
+
+| seconds | 35fe557 | c7685ca |
+| --- | --- | --- |
+| the longest read when the catalog's leader is killed: three clients, one kill | 0.78 | 0.18 to 0.23 |
+| `kill`, seven times: median for writes, and for reads | 1.01, 1.06 | 0.74, 0.48 |
+| `black-hole`, seven times: the same | 2.41, 2.27 | 1.74, 1.67 |
+| `black-hole`s over 2 s | 6 | 1 |
+| the worst of either, when the machine was swamped | 15.6 | 4.7 |
+
+    trefoil-faults --faults kill,black-hole --duration 80s --bulk-rows 500
+
+The fault test's `black-hole` is 1 to 2 s of stuck entries and then a kill, so this shortens only its end. On an hour of `shard`, `loss` had a longest panel of 126 ms and a
+longest write of 647 ms (021ce38). We did not find out where that write's time went.
+
+Not shortened:
+
+- **A machine that loses power** closes nothing. Queries wait for the election if it led the catalog, or if it had stamped a write and not logged it. Only a
+  later term proves that such a write will never commit. Other panels [go round it](router.md#a-node-that-is-slow-or-silent) in tens of milliseconds.
+- **A leader whose entries are stuck while its heartbeats pass** leads for as long as that lasts. It could resign when nothing commits, but it cannot tell that from followers with slow
+  disks, and elections would then come just when a cluster is busiest.
+- **`slow` and `flap`** are as they were. Side by side, reads stalled for 1.1 and 1.4 s before and 1.6 and 1.9 s after under `slow`, and for 2.0 and 2.1 s under the one `flap` that no
+  outage ran into. Other runs of `slow` still reached 3.1 and 3.6 s. A leader on a slow link is never replaced, and a write crosses that link several times.
