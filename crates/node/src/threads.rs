@@ -78,10 +78,11 @@ impl Drop for Threads {
     }
 }
 
-/// Only Linux has a priority for each thread; elsewhere this would lower the whole process.
+/// A rebuild keeps these threads busy just when panels are dearest, so they get a tenth of a core that
+/// a panel wants. Only Linux has a priority for each thread; elsewhere this would lower the whole process.
 fn step_aside() {
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(5);
+        let _ = rustix::process::nice(10);
     }
 }
 

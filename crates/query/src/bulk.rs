@@ -24,9 +24,9 @@ use crate::meter::Meter;
 
 /// How far a producer may run ahead of its consumer.
 const ITEMS_AHEAD: usize = 2;
-/// A large scan gives way to writes and small panels, and an analyst to all of them and to merges.
-/// At 10, a thread gets a tenth of a core that another wants: little, but its work does end.
-const NICENESS: [i32; 2] = [4, 10];
+/// A large scan gives way a little to writes and small panels, and an analyst to all of them and to merges.
+/// At 13, a thread gets a twentieth of a core that another wants: little, but its work does end.
+const NICENESS: [i32; 2] = [2, 13];
 /// Enough that a short job seldom finds all the places taken by long ones.
 const PLACES_PER_THREAD: usize = 2;
 

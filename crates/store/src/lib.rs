@@ -45,6 +45,7 @@ mod rowset;
 mod scan;
 mod segment;
 mod series;
+mod shelf;
 mod version;
 mod wire;
 mod writers;

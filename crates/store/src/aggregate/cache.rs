@@ -17,11 +17,14 @@ use super::packed::Packed;
 use super::sheet::Part;
 use super::{Totals, Whole};
 use crate::series::Selection;
+use crate::shelf::{ByBytes, Shelf, shelf};
 use crate::version::Version;
 
 /// What an entry is expected to weigh, and what it weighs besides its cells and its filter.
 const USUAL_BYTES: u64 = 16 << 10;
 const KEY_BYTES: usize = 1 << 10;
+/// An entry must fit in one, so there are few.
+const SHARDS: usize = 4;
 /// Finding the groups of so many series takes longer than the rest of a refresh, so they are kept,
 /// in this share of the cache.
 const CROWD: usize = 4096;
@@ -40,7 +43,6 @@ pub struct Cache {
     wholes: Arc<Shelf<Whole, Totals>>,
 }
 
-type Shelf<K, V> = quick_cache::sync::Cache<K, V, ByBytes>;
 /// A replica, the series that it had, a filter on their tags, and the tags that group them.
 type CrowdKey = (u64, usize, BTreeMap<usize, TagSet>, Vec<usize>);
 /// The series that pass a filter, unless all do, and their groups.
@@ -51,8 +53,8 @@ impl Cache {
     pub fn new(bytes: u64) -> Self {
         let (crowds, excerpts) = (bytes / CROWDS_SHARE, bytes / EXCERPTS_SHARE);
         let wholes = bytes / WHOLES_SHARE;
-        let slabs = shelf(bytes - crowds - excerpts - wholes);
-        Self { slabs, crowds: shelf(crowds), excerpts: shelf(excerpts), wholes: shelf(wholes) }
+        let slabs = shared(bytes - crowds - excerpts - wholes);
+        Self { slabs, crowds: shared(crowds), excerpts: shared(excerpts), wholes: shared(wholes) }
     }
 
     /// The bytes that it holds.
@@ -186,9 +188,6 @@ impl Slabs {
     }
 }
 
-#[derive(Clone)]
-struct ByBytes;
-
 impl Weighter<Key, Arc<Slabs>> for ByBytes {
     fn weight(&self, key: &Key, entry: &Arc<Slabs>) -> u64 {
         (key_bytes(&key.filter) + entry.slabs.iter().map(|slab| slab.bytes).sum::<usize>()) as u64
@@ -219,17 +218,9 @@ fn key_bytes(filter: &BTreeMap<usize, TagSet>) -> usize {
     KEY_BYTES + texts + filter.values().map(|set| size_of_val(&set.0[..])).sum::<usize>()
 }
 
-fn shelf<K: Eq + Hash, V: Clone>(bytes: u64) -> Arc<Shelf<K, V>>
+fn shared<K: Eq + Hash, V: Clone>(bytes: u64) -> Arc<Shelf<K, V>>
 where
     ByBytes: Weighter<K, V>,
 {
-    // An entry must fit in one shard, so there are few.
-    let options = quick_cache::OptionsBuilder::new()
-        .estimated_items_capacity((bytes / USUAL_BYTES) as usize + 1)
-        .weight_capacity(bytes)
-        .shards(4)
-        .build()
-        .expect("both capacities are given");
-    let (hasher, lifecycle) = Default::default();
-    Arc::new(Shelf::with_options(options, ByBytes, hasher, lifecycle))
+    shelf(bytes, USUAL_BYTES, SHARDS).into()
 }

@@ -9,17 +9,16 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use foldhash::fast::FixedState;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_model::Result;
 
 use super::{Extent, malformed};
 use crate::directory::unreadable;
+use crate::shelf::{Shelf, shelf};
 
 const CACHE_BYTES: u64 = 320 << 20;
+const USUAL_BYTES: u64 = 20 << 10;
 /// A part takes up to a megabyte, and must fit a shard of the cache many times over.
 const CACHE_SHARDS: usize = 16;
 /// What a part takes in memory: so many times its bytes in the file, and so many more.
@@ -27,21 +26,8 @@ const WEIGHT: (u64, u64) = (2, 256);
 
 type Weighed = (Arc<dyn Any + Send + Sync>, u64);
 
-static CACHE: LazyLock<Cache<u64, Weighed, ByBytes, FixedState>> = LazyLock::new(|| {
-    let mut options = quick_cache::OptionsBuilder::new();
-    options.weight_capacity(CACHE_BYTES).estimated_items_capacity(1 << 14).shards(CACHE_SHARDS);
-    let options = options.build().expect("both capacities are given");
-    Cache::with_options(options, ByBytes, Default::default(), Default::default())
-});
-
-#[derive(Clone)]
-struct ByBytes;
-
-impl Weighter<u64, Weighed> for ByBytes {
-    fn weight(&self, _: &u64, (_, bytes): &Weighed) -> u64 {
-        *bytes
-    }
-}
+static CACHE: LazyLock<Shelf<u64, Weighed>> =
+    LazyLock::new(|| shelf(CACHE_BYTES, USUAL_BYTES, CACHE_SHARDS));
 
 /// Where a `T` is in a segment's file.
 #[derive(Debug, Default, Serialize, Deserialize)]

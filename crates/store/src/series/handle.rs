@@ -10,36 +10,21 @@ use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Weak};
 
-use foldhash::fast::FixedState;
 use parking_lot::Mutex;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use trefoil_model::{Result, Table};
 
 use super::Dictionary;
+use crate::shelf::{Shelf, shelf};
 use crate::version::SeriesFile;
 
 const CACHE_BYTES: u64 = 384 << 20;
+const USUAL_BYTES: u64 = 384 << 10;
 /// A dictionary of more than this share of the cache would be read for every query, so it is kept.
 const LARGEST_SHARE: u64 = 4;
 
 type Weighed = (Arc<Dictionary>, u64);
 
-static CACHE: LazyLock<Cache<u64, Weighed, ByBytes, FixedState>> = LazyLock::new(|| {
-    let mut options = quick_cache::OptionsBuilder::new();
-    options.weight_capacity(CACHE_BYTES).estimated_items_capacity(1 << 10).shards(1);
-    let options = options.build().expect("both capacities are given");
-    Cache::with_options(options, ByBytes, Default::default(), Default::default())
-});
-
-#[derive(Clone)]
-struct ByBytes;
-
-impl Weighter<u64, Weighed> for ByBytes {
-    fn weight(&self, _: &u64, (_, bytes): &Weighed) -> u64 {
-        *bytes
-    }
-}
+static CACHE: LazyLock<Shelf<u64, Weighed>> = LazyLock::new(|| shelf(CACHE_BYTES, USUAL_BYTES, 1));
 
 /// Derefs to the dictionary if it holds it. One that may not must be [filled](Self::filled) first.
 #[derive(Clone)]
