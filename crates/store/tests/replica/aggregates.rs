@@ -96,12 +96,7 @@ fn refresh_panels(
             50..52 => old_view = replicas[at].view(),
             _ => {
                 model.catch_up(&replicas[at]);
-                let is_old = random.rng.random_bool(0.1);
-                let view = if is_old { old_view.clone() } else { replicas[at].view() };
-                let stamp = match random.rng.random_bool(0.2) {
-                    true => random.stamp(&model, &view),
-                    false => Stamp(model.stamp().0 + 1),
-                };
+                let (view, stamp) = random.snapshot(&model, &replicas[at], &old_view);
                 let (filter, grouping, length) = panels.choose(&mut random.rng).unwrap();
                 let last = [fleet.now, i64::MAX][random.rng.random_range(0..2)];
                 let time = TimeRange { first: fleet.now - length, last };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::prelude::*;
 use trefoil_model::ColumnType::{self, *};
 use trefoil_model::{Filter, Stamp, Table, TagSet, TimeRange};
-use trefoil_store::{Options, View};
+use trefoil_store::{Options, Replica, View};
 
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, table};
 
@@ -108,6 +108,16 @@ impl Random {
             .map(|_| self.rng.random_range(0..width))
             .collect();
         model.check(view, stamp, &self.filter(&model.table), &columns);
+    }
+
+    /// Mostly the replica as it is, at a fresh stamp, and now and then an old view or an earlier stamp.
+    pub fn snapshot(&mut self, model: &Model, replica: &Replica, old: &View) -> (View, Stamp) {
+        let view = if self.rng.random_bool(0.1) { old.clone() } else { replica.view() };
+        let stamp = match self.rng.random_bool(0.2) {
+            true => self.stamp(model, &view),
+            false => Stamp(model.stamp().0 + 1),
+        };
+        (view, stamp)
     }
 
     /// A stamp that the view must still serve.

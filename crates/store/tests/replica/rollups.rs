@@ -87,12 +87,7 @@ fn rollups_give_the_bits_of_a_scan_whatever_has_happened() {
                 41..44 => old_view = replicas[at].view(),
                 _ => {
                     model.catch_up(&replicas[at]);
-                    let is_old = random.rng.random_bool(0.1);
-                    let view = if is_old { old_view.clone() } else { replicas[at].view() };
-                    let stamp = match random.rng.random_bool(0.2) {
-                        true => random.stamp(&model, &view),
-                        false => Stamp(model.stamp().0 + 1),
-                    };
+                    let (view, stamp) = random.snapshot(&model, &replicas[at], &old_view);
                     let (filter, grouping, length) = panels.choose(&mut random.rng).unwrap();
                     let time = TimeRange { first: now - length * 200, last: i64::MAX };
                     let longer = |grid: Grid| Grid { width: grid.width * 30, ..grid };
