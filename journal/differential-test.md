@@ -83,7 +83,7 @@ Memory, on nodes that were allowed 32 MiB for queries:
 | `unnest(range(200000000))` | 6.5 GB, and it outlasted its timeout | the same |
 | `array_agg(x) OVER ()` on 16,000 rows | 4 GB | at most 1,000 values for a row |
 | `sum(x) OVER ()` | its whole input was held, uncounted | memory is reserved as rows go by |
-| a sort that spills, with 96 MiB | failed in one run of four, as one lane's merge left another no memory | merges read fewer runs at once |
+| a sort that spills, with 96 MiB | failed in one run of four, as one lane's merge left another no memory | merges read fewer runs at once. It failed once more, much later, and not again in 73 tries. By arithmetic, a lane that held half of the pool had no room to order it beside the other's merge. So lanes now spill at three eighths, and merges share a quarter |
 
 Forgetting has a price, which has not been measured: an `ORDER BY` after a window always sorts, and so does a second window.
 

@@ -89,7 +89,7 @@ The tests (`query/tests/engine`) and a few minutes with psql found these. They a
 - **The 8 MiB was no bound.** Arrow's size of a slice leaves out the text behind string views. A test that
   expected a long broken reply to fail saw it succeed.
 - **A sort could not spill.** DataFusion's fair pool let it take all the memory, and then had none for the
-  merge that spilling needs. Our pool makes it spill at half.
+  merge that spilling needs. Our pool makes it spill well before that.
 - **A scalar subquery with many rows gave many rows.** We had turned off DataFusion's operator for these,
   which passes the value through shared memory, and its fallback is a join. That did not prune either. Now
   such a subquery runs first and becomes a literal.

@@ -11,6 +11,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use datafusion::common::{Result, human_readable_size, resources_datafusion_err};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
 
+/// About what a merge needs for each run that it reads, if rows are of a usual size.
+const BYTES_PER_SPILLED_RUN: usize = 3 << 20;
+
 #[derive(Debug)]
 pub(crate) struct QueryMemory {
     capacity: usize,
@@ -23,11 +26,17 @@ impl QueryMemory {
     }
 }
 
+/// How many spilled runs a lane may merge at once. That cannot spill, and would take all the memory that
+/// there is, while other lanes of the same sort still need some to write out what they hold.
+pub(crate) fn fan_in(capacity: usize, lanes: usize) -> usize {
+    (capacity / 4 / lanes.max(1) / BYTES_PER_SPILLED_RUN).max(4)
+}
+
 /// How full the pool may get for the sake of an operator that would then hold `bytes`.
 fn ceiling(capacity: usize, bytes: usize, can_spill: bool) -> usize {
     match (bytes <= capacity / 64, can_spill) {
         (true, _) => capacity,
-        (false, true) => capacity / 2,
+        (false, true) => capacity / 8 * 3,
         (false, false) => capacity - capacity / 8,
     }
 }
@@ -84,10 +93,20 @@ mod tests {
         let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(6400));
         let [sort, join, panel] = [true, false, true]
             .map(|can_spill| MemoryConsumer::new("").with_can_spill(can_spill).register(&pool));
-        assert!(sort.try_grow(3200).is_ok() && sort.try_grow(1).is_err());
-        assert!(join.try_grow(2400).is_ok() && join.try_grow(1).is_err());
+        assert!(sort.try_grow(2400).is_ok() && sort.try_grow(1).is_err());
+        assert!(join.try_grow(3200).is_ok() && join.try_grow(1).is_err());
         assert!(panel.try_grow(100).is_ok());
         drop((sort, join, panel));
         assert_eq!(pool.reserved(), 0);
+    }
+
+    #[test]
+    fn a_lane_that_took_all_it_could_can_still_spill_while_the_others_merge() {
+        for (capacity, lanes) in [(96 << 20, 2), (1 << 30, 10), (8 << 30, 64)] {
+            let held = ceiling(capacity, capacity, true);
+            let merges = (lanes - 1) * fan_in(capacity, lanes) * BYTES_PER_SPILLED_RUN;
+            // Putting its rows in order takes up to half as much again, for their keys.
+            assert!(held + held / 2 + merges <= ceiling(capacity, capacity, false), "{lanes}");
+        }
     }
 }

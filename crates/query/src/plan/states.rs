@@ -18,12 +18,10 @@ use super::relay::Duty;
 use super::{clock, identity};
 use crate::failure::from_datafusion;
 use crate::leaf::PushIntoLeaves;
-use crate::memory::QueryMemory;
+use crate::memory::{QueryMemory, fan_in};
 use crate::{EngineOptions, dialect};
 
 const MAX_ZONES: usize = 64;
-/// About twice what a merge needs for each run that it reads, if rows are of a usual size.
-const BYTES_PER_SPILLED_RUN: usize = 6 << 20;
 
 /// All of a node's states. They share one memory pool and one place to spill.
 pub(crate) struct States {
@@ -49,13 +47,10 @@ pub(crate) struct ZoneStates {
 impl States {
     pub fn new(options: &EngineOptions) -> Result<Self> {
         std::fs::create_dir_all(&options.spill_dir)?;
-        // A merge of spilled runs would take all the memory that there is, and leave the other lanes
-        // of its own sort none to finish with.
-        let fan_in = (options.memory_bytes / options.threads.max(1) / BYTES_PER_SPILLED_RUN).max(4);
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(QueryMemory::new(options.memory_bytes)))
             .with_temp_file_path(&options.spill_dir)
-            .with_max_spill_merge_fan_in(fan_in)
+            .with_max_spill_merge_fan_in(fan_in(options.memory_bytes, options.threads))
             .build_arc()
             .map_err(from_datafusion)?;
         Ok(Self { runtime, threads: options.threads.max(1), zones: RwLock::default() })
