@@ -296,3 +296,95 @@ took no disk for an old one. The longest stall of any node's clients, a faulted 
 | It excuses a wipe in a group of two voters | The limit is documented, and the record is still checked. But **it is looser than it says**: it looks at any machine's log at the end, not at the group when it was wiped, nor at whether that group is the one that is stuck. And an excused run skips the last reads and digests. The cap of one run in a hundred is what keeps it honest. |
 | The engine tests' links close in order, and the fault freezes the link (b9d4c8a) | As strict: the same assertions, with the freeze certain to come while the request is out. |
 | The engine tests hedge only after 60 s | Right, since an early hedge would go round the fault, and `lateness.rs` tests hedges. But the tests of a frozen node have no time limit, so if giving up on a suspect broke, **a hedge could pass them a minute late**. |
+
+## After cohorts, rollups and a thousand nodes
+
+A fifth checker, who had written none of it, held the documents against the list above. The five promises are unchanged. These are new:
+
+| promise | what recorded and checked it under faults |
+| --- | --- |
+| The same answer from cohorts' summaries, excerpts and packed cells | *wider*, and `trefoil bench` with large cohorts |
+| The same answer from rollups and dormant replicas, also after late writes | *wider* |
+| `ALTER TABLE` changes only windows that have yet to be opened, and so no answer | *wider* |
+| A small upload goes to the table that has its name now. It is saved once, and if it is refused, never. | *churn* |
+| An early election, the leader's own check of its majority, and going round a replica that lags, all change no answer | the fault test, and all of the others |
+| A damaged rollup, or a sealed replica's damaged index, is found when it is read or scrubbed | **nothing aims at these** |
+| Overload is refused within about a second; windows are spread by weight; cached plans for more conditions | tests of their own, with no recorded history |
+
+Two recorders were written for this check, and **are not in the repository**.
+
+- *Wider* is the panels' check with cohorts of 20 series, windows of two hours or a day, corrections to the extremes of old windows, panels over
+  up to three days, most writes through Flight SQL, and an `ALTER TABLE` every few seconds. It ran twice at once, with a row each second and each
+  minute. An hour by model read 26 blocks where one turbine's read 122, and each node ended with 26 to 41 rollups. That replicas went dormant was not observed:
+  the windows were idle for long enough.
+- *Churn* drops and creates one table, with its columns shuffled, every few seconds, while four clients upload to it. It finds each table's last stamp
+  by bisection and reads it there, so every upload must be in exactly one table or, if it was refused, in none.
+
+With clients that lied, for 8 s each, they reported 665 and 11 violations. No bug was planted in the server.
+
+### The runs
+
+Each was made once. *All* is `--all-faults`, on one eight-core VM.
+
+| server | test | nodes | seed | minutes | saved | answers | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| b64250c | all | 3 | 8201 | 10 | 172,299 | 113,412 | passed |
+| b64250c | all | 6 | 8202 | 10 | 254,372 | 180,385 | passed |
+| b64250c | all, sealing | 3 | 8203 | 6 | 107,611 | 76,042 | passed |
+| 3a921a1 | all | 3 | 8204 | 6 | 105,429 | 76,012 | passed |
+
+Six short runs of the fault test, the panels and the new recorders had passed on a build from a little before (seeds 8101 to 8106).
+
+Then six recorders ran at once, with `--url`, against nodes on four two-core VMs, with `--log-tail 256KiB --seal-after 5s --grace 8s --block-rows 1024`.
+b64250c ran for 28 minutes (seeds 8210 to 8215), and 3a921a1 for 7 more on the same disks (8230 to 8235). The benchmark had
+`--turbines 600 --sites 6 --shards 2 --history 5m --panel-rate 60`. The nodes' cores were often saturated.
+
+| fault | b64250c | 3a921a1 |
+| --- | --- | --- |
+| a power cut of all four, with their marks | 13 | 4 |
+| of one, for 3 or 12 s | 19 | 4 |
+| `kill -9` of one | 11 | 5 |
+| a partition of 6 or 12 s: of one node, in halves, one-way, or between two only | 31 | 6 |
+| a pause of 5 or 11 s | 13 | 2 |
+| a fifth of one node's packets lost | 8 | 4 |
+| one node applies 2 s late | 6 | |
+
+| recorder | b64250c: saved, answers | 3a921a1: saved, answers | result |
+| --- | --- | --- | --- |
+| the fault test | 285,013; 142,770 | 73,369; 45,983 | passed; **`UndocumentedError`**, twice |
+| panels | 68,283; 118,317 | 20,027; 27,418 | passed |
+| wider, both | 99,574; 79,208 | 26,907; 20,673 | passed |
+| churn | 101,301; 630 tables | 27,355; 172 tables | passed |
+| the benchmark | 135M rows; 35,380 panels checked | 49M rows; 22,227 | none wrong |
+
+No write was lost and no answer was wrong. The nodes logged no panic and no error, and all digests agreed after each part.
+
+**A stale read can miss a new table.** With seed 8230, two reads that allowed 4 s of staleness failed with `42P01`, some 10 ms after the test had
+created its table on another connection, and before any fault. Their nodes' cuts were older than the table. Alone, the test does not meet this, since a node keeps no cuts
+until somebody asks for them; here the other recorders had. By hand it happened five times in five, for up to 0.17 s, and never to a fresh read or to the
+connection that had made the table. That is a true earlier snapshot within the bound, but no document says that it may lack a table, and the test allows no such error.
+Either the server should try a fresh snapshot when a stale one lacks the table, or the test should wait out its bound first. The run was not repeated, and stands as failed.
+
+### Stalls
+
+Gaps of over 10 s in one node's answers, on the four VMs, were held against the times of the faults.
+
+- **The 15 s after a power cut are the clients' timeout**, as was guessed above. Such gaps begin at the cut, and end when calls that were under way give up with
+  `no reply in 15s`. Other clients wrote meanwhile: saved writes never paused for over 5.3 s in the whole cluster, which was during a split in halves.
+- Those of 18 to 23 s are that timeout and the next fault of the same node together. The rest are of a node that was itself away for 11 or 12 s.
+- One of 10.4 s is not explained in full: a read that began during a split of 6 s was answered 3.5 s after it had healed.
+
+Under the test's own faults, gaps of over 10 s came only while a majority was cut off, down or being rebuilt. `slow` held up the other nodes' writes for as long as 5.1 s, and `black-hole` for 2.2 s.
+
+### Changes to the tests, checked
+
+The fault test, the panels' check and the nodes' simulation have not changed since 35fe557.
+
+| change | verdict |
+| --- | --- |
+| The log's simulation has two more stories, of a leader that is said to be gone | Stricter. Its random seeds never say so. |
+| The gate must refuse from 0.8 s on, and not from 3.1 s | Stricter. |
+| The gate's standing backlog went from 1,000 queries to 4,000, and its limit from 5 s to 1.5 s (10e8c26) | **Not the same test**: a short standing backlog is now left be, on purpose and as documented. It is stricter for a long one. The test was itself new. |
+| The store's random tests doze, shard by their first tag, and draw the first layout at random | As strict: the same assertions, over more states. Old seeds do other things. |
+| The memory pool's test has 2,400 and 3,200 the other way round (3a921a1) | As strict: it follows a changed limit, and is still exact. |
+| The engine tests gain a replica that lags; repair's stories open successive windows; the harness names at most eight seeds | As strict: no assertion changed. |
