@@ -33,6 +33,16 @@ def until_on_a_cut(connection):
     wait_until(lambda: read(connection).stamp > first, "the node has taken a cut")
 
 
+def test_a_stale_read_finds_a_table_that_is_newer_than_its_snapshot(filled):
+    with stale_connection(filled.node(2), "5min") as connection:
+        for table in [f"new_{number}" for number in range(5)]:
+            read(connection)
+            filled.sql(f"CREATE TABLE {table} (time timestamptz, value real, PRIMARY KEY (time))")
+            assert connection.execute(f"SELECT count(*) AS rows FROM {table}").fetchone().rows == 0
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            connection.execute("SELECT count(*) FROM nothing")
+
+
 def test_stale_reads_go_on_while_no_leader_can_be_elected(filled):
     reader, *others = filled.nodes
     with stale_connection(reader, "5min") as connection:

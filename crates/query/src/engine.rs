@@ -13,7 +13,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::LogicalPlan;
 use futures::stream::BoxStream;
-use trefoil_model::Result;
+use trefoil_model::{ErrorKind, Result};
 use trefoil_router::{Class, Form};
 use trefoil_store::Cache;
 
@@ -252,6 +252,14 @@ impl Engine {
             (None, Some(unstamped)) => unstamped,
             _ => plan_at(snapshot.as_ref()),
         };
-        Ok((plan.map_err(from_datafusion)?, snapshot))
+        let may_be_old = settings.snapshot.is_none() && !settings.max_staleness.is_zero();
+        match plan.map_err(from_datafusion) {
+            // An old snapshot may be older than the table.
+            Err(error) if error.kind == ErrorKind::UndefinedTable && may_be_old => {
+                let fresh = recency::current_snapshot(&*self.cluster, settings).await?;
+                Ok((plan_at(Some(&fresh)).0.map_err(from_datafusion)?, Some(fresh)))
+            }
+            plan => Ok((plan?, snapshot)),
+        }
     }
 }
