@@ -65,6 +65,12 @@ small, mostly have no tiers and pay nothing. A lost node takes a sixth of the fi
 | Corrections left small segments, and each tile that was worked out again opened them all | A cheap merge waits for nothing. |
 | Sorting the copies took 8 cores of a quarter of `wide`, as much as everything else | A node that is being queried sorts one piece at a time. |
 
+## On the whole fleet
+
+With all of that, `wide` refused nothing after a loss. But the host was full while the copies were checked and sorted, and large panels ran at nearly the priority of that work: 4 against 5.
+Making it 2 against 10, and the analysts' 13, was the last change. The worst 10 s after the first were 412 ms before it and 222 ms after, in one run each, the second with five times the
+history. [docs/performance.md](../docs/performance.md#the-whole-fleet) has the figures.
+
 ## Wrong guesses
 
 - **Huge pages.** With so many misses in a virtual machine, they seemed sure to help. Queries took 12.4 cores without and 12.7 with, one run each, and the

@@ -64,7 +64,7 @@ The second also has the three commits between the two, which are about lag and e
 | the whole mix | 3.07 | **2.44** (0.77 to 0.82 of the other, run by run) |
 
 `latest`, `site_overview`, `region_model` and `drop_down` make no excerpts, and show the noise. Runs made one after the other had
-shown a third less, which was too good. This would bring 7.6 to about 9.6, but the peers were not run again.
+shown a third less, which was too good. This would bring 7.6 to about 9.6, but the peers were not run again then. Later, on a quiet host and with [more changes](cohorts.md#the-long-tail), it was 12.1.
 
 **It did little for the small `wide`** (335 and 360 panels per CPU-second with ingest stopped, one run side by side, with the allocator below).
 Two minutes of history give an hour's window no old edge. Nor can it do much for a panel of hundreds of series in a partition, whose
@@ -113,7 +113,7 @@ These still scan, at 6 to 14 ms: `stddev`, `avg(value / 1000)`, a key such as `s
 It cost 2.04 times DuckDB's CPU on an overloaded host, and nothing was changed for it. Here it cost 46 to 126 ms. With
 `SET trefoil.routing = fewest_blocks` it cost 26 to 41 ms, in the next few minutes. `system.queries` showed why: the adaptive router had sent
 a partition of some of them to `by_sensor`, for 900 blocks in place of 90. That is probably its answer to replicas that were late for want of
-a core, which we did not confirm. So the miss may be the host's, and wants measuring on a quiet one.
+a core, which we did not confirm. So the miss might be the host's, we thought. On a quiet one it was 2.24, so that was wrong.
 
 On the right layouts its profile is flat: reading blocks is a quarter, and page faults, wherever they fall, an eighth. The values still travel and are
 merged once for each percentile, and by the profile doing that once would save about a tenth.
