@@ -363,7 +363,9 @@ No write was lost and no answer was wrong. The nodes logged no panic and no erro
 created its table on another connection, and before any fault. Their nodes' cuts were older than the table. Alone, the test does not meet this, since a node keeps no cuts
 until somebody asks for them; here the other recorders had. By hand it happened five times in five, for up to 0.17 s, and never to a fresh read or to the
 connection that had made the table. That is a true earlier snapshot within the bound, but no document says that it may lack a table, and the test allows no such error.
-Either the server should try a fresh snapshot when a stale one lacks the table, or the test should wait out its bound first. That run stands as failed. Since 6f8cc66 the server tries a fresh snapshot, and `tests/test_stale_reads.py` has a test that fails without that.
+Either the server should try a fresh snapshot when a stale one lacks the table, or the test should wait out its bound first. That run stands as failed. Since 6f8cc66 the server tries a fresh snapshot, and `tests/test_stale_reads.py` has a test that fails without that. Seed 8230 then passed on 6f8cc66, in 7 minutes on four new
+two-core VMs with 8 power cuts and 13 other faults: 68,132 saved writes and 43,555 answers. So did the other five recorders, and all 204 digests agreed. Some of the benchmark's writes waited
+for its own time-out of 60 s, which was not looked into.
 
 ### Stalls
 
