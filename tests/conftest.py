@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from harness import Cluster, ports
+from harness import Cluster, Postgres, ports
 from harness.command import BINARY
 
 LOG_LINES_SHOWN = 40
@@ -54,6 +54,13 @@ def shared_cluster(tmp_path_factory):
     """Three nodes for all of a file's tests, which must leave them running."""
     with _cluster(tmp_path_factory.mktemp("shared"), 3) as cluster:
         yield cluster.start()
+
+
+@pytest.fixture(scope="session")
+def postgres():
+    """A real PostgreSQL, which tests share. Each should drop the tables that it makes."""
+    with Postgres() as server:
+        yield server
 
 
 def pytest_configure():

@@ -8,6 +8,10 @@ from . import readings
 from .cluster import Cluster, Node
 from .command import trefoil
 from .load import Load
+from .postgres import Postgres
 from .waiting import PATIENCE, eventually, wait_until
 
-__all__ = ["PATIENCE", "Cluster", "Load", "Node", "eventually", "readings", "trefoil", "wait_until"]
+__all__ = [
+    *("PATIENCE", "Cluster", "Load", "Node", "Postgres"),
+    *("eventually", "readings", "trefoil", "wait_until"),
+]
