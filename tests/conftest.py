@@ -4,8 +4,9 @@ import contextlib
 
 import pytest
 
-from harness import Cluster, Postgres, ports
+from harness import Cluster, ports
 from harness.command import BINARY
+from harness.postgres import shared
 
 LOG_LINES_SHOWN = 40
 
@@ -59,8 +60,7 @@ def shared_cluster(tmp_path_factory):
 @pytest.fixture(scope="session")
 def postgres():
     """A real PostgreSQL, which tests share. Each should drop the tables that it makes."""
-    with Postgres() as server:
-        yield server
+    return shared()
 
 
 def pytest_configure():

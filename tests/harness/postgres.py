@@ -4,7 +4,9 @@ Its binaries and its time zone data come in a wheel that `tests/requirements.txt
 on a Unix socket in a folder of its own, so it needs no port, and it sorts text by bytes, as Trefoil does.
 """
 
+import functools
 import importlib.util
+import multiprocessing.util
 import os
 import pwd
 import shutil
@@ -72,7 +74,8 @@ class Postgres:
 
         with open(self.dir / "log", "w") as log:
             how = {"cwd": self.dir, "env": {}, "stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            flags = ["--username=trefoil", "--auth=trust", "--locale=C", "--encoding=UTF8", "--no-sync"]
+            flags = ["--username=trefoil", "--auth=trust", "--encoding=UTF8", "--no-sync"]
+            flags += ["--locale=C", "--lc-ctype=C.UTF-8"]
             made = subprocess.run([programs / "initdb", *flags, data], **how, **identity)
             assert made.returncode == 0, (self.dir / "log").read_text()
             flags = [f"--{name}={value}" for name, value in SETTINGS.items()]
@@ -86,6 +89,15 @@ class Postgres:
 
         with wait_until(connect, "PostgreSQL answers") as connection:
             connection.execute("CREATE DATABASE trefoil")
+
+
+@functools.cache
+def shared():
+    """One server for all of this process, which ends with it."""
+    server = Postgres().__enter__()
+    # Unlike `atexit`, this also runs at the end of a worker of `multiprocessing`.
+    multiprocessing.util.Finalize(None, server.__exit__, exitpriority=0)
+    return server
 
 
 def _copy_for_anyone(package, dir):
