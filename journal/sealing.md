@@ -19,11 +19,11 @@ and not the figures. `python tests/measure_idle.py` repeats it.
 
 Only the second was built. They differ in what has to be proved, and not in speed.
 
-**A seal in the partition's log.** The leader appends `Seal(epoch)` and stamps nothing more, and once
+**A seal in the partition's log.** The leader appends `Seal(reopenings)` and stamps nothing more, and once
 that commits the catalog records its index. The state is then in two places. Replicas must keep the
 last seal through flushes and checkpoints, or a new leader would not know whether it may stamp. And
 since a seal may be on its way to the catalog at any time, a leader that finds one must raise the
-epoch there even if the catalog says open.
+count of reopenings there even if the catalog says open.
 
 **A seal in the catalog alone.** Changes of the catalog are already stamped, and a stamp's reply
 already brings every change below it. So a leader that has a stamp knows, for free, whether the
@@ -33,16 +33,16 @@ once.
 
 ## Why it is right
 
-A partition is `Open { since }`, `Closing` or `Sealed(fence)`, and has an epoch.
+A partition is `Open { since }`, `Closing` or `Sealed(fence)`, and counts its reopenings.
 
 1. A write stamped W is appended only if a catalog that has every change below W says
-   `Open { since }`, with `since < W`. So the change that closes that epoch is stamped above W.
+   `Open { since }`, with `since < W`. So the change that next closes it is stamped above W.
 2. A fence covers every write that was stamped before it was asked for. A leader asks for the seal's
-   fence after it has seen `Closing`, so that fence covers all the writes of the epoch, whichever
+   fence after it has seen `Closing`, so that fence covers all the writes so far, whichever
    leader took them.
-3. `Sealed` lands only in the epoch that was closed. Reopening starts another.
-4. A query at T has every change below T. If its catalog says `Sealed`, any later epoch began above
-   T, and so did all its writes.
+3. `Sealed` lands only if there has been no reopening since the partition was closed.
+4. A query at T has every change below T. If its catalog says `Sealed`, any later reopening is stamped above
+   T, and so are all the writes after it.
 
 `since` is easy to think needless. But a leader's copy of the catalog can be *later* than its stamps.
 If someone else reopened the partition at R, above W, then a query between W and R has read it as

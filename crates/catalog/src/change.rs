@@ -228,7 +228,7 @@ impl Catalog {
                 unsettled: false,
                 revision: 0,
                 phase: Phase::Open { since: stamp },
-                epoch: 0,
+                reopenings: 0,
             })
         };
         let partitions = shards.iter().enumerate().map(partition).collect();

@@ -4,13 +4,14 @@
 //!          Close              Seal
 //!   Open ────────▶ Closing ────────▶ Sealed
 //!     ▲               │                │
-//!     └───────────────┴────────────────┘  Reopen, which starts a new epoch
+//!     └───────────────┴────────────────┘  Reopen, which is counted
 //! ```
 //!
 //! Each step is a change of the catalog, so it has a stamp, and whoever is given a later stamp is
 //! given the step. A leader appends a write only if the partition [was open](Partition::was_open_at)
-//! at the write's stamp. So all the writes of an epoch are stamped below its `Close`, and a fence that
-//! is placed after the `Close` covers them. `Seal` records such a fence, unless the epoch has ended.
+//! at the write's stamp. So all the writes so far are stamped below the `Close`, and a fence that is
+//! placed after the `Close` covers them. `Seal` records such a fence, unless the partition has been
+//! reopened in between.
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Fence, Stamp};
@@ -35,7 +36,7 @@ pub enum Phase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transition {
     key: PartitionKey,
-    epoch: u64,
+    reopenings: u64,
     to: Target,
 }
 
@@ -76,20 +77,22 @@ impl Partition {
     }
 
     fn transition(&self, to: Target) -> Transition {
-        Transition { key: self.key(), epoch: self.epoch, to }
+        Transition { key: self.key(), reopenings: self.reopenings, to }
     }
 }
 
 impl Catalog {
     pub(crate) fn make_transition(&mut self, stamp: Stamp, transition: &Transition) {
         let partition = self.partition_mut(transition.key);
-        let Some(partition) = partition.filter(|it| it.epoch == transition.epoch) else { return };
+        let Some(partition) = partition.filter(|it| it.reopenings == transition.reopenings) else {
+            return;
+        };
         match (partition.phase, transition.to) {
             (Phase::Open { .. }, Target::Closing) => partition.phase = Phase::Closing,
             (Phase::Closing, Target::Sealed(fence)) => partition.phase = Phase::Sealed(fence),
             (Phase::Closing | Phase::Sealed(_), Target::Open) => {
                 partition.phase = Phase::Open { since: stamp };
-                partition.epoch += 1;
+                partition.reopenings += 1;
             }
             _ => {}
         }

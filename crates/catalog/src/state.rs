@@ -116,7 +116,7 @@ pub struct Partition {
     /// Whether it takes writes.
     pub phase: Phase,
     /// How many times it has been reopened.
-    pub epoch: u64,
+    pub reopenings: u64,
 }
 
 /// A replica that is being built.

@@ -168,7 +168,7 @@ impl Driver {
             Input::Prefer(group, leader) => self.with(group, |it, _| it.prefer(leader)),
             Input::Rest(group, is_resting) => self.with(group, |it, _| it.rest(is_resting)),
             Input::Wake(group) => self.with(group, Member::rouse),
-            Input::ForceAlone(group, epoch, reply) => match self.force_alone(group, epoch) {
+            Input::ForceAlone(group, revision, reply) => match self.force_alone(group, revision) {
                 Ok(()) => self.awaiting_next.push(reply),
                 Err(error) => _ = reply.send(Err(error)),
             },
@@ -296,10 +296,10 @@ impl Driver {
         self.finish_group(group)
     }
 
-    fn force_alone(&mut self, group: PartitionId, epoch: u64) -> Result<()> {
+    fn force_alone(&mut self, group: PartitionId, revision: u64) -> Result<()> {
         let member = self.members.get_mut(&group).ok_or_else(removed)?;
         tracing::warn!(%group, "forced to carry on alone");
-        member.force_alone(epoch, &self.context)?;
+        member.force_alone(revision, &self.context)?;
         self.finish_group(group)
     }
 

@@ -191,8 +191,8 @@ impl Group {
     /// Makes this member the only voter, durably, with its whole log and a term far above the old.
     /// Whatever only other members held is lost, so this is for an operator who knows that a
     /// majority is gone for good, and for the survivor with the most advanced [`Status::last`].
-    pub async fn force_alone(&self, epoch: u64) -> Result<()> {
-        self.ask(|reply| Input::ForceAlone(self.id, epoch, reply)).await
+    pub async fn force_alone(&self, revision: u64) -> Result<()> {
+        self.ask(|reply| Input::ForceAlone(self.id, revision, reply)).await
     }
 
     async fn ask(&self, input: impl FnOnce(oneshot::Sender<Result<()>>) -> Input) -> Result<()> {

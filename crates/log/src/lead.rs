@@ -171,7 +171,7 @@ impl Lead {
     }
 
     pub fn steer(&mut self, roster: Roster) {
-        if self.roster.as_ref().is_none_or(|known| known.epoch <= roster.epoch) {
+        if self.roster.as_ref().is_none_or(|known| known.revision <= roster.revision) {
             self.roster = Some(roster);
         }
     }

@@ -27,7 +27,7 @@ pub(crate) struct Membership {
     /// The term of that entry.
     pub term: u64,
     /// Of the roster that it was a step towards.
-    pub epoch: u64,
+    pub revision: u64,
     pub voters: Vec<MemberId>,
     pub learners: Vec<MemberId>,
 }

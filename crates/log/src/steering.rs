@@ -16,7 +16,7 @@ use crate::membership::Membership;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     /// Orders rosters: one that is older than the group's membership is ignored.
-    pub epoch: u64,
+    pub revision: u64,
     /// Who should vote. A roster without voters is ignored.
     pub voters: Vec<MemberId>,
     /// Who should only receive the log.
@@ -60,7 +60,7 @@ impl Roster {
         me: MemberId,
         presence: impl Fn(MemberId) -> Presence,
     ) -> Option<Step> {
-        if self.epoch < now.epoch || self.voters.is_empty() {
+        if self.revision < now.revision || self.voters.is_empty() {
             return None;
         }
         let unwanted = || now.voters.iter().copied().filter(|voter| !self.voters.contains(voter));
@@ -90,7 +90,7 @@ impl Roster {
 
     /// The membership after `step`.
     pub(crate) fn take(&self, step: Step, now: &Membership) -> Membership {
-        let mut next = Membership { epoch: self.epoch, ..now.clone() };
+        let mut next = Membership { revision: self.revision, ..now.clone() };
         if let Step::Promote(member) | Step::Demote(member) | Step::Drop(member) = step {
             next.voters.retain(|voter| *voter != member);
             next.learners.retain(|learner| *learner != member);
@@ -110,7 +110,7 @@ mod tests {
     use crate::membership::{member_id, raft_id};
 
     /// All the steps that member 1 takes as leader. Each digit is a member.
-    fn steps(voters: &str, wanted: &str, silent: &str, lagging: &str, epoch: u64) -> String {
+    fn steps(voters: &str, wanted: &str, silent: &str, lagging: &str, revision: u64) -> String {
         let members = |digits: &str| -> Vec<_> {
             digits.bytes().map(|digit| member_id(u64::from(digit - b'0'))).collect()
         };
@@ -119,8 +119,8 @@ mod tests {
             _ if members(lagging).contains(&member) => Presence::Answering,
             _ => Presence::CaughtUp,
         };
-        let roster = Roster { epoch, voters: members(wanted), learners: Vec::new() };
-        let mut now = Membership { epoch: 5, ..Membership::founded_by(&members(voters)) };
+        let roster = Roster { revision, voters: members(wanted), learners: Vec::new() };
+        let mut now = Membership { revision: 5, ..Membership::founded_by(&members(voters)) };
         let mut story = Vec::new();
         while let Some(step) = roster.next_step(&now, member_id(1), presence) {
             let (verb, member) = match step {

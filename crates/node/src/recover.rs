@@ -43,7 +43,7 @@ impl Call for Survey {
 #[derive(Serialize, Deserialize)]
 struct Force {
     group: PartitionId,
-    epoch: u64,
+    revision: u64,
 }
 
 impl Call for Force {
@@ -76,9 +76,9 @@ pub(crate) fn serve(voter: Arc<Voter>, host: Arc<Host>, handlers: &mut Handlers)
         };
         members.groups().into_iter().map(standing).collect()
     });
-    handlers.serve(&members, |members, Force { group, epoch }| async move {
+    handlers.serve(&members, |members, Force { group, revision }| async move {
         let stopped = || ErrorKind::Unavailable.error(format!("group {group} is not running"));
-        members.groups().get(&group).ok_or_else(stopped)?.force_alone(epoch).await
+        members.groups().get(&group).ok_or_else(stopped)?.force_alone(revision).await
     });
 }
 
@@ -148,7 +148,7 @@ impl<'a> Recovery<'a> {
         catalog: &Catalog,
         group: PartitionId,
         members: Vec<MemberId>,
-        epoch: u64,
+        revision: u64,
     ) -> Result<Option<String>> {
         let name = group.describe();
         if !members.iter().any(|&member| self.is_gone(catalog, member)) {
@@ -171,7 +171,7 @@ impl<'a> Recovery<'a> {
         let Some((node, last)) = logs.max_by_key(|(_, last)| (last.term, last.index)) else {
             return Ok(Some(format!("{name} has no replica left, and stays unavailable")));
         };
-        self.peers.call(node, &Force { group, epoch }).await??;
+        self.peers.call(node, &Force { group, revision }).await??;
         Ok(Some(format!("{name} carries on from node {node}, at entry {}", last.index)))
     }
 }

@@ -155,14 +155,14 @@ impl Member {
     }
 
     /// The new membership is an entry too, since that is how other survivors will learn of it.
-    pub fn force_alone(&mut self, epoch: u64, context: &Context) -> Result<()> {
+    pub fn force_alone(&mut self, revision: u64, context: &Context) -> Result<()> {
         if self.released < self.raft.store().base() {
             let message = "this member lacks entries that its log has already dropped";
             return Err(ErrorKind::Unavailable.error(message));
         }
         self.raft.become_follower(self.raft.term + FORCED_TERMS, INVALID_ID);
         let (since, term) = (self.raft.raft_log.last_index() + 1, self.raft.term);
-        let alone = Membership { since, term, epoch, ..Membership::founded_by(&[context.me]) };
+        let alone = Membership { since, term, revision, ..Membership::founded_by(&[context.me]) };
         assert!(self.raft.append_entry(&mut [alone.to_entry()]), "raft-rs is given no limit");
         alone.adopt(&mut self.raft).map_err(internal)?;
         self.raft.mut_store().amend().membership_in_doubt = false;

@@ -47,7 +47,8 @@ impl World {
             let everyone = if self.weather.fault_gap.is_none() { 0..NODES } else { 0..0 };
             let known = status.voters.iter().chain(&status.learners).copied();
             let voters = BTreeSet::from_iter(known.chain(everyone.map(member)).chain([newcomer]));
-            let roster = Roster { epoch: 0, voters: Vec::from_iter(voters), learners: Vec::new() };
+            let roster =
+                Roster { revision: 0, voters: Vec::from_iter(voters), learners: Vec::new() };
             self.input(node, Input::Steer(group, status.term, roster));
         }
         for _ in 0..self.rng.random_range(1..=2) {

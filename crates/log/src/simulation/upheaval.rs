@@ -36,7 +36,7 @@ impl Steward {
         let roster = |group| {
             let hosts = nodes.iter().filter(|node| node.replicas.contains_key(&group));
             let voters = hosts.map(|node| node.me).collect();
-            (group, vec![Roster { epoch: 0, voters, learners: Vec::new() }])
+            (group, vec![Roster { revision: 0, voters, learners: Vec::new() }])
         };
         let rosters = GROUPS.map(roster).into();
         Self { rosters, quiet: BTreeSet::new(), bad_disk: None, last_led: BTreeMap::new() }
@@ -48,7 +48,7 @@ impl Steward {
 
     fn want(&mut self, group: PartitionId, voters: Vec<MemberId>) {
         let rosters = self.rosters.get_mut(&group).unwrap();
-        rosters.push(Roster { epoch: rosters.len() as u64, voters, learners: Vec::new() });
+        rosters.push(Roster { revision: rosters.len() as u64, voters, learners: Vec::new() });
     }
 
     /// Whether a member is wanted, and sees the group as it should be.
@@ -257,8 +257,8 @@ impl World {
             *last_led = now + SECOND;
             let ends = (0..NODES).filter_map(|node| Some((self.status(node, group)?.last, node)));
             let (_, node) = ends.max_by_key(|(last, _)| (last.term, last.index)).unwrap();
-            let epoch = self.steward().rosters[&group].len() as u64 - 1;
-            self.input(node, Input::ForceAlone(group, epoch, oneshot::channel().0));
+            let revision = self.steward().rosters[&group].len() as u64 - 1;
+            self.input(node, Input::ForceAlone(group, revision, oneshot::channel().0));
             self.checker.tally.forced += 1;
         }
     }

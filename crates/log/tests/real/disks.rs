@@ -99,7 +99,7 @@ async fn a_survivor_that_is_forced_keeps_its_log_and_takes_the_others_back() {
     soon(foremost.force_alone(1)).await.unwrap();
     let term = until(foremost, |status| status.leading && status.voters.len() == 1).await.term;
 
-    let roster = Roster { epoch: 1, voters: [1, 2].map(member).into(), learners: Vec::new() };
+    let roster = Roster { revision: 1, voters: [1, 2].map(member).into(), learners: Vec::new() };
     poll(|| {
         foremost.steer(term, roster.clone());
         survivors.iter().all(|group| group.status().borrow().voters.len() == 2)

@@ -74,7 +74,7 @@ async fn a_lone_founder_grows_to_three_voters_and_is_then_not_needed() {
     poll(|| {
         founder.steer(
             term,
-            Roster { epoch: 1, voters: [1, 2, 3].map(member).into(), learners: vec![] },
+            Roster { revision: 1, voters: [1, 2, 3].map(member).into(), learners: vec![] },
         );
         newcomers.iter().all(|group| group.status().borrow().voters.len() == 3)
     })

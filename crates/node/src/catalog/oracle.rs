@@ -346,8 +346,8 @@ impl Reign {
             // A disk that has been written off stops as soon as it hears so, and must get no vote.
             let may_vote = |it: &&_| catalog.is_current(**it) || status.voters.contains(it);
             let voters = catalog.voters.iter().filter(may_vote).copied().collect();
-            let epoch = catalog.version;
-            self.group.steer(self.term, Roster { epoch, voters, learners: Vec::new() });
+            let revision = catalog.version;
+            self.group.steer(self.term, Roster { revision, voters, learners: Vec::new() });
         }
         let has_left =
             |voter: &&_| !status.voters.contains(voter) && !status.learners.contains(voter);

@@ -176,7 +176,7 @@ async fn steer(
     learners: Vec<MemberId>,
 ) -> Result<(Vec<MemberId>, Vec<MemberId>)> {
     let voters = partition.replicas.iter().map(|replica| replica.member).collect();
-    let roster = Roster { epoch: partition.revision, voters, learners };
+    let roster = Roster { revision: partition.revision, voters, learners };
     let call = Steer { partition: partition.id, roster };
     leaders.ask(&Electorate::from(partition), &call).await.map_err(|unconfirmed| unconfirmed.error)
 }

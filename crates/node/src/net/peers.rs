@@ -62,7 +62,7 @@ pub(crate) struct Peers {
     in_use: Mutex<HashMap<NodeId, Arc<Peer>>>,
     own_handlers: OnceLock<Arc<Handlers>>,
     /// When the beats began.
-    epoch: Instant,
+    first_beat: Instant,
     control: Handle,
     queries: Handle,
     analysts: OnceLock<Handle>,
@@ -76,14 +76,14 @@ impl Peers {
         queries: Handle,
     ) -> Arc<Self> {
         let (in_use, own_handlers, analysts) = Default::default();
-        let (epoch, control) = (Instant::now(), Handle::current());
+        let (first_beat, control) = (Instant::now(), Handle::current());
         Arc::new(Self {
             me,
             cluster,
             catalog,
             in_use,
             own_handlers,
-            epoch,
+            first_beat,
             control,
             queries,
             analysts,
@@ -277,8 +277,9 @@ impl Peers {
                 let ping = self.carry(&peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
                 peer.judge(ping.map(|reply| call::decode::<Ping>(&reply.ok()?).ok())).await;
             }
-            let beat = (self.epoch.elapsed().as_millis() / BEAT.as_millis()) as u32 + 1;
-            let _ = tokio::time::timeout_at(self.epoch + BEAT * beat, peer.called.notified()).await;
+            let beat = (self.first_beat.elapsed().as_millis() / BEAT.as_millis()) as u32 + 1;
+            let _ = tokio::time::timeout_at(self.first_beat + BEAT * beat, peer.called.notified())
+                .await;
             let signs = Signs {
                 was_used: peer.is_used.swap(false, Relaxed),
                 was_watched: peer.is_watched.swap(false, Relaxed) || is_small(),

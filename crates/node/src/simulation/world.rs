@@ -220,7 +220,7 @@ impl World {
 
     fn count_what_the_catalog_shows(&self, catalog: &Catalog) {
         for partition in catalog.partitions() {
-            self.checker.count("reopenings", partition.epoch);
+            self.checker.count("reopenings", partition.reopenings);
             let moved = partition.replicas.iter().filter(|replica| replica.newcomer);
             self.checker.count("replicas moved", moved.count() as u64);
         }
