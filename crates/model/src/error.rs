@@ -79,12 +79,18 @@ pub enum ErrorKind {
     InvalidTransaction,
     /// A statement in a transaction in which an earlier one failed.
     FailedTransaction,
+    /// A statement that belongs in a transaction, outside one.
+    NoTransaction,
+    /// No such savepoint.
+    UndefinedSavepoint,
     /// No such prepared statement.
     UndefinedStatement,
     /// A prepared statement of that name exists.
     DuplicateStatement,
     /// No such portal.
     UndefinedPortal,
+    /// A portal or a cursor of that name exists.
+    DuplicatePortal,
     /// The node has as many connections as it takes.
     TooManyConnections,
     /// A snapshot below the horizon.
@@ -142,9 +148,12 @@ impl ErrorKind {
             Self::ReadOnly => "25006",
             Self::InvalidTransaction => "25000",
             Self::FailedTransaction => "25P02",
+            Self::NoTransaction => "25P01",
+            Self::UndefinedSavepoint => "3B001",
             Self::UndefinedStatement => "26000",
             Self::DuplicateStatement => "42P05",
             Self::UndefinedPortal => "34000",
+            Self::DuplicatePortal => "42P03",
             Self::TooManyConnections => "53300",
             Self::SnapshotTooOld => "72000",
             Self::Cancelled => "57014",

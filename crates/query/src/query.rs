@@ -22,11 +22,6 @@ impl Query {
         Self { text: sql.into(), shape: Shape::of(sql), tree: OnceLock::new() }
     }
 
-    /// The same text, standing for another tree. Its plan is its own.
-    pub(crate) fn rewritten(&self, tree: ast::Statement) -> Self {
-        Self { text: self.text.clone(), shape: None, tree: Ok(Box::new(tree)).into() }
-    }
-
     pub(crate) fn tree(&self) -> Result<&ast::Statement> {
         self.tree.get_or_init(|| parse_query(&self.text)).as_deref().map_err(Clone::clone)
     }

@@ -233,8 +233,11 @@ async fn update(session: &mut Session, statement: &Statement) -> Result<i64> {
     }
     match session.execute(statement, &[], &[], Instant::now()).await? {
         Outcome::Inserted(rows) => Ok(rows as i64),
-        Outcome::Done(_) | Outcome::Deallocate(..) => Ok(0),
-        Outcome::Rows(_) => unsupported("a query cannot be sent as an update"),
+        Outcome::Done(_) | Outcome::Named(_) => Ok(0),
+        Outcome::Batched(_) => unreachable!("this session saves each INSERT by itself"),
+        Outcome::Rows(_) | Outcome::Declared(..) => {
+            unsupported("a query cannot be sent as an update")
+        }
         Outcome::CopyIn(_) | Outcome::CopyOut(..) => {
             unsupported("COPY needs the PostgreSQL protocol")
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use arrow::datatypes::SchemaRef;
 use datafusion::common::ScalarValue;
 use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -12,13 +13,14 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::{self, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::{CopyIn, Outcome, Statement, TransactionStatus};
+use trefoil_query::session::{CopyIn, Named, Outcome, Statement, TransactionStatus};
 use trefoil_query::{Answer, Session};
 
+use super::batch::Pipeline;
 use super::cancel::Registration;
 use super::inbox::{Frame, Inbox, protocol};
 use super::outbox::Outbox;
-use super::portal::{Named, Portal, Prepared, Stage};
+use super::portal::{ByName, Portal, Prepared, Stage};
 use super::request::{Formats, Reader, Request, Subject};
 use super::results::{self, Cursor};
 use crate::{supervise, unless_silent};
@@ -42,21 +44,29 @@ const REPORTED: [&str; 11] = [
 ];
 
 pub(super) struct Connection<'a> {
-    session: Session,
-    inbox: &'a mut Inbox,
-    outbox: &'a mut Outbox,
-    statements: Named<Arc<Prepared>>,
-    portals: Named<Portal>,
+    pub session: Session,
+    pub inbox: &'a mut Inbox,
+    pub outbox: &'a mut Outbox,
+    pub statements: ByName<Arc<Prepared>>,
+    pub portals: ByName<Portal>,
+    pub pipeline: Pipeline,
     /// What the client was last told of each of [`REPORTED`].
     reported: [Option<String>; REPORTED.len()],
 }
 
 impl<'a> Connection<'a> {
-    pub fn new(session: Session, inbox: &'a mut Inbox, outbox: &'a mut Outbox) -> Self {
-        let statements =
-            Named::new("prepared statement", ErrorKind::UndefinedStatement, MAX_STATEMENTS);
-        let portals = Named::new("portal", ErrorKind::UndefinedPortal, MAX_PORTALS);
-        Self { session, inbox, outbox, statements, portals, reported: Default::default() }
+    pub fn new(mut session: Session, inbox: &'a mut Inbox, outbox: &'a mut Outbox) -> Self {
+        use ErrorKind::{DuplicatePortal, DuplicateStatement, UndefinedPortal, UndefinedStatement};
+        session.batch_inserts();
+        let statements = ByName::new(
+            "prepared statement",
+            UndefinedStatement,
+            DuplicateStatement,
+            MAX_STATEMENTS,
+        );
+        let portals = ByName::new("portal", UndefinedPortal, DuplicatePortal, MAX_PORTALS);
+        let (pipeline, reported) = Default::default();
+        Self { session, inbox, outbox, statements, portals, pipeline, reported }
     }
 
     /// Serves the client until it says goodbye. An error ends the connection.
@@ -69,31 +79,28 @@ impl<'a> Connection<'a> {
         // After an error in the extended protocol, everything up to the next Sync is ignored.
         let mut skipping = false;
         loop {
-            let frame = self.inbox.next().await?;
-            match frame.tag {
-                b'X' => return Ok(()),
-                b'S' => {
-                    skipping = false;
-                    self.ready().await?;
-                }
-                b'H' => self.outbox.flush().await?,
+            let frame = self.next_unless_pause().await?;
+            // A pause in a batch of inserts is taken as a Flush.
+            let tag = frame.as_ref().map_or(b'H', |frame| frame.tag);
+            let outcome = match (tag, frame) {
+                (b'X', _) => return Ok(()),
+                (b'S' | b'H', _) => supervise(self.save_batch(), registration.cancelled()).await,
                 // The rest of a COPY that has already failed.
-                b'd' | b'c' | b'f' => {}
-                _ if skipping => {}
-                tag => {
-                    let outcome = supervise(self.request(frame), registration.cancelled()).await;
-                    let failed = outcome.is_err();
-                    if let Err(error) = outcome {
-                        self.outbox.error("ERROR", &self.session.fail(error));
-                        self.portals.clear();
-                    }
-                    if matches!(tag, b'Q' | b'F') {
-                        self.ready().await?;
-                    } else if failed || self.outbox.is_full() {
-                        skipping = failed;
-                        self.outbox.flush().await?;
-                    }
+                (b'd' | b'c' | b'f', _) => continue,
+                (_, Some(frame)) if !skipping => {
+                    supervise(self.request(frame), registration.cancelled()).await
                 }
+                _ => continue,
+            };
+            if let Err(error) = outcome {
+                self.report(error, registration).await;
+                skipping = true;
+            }
+            if matches!(tag, b'S' | b'Q' | b'F') {
+                skipping = false;
+                self.ready().await?;
+            } else if tag == b'H' || skipping || (self.outbox.is_full() && !self.is_batching()) {
+                self.outbox.flush().await?;
             }
         }
     }
@@ -110,17 +117,23 @@ impl<'a> Connection<'a> {
             TransactionStatus::Open => response::TransactionStatus::Transaction,
             TransactionStatus::Failed => response::TransactionStatus::Error,
             TransactionStatus::Idle => {
-                self.portals.clear();
+                self.portals.retain(|portal| portal.hold);
                 response::TransactionStatus::Idle
             }
         }));
+        self.pipeline = Pipeline::default();
         self.outbox.flush().await
     }
 
     async fn request(&mut self, frame: Frame) -> Result<()> {
         let body = frame.body?;
-        match Request::decode(frame.tag, &body)? {
+        let request = Request::decode(frame.tag, &body)?;
+        self.save_batch_before(&request).await?;
+        match request {
             Request::Query(sql) => self.query(sql).await?,
+            Request::Parse { name: "", .. } if self.repeats_last_parse(&body) => {
+                self.outbox.send(ParseComplete::new());
+            }
             Request::Parse { name, sql, oids } => {
                 // A failure must not leave the last unnamed statement there to be bound again.
                 if name.is_empty() {
@@ -166,86 +179,120 @@ impl<'a> Connection<'a> {
         }
         for statement in statements {
             let time_out = self.session.time_out();
-            let run = async {
-                let Some(answer) = self.start(&statement, &[], None).await? else { return Ok(()) };
-                let schema = answer.schema.clone();
-                let mut cursor =
-                    Cursor::new(answer, &schema, Formats::default(), self.session.zone())?;
-                self.outbox.send(results::description(&schema, &Formats::default()));
-                send_rows(self.inbox, self.outbox, &mut cursor, None).await
-            };
-            supervise(run, time_out).await?;
+            supervise(self.run_simply(&statement), time_out).await?;
         }
-        Ok(())
+        self.save_batch().await
+    }
+
+    async fn run_simply(&mut self, statement: &Statement) -> Result<()> {
+        if let Some(Named::Fetch { name, direction, skips: false }) = statement.named() {
+            self.save_batch().await?;
+            let formats = self.portals.get(name)?.formats.clone();
+            if let Some(schema) = &self.portals.get(name)?.prepared.signature.schema {
+                self.outbox.send(results::description(schema, &formats));
+            }
+            return self.fetch(name, *direction, Some(&formats)).await;
+        }
+        let Some(answer) = self.start(statement, &[], None).await? else { return Ok(()) };
+        let (schema, text) = (answer.schema.clone(), &Formats::default());
+        let mut cursor = Cursor::new(answer, &schema, self.session.zone())?;
+        self.outbox.send(results::description(&schema, text));
+        self.send_rows(&mut cursor, text, None).await
     }
 
     fn describe(&mut self, subject: Subject) -> Result<()> {
-        let text = Formats::default();
         let (prepared, formats) = match subject {
             Subject::Statement(name) => {
-                let prepared = &*self.statements.get(name)?;
+                let prepared = self.statements.get(name)?.clone();
                 let oids = prepared.parameters.iter().map(|ty| ty.oid()).collect();
                 self.outbox.send(ParameterDescription::new(oids));
-                (prepared, &text)
+                (prepared, Formats::default())
             }
             Subject::Portal(name) => {
                 let portal = self.portals.get(name)?;
-                (&portal.prepared, &portal.formats)
+                (portal.prepared.clone(), portal.formats.clone())
             }
         };
-        match &prepared.signature.schema {
-            Some(schema) => self.outbox.send(results::description(schema, formats)),
+        match self.columns(&prepared) {
+            Some(schema) => self.outbox.send(results::description(&schema, &formats)),
             None => self.outbox.send(NoData::new()),
         }
         Ok(())
     }
 
+    /// The columns of a statement's answer. Those of `FETCH` and `EXECUTE` depend on what they name.
+    fn columns(&mut self, prepared: &Prepared) -> Option<SchemaRef> {
+        let source = match prepared.statement.as_ref().and_then(Statement::named) {
+            Some(Named::Fetch { name, skips: false, .. }) => &self.portals.get(name).ok()?.prepared,
+            Some(Named::Execute { name, .. }) => &**self.statements.get(name).ok()?,
+            _ => prepared,
+        };
+        source.signature.schema.clone()
+    }
+
     async fn execute(&mut self, name: &str, limit: Option<usize>) -> Result<()> {
         let portal = self.portals.get(name)?;
         let (prepared, formats) = (portal.prepared.clone(), portal.formats.clone());
-        let Some(statement) = &prepared.statement else {
+        if prepared.statement.is_none() && matches!(portal.stage, Stage::Bound(_)) {
             self.outbox.send(EmptyQueryResponse::new());
             return Ok(());
-        };
-        let mut cursor = match std::mem::replace(&mut portal.stage, Stage::Spent) {
-            Stage::Reading(cursor) => cursor,
-            Stage::Bound(parameters) => {
-                let started = self.start(statement, &parameters, Some(&prepared)).await?;
-                let Some((answer, schema)) = started.zip(prepared.signature.schema.as_ref()) else {
-                    return Ok(());
-                };
-                Cursor::new(answer, schema, formats, self.session.zone())?
-            }
-            Stage::Spent => {
-                return Err(
-                    ErrorKind::UndefinedPortal.error(format!("portal \"{name}\" has already run"))
-                );
-            }
-        };
-        send_rows(self.inbox, self.outbox, &mut cursor, limit).await?;
+        }
+        let mut cursor =
+            match (std::mem::replace(&mut portal.stage, Stage::Spent), &prepared.statement) {
+                (Stage::Reading(cursor), _) => {
+                    self.session.check_not_aborted()?;
+                    self.save_batch().await?;
+                    cursor
+                }
+                (Stage::Bound(parameters), Some(statement)) => {
+                    if let Some(Named::Fetch { name, direction, skips: false }) = statement.named()
+                    {
+                        self.save_batch().await?;
+                        return self.fetch(name, *direction, Some(&formats)).await;
+                    }
+                    let started = self.start(statement, &parameters, Some(&prepared)).await?;
+                    let Some((answer, schema)) = started.zip(self.columns(&prepared)) else {
+                        return Ok(());
+                    };
+                    Cursor::new(answer, &schema, self.session.zone())?
+                }
+                _ => {
+                    let message = format!("portal \"{name}\" has already run");
+                    return Err(ErrorKind::UndefinedPortal.error(message));
+                }
+            };
+        self.send_rows(&mut cursor, &formats, limit).await?;
         self.portals.get(name)?.stage = Stage::Reading(cursor);
         Ok(())
     }
 
     /// Runs a statement to its end, unless it is a query: then its rows are returned.
-    async fn start(
+    pub async fn start(
         &mut self,
         statement: &Statement,
         parameters: &[ScalarValue],
         prepared: Option<&Prepared>,
     ) -> Result<Option<Answer>> {
+        if !self.joins_batch(statement) {
+            self.save_batch().await?;
+        }
         let types = prepared.map_or(&[][..], |prepared| &prepared.signature.parameters);
         // Only a statement that was prepared first has a snapshot to share.
         let arrived = prepared.map_or_else(Instant::now, |_| self.inbox.last_arrival());
+        let was_in_transaction = self.session.transaction_status() != TransactionStatus::Idle;
         let execute = self.session.execute(statement, parameters, types, arrived);
         let outcome = match statement.is_query() {
             true => supervise(execute, self.inbox.hung_up()).await?,
             false => execute.await?,
         };
+        if was_in_transaction && self.session.transaction_status() == TransactionStatus::Idle {
+            self.portals.retain(|portal| portal.hold);
+        }
         match outcome {
             Outcome::Rows(answer) => return Ok(Some(answer)),
             Outcome::Done(tag) => self.outbox.complete(tag),
             Outcome::Inserted(rows) => self.outbox.complete(format!("INSERT 0 {rows}")),
+            Outcome::Batched(rows) => self.note_batched(rows),
             Outcome::CopyIn(copy) => {
                 let rows = self.copy_in(*copy).await?;
                 self.outbox.complete(format!("COPY {rows}"));
@@ -255,18 +302,31 @@ impl<'a> Connection<'a> {
                 let rows = supervise(copy, self.inbox.hung_up()).await?;
                 self.outbox.complete(format!("COPY {rows}"));
             }
-            Outcome::Deallocate(name, tag) => {
-                match name {
-                    Some(name) => {
-                        self.statements.get(&name)?;
-                        self.statements.remove(&name);
-                    }
-                    None => self.statements.clear(),
-                }
-                self.outbox.complete(tag);
+            Outcome::Declared(declaration, answer) => {
+                let portal = Portal::declared(&declaration, answer, self.session.zone())?;
+                self.portals.insert(&declaration.name, portal, declaration.name.len())?;
+                self.outbox.complete("DECLARE CURSOR");
             }
+            Outcome::Named(named) => return Box::pin(self.carry_out(named)).await,
         }
         Ok(None)
+    }
+
+    /// Sends rows up to `limit`. A client that hangs up meanwhile stops its query.
+    async fn send_rows(
+        &mut self,
+        cursor: &mut Cursor,
+        formats: &Formats,
+        limit: Option<usize>,
+    ) -> Result<()> {
+        let rows =
+            supervise(cursor.send(formats, self.outbox, limit), self.inbox.hung_up()).await?;
+        if Some(rows) == limit {
+            self.outbox.send(PortalSuspended::new());
+        } else {
+            self.outbox.complete(format!("SELECT {rows}"));
+        }
+        Ok(())
     }
 
     async fn copy_in(&mut self, mut copy: CopyIn) -> Result<usize> {
@@ -293,20 +353,4 @@ impl<'a> Connection<'a> {
             }
         }
     }
-}
-
-/// Sends rows up to `limit`. A client that hangs up meanwhile stops its query.
-async fn send_rows(
-    inbox: &mut Inbox,
-    outbox: &mut Outbox,
-    cursor: &mut Cursor,
-    limit: Option<usize>,
-) -> Result<()> {
-    let rows = supervise(cursor.send(outbox, limit), inbox.hung_up()).await?;
-    if Some(rows) == limit {
-        outbox.send(PortalSuspended::new());
-    } else {
-        outbox.complete(format!("SELECT {rows}"));
-    }
-    Ok(())
 }

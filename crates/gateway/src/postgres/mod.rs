@@ -5,10 +5,12 @@
 //! clients send is decoded here, because its decoders trust a message's own lengths and replace
 //! bytes that are not UTF-8.
 
+mod batch;
 mod cancel;
 mod connection;
 mod encode;
 mod inbox;
+mod named;
 mod numeric;
 mod outbox;
 mod parameter;

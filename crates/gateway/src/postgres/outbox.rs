@@ -51,6 +51,16 @@ impl Outbox {
         ));
     }
 
+    /// The bytes that have been gathered since the last flush.
+    pub fn gathered(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Takes back the messages that came after so many bytes had been [`gathered`](Self::gathered).
+    pub fn withdraw(&mut self, kept: usize) {
+        self.buffer.truncate(kept);
+    }
+
     pub fn is_full(&self) -> bool {
         self.buffer.len() >= FULL_BYTES
     }

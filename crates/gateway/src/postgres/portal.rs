@@ -5,11 +5,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
+use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::Session;
-use trefoil_query::session::{Signature, Statement, off_the_reactor};
+use trefoil_query::session::{Declaration, Signature, Statement, off_the_reactor};
+use trefoil_query::{Answer, Session};
 
 use super::inbox::protocol;
 use super::request::{Bind, Formats};
@@ -38,8 +39,16 @@ impl Prepared {
         }
         let Some(statement) = statements.pop() else { return Ok(Self::default()) };
 
-        let given: Vec<_> =
-            oids.iter().map(|&oid| Type::from_oid(oid).filter(|ty| *ty != Type::UNKNOWN)).collect();
+        let given = oids.iter().map(|&oid| Type::from_oid(oid).filter(|ty| *ty != Type::UNKNOWN));
+        Self::of(session, statement, given.collect()).await
+    }
+
+    /// Prepares a statement that has been parsed. `given` holds the types that the client gave.
+    pub async fn of(
+        session: &Session,
+        statement: Statement,
+        given: Vec<Option<Type>>,
+    ) -> Result<Self> {
         let declared: Vec<_> = given.iter().map(|ty| types::arrow(ty.as_ref()?)).collect();
         let signature = session.prepare(&statement, &declared).await?;
         signature.schema.as_deref().map(check_width).transpose()?;
@@ -49,6 +58,15 @@ impl Prepared {
         };
         let parameters = (0..given.len().max(signature.parameters.len())).map(parameter).collect();
         Ok(Self { statement: Some(statement), signature, parameters, given })
+    }
+
+    /// An argument of `EXECUTE`. Text is read as the parameter's type, as if it had been bound.
+    pub fn argument(&self, at: usize, value: ScalarValue, zone: Tz) -> Result<ScalarValue> {
+        match (value.data_type(), value.try_as_str()) {
+            (DataType::Null, _) => self.decode(at, None, false, zone),
+            (_, Some(text)) => self.decode(at, text.map(str::as_bytes), false, zone),
+            (_, None) => Ok(value),
+        }
     }
 
     fn decode(
@@ -75,6 +93,8 @@ pub(super) struct Portal {
     pub prepared: Arc<Prepared>,
     pub formats: Formats,
     pub stage: Stage,
+    /// Whether it is a cursor that was declared to outlive its transaction.
+    pub hold: bool,
 }
 
 pub(super) enum Stage {
@@ -94,9 +114,6 @@ impl Portal {
             )));
         }
         bind.parameter_formats.check_count(given)?;
-        if let Some(schema) = &prepared.signature.schema {
-            bind.result_formats.check_count(schema.fields().len())?;
-        }
         let decode = |at: usize| {
             let value = prepared.decode(
                 at,
@@ -108,25 +125,37 @@ impl Portal {
         };
         let bytes = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let values = off_the_reactor(bytes, || (0..given).map(decode).collect::<Result<_>>())?;
-        Ok(Self { prepared, formats: bind.result_formats, stage: Stage::Bound(values) })
+        let (formats, stage) = (bind.result_formats, Stage::Bound(values));
+        Ok(Self { prepared, formats, stage, hold: false })
+    }
+
+    /// The portal of a query that `DECLARE` has started.
+    pub fn declared(declaration: &Declaration, answer: Answer, zone: Tz) -> Result<Self> {
+        let (schema, formats) = (answer.schema.clone(), Formats(vec![declaration.binary]));
+        let stage = Stage::Reading(Cursor::new(answer, &schema, zone)?);
+        let signature = Signature { parameters: Vec::new(), schema: Some(schema) };
+        let prepared = Arc::new(Prepared { signature, ..Prepared::default() });
+        Ok(Self { prepared, formats, stage, hold: declaration.hold })
     }
 }
 
 /// A connection's statements or portals, by name. The one with no name is simply replaced.
-pub(super) struct Named<T> {
+pub(super) struct ByName<T> {
     noun: &'static str,
     missing: ErrorKind,
+    taken: ErrorKind,
     capacity: usize,
     /// Each with about the memory that it takes.
     entries: HashMap<String, (T, usize)>,
     bytes: usize,
 }
 
-impl<T> Named<T> {
+impl<T> ByName<T> {
     const MAX_BYTES: usize = 2 * crate::MAX_MESSAGE_BYTES;
 
-    pub fn new(noun: &'static str, missing: ErrorKind, capacity: usize) -> Self {
-        Self { noun, missing, capacity, entries: HashMap::new(), bytes: 0 }
+    /// `missing` and `taken` are the kinds of error for a name that is not there, and one that is.
+    pub fn new(noun: &'static str, missing: ErrorKind, taken: ErrorKind, capacity: usize) -> Self {
+        Self { noun, missing, taken, capacity, entries: HashMap::new(), bytes: 0 }
     }
 
     pub fn insert(&mut self, name: &str, entry: T, bytes: usize) -> Result<()> {
@@ -135,7 +164,7 @@ impl<T> Named<T> {
             self.remove(name);
         } else if self.entries.contains_key(name) {
             let message = format!("{noun} \"{name}\" already exists");
-            return Err(ErrorKind::DuplicateStatement.error(message));
+            return Err(self.taken.error(message));
         }
         let full = !name.is_empty() && self.entries.len() >= self.capacity;
         if full || self.bytes + bytes > Self::MAX_BYTES {
@@ -156,6 +185,11 @@ impl<T> Named<T> {
 
     pub fn remove(&mut self, name: &str) {
         self.bytes -= self.entries.remove(name).map_or(0, |(_, bytes)| bytes);
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        self.entries.retain(|_, (entry, _)| keep(entry));
+        self.bytes = self.entries.values().map(|(_, bytes)| bytes).sum();
     }
 
     pub fn clear(&mut self) {

@@ -49,16 +49,19 @@ pub(super) fn description(schema: &Schema, formats: &Formats) -> RowDescription 
 pub(super) struct Cursor {
     batches: Fuse<BoxStream<'static, Result<RecordBatch>>>,
     types: Vec<Type>,
-    formats: Formats,
     zone: Tz,
     /// The current batch, and those of its rows that have not been sent.
-    columns: Vec<Column>,
+    batch: RecordBatch,
     rows: std::ops::Range<usize>,
+    /// Its columns, ready to be written in these formats.
+    columns: Option<(Formats, Vec<Column>)>,
+    /// The rows that have been sent or skipped.
+    pub position: usize,
 }
 
 impl Cursor {
     /// The rows are sent with the types of `described`, which is what the client was told.
-    pub fn new(answer: Answer, described: &Schema, formats: Formats, zone: Tz) -> Result<Self> {
+    pub fn new(answer: Answer, described: &Schema, zone: Tz) -> Result<Self> {
         check_width(described)?;
         let types: Vec<_> =
             described.fields().iter().map(|it| types::postgres(it.data_type())).collect();
@@ -78,50 +81,79 @@ impl Cursor {
         Ok(Self {
             batches: answer.batches.fuse(),
             types,
-            formats,
             zone,
-            columns: Vec::new(),
+            batch: RecordBatch::new_empty(answer.schema),
             rows: 0..0,
+            columns: None,
+            position: 0,
         })
     }
 
     /// Sends rows up to `limit`, and returns their number.
-    pub async fn send(&mut self, outbox: &mut Outbox, limit: Option<usize>) -> Result<usize> {
-        self.send_as(b'D', counted_fields, outbox, limit).await
+    pub async fn send(
+        &mut self,
+        formats: &Formats,
+        outbox: &mut Outbox,
+        limit: Option<usize>,
+    ) -> Result<usize> {
+        formats.check_count(self.types.len())?;
+        self.send_as(b'D', formats, counted_fields, outbox, limit).await
+    }
+
+    /// Passes over rows up to `limit`, and returns their number.
+    pub async fn skip(&mut self, limit: Option<usize>) -> Result<usize> {
+        let (start, limit) = (self.position, limit.unwrap_or(usize::MAX));
+        while self.position - start < limit && self.has_rows().await? {
+            let rows = self.rows.len().min(limit - (self.position - start));
+            self.rows.start += rows;
+            self.position += rows;
+            tokio::task::consume_budget().await;
+        }
+        Ok(self.position - start)
+    }
+
+    /// Waits for a batch that has rows left, unless the answer has ended.
+    async fn has_rows(&mut self) -> Result<bool> {
+        while self.rows.is_empty() {
+            let Some(batch) = self.batches.try_next().await? else { return Ok(false) };
+            (self.rows, self.columns) = (0..batch.num_rows(), None);
+            self.batch = batch;
+        }
+        Ok(true)
     }
 
     async fn send_as(
         &mut self,
         tag: u8,
+        formats: &Formats,
         mut write: impl FnMut(&[Column], usize, &mut BytesMut),
         outbox: &mut Outbox,
         limit: Option<usize>,
     ) -> Result<usize> {
-        let mut sent = 0;
-        while Some(sent) != limit {
-            let Some(row) = self.rows.next() else {
-                let Some(batch) = self.batches.try_next().await? else { break };
-                let column = |at| {
-                    Column::new(
-                        batch.column(at),
-                        &self.types[at],
-                        self.formats.is_binary(at),
-                        self.zone,
-                    )
-                };
-                self.columns = (0..self.types.len()).map(column).collect::<Result<_>>()?;
-                self.rows = 0..batch.num_rows();
-                continue;
+        let (start, limit) = (self.position, limit.unwrap_or(usize::MAX));
+        while self.position - start < limit && self.has_rows().await? {
+            let (_, columns) = match self.columns.take().filter(|(ready, _)| ready == formats) {
+                Some(ready) => self.columns.insert(ready),
+                None => {
+                    let column = |(at, ty)| {
+                        Column::new(self.batch.column(at), ty, formats.is_binary(at), self.zone)
+                    };
+                    let columns =
+                        self.types.iter().enumerate().map(column).collect::<Result<_>>()?;
+                    self.columns.insert((formats.clone(), columns))
+                }
             };
-            outbox.send_with(tag, |out| write(&self.columns, row, out));
-            sent += 1;
-            if outbox.is_full() {
-                outbox.flush().await?;
-                // A client that reads quickly must not keep this thread from other connections.
-                tokio::task::yield_now().await;
+            for row in self.rows.by_ref().take(limit - (self.position - start)) {
+                outbox.send_with(tag, |out| write(columns, row, out));
+                self.position += 1;
+                if outbox.is_full() {
+                    outbox.flush().await?;
+                    // A client that reads quickly must not keep this thread from other connections.
+                    tokio::task::yield_now().await;
+                }
             }
         }
-        Ok(sent)
+        Ok(self.position - start)
     }
 }
 
@@ -139,7 +171,7 @@ pub(super) async fn copy_out(
     outbox: &mut Outbox,
 ) -> Result<usize> {
     let (schema, binary) = (answer.schema.clone(), *format == CopyFormat::Binary);
-    let mut cursor = Cursor::new(answer, &schema, Formats(vec![binary]), zone)?;
+    let (mut cursor, formats) = (Cursor::new(answer, &schema, zone)?, &Formats(vec![binary]));
     let width = schema.fields().len();
     outbox.send(CopyOutResponse::new(binary.into(), width as i16, vec![binary.into(); width]));
 
@@ -151,7 +183,7 @@ pub(super) async fn copy_out(
                 out.put_slice(&std::mem::take(&mut header));
                 counted_fields(columns, row, out);
             };
-            let rows = cursor.send_as(b'd', row, outbox, None).await?;
+            let rows = cursor.send_as(b'd', formats, row, outbox, None).await?;
             outbox.send_with(b'd', |out| out.put_slice(&[&header[..], &[0xff; 2]].concat()));
             rows
         }
@@ -169,7 +201,7 @@ pub(super) async fn copy_out(
                     None => out.put_slice(format.null.as_bytes()),
                 });
             };
-            cursor.send_as(b'd', row, outbox, None).await?
+            cursor.send_as(b'd', formats, row, outbox, None).await?
         }
     };
     outbox.send(CopyDone::new());

@@ -22,9 +22,10 @@ pub(super) fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
         let function = create_udf(name, Vec::new(), DataType::Utf8, Volatility::Immutable, body);
         Arc::new(function)
     });
-    // The session has put the setting's value in place of its name.
-    let body = Arc::new(|arguments: &[ColumnarValue]| Ok(arguments[0].clone()));
-    let (name, text) = ("trefoil.current_setting", DataType::Utf8);
-    constants
-        .chain([create_udf(name, vec![text.clone()], text, Volatility::Immutable, body).into()])
+    // The session has put each call's result in place of its arguments.
+    let answered = ["trefoil.current_setting", "trefoil.set_config"].map(|name| {
+        let body = Arc::new(|arguments: &[ColumnarValue]| Ok(arguments[0].clone()));
+        create_udf(name, vec![DataType::Utf8], DataType::Utf8, Volatility::Immutable, body).into()
+    });
+    constants.chain(answered)
 }

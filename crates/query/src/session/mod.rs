@@ -4,9 +4,10 @@
 //! moment by dropping its future. Every failure, that one included, must then go through
 //! [`Session::fail`], which knows what the statement had saved and so what the client must be told.
 
-mod current_setting;
 pub mod literal;
+mod setting_functions;
 mod sql;
+mod transaction;
 mod variables;
 mod write;
 
@@ -23,11 +24,13 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use trefoil_model::{Error, ErrorKind, Result};
 
 use sql::Command;
-pub use sql::{CopyFormat, Delimited, Quoting, Statement};
+pub use sql::{CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement};
 pub(crate) use sql::{Lexer, Token, parse_query};
+use transaction::Transaction;
+pub use transaction::TransactionStatus;
 use variables::Variables;
 pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Reservation};
-use write::{Load, Progress, insert};
+use write::{Batch, Load, Progress, insert};
 
 use crate::{Answer, CutLease, Engine, Query, Snapshot};
 
@@ -42,26 +45,9 @@ pub struct Session {
     progress: Arc<Mutex<Progress>>,
     /// Held while the connection allows stale reads.
     cuts: Option<CutLease>,
-}
-
-/// What lies between `BEGIN` and its end. It groups nothing: each write is saved as it is made.
-struct Transaction {
-    after_rollback: Variables,
-    /// The connection's variables without the effects of `SET LOCAL`.
-    after_commit: Variables,
-    read_only: bool,
-    failed: bool,
-}
-
-/// Where a connection stands between `BEGIN` and `COMMIT`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransactionStatus {
-    /// Outside a transaction.
-    Idle,
-    /// Inside one.
-    Open,
-    /// Inside one in which a statement has failed. Only its end is accepted.
-    Failed,
+    /// See [`Session::batch_inserts`].
+    batches_inserts: bool,
+    batch: Option<Box<Batch>>,
 }
 
 /// What a statement takes and gives.
@@ -79,14 +65,18 @@ pub enum Outcome {
     Done(&'static str),
     /// This many rows are saved.
     Inserted(usize),
+    /// This many rows are checked and **not saved**. See [`Session::batch_inserts`].
+    Batched(usize),
     /// It is a query, and is running.
     Rows(Answer),
     /// It is waiting for the client's data.
     CopyIn(Box<CopyIn>),
     /// It is running, and its rows are to be sent in this format.
     CopyOut(Answer, CopyFormat),
-    /// The door is to forget a prepared statement, or all of them, and answer with this name.
-    Deallocate(Option<String>, &'static str),
+    /// It is running, and its rows are to be kept as a cursor.
+    Declared(Declaration, Answer),
+    /// It is allowed, and the gateway is to carry it out.
+    Named(Named),
 }
 
 impl Session {
@@ -95,7 +85,51 @@ impl Session {
         let (variables, progress): (Variables, _) = Default::default();
         // A clone, so that `RESET ALL` keeps the connection's recency.
         let initial = variables.clone();
-        Self { engine, loads, variables, initial, transaction: None, progress, cuts: None }
+        let (transaction, cuts, batches_inserts, batch) = Default::default();
+        Self {
+            engine,
+            loads,
+            variables,
+            initial,
+            transaction,
+            progress,
+            cuts,
+            batches_inserts,
+            batch,
+        }
+    }
+
+    /// From now on `INSERT ... VALUES` only adds its rows to a batch, so that a pipeline of them
+    /// costs one write. The caller must [`save_batch`](Self::save_batch) before it reports any of
+    /// them as done, and before it executes a statement that does not [join](Self::joins_batch) it.
+    pub fn batch_inserts(&mut self) {
+        self.batches_inserts = true;
+    }
+
+    /// Whether there is a batch whose saving has not begun.
+    pub fn has_batch(&self) -> bool {
+        self.batch.is_some()
+    }
+
+    /// Whether there is a batch, and this statement's rows can be saved with it.
+    pub fn joins_batch(&self, statement: &Statement) -> bool {
+        match (&self.batch, &*statement.0) {
+            (Some(batch), Command::InsertValues(target, values)) => batch.takes(target, values),
+            _ => false,
+        }
+    }
+
+    /// Forgets the batch, whose statements the client is told have failed.
+    pub fn drop_batch(&mut self) {
+        self.batch = None;
+    }
+
+    /// Saves the batch, and returns the number of its rows.
+    pub async fn save_batch(&mut self) -> Result<usize> {
+        match self.batch.take() {
+            Some(batch) => batch.save().await,
+            None => Ok(0),
+        }
     }
 
     /// Applies a setting that came with the connection. `RESET` keeps it.
@@ -116,15 +150,6 @@ impl Session {
         self.variables.zone()
     }
 
-    /// Where the connection stands.
-    pub fn transaction_status(&self) -> TransactionStatus {
-        match &self.transaction {
-            None => TransactionStatus::Idle,
-            Some(transaction) if transaction.failed => TransactionStatus::Failed,
-            Some(_) => TransactionStatus::Open,
-        }
-    }
-
     /// Resolves when a statement that starts now has used up `statement_timeout`.
     pub fn time_out(&self) -> impl Future<Output = Error> + use<> {
         let limit = self.variables.statement_timeout;
@@ -142,6 +167,7 @@ impl Session {
         if let Some(transaction) = &mut self.transaction {
             transaction.failed = true;
         }
+        self.batch.take_if(|batch| !self.batches_inserts || batch.is_empty());
         self.progress.lock().account_for(error)
     }
 
@@ -157,10 +183,12 @@ impl Session {
         let as_declared =
             || declared.iter().map(|ty| ty.clone().unwrap_or(DataType::Utf8)).collect();
         let (parameters, schema) = match &*statement.0 {
-            Command::Query(query) => {
-                let query = &current_setting::fill(query, &self.variables)?;
-                let prepared = engine.prepare(query, declared, settings).await?;
-                (prepared.parameters, Some(prepared.schema))
+            Command::Query(query) | Command::Declare(_, query) => {
+                let answered = setting_functions::answer(query, &self.variables, None)?;
+                let declared = answered.types(declared);
+                let prepared = engine.prepare(&answered.query, &declared, settings).await?;
+                let has_rows = matches!(*statement.0, Command::Query(_));
+                (prepared.parameters, has_rows.then_some(prepared.schema))
             }
             Command::InsertQuery(_, query) | Command::CopyOut(query, _) => {
                 (engine.prepare(query, declared, settings).await?.parameters, None)
@@ -194,15 +222,22 @@ impl Session {
         self.check_transaction(statement)?;
         self.variables.settings.recency.note_arrival(arrived);
         match &*statement.0 {
-            Command::Query(query) => self.query(query, coerce(parameters, types)?).await,
+            Command::Query(query) => {
+                self.query(query, coerce(parameters, types)?).await.map(Outcome::Rows)
+            }
             // On the heap, so that a query does not carry the state of a write about.
             command => Box::pin(self.command(command, parameters, types)).await,
         }
     }
 
-    async fn query(&self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Outcome> {
-        let query = &current_setting::fill(query, &self.variables)?;
-        self.engine.run(query, parameters, &self.variables.settings).await.map(Outcome::Rows)
+    async fn query(&mut self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Answer> {
+        let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
+        let answer = self.engine.run(&answered.query, parameters, &self.variables.settings).await?;
+        for assignment in &answered.assignments {
+            Box::pin(self.set(&assignment.name, &assignment.value, assignment.local)).await?;
+            self.mind_staleness();
+        }
+        Ok(answer)
     }
 
     async fn command(
@@ -215,14 +250,27 @@ impl Session {
         let outcome = match command {
             Command::Query(_) => unreachable!("a query is not a command"),
             Command::CopyOut(query, format) => {
-                let answer = engine.run(query, coerce(parameters, types)?, settings).await?;
+                let answer = self.query(query, coerce(parameters, types)?).await?;
                 Outcome::CopyOut(answer, format.clone())
             }
+            Command::Declare(declaration, _) if !declaration.hold && self.transaction.is_none() => {
+                return Err(transaction::outside("DECLARE CURSOR"));
+            }
+            Command::Declare(declaration, query) => {
+                let answer = self.query(query, coerce(parameters, types)?).await?;
+                Outcome::Declared(declaration.clone(), answer)
+            }
             Command::InsertValues(target, values) => {
-                let (load, names) = (self.load(&target.table).await?, &target.columns);
-                let rows =
-                    insert::values(load, engine, settings, names, values, (parameters, types));
-                Outcome::Inserted(rows.await?)
+                let batch = match self.batch.take() {
+                    Some(batch) => batch,
+                    None => Box::new(Batch::new(self.load(&target.table).await?, target, values)?),
+                };
+                let batch = self.batch.insert(batch);
+                let rows = batch.add((engine, settings), values, (parameters, types)).await?;
+                match self.batches_inserts {
+                    true => Outcome::Batched(rows),
+                    false => Outcome::Inserted(self.save_batch().await?),
+                }
             }
             Command::InsertQuery(target, query) => {
                 let (load, names) = (self.load(&target.table).await?, &target.columns);
@@ -282,12 +330,15 @@ impl Session {
             }
             Command::Commit => Outcome::Done(self.commit()),
             Command::Rollback => Outcome::Done(self.rollback()?),
+            Command::Savepoint(name) => Outcome::Done(self.savepoint(name)?),
+            Command::Release(name) => Outcome::Done(self.release(name)?),
+            Command::RollbackTo(name) => Outcome::Done(self.rollback_to(name)?),
             Command::DiscardAll => {
                 self.reset(None, false).await?;
-                Outcome::Deallocate(None, "DISCARD ALL")
+                Outcome::Named(Named::DiscardAll)
             }
-            Command::Deallocate(None) => Outcome::Deallocate(None, "DEALLOCATE ALL"),
-            Command::Deallocate(name) => Outcome::Deallocate(name.clone(), "DEALLOCATE"),
+            Command::ClearNothing(tag) => Outcome::Done(tag),
+            Command::Named(named) => Outcome::Named(named.clone()),
         };
         self.mind_staleness();
         Ok(outcome)
@@ -398,7 +449,8 @@ impl Session {
     /// Resets one variable, or all.
     async fn reset(&mut self, name: Option<&str>, local: bool) -> Result<()> {
         if let Some(name) = name {
-            let initial = self.initial.get(name)?.1.to_owned();
+            // One that the application made up goes back to being empty.
+            let initial = self.initial.get(name).map_or("", |(_, value)| value).to_owned();
             return self.set(name, &initial, local).await;
         }
         self.variables = self.initial.clone();
@@ -420,43 +472,10 @@ impl Session {
     }
 
     fn check_transaction(&self, statement: &Statement) -> Result<()> {
-        let ends_it = matches!(*statement.0, Command::Commit | Command::Rollback);
-        if ends_it || self.transaction_status() != TransactionStatus::Failed {
-            return Ok(());
+        match *statement.0 {
+            Command::Commit | Command::Rollback | Command::RollbackTo(_) => Ok(()),
+            _ => self.check_not_aborted(),
         }
-        Err(ErrorKind::FailedTransaction.error(
-            "current transaction is aborted, commands ignored until end of transaction block",
-        ))
-    }
-
-    fn begin(&mut self) -> &mut Transaction {
-        self.transaction.get_or_insert_with(|| {
-            self.progress.lock().changed = false;
-            let (after_rollback, after_commit) = (self.variables.clone(), self.variables.clone());
-            Transaction { after_rollback, after_commit, read_only: false, failed: false }
-        })
-    }
-
-    /// PostgreSQL answers `ROLLBACK` if the transaction had failed. We do only if that is true.
-    fn commit(&mut self) -> &'static str {
-        let Some(transaction) = self.transaction.take() else { return "COMMIT" };
-        if transaction.failed && !self.progress.lock().changed {
-            self.variables = transaction.after_rollback;
-            return "ROLLBACK";
-        }
-        self.variables = transaction.after_commit;
-        "COMMIT"
-    }
-
-    fn rollback(&mut self) -> Result<&'static str> {
-        let Some(transaction) = self.transaction.take() else { return Ok("ROLLBACK") };
-        self.variables = transaction.after_rollback;
-        if !self.progress.lock().changed {
-            return Ok("ROLLBACK");
-        }
-        Err(ErrorKind::InvalidTransaction
-            .error("cannot roll back: this transaction's writes were saved as they were made")
-            .with_hint("The transaction has ended. To correct a row, write its key again."))
     }
 }
 

@@ -11,6 +11,7 @@ use super::literal::{self, excerpt};
 use crate::{Distribute, Settings};
 
 const MAX_VALUE_BYTES: usize = 1024;
+const MAX_CUSTOM: usize = 64;
 
 /// What setting a variable does.
 #[derive(Clone, Copy)]
@@ -52,6 +53,17 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("idle_in_transaction_session_timeout", "0", Rule::Remembered),
     ("work_mem", "4MB", Rule::Remembered),
     ("jit", "off", Rule::Remembered),
+    ("idle_session_timeout", "0", Rule::Remembered),
+    ("row_security", "on", Rule::Remembered),
+    ("synchronize_seqscans", "on", Rule::Remembered),
+    ("lc_messages", "C", Rule::Remembered),
+    ("lc_monetary", "C", Rule::Remembered),
+    ("geqo", "on", Rule::Remembered),
+    ("lc_collate", "C", Rule::Fixed),
+    ("lc_ctype", "C", Rule::Fixed),
+    ("max_index_keys", "256", Rule::Fixed),
+    ("max_prepared_transactions", "0", Rule::Fixed),
+    ("block_size", "8192", Rule::Fixed),
     ("server_version", "16.0", Rule::Fixed),
     ("server_version_num", "160000", Rule::Fixed),
     ("server_encoding", "UTF8", Rule::Fixed),
@@ -76,11 +88,16 @@ pub(super) struct Variables {
     pub read_only: bool,
     /// What `SHOW` says about those that have been set.
     shown: BTreeMap<&'static str, String>,
+    /// Those that an application has made up, with a dot in their names, as PostgreSQL allows.
+    custom: BTreeMap<String, String>,
 }
 
 impl Variables {
     /// Sets a variable, or fails and changes nothing.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        if name.split_once('.').is_some_and(|(owner, _)| !owner.eq_ignore_ascii_case("trefoil")) {
+            return self.set_custom(name.to_lowercase(), value);
+        }
         let &(name, _, rule) = find(name)?;
         let shown = match rule {
             _ if value.len() > MAX_VALUE_BYTES => Err(invalid(value, "a shorter value")),
@@ -95,9 +112,23 @@ impl Variables {
         Ok(())
     }
 
+    fn set_custom(&mut self, name: String, value: &str) -> Result<()> {
+        let is_one_more = self.custom.len() == MAX_CUSTOM && !self.custom.contains_key(&name);
+        if is_one_more || name.len().max(value.len()) > MAX_VALUE_BYTES {
+            return Err(ErrorKind::TooLarge.error(format!(
+                "a connection has at most {MAX_CUSTOM} settings of its own, of {MAX_VALUE_BYTES} bytes"
+            )));
+        }
+        self.custom.insert(name, value.into());
+        Ok(())
+    }
+
     /// A variable's proper name, and its value.
-    pub fn get(&self, name: &str) -> Result<(&'static str, &str)> {
-        find(name).map(|variable| self.show(variable))
+    pub fn get(&self, name: &str) -> Result<(&str, &str)> {
+        find(name).map(|variable| self.show(variable)).or_else(|error| {
+            let found = self.custom.get_key_value(&name.to_lowercase());
+            found.map(|(name, value)| (name.as_str(), value.as_str())).ok_or(error)
+        })
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {

@@ -62,7 +62,9 @@ pub fn fixed<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
 
 /// Whether this is one of the names of UTF-8.
 pub(super) fn names_utf8(encoding: &str) -> bool {
-    ["utf8", "utf-8", "unicode"].iter().any(|name| name.eq_ignore_ascii_case(encoding))
+    // PostgreSQL ignores all but letters and digits here, and asyncpg sends 'utf-8' with its quotes.
+    let encoding: String = encoding.chars().filter(char::is_ascii_alphanumeric).collect();
+    ["utf8", "unicode"].iter().any(|name| name.eq_ignore_ascii_case(&encoding))
 }
 
 /// Reads what follows a backslash: the byte that it stands for, and the rest.

@@ -176,6 +176,26 @@ impl<'a> Lexer<'a> {
         Ok(items)
     }
 
+    /// The text of one item of a list, up to the comma or the bracket that ends it.
+    pub fn list_item(&mut self) -> Result<&'a str> {
+        let (start, mut depth) = (*self, 0usize);
+        loop {
+            let mut ahead = *self;
+            match ahead.next()? {
+                Token::Symbol(b',' | b')' | b']') if depth == 0 => break,
+                Token::Symbol(b'(' | b'[') => depth += 1,
+                Token::Symbol(b')' | b']') => depth -= 1,
+                Token::End => break,
+                _ => {}
+            }
+            *self = ahead;
+        }
+        match self.since(start).trim_ascii_start() {
+            "" => Err(self.expected("a value")),
+            text => Ok(text),
+        }
+    }
+
     /// A [`list`](Self::list) in parentheses.
     pub fn group<T>(&mut self, item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         self.expect_symbol(b'(')?;

@@ -3,6 +3,7 @@
 mod copy;
 mod definition;
 mod lexer;
+mod named;
 mod query;
 mod values;
 
@@ -12,6 +13,7 @@ use trefoil_model::{Error, ErrorKind, NodeId, Result, Table};
 
 pub use copy::{CopyFormat, Delimited, Quoting};
 pub(crate) use lexer::{Lexer, Token};
+pub use named::{Declaration, Direction, Named};
 pub(crate) use query::parse as parse_query;
 pub(super) use values::{Cell, Plain, Values};
 
@@ -27,29 +29,57 @@ pub struct Statement(pub(super) Arc<Command>);
 #[derive(Debug)]
 pub(super) enum Command {
     Query(Query),
-    CreateTable { table: Table, if_not_exists: bool },
-    SetShards { name: String, shards: u32 },
-    DropTables { names: Vec<String>, if_exists: bool },
+    CreateTable {
+        table: Table,
+        if_not_exists: bool,
+    },
+    SetShards {
+        name: String,
+        shards: u32,
+    },
+    DropTables {
+        names: Vec<String>,
+        if_exists: bool,
+    },
     InsertValues(Target, Values),
     InsertQuery(Target, Query),
     CopyIn(Target, CopyFormat),
     CopyOut(Query, CopyFormat),
-    Set { name: String, value: Option<String>, local: bool },
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
     Reset(Option<String>),
     Show(Option<String>),
-    Begin { read_only: bool },
-    SetTransaction { read_only: bool },
+    Begin {
+        read_only: bool,
+    },
+    SetTransaction {
+        read_only: bool,
+    },
     Commit,
     Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     DiscardAll,
-    Deallocate(Option<String>),
+    /// It clears something that no connection here can have, such as its temporary tables.
+    ClearNothing(&'static str),
+    Declare(Declaration, Query),
+    Named(Named),
     Checkpoint,
-    Drain { node: NodeId, draining: bool },
-    Recover { lost: Vec<NodeId> },
+    Drain {
+        node: NodeId,
+        draining: bool,
+    },
+    Recover {
+        lost: Vec<NodeId>,
+    },
 }
 
 /// Where rows are written.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Target {
     pub table: String,
     /// If empty, the table's own, in their order.
@@ -71,7 +101,13 @@ impl Statement {
 
     /// Whether it only reads, so that abandoning it loses nothing.
     pub fn is_query(&self) -> bool {
-        matches!(*self.0, Command::Query(_) | Command::CopyOut(..) | Command::Show(_))
+        use Command::*;
+        matches!(*self.0, Query(_) | CopyOut(..) | Show(_) | Declare(..))
+    }
+
+    /// What it asks of the gateway, if it is about a cursor or a prepared statement.
+    pub fn named(&self) -> Option<&Named> {
+        if let Command::Named(named) = &*self.0 { Some(named) } else { None }
     }
 
     /// Whether it is `INSERT ... VALUES`, which reads a text parameter as its column's type.
@@ -82,9 +118,11 @@ impl Statement {
     /// About the memory that it takes, if its text had this many bytes.
     pub fn footprint(&self, text_bytes: usize) -> usize {
         match *self.0 {
-            Command::Query(_) | Command::InsertQuery(..) | Command::CopyOut(..) => {
-                text_bytes * query::TREE_BYTES_PER_BYTE
-            }
+            Command::Query(_)
+            | Command::InsertQuery(..)
+            | Command::CopyOut(..)
+            | Command::Declare(..)
+            | Command::Named(_) => text_bytes * query::TREE_BYTES_PER_BYTE,
             _ => text_bytes,
         }
     }
@@ -95,7 +133,7 @@ impl Statement {
         matches!(
             *self.0,
             Set { .. } | Reset(_) | Begin { .. } | SetTransaction { .. } | Commit | Rollback
-        )
+        ) || matches!(*self.0, Savepoint(_) | Release(_) | RollbackTo(_) | Declare(..) | Named(_))
     }
 }
 
@@ -150,11 +188,25 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         }
         "commit" | "end" => end_transaction(lexer, Command::Commit)?,
         "rollback" | "abort" => end_transaction(lexer, Command::Rollback)?,
-        "discard" if lexer.keywords("all") => Command::DiscardAll,
-        "deallocate" => {
-            lexer.keywords("prepare");
-            Command::Deallocate(all_or(lexer, Lexer::name)?)
+        "savepoint" => Command::Savepoint(lexer.name()?),
+        "release" => Command::Release(savepoint_name(lexer)?),
+        "discard" => match lexer.any_of(&["all", "plans", "sequences", "temp", "temporary"]) {
+            Some("all") => Command::DiscardAll,
+            Some("plans") => Command::ClearNothing("DISCARD PLANS"),
+            Some("sequences") => Command::ClearNothing("DISCARD SEQUENCES"),
+            Some(_) => Command::ClearNothing("DISCARD TEMP"),
+            None => return Err(lexer.expected("ALL, PLANS, SEQUENCES or TEMP")),
+        },
+        "unlisten" if lexer.symbol(b'*') || lexer.name().is_ok() => {
+            Command::ClearNothing("UNLISTEN")
         }
+        "declare" => return named::declare(lexer, allowance),
+        "fetch" => Command::Named(named::fetch(lexer, false)?),
+        "move" => Command::Named(named::fetch(lexer, true)?),
+        "close" => Command::Named(Named::Close(all_or(lexer, Lexer::name)?)),
+        "prepare" => return named::prepare(lexer, allowance).map(Command::Named),
+        "execute" => Command::Named(named::execute(lexer, allowance)?),
+        "deallocate" => Command::Named(named::deallocate(lexer)?),
         "checkpoint" => Command::Checkpoint,
         "drain" if lexer.keywords("node") => Command::Drain { node: node(lexer)?, draining: true },
         "undrain" if lexer.keywords("node") => {
@@ -210,6 +262,13 @@ fn table_name(lexer: &mut Lexer) -> Result<String> {
 }
 
 fn set(lexer: &mut Lexer) -> Result<Command> {
+    if lexer.keywords("session authorization default") {
+        return Ok(Command::ClearNothing("SET"));
+    }
+    if lexer.keywords("transaction snapshot") {
+        let (name, value) = ("trefoil.snapshot".into(), Some(lexer.value()?));
+        return Ok(Command::Set { name, value, local: true });
+    }
     if lexer.keywords("transaction") {
         return Ok(Command::SetTransaction { read_only: transaction_modes(lexer) });
     }
@@ -222,7 +281,7 @@ fn set(lexer: &mut Lexer) -> Result<Command> {
         });
     }
     let local = lexer.any_of(&["session", "local"]) == Some("local");
-    let needs_no_sign = { *lexer }.any_of(&["time zone", "names"]).is_some();
+    let needs_no_sign = { *lexer }.any_of(&["time zone", "names", "schema"]).is_some();
     let name = setting_name(lexer)?;
     if !(lexer.symbol(b'=') || lexer.keywords("to") || needs_no_sign) {
         return Err(lexer.expected("\"=\" or TO"));
@@ -235,7 +294,8 @@ fn set(lexer: &mut Lexer) -> Result<Command> {
 }
 
 fn setting_name(lexer: &mut Lexer) -> Result<String> {
-    const PHRASES: [(&str, &str); 3] = [
+    const PHRASES: [(&str, &str); 4] = [
+        ("schema", "search_path"),
         ("time zone", "timezone"),
         ("names", "client_encoding"),
         ("transaction isolation level", "transaction_isolation"),
@@ -278,11 +338,24 @@ fn transaction_modes(lexer: &mut Lexer) -> bool {
 fn end_transaction(lexer: &mut Lexer, command: Command) -> Result<Command> {
     lexer.any_of(&["work", "transaction"]);
     lexer.keywords("and no chain");
-    match lexer.any_of(&["to", "prepared", "and chain"]) {
-        Some(_) => Err(ErrorKind::Unsupported
-            .error("savepoints, chained and prepared transactions are not supported")),
+    if matches!(command, Command::Rollback) && lexer.keywords("to") {
+        return savepoint_name(lexer).map(Command::RollbackTo);
+    }
+    match lexer.any_of(&["prepared", "and chain"]) {
+        Some(_) => {
+            Err(ErrorKind::Unsupported.error("chained and prepared transactions are not supported"))
+        }
         None => Ok(command),
     }
+}
+
+/// A name, after the word `SAVEPOINT` unless that is the name.
+fn savepoint_name(lexer: &mut Lexer) -> Result<String> {
+    let mut ahead = *lexer;
+    if ahead.keywords("savepoint") && ahead.peek()? != Token::End {
+        *lexer = ahead;
+    }
+    lexer.name()
 }
 
 fn touches_files() -> Error {
@@ -332,7 +405,7 @@ mod tests {
             ("insert into t values (1) returning *", Unsupported),
             ("insert into system.nodes values (1)", Forbidden),
             ("delete from t", Unsupported),
-            ("rollback to savepoint a", Unsupported),
+            ("commit and chain", Unsupported),
             ("create external table t stored as csv location '/etc/passwd'", Forbidden),
             ("copy t from '/etc/passwd'", Forbidden),
             ("copy (select 1) to program 'true'", Forbidden),
@@ -344,7 +417,7 @@ mod tests {
     proptest! {
         #[test]
         fn no_text_makes_the_parser_panic(
-            sql in r#"(insert into t values |copy t |set |create table t |select )([-(),;'"$\\/*.:eé1 ]|E'|from stdin|::int){0,24}"#
+            sql in r#"(insert into t values |prepare p |fetch |copy t |set |create table t |select )([-(),;'"$\\/*.:eé1 ]|E'|from stdin|::int){0,24}"#
         ) {
             let _ = Statement::parse_all(&sql);
         }

@@ -116,22 +116,7 @@ fn cell<'a>(lexer: &mut Lexer<'a>, row: usize, position: usize) -> Result<Cell<'
     }
 
     *lexer = start;
-    let mut depth = 0usize;
-    loop {
-        let mut ahead = *lexer;
-        match ahead.next()? {
-            Token::Symbol(b',' | b')' | b']') if depth == 0 => break,
-            Token::Symbol(b'(' | b'[') => depth += 1,
-            Token::Symbol(b')' | b']') => depth -= 1,
-            Token::End => break,
-            _ => {}
-        }
-        *lexer = ahead;
-    }
-    match lexer.since(start).trim_ascii_start() {
-        "" => Err(lexer.expected("a value")),
-        text => Ok(Cell { row, position, text, plain: None, cast: None }),
-    }
+    Ok(Cell { row, position, text: lexer.list_item()?, plain: None, cast: None })
 }
 
 /// A literal or a parameter, and the type that it is cast to.

@@ -301,6 +301,11 @@ impl RowsBuilder {
         &self.table.columns[self.targets[position].0].name
     }
 
+    /// The times of the rows so far.
+    pub fn times(&self) -> &[i64] {
+        &self.times
+    }
+
     pub fn is_empty(&self) -> bool {
         self.times.is_empty()
     }

@@ -116,30 +116,25 @@ pub(crate) async fn parameter_types(
     Ok(types.into_iter().map(|ty| ty.unwrap_or(DataType::Utf8)).collect())
 }
 
-/// Runs `INSERT ... VALUES`, and returns the number of rows.
-pub(crate) async fn values(
-    mut load: Load,
-    engine: &Arc<Engine>,
-    settings: &Settings,
-    names: &[String],
+/// Checks the rows of `INSERT ... VALUES`, and adds them to those in `builder`.
+pub(super) async fn build(
+    load: &Load,
+    builder: &mut RowsBuilder,
+    (engine, settings): (&Arc<Engine>, &Settings),
+    columns: &[usize],
     values: &Values,
     (parameters, types): (&[ScalarValue], &[DataType]),
-) -> Result<usize> {
+) -> Result<()> {
     if parameters.len() < values.parameters {
         let message = format!("there is no parameter ${}", values.parameters);
         return Err(ErrorKind::InvalidQuery.error(message));
     }
-    let (table, zone) = (load.table.clone(), load.zone);
-    let columns = target_columns(&table, names, values.width)?;
-    load.memory
-        .grow_to(values.bytes() + parameters.iter().map(ScalarValue::size).sum::<usize>())
-        .await?;
-
+    let (table, zone) = (&load.table, load.zone);
     let expressions =
-        off_the_reactor(values.bytes(), || Expressions::find(values, &table, &columns))?;
+        off_the_reactor(values.bytes(), || Expressions::find(values, table, columns))?;
     let mut results = Vec::new();
     for query in expressions.queries() {
-        let settings = at_snapshot_of(&load, settings);
+        let settings = at_snapshot_of(load, settings);
         let answer = engine.run(&query, coerce(parameters, types)?, &settings).await?;
         let batches: Vec<_> = answer.batches.try_collect().await?;
         let mut filled = batches.iter().filter(|batch| batch.num_rows() > 0);
@@ -153,7 +148,6 @@ pub(crate) async fn values(
         }
     }
 
-    let mut builder = RowsBuilder::new(table.clone(), &columns, zone);
     let mut uses = expressions.uses.iter();
     let mut push = |cell: &Cell| {
         let column = &table.columns[columns[cell.position]];
@@ -173,8 +167,13 @@ pub(crate) async fn values(
     };
     off_the_reactor(values.bytes(), || {
         values.for_each(|cell| push(&cell).map_err(|error| load.numbering.locate(error, cell.row)))
-    })?;
-    load.finish(builder.take()).await
+    })
+}
+
+/// Whether every cell is a literal or a parameter, so that none depends on a snapshot.
+pub(super) fn is_plain(values: &Values, table: &Table, columns: &[usize]) -> bool {
+    let found = off_the_reactor(values.bytes(), || Expressions::find(values, table, columns));
+    found.is_ok_and(|expressions| expressions.distinct.is_empty())
 }
 
 /// `None` for a parameter of one of the rarer types, which goes by way of Arrow.

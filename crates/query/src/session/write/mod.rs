@@ -8,6 +8,7 @@
 //! A statement can fail at any moment, also by being dropped. So what it has saved is kept outside
 //! it, in a [`Progress`], which gives the error its final form.
 
+mod batch;
 mod binary;
 mod builder;
 mod conform;
@@ -25,6 +26,7 @@ use chrono::DateTime;
 use parking_lot::Mutex;
 use trefoil_model::{Error, ErrorKind, Result, Rows, Table, TableId};
 
+pub(super) use batch::Batch;
 pub use copy::CopyIn;
 pub use ingest::Ingest;
 pub use memory::{Budget, Reservation};

@@ -1,0 +1,129 @@
+//! Saving a pipeline's inserts together, and reporting none of them as done before that.
+//!
+//! The session gathers the rows of consecutive `INSERT`s into a batch. Their replies wait in the
+//! outbox, which is not flushed meanwhile. The batch is saved when the client asks for its replies,
+//! pauses, or sends a statement that cannot join it. If the saving fails, the waiting replies are
+//! withdrawn, and the error takes the place of the first: to the client, that statement failed and
+//! the rest were skipped. The error says how many rows are in doubt, if any are.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use trefoil_model::{Error, Result};
+use trefoil_query::session::Statement;
+
+use super::cancel::Registration;
+use super::connection::Connection;
+use super::inbox::Frame;
+use super::request::{Request, Subject};
+use crate::supervise;
+
+/// A client that sends nothing for this long has its batch saved, which frees the batch's memory.
+const PAUSE: Duration = Duration::from_millis(100);
+/// The most replies that wait for one batch: those to about 30,000 statements.
+const MAX_WAITING_BYTES: usize = 1 << 20;
+
+/// What has happened to the inserts since the client was last told that the connection is ready.
+#[derive(Default)]
+pub(super) struct Pipeline {
+    /// Where in the outbox the replies begin that wait for a batch to be saved.
+    waiting_from: Option<usize>,
+    saved_rows: usize,
+    /// The body of the last `Parse` of the unnamed statement.
+    last_parse: Bytes,
+}
+
+impl Connection<'_> {
+    /// Whether replies wait in the outbox, so that it must not be flushed.
+    pub fn is_batching(&self) -> bool {
+        self.pipeline.waiting_from.is_some()
+    }
+
+    /// The client's next message, or `None` if it pauses while a batch is unsaved.
+    pub async fn next_unless_pause(&mut self) -> Result<Option<Frame>> {
+        if !self.is_batching() {
+            return self.inbox.next().await.map(Some);
+        }
+        let next = match self.inbox.next().now_or_never() {
+            Some(frame) => Some(frame),
+            None => tokio::time::timeout(PAUSE, self.inbox.next()).await.ok(),
+        };
+        // An error ends the connection, and the last flush must not claim the unsaved rows.
+        next.transpose().inspect_err(|_| self.withdraw_replies())
+    }
+
+    pub fn joins_batch(&self, statement: &Statement) -> bool {
+        self.outbox.gathered() < MAX_WAITING_BYTES && self.session.joins_batch(statement)
+    }
+
+    /// Answers an `INSERT` whose rows the session has added to its batch.
+    pub fn note_batched(&mut self, rows: usize) {
+        self.pipeline.waiting_from.get_or_insert(self.outbox.gathered());
+        self.outbox.complete(format!("INSERT 0 {rows}"));
+    }
+
+    /// Some drivers parse the same unnamed statement again for each row of a batch. Finding its
+    /// parameters' types again would cost a call to the catalog's leader each time.
+    pub fn repeats_last_parse(&mut self, body: &Bytes) -> bool {
+        let last = std::mem::replace(&mut self.pipeline.last_parse, body.clone());
+        self.is_batching() && last == body && self.statements.get("").is_ok()
+    }
+
+    /// Saves the batch first, unless this request can be taken back along with it. What leaves
+    /// something behind under a name cannot.
+    pub async fn save_batch_before(&mut self, request: &Request<'_>) -> Result<()> {
+        let is_fleeting = match request {
+            Request::Parse { name, .. } => name.is_empty(),
+            Request::Bind(bind) => bind.portal.is_empty(),
+            Request::Close(Subject::Portal(name) | Subject::Statement(name)) => name.is_empty(),
+            Request::Describe(_) | Request::Execute { .. } => true,
+            Request::Query(_) => false,
+        };
+        if !is_fleeting || self.outbox.gathered() >= MAX_WAITING_BYTES {
+            self.save_batch().await?;
+        }
+        Ok(())
+    }
+
+    /// Saves the batch, if there is one, which lets its replies go.
+    pub async fn save_batch(&mut self) -> Result<()> {
+        if self.is_batching() {
+            let time_out = self.session.time_out();
+            let saving = Box::pin(supervise(self.session.save_batch(), time_out));
+            self.pipeline.saved_rows += saving.await?;
+            self.pipeline.waiting_from = None;
+            if self.outbox.is_full() {
+                self.outbox.flush().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the client that a request has failed. Inserts that were accepted before it are saved
+    /// first, unless it was their saving that failed.
+    pub async fn report(&mut self, error: Error, registration: &Registration<'_>) {
+        let mut error = self.session.fail(error);
+        if self.session.has_batch()
+            && let Err(earlier) = supervise(self.save_batch(), registration.cancelled()).await
+        {
+            error = self.session.fail(earlier);
+        }
+        self.withdraw_replies();
+        // PostgreSQL would have rolled these back, so the client is unlikely to expect them.
+        if let rows @ 1.. = self.pipeline.saved_rows {
+            let note = format!("; the {rows} rows of earlier statements in this batch were saved");
+            error.message.push_str(&note);
+        }
+        self.outbox.error("ERROR", &error);
+    }
+
+    fn withdraw_replies(&mut self) {
+        if let Some(kept) = self.pipeline.waiting_from.take() {
+            self.outbox.withdraw(kept);
+            self.session.drop_batch();
+            // The reply to its `Parse` may have been among them.
+            self.statements.remove("");
+        }
+    }
+}
