@@ -1,15 +1,11 @@
 """Windows that outlive their table's retention vanish as one event, by the cluster's time alone."""
 
 from datetime import timedelta
-from pathlib import Path
 
 import psycopg
 import pytest
 
-from harness import eventually, wait_until
-
-FAKETIME = next(Path("/usr/lib").glob("**/faketime/libfaketimeMT.so.1"), None)
-needs_faketime = pytest.mark.skipif(not FAKETIME, reason="libfaketime is not installed")
+from harness import eventually, faketime, wait_until
 
 LAYOUTS = ["by_time", "by_tag"]
 
@@ -36,7 +32,7 @@ def count(through, **settings):
 def restart(cluster, nodes, clock):
     cluster.kill(nodes)
     for node in nodes:
-        node.start(env={"LD_PRELOAD": str(FAKETIME), "FAKETIME": clock, "DONT_FAKE_MONOTONIC": "1"})
+        node.start(env=faketime.env(clock))
 
 
 def test_a_window_expires_whole_and_older_snapshots_keep_it(cluster):
@@ -61,7 +57,6 @@ def test_a_window_expires_whole_and_older_snapshots_keep_it(cluster):
     cluster.verify()
 
 
-@needs_faketime
 def test_the_files_of_an_expired_window_go_once_the_horizon_has_passed(cluster):
     create(cluster, window="1 minute", retention="1 hour")
     fill(cluster, timedelta(minutes=-50))
@@ -77,7 +72,6 @@ def test_the_files_of_an_expired_window_go_once_the_horizon_has_passed(cluster):
     assert count(cluster) == 40
 
 
-@needs_faketime
 def test_a_catalog_leader_whose_clock_is_a_year_ahead_expires_nothing(cluster):
     create(cluster, window="1 minute", retention="1 hour")
     time = fill(cluster, timedelta(0))

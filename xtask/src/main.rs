@@ -2,9 +2,11 @@
 //!
 //! `test` runs the Rust tests and then the tests in `tests/`, which drive real processes from
 //! Python. Whatever those need is installed under `target/`, and nothing anywhere else. It ends
-//! with two short runs of `faults`, the fault test in `crates/faults`.
+//! with short runs of `faults`, the fault test in `crates/faults`, and of panels under faults.
 //!
 //! `peers` is a benchmark and no test. It has packages of its own, since ClickHouse is large.
+
+mod debian;
 
 use std::env;
 use std::fs;
@@ -18,6 +20,7 @@ use anyhow::{Context, Result, ensure};
 const USAGE: &str = "\
 usage: cargo xtask test             run every test
        cargo xtask test ARGS...     run only tests/, with these arguments for pytest (-k verify)
+       cargo xtask install          only install what the tests need, under target/
        cargo xtask faults ARGS...   run the fault test (--help lists its arguments)
        cargo xtask stalls [ROUNDS]  measure the stalls after losing a leader, on 3 and 6 nodes
        cargo xtask differential --queries 100000
@@ -35,9 +38,9 @@ const PROFILE: &str = "checked";
 const TEST_PACKAGES: (&str, &str) = ("venv", "tests/requirements.txt");
 const PEERS_PACKAGES: (&str, &str) = ("peers-venv", "tests/peers/requirements.txt");
 
-/// One round of faults that the default run leaves out.
-const SECOND_RUN: &str = "--seed 2 --base-port 20100 --duration 1s \
-    --faults wipe,roll-back,corrupt-segment,corrupt-manifest,corrupt-log,lose-replies";
+/// Rounds of the faults that the default run leaves out. They run beside it, on ports of their own.
+const OTHER_FAULT_RUNS: &[&str] = &["--seed 2 --base-port 20100 --duration 1s \
+    --faults wipe,roll-back,corrupt-segment,corrupt-manifest,corrupt-log,lose-replies"];
 
 const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \
                             (on Debian or Ubuntu: apt install python3-venv)";
@@ -47,6 +50,7 @@ fn main() -> ExitCode {
     let outcome = match arguments.split_first() {
         Some((task, [])) if task == "test" => test_everything(),
         Some((task, rest)) if task == "test" => pytest(rest),
+        Some((task, [])) if task == "install" => install().map(drop),
         Some((task, rest)) if task == "faults" => faults(rest),
         Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),
         Some((task, rest)) if ["differential", "regress", "scale"].contains(&task.as_str()) => {
@@ -67,7 +71,7 @@ fn main() -> ExitCode {
 /// does not hide the rest.
 fn test_everything() -> Result<()> {
     // First, so that a missing Python is found before a long build and not after it.
-    install_python_packages(TEST_PACKAGES)?;
+    install()?;
     let (built, line) = timed("the build", build);
     built?;
 
@@ -82,6 +86,12 @@ fn test_everything() -> Result<()> {
     outcomes.into_iter().collect()
 }
 
+/// Installs all that the tests need, and returns their Python.
+fn install() -> Result<PathBuf> {
+    debian::unpack_packages()?;
+    install_python_packages(TEST_PACKAGES)
+}
+
 /// Does some work, and returns its outcome with a line that sums it up.
 fn timed(name: &str, work: impl FnOnce() -> Result<()>) -> (Result<()>, String) {
     let start = Instant::now();
@@ -91,19 +101,18 @@ fn timed(name: &str, work: impl FnOnce() -> Result<()>) -> (Result<()>, String) 
 }
 
 fn pytest(arguments: &[String]) -> Result<()> {
-    run(Command::new(install_python_packages(TEST_PACKAGES)?)
-        .args(["-m", "pytest"])
-        .args(arguments)
-        .current_dir(root().join("tests"))
-        .env("TREFOIL_BIN", server()?))
+    python_module("pytest", arguments)
 }
 
 fn python_module(name: &str, arguments: &[String]) -> Result<()> {
-    run(Command::new(install_python_packages(TEST_PACKAGES)?)
-        .args(["-m", name])
-        .args(arguments)
-        .current_dir(root().join("tests"))
-        .env("TREFOIL_BIN", server()?))
+    run(python_in_tests(name)?.args(arguments))
+}
+
+/// A command that runs a module of `tests/` against the server.
+fn python_in_tests(module: &str) -> Result<Command> {
+    let mut command = Command::new(install()?);
+    command.args(["-m", module]).current_dir(root().join("tests")).env("TREFOIL_BIN", server()?);
+    Ok(command)
 }
 
 fn peers(arguments: &[String]) -> Result<()> {
@@ -118,16 +127,38 @@ fn peers(arguments: &[String]) -> Result<()> {
         .env("TREFOIL_TAPE", built.join("trefoil-tape")))
 }
 
-/// A fault run mostly waits, so a second cluster beside the first costs no time.
+/// A fault run mostly waits, so more clusters beside the first cost no time.
 fn short_fault_runs() -> Result<()> {
-    let mut second = fault_test(&Vec::from_iter(SECOND_RUN.split_whitespace().map(String::from)))?;
-    let second = thread::spawn(move || second.output());
-    let first = faults(&[]);
-    let second = second.join().expect("it only waits")?;
-    eprint!("\nMeanwhile, with {SECOND_RUN}:\n{}", String::from_utf8_lossy(&second.stderr));
-    print!("{}", String::from_utf8_lossy(&second.stdout));
-    ensure!(second.status.success(), "`cargo xtask faults {SECOND_RUN}` failed");
-    first
+    let words = |line: &str| Vec::from_iter(line.split_whitespace().map(String::from));
+    let mut others = Vec::from_iter(OTHER_FAULT_RUNS.iter().map(|line| fault_test(&words(line))));
+    others.push(panels_under_faults());
+    let others: Vec<_> = others.into_iter().collect::<Result<_>>()?;
+    thread::scope(|scope| {
+        let start =
+            |mut command: Command| scope.spawn(move || (describe(&command), command.output()));
+        let others = Vec::from_iter(others.into_iter().map(start));
+        let mut outcomes = vec![faults(&[])];
+        for other in others {
+            let (line, output) = other.join().expect("it only waits");
+            let output = output.with_context(|| format!("cannot run `{line}`"))?;
+            eprint!("\nMeanwhile:\n$ {line}\n{}", String::from_utf8_lossy(&output.stderr));
+            print!("{}", String::from_utf8_lossy(&output.stdout));
+            let passed = output.status.success().then_some(());
+            outcomes.push(passed.with_context(|| format!("`{line}` failed")));
+        }
+        outcomes.into_iter().collect()
+    })
+}
+
+/// A minute in which summaries, tiles and cached plans meet faults. Its record stays until the next.
+fn panels_under_faults() -> Result<Command> {
+    let dir = target().join("faults/panels");
+    if dir.exists() {
+        fs::remove_dir_all(&dir)?;
+    }
+    let mut command = python_in_tests("panels_under_faults")?;
+    command.args(["--seconds", "60", "--dir"]).arg(dir);
+    Ok(command)
 }
 
 fn faults(arguments: &[String]) -> Result<()> {
@@ -136,6 +167,9 @@ fn faults(arguments: &[String]) -> Result<()> {
 
 fn fault_test(arguments: &[String]) -> Result<Command> {
     let mut command = Command::new(target().join(PROFILE).join("trefoil-faults"));
+    if !arguments.iter().any(|given| given.starts_with("--url") || given.starts_with("--check")) {
+        debian::unpack_packages()?;
+    }
     let starts_no_server = ["--url", "--check", "--binary", "--help", "-h"];
     let is_given = |flag| arguments.iter().any(|given| given.starts_with(flag));
     if env::var_os("TREFOIL_BIN").is_some() || starts_no_server.into_iter().any(is_given) {
@@ -210,9 +244,13 @@ fn cargo_in(profile: &str, verb: &str) -> Command {
     command
 }
 
-fn run(command: &mut Command) -> Result<()> {
+fn describe(command: &Command) -> String {
     let words = [command.get_program()].into_iter().chain(command.get_args());
-    let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ")
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let line = describe(command);
     eprintln!("$ {line}");
     let status = command.status().with_context(|| format!("cannot run `{line}`"))?;
     ensure!(status.success(), "`{line}` failed ({status})");

@@ -192,9 +192,13 @@ async fn load(
 }
 
 fn faketime() -> Result<PathBuf> {
-    let multiarch = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
-    let folders = [&multiarch, "/usr/lib64", "/usr/lib", "/usr/local/lib"];
-    let libraries = folders.map(|folder| Path::new(folder).join("faketime/libfaketimeMT.so.1"));
+    let multiarch = PathBuf::from(format!("usr/lib/{}-linux-gnu", std::env::consts::ARCH));
+    // `cargo xtask` unpacks it beside the folder that this program is built in.
+    let unpacked = std::env::current_exe()?.with_file_name("../debian").join(&multiarch);
+    let system =
+        [&multiarch, Path::new("usr/lib64"), Path::new("usr/lib"), Path::new("usr/local/lib")];
+    let folders = [unpacked].into_iter().chain(system.map(|folder| Path::new("/").join(folder)));
+    let libraries = folders.map(|folder| folder.join("faketime/libfaketimeMT.so.1"));
     let found = libraries.into_iter().find(|library| library.exists());
-    found.context("skew-clock needs libfaketime (on Debian or Ubuntu: apt install libfaketime)")
+    found.context("skew-clock needs libfaketime (`cargo xtask install` fetches it)")
 }

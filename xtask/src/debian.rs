@@ -1,0 +1,48 @@
+//! Unpacks the Debian packages that the tests need into `target/debian`.
+//!
+//! Nothing is installed on the system, so this needs no root: apt keeps its lists under that folder
+//! too. On a system without apt nothing is done, and the tests look for the same files under `/`.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::{root, run, target};
+
+const LIST: &str = "tests/debian-packages.txt";
+
+/// Makes sure that the folder holds the packages of the list.
+pub fn unpack_packages() -> Result<()> {
+    let (folder, wanted) = (target().join("debian"), fs::read_to_string(root().join(LIST))?);
+    let (apt, unpacked) = (folder.join("apt"), folder.join("unpacked.txt"));
+    if fs::read_to_string(&unpacked).is_ok_and(|unpacked| unpacked == wanted) {
+        return Ok(());
+    }
+    if Command::new("apt-get").arg("--version").output().is_err() {
+        eprintln!("There is no apt-get here. The tests need your system's equivalents of {LIST}.");
+        return Ok(());
+    }
+
+    let (lists, downloads) = (apt.join("lists"), apt.join("downloads"));
+    if folder.exists() {
+        fs::remove_dir_all(&folder)?;
+    }
+    fs::create_dir_all(lists.join("partial"))?;
+    fs::create_dir_all(&downloads)?;
+    let apt_get = |verb: &str| {
+        let mut command = Command::new("apt-get");
+        command.args(["-qq", verb]).current_dir(&downloads);
+        command.arg(format!("-oDir::State::Lists={}", lists.display()));
+        command.arg(format!("-oDir::Cache={}", apt.display()));
+        command
+    };
+    run(&mut apt_get("update"))?;
+    let names = wanted.lines().filter_map(|line| line.split('#').next()?.split_whitespace().next());
+    run(apt_get("download").args(names))?;
+    for package in fs::read_dir(&downloads)? {
+        run(Command::new("dpkg-deb").arg("--extract").arg(package?.path()).arg(&folder))?;
+    }
+    fs::remove_dir_all(apt)?;
+    Ok(fs::write(unpacked, wanted)?)
+}
