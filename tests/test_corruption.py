@@ -9,9 +9,9 @@ from test_sealing import sealed_cluster
 from test_verify import ROWS, faults, load, segment_of, swap_in_forgery
 
 
-def flip(file):
+def flip(file, share=0.5):
     content = bytearray(file.read_bytes())
-    content[len(content) // 2] ^= 1
+    content[int(len(content) * share)] ^= 1
     file.write_bytes(content)
 
 
@@ -166,3 +166,25 @@ def test_a_replica_that_the_other_two_outvote_is_replaced_without_a_verify(clust
     cluster.node(replica.node).start(env={"TREFOIL_SCRUB_INTERVAL": "200ms"})
     until_copied(cluster, replica)
     assert_repaired(cluster, replica, "mismatch", rows)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_three_replicas_that_are_damaged_in_different_places_mend_one_another(cluster, restarts):
+    rows = grid(3000)
+    load(cluster, rows)
+    segments = [segment_of(cluster, r) for r in cluster.replicas() if r.rows]
+    if restarts:
+        cluster.kill(cluster.nodes)
+    for segment, share in zip(segments, [0.05, 0.3, 0.55], strict=True):
+        flip(segment, share)
+    if restarts:
+        for node in cluster.nodes:
+            node.start()
+
+    late = readings.row(second=5000)
+    eventually(lambda: readings.insert(cluster, [late]))
+    assert eventually(lambda: readings.read(cluster)) == sorted([*rows, late])
+    wait_until(lambda: not faults(cluster), "all three are repaired")
+    assert any("salvaged partition" in log for log in cluster.logs().values())
+    for layout in ORDERS:
+        assert readings.read(cluster, layout=layout) == sorted([*rows, late])

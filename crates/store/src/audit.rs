@@ -51,7 +51,12 @@ pub fn audit(version: &Version) -> Result<Audit> {
     Ok(Audit { rows: tally.rows, digest: tally.live.0, history: tally.history.0 })
 }
 
-fn check_rollup(Rollup { data, .. }: &Rollup) -> Result<()> {
+/// Checks one segment of a version that is awake.
+pub fn check_segment(version: &Version, segment: &Marked<Segment>) -> Result<()> {
+    Tally::default().add_segment(segment, &version.dictionary, &mut RowSet::new(&version.table))
+}
+
+pub fn check_rollup(Rollup { data, .. }: &Rollup) -> Result<()> {
     check_bytes(&data.file.path, data.index_extent)
 }
 
@@ -86,8 +91,7 @@ impl Scrub {
         let Some(segment) = version.segments.iter().find(|one| Some(number(one)) == next) else {
             return Ok(());
         };
-        let dictionary = &version.awake()?.dictionary;
-        Tally::default().add_segment(segment, dictionary, &mut RowSet::new(&version.table))
+        check_segment(&*version.awake()?, segment)
     }
 }
 

@@ -40,10 +40,7 @@ impl Checkpoint {
 
     /// The name that each file must have in the staging directory, and where to read it.
     pub fn files(&self) -> Vec<(String, PathBuf)> {
-        let named = |file: &StoredFile| {
-            let name = file.path.file_name().unwrap_or_default().to_string_lossy();
-            (name.into_owned(), file.path.clone())
-        };
+        let named = |file: &StoredFile| (file.name(), file.path.clone());
         let manifest = (MANIFEST.to_owned(), self.manifest.path.clone());
         self.version.files().map(named).chain([manifest]).collect()
     }

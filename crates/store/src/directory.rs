@@ -71,6 +71,11 @@ impl StoredFile {
         Self { number, path: dir.join(kind.name(number)), in_manifest: true.into() }
     }
 
+    /// Its name in its directory.
+    pub fn name(&self) -> String {
+        self.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
     pub fn set_in_manifest(&self, named: bool) {
         self.in_manifest.store(named, Ordering::Relaxed);
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Result, Table};
+use trefoil_model::{Result, Stamp, Table};
 
 use crate::directory::{Kind, StoredFile, corrupt, unseal};
 use crate::marks::{Marked, Marks};
@@ -25,6 +25,7 @@ pub struct Manifest {
     pub table: Arc<Table>,
     pub progress: Progress,
     pub writers: Writers,
+    donors_horizon: Stamp,
     /// Its number, its series and its length.
     series_file: Option<(u64, usize, u64)>,
     segments: Vec<(Entry, Marks)>,
@@ -57,6 +58,7 @@ impl Manifest {
             table: Arc::clone(&version.table),
             progress: version.flushed,
             writers: writers.clone(),
+            donors_horizon: version.donors_horizon,
             series_file: version
                 .series_file
                 .as_ref()
@@ -92,6 +94,7 @@ impl Manifest {
     pub fn load(&self, find: impl Fn(Kind, u64) -> Result<StoredFile>) -> Result<Version> {
         let mut version = Version::empty(Arc::clone(&self.table));
         (version.applied, version.flushed) = (self.progress, self.progress);
+        version.donors_horizon = self.donors_horizon;
         if let Some((number, series, bytes)) = self.series_file {
             let file = Arc::new(SeriesFile { file: find(Kind::Series, number)?, series, bytes });
             version.dictionary = Handle::to_file(Arc::clone(&file));

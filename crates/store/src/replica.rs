@@ -19,6 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use trefoil_model::{Error, Layout, LogPosition, ReplicaStats, Result, Stamp, Table};
 
 use crate::apply::Applier;
+use crate::audit::audit;
 use crate::checkpoint::{self, Checkpoint};
 use crate::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, failed, seal};
 use crate::manifest::Manifest;
@@ -26,6 +27,7 @@ use crate::marks::Marked;
 use crate::policy::{self, Candidate, Situation};
 use crate::rewrite::Rewriter;
 use crate::rollup::{self, Plan, Rollup};
+use crate::salvage::{Damage, Sources};
 use crate::segment::{Segment, roll_up};
 use crate::version::{SeriesFile, Version};
 use crate::writers::Writers;
@@ -367,17 +369,45 @@ impl Replica {
         let outputs = self.rewriter(&before, before.flushed.stamp).merge(&inputs)?;
 
         self.commit(None, |version, _| {
-            let is_input = |segment: &mut Marked<Segment>| {
-                inputs.iter().any(|input| Arc::ptr_eq(&input.data, &segment.data))
-            };
-            let merged: Vec<_> =
-                Arc::make_mut(&mut version.segments).extract_if(.., is_input).collect();
-            let marks = merged.iter().flat_map(|segment| segment.marks.iter());
-            version.add_segments(&outputs, before.flushed.stamp, marks);
-            let is_whole = |it: &Rollup| !inputs.iter().any(|input| it.has(input.data.file.number));
-            Arc::make_mut(&mut version.rollups).retain(is_whole);
+            version.replace_segments(&inputs, &outputs, before.flushed.stamp)
         })?;
         Ok(true)
+    }
+
+    /// Reads every segment and rollup, and says which are damaged.
+    pub fn damage(&self) -> Result<Damage> {
+        Damage::of(&*self.version().awake()?)
+    }
+
+    /// Writes the damaged segments again, taking the rows that cannot be read here from peers' files.
+    /// Each of `donors` is a folder with a peer's manifest, and the files that `damage` needs of it.
+    ///
+    /// It changes nothing unless the whole replica then passes an audit. Nothing may be applied meanwhile.
+    pub fn salvage(&self, damage: &Damage, donors: &[PathBuf]) -> Result<()> {
+        self.directory.check_healthy()?;
+        let (_merging, _flushing) = (self.merging.lock(), self.flushing.lock());
+        let before = self.version().awake()?;
+        let (sources, stamp) = (Sources::new(&before, donors), before.flushed.stamp);
+        let inputs: Vec<_> = before.segments.iter().filter(|it| damage.touches(it)).collect();
+        let mut outputs = Vec::new();
+        for &time in &damage.times {
+            outputs.extend(self.rewriter(&before, stamp).salvage(time, &sources)?);
+        }
+
+        // Readers of the old files say nothing about the new ones.
+        let alarm = Arc::default();
+        let edit = |version: &mut Version| {
+            version.replace_segments(&inputs, &outputs, stamp);
+            let is_sound = |it: &Rollup| !damage.rollups.contains(&it.data.file.number);
+            Arc::make_mut(&mut version.rollups).retain(is_sound);
+            (version.donors_horizon, version.alarm) = (sources.horizon(), Arc::clone(&alarm));
+        };
+        let mut after = Version::clone(&before);
+        edit(&mut after);
+        audit(&after)?;
+        self.commit(None, |version, _| edit(version))?;
+        before.alarm.set(None);
+        Ok(())
     }
 
     /// Fewer summaries than a block has rows are not worth a file.
@@ -397,6 +427,11 @@ impl Replica {
     /// Flushes, and pins the files that make up the replica, for a peer to copy.
     pub fn checkpoint(&self) -> Result<Checkpoint> {
         self.flush()?;
+        self.pin_files()
+    }
+
+    /// Pins the files as they are, without a flush, which a damaged replica must not attempt.
+    pub fn pin_files(&self) -> Result<Checkpoint> {
         let mut saved = self.saved.lock();
         self.ensure_manifest(&mut saved)?;
         Checkpoint::new(&self.directory, &self.version(), &saved.writers)

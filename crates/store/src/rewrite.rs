@@ -22,6 +22,7 @@ use crate::directory::Directory;
 use crate::marks::Marked;
 use crate::policy::slice_micros;
 use crate::rowset::{RowSet, range_of};
+use crate::salvage::Sources;
 use crate::scan::Sieve;
 use crate::segment::{Muster, Outline, Periods, Ranks, Segment, Writer};
 use crate::series::{Ranking, Selection};
@@ -49,6 +50,8 @@ pub struct Rewriter<'a> {
 struct Inputs<'a> {
     chunks: Vec<&'a Marked<Chunk>>,
     segments: &'a [&'a Marked<Segment>],
+    /// Where the rows are read instead, if some of `segments` are damaged.
+    salvage: Option<&'a Sources>,
     /// How many rows lie in each of some ranges of time, which may overlap.
     spread: Vec<(TimeRange, u64)>,
     /// What a row takes in memory, on average.
@@ -70,22 +73,42 @@ impl Rewriter<'_> {
         let cuts = cut(&instants, slice, self.options.segment_bytes / row_bytes);
         let inputs = cuts.into_iter().map(|Cut { time, rows, stray }| {
             let chunks = chunks.iter().filter(|chunk| chunk.data.time.overlaps(time)).collect();
-            Inputs { chunks, segments: &[], spread: vec![(time, rows as u64)], row_bytes, stray }
+            Inputs {
+                chunks,
+                spread: vec![(time, rows as u64)],
+                row_bytes,
+                stray,
+                ..Inputs::default()
+            }
         });
         self.write_all(inputs, chunks.iter().map(|chunk| chunk.data.digest).sum())
     }
 
     pub fn merge(&self, segments: &[&Marked<Segment>]) -> Result<Vec<Arc<Segment>>> {
-        let indexes = || segments.iter().map(|input| &input.data.index);
-        let (bytes, rows) = indexes().fold((0, 0), |(a, b), it| (a + it.row_bytes, b + it.rows));
-        let inputs = Inputs {
-            chunks: Vec::new(),
-            segments,
-            spread: indexes().map(|index| (index.time, index.rows)).collect(),
-            row_bytes: (bytes / rows) as usize,
-            stray: indexes().all(|index| index.stray),
-        };
-        self.write_all([inputs], indexes().map(|index| index.digest).sum())
+        let digest = segments.iter().map(|input| input.data.index.digest).sum();
+        self.write_all([Inputs::of(segments)], digest)
+    }
+
+    /// Writes again all the segments that lie in `time`, from `sources`. Those may have forgotten other
+    /// replaced rows than the segments have, so it is left to the caller to check the result.
+    pub fn salvage(&self, time: TimeRange, sources: &Sources) -> Result<Vec<Arc<Segment>>> {
+        let segments: Vec<_> =
+            self.version.segments.iter().filter(|it| it.time.overlaps(time)).collect();
+        let bytes: u64 = segments.iter().map(|input| input.data.index.row_bytes).sum();
+        let parts = bytes.div_ceil(self.options.segment_bytes as u64);
+        let step = (time.last.abs_diff(time.first) + 1).div_ceil(parts);
+        let mut outputs = Vec::new();
+        for first in (time.first..=time.last).step_by(step as usize) {
+            let part = TimeRange { first, last: time.last.min(first + step as i64 - 1) };
+            let mut inputs = Inputs { salvage: Some(sources), ..Inputs::of(&segments) };
+            inputs.spread.retain(|(time, _)| time.overlaps(part));
+            for (time, rows) in &mut inputs.spread {
+                *rows = (*rows as f64 * share(part, *time)).ceil() as u64;
+                *time = time.intersect(part);
+            }
+            outputs.extend(self.write(&inputs)?.0.map(Arc::new));
+        }
+        Ok(outputs)
     }
 
     /// Writes segments, and checks that what was written and left out adds up to `digest`.
@@ -143,7 +166,19 @@ impl Rewriter<'_> {
     }
 }
 
-impl Inputs<'_> {
+impl<'a> Inputs<'a> {
+    fn of(segments: &'a [&'a Marked<Segment>]) -> Self {
+        let indexes = || segments.iter().map(|input| &input.data.index);
+        let (bytes, rows) = indexes().fold((0, 0), |(a, b), it| (a + it.row_bytes, b + it.rows));
+        Self {
+            segments,
+            spread: indexes().map(|index| (index.time, index.rows)).collect(),
+            row_bytes: (bytes / rows) as usize,
+            stray: indexes().all(|index| index.stray),
+            ..Self::default()
+        }
+    }
+
     /// The series that they have in `time`.
     fn ranks(&self, ranking: &Ranking, time: TimeRange) -> Result<Ranks> {
         let mut present = vec![false; ranking.len()];
@@ -151,7 +186,12 @@ impl Inputs<'_> {
             present[stretch].fill(true);
         }
         for segment in self.segments {
-            segment.data.for_each_series(|id| present[id as usize] = true)?;
+            match segment.data.for_each_series(|id| present[id as usize] = true) {
+                Err(_) if self.salvage.is_some() => {
+                    present[..segment.data.index.series_bound as usize].fill(true)
+                }
+                outcome => outcome?,
+            }
         }
         Ok(Ranks::new(ranking, |id| present[id as usize]))
     }
@@ -253,8 +293,16 @@ impl Plots<'_> {
                 return Ok(false);
             }
         }
+        let mut segments = self.inputs.segments;
+        if let Some(sources) = self.inputs.salvage {
+            sources.read(ids, plot.time, &mut self.rows)?;
+            if is_too_large(&self.rows) {
+                return Ok(false);
+            }
+            segments = &[];
+        }
         let mut pruner = sieve.pruner(version);
-        for segment in self.inputs.segments {
+        for segment in segments {
             let blocks = pruner.blocks_of(&segment.data);
             if blocks.is_empty() {
                 continue;
@@ -272,13 +320,17 @@ impl Plots<'_> {
     }
 
     fn expected_rows(&self, plot: &Plot) -> usize {
-        let length = |time: TimeRange| time.last.abs_diff(time.first) as f64 + 1.0;
         let overlapping = self.inputs.spread.iter().filter(|(time, _)| time.overlaps(plot.time));
-        let in_time: f64 = overlapping
-            .map(|&(time, rows)| rows as f64 * length(time.intersect(plot.time)) / length(time))
-            .sum();
+        let in_time: f64 =
+            overlapping.map(|&(time, rows)| rows as f64 * share(plot.time, time)).sum();
         (in_time * plot.ranks.len() as f64 / self.ranks.series.len() as f64) as usize
     }
+}
+
+/// How much of `whole` lies in `part`, which overlaps it.
+fn share(part: TimeRange, whole: TimeRange) -> f64 {
+    let length = |time: TimeRange| time.last.abs_diff(time.first) as f64 + 1.0;
+    length(whole.intersect(part)) / length(whole)
 }
 
 type Visit<'a> = dyn FnMut(&RowSet, &[Range<usize>]) -> Result<()> + 'a;

@@ -71,6 +71,9 @@ pub struct Version {
     pub applied: Progress,
     /// What the files cover: every row of `segments`, and the marks up to its stamp.
     pub flushed: Progress,
+    /// The horizon of the peers that it was [salvaged](crate::salvage) from, which may be ahead of
+    /// its own until it has caught up.
+    pub donors_horizon: Stamp,
     pub changes: Arc<Changes>,
     pub alarm: Arc<Alarm>,
 }
@@ -88,6 +91,7 @@ impl Version {
             buffer_bytes: 0,
             applied: Progress::default(),
             flushed: Progress::default(),
+            donors_horizon: Life::ALWAYS,
             changes: Arc::default(),
             alarm: Arc::default(),
         }
@@ -115,9 +119,14 @@ impl Version {
         self.indexed_files().try_for_each(Segment::check_ends)
     }
 
+    /// The oldest stamp that it can be read at.
+    pub fn horizon(&self) -> Stamp {
+        self.applied.stamp.horizon().max(self.donors_horizon)
+    }
+
     /// Refuses a stamp below the horizon.
     pub fn check_readable(&self, stamp: Stamp) -> Result<()> {
-        let horizon = self.applied.stamp.horizon();
+        let horizon = self.horizon();
         if stamp >= horizon {
             return Ok(());
         }
@@ -135,6 +144,23 @@ impl Version {
     pub fn indexed_files(&self) -> impl Iterator<Item = &Segment> {
         let rollups = self.rollups.iter().map(|rollup| &*rollup.data);
         self.segments.iter().map(|segment| &*segment.data).chain(rollups)
+    }
+
+    /// Puts `outputs` in the place of the `inputs` that they were made from, as those were known at
+    /// `stamp`, and drops the rollups of the inputs.
+    pub fn replace_segments(
+        &mut self,
+        inputs: &[&Marked<Segment>],
+        outputs: &[Arc<Segment>],
+        stamp: Stamp,
+    ) {
+        let is_input = |segment: &mut Marked<Segment>| {
+            inputs.iter().any(|input| Arc::ptr_eq(&input.data, &segment.data))
+        };
+        let replaced: Vec<_> = Arc::make_mut(&mut self.segments).extract_if(.., is_input).collect();
+        self.add_segments(outputs, stamp, replaced.iter().flat_map(|segment| segment.marks.iter()));
+        let is_whole = |it: &Rollup| !inputs.iter().any(|input| it.has(input.data.file.number));
+        Arc::make_mut(&mut self.rollups).retain(is_whole);
     }
 
     /// Adds segments that were made from rows as they were known at `stamp`, and hands them those

@@ -11,6 +11,7 @@ use trefoil_store::Write;
 use super::delay::Delay;
 use super::host::Workshop;
 use super::retry::Backoff;
+use super::salvage::Salvager;
 use super::{Command, Replica};
 use crate::crew::in_place;
 use crate::net::leaders::why_stopped;
@@ -27,6 +28,7 @@ impl Replica {
         let mut flushes = self.flushes.subscribe();
         let mut backoff = Backoff::default();
         let mut delay = Delay::default();
+        let mut salvager = Salvager::default();
         loop {
             let now = status.borrow_and_update().clone();
             flushes.mark_unchanged();
@@ -39,11 +41,11 @@ impl Replica {
             }
             let outcome = if self.is_condemned() {
                 self.save_finding().await;
-                self.copy_checkpoint(
-                    now.committed.max(now.needs_checkpoint.unwrap_or_default()),
-                    workshop,
-                )
-                .await
+                let at_least = now.committed.max(now.needs_checkpoint.unwrap_or_default());
+                match self.copy_checkpoint(at_least, workshop).await {
+                    Err(_) if salvager.attempt(self, workshop).await => Ok(()),
+                    outcome => outcome,
+                }
             } else if applied.0 + 1 < now.first_index.0 {
                 // The log lets go only of what the store has held.
                 let dir = self.store.dir().display();

@@ -123,13 +123,19 @@ impl Replica {
         self.finding.lock().as_ref().is_some_and(|finding| !finding.is_mended)
     }
 
+    /// Whether it is condemned for files that fail their own checks, and not for disagreeing with peers.
+    pub(super) fn has_corrupt_files(&self) -> bool {
+        let finding = self.finding.lock();
+        finding.as_ref().is_some_and(|it| !it.is_mended && it.error.kind == ErrorKind::Corrupt)
+    }
+
     pub(super) async fn until_sound(&self) {
         let mut progress = self.progress.subscribe();
         let _ =
             progress.wait_for(|now| !matches!(now.setback, Some(ReplicaState::Repairing(_)))).await;
     }
 
-    /// Puts the store back into service, now that a checkpoint has been installed.
+    /// Puts the store back into service, now that it has been replaced or salvaged.
     pub(super) async fn absolve(self: &Arc<Self>) {
         let has_finding = {
             let mut finding = self.finding.lock();

@@ -307,8 +307,12 @@ impl Host {
             let finding = Finding::load(&dir);
             match open(&dir, table.clone(), layout.clone(), sizes.clone()) {
                 Ok(store) => Ok((store, finding, None)),
-                Err(failure) => Store::wrecked(&dir, table, layout, sizes)
-                    .map(|store| (store, finding, Some(failure))),
+                // If its manifest is sound, its rows may yet be salvaged.
+                Err(failure) => {
+                    Store::open_on_trust(&dir, table.clone(), layout.clone(), sizes.clone())
+                        .or_else(|_| Store::wrecked(&dir, table, layout, sizes))
+                        .map(|store| (store, finding, Some(failure)))
+                }
             }
         };
         let (store, finding, failure) = blocking(open).await?;

@@ -22,11 +22,22 @@ use crate::threads::blocking;
 pub(super) const LOAN_LAPSES_AFTER: Duration = Duration::from_secs(20);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Asks for a checkpoint at or above an index.
+/// What the disk is asked for at a time, after it has failed to read a whole chunk.
+const SECTOR_BYTES: usize = 4096;
+
+/// Asks for a checkpoint.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Borrow {
     pub partition: PartitionId,
-    pub at_least: LogIndex,
+    pub wanted: Wanted,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Wanted {
+    /// One of a sound store, at or above this index.
+    AtLeast(LogIndex),
+    /// The files of a damaged store, as far as they can be read, to [salvage](super::salvage) rows from.
+    Damaged,
 }
 
 impl Call for Borrow {
@@ -64,6 +75,7 @@ impl Call for Renew {
 struct Loan {
     paths: HashMap<String, PathBuf>,
     renewed: Instant,
+    is_damaged: bool,
     _pin: Checkpoint,
 }
 
@@ -85,17 +97,30 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
 impl Lender {
     async fn lend(self: Arc<Self>, borrow: Borrow) -> Result<(u64, HashMap<String, u64>)> {
         let replica = self.host.replica(borrow.partition).await?;
-        replica.wait_until(|applied| applied.index >= borrow.at_least, CATCH_UP_PATIENCE).await?;
+        let is_damaged = match borrow.wanted {
+            Wanted::AtLeast(index) => {
+                replica.wait_until(|applied| applied.index >= index, CATCH_UP_PATIENCE).await?;
+                false
+            }
+            Wanted::Damaged if replica.has_corrupt_files() => true,
+            Wanted::Damaged => return Err(replica.unavailable("is not known to be damaged")),
+        };
         let pin = move || -> Result<_> {
-            let checkpoint = replica.store.checkpoint()?;
+            let store = &replica.store;
+            let checkpoint = if is_damaged { store.pin_files() } else { store.checkpoint() }?;
             replica.flushes.send_replace(());
-            let sized = |(name, path)| Ok((name, fs::metadata::<PathBuf>(path)?.len()));
+            let sized = |(name, path)| match fs::metadata::<PathBuf>(path) {
+                Err(_) if is_damaged => Ok((name, 0)),
+                metadata => Ok((name, metadata?.len())),
+            };
             let lengths: Result<_> = checkpoint.files().into_iter().map(sized).collect();
             Ok((lengths.inspect_err(|_| replica.suspicion.notify_one())?, checkpoint))
         };
         let (lengths, checkpoint) = self.host.workshop.flushes.run(pin).await?;
         let (id, paths) = (rand::random(), checkpoint.files().into_iter().collect());
-        self.loans.lock().insert(id, Loan { paths, renewed: Instant::now(), _pin: checkpoint });
+        self.loans
+            .lock()
+            .insert(id, Loan { paths, renewed: Instant::now(), is_damaged, _pin: checkpoint });
         tokio::spawn(self.reclaim(id));
         Ok((id, lengths))
     }
@@ -109,14 +134,25 @@ impl Lender {
     }
 
     async fn fetch(self: Arc<Self>, Fetch { loan, name, offset, bytes }: Fetch) -> Result<Bytes> {
-        let path = self.loans.lock().get(&loan).and_then(|loan| loan.paths.get(&name).cloned());
-        let path = path.ok_or_else(|| ErrorKind::Unavailable.error("the file is not on loan"))?;
+        let find = |loan: &Loan| Some((loan.paths.get(&name)?.clone(), loan.is_damaged));
+        let found = self.loans.lock().get(&loan).and_then(find);
+        let (path, is_damaged) =
+            found.ok_or_else(|| ErrorKind::Unavailable.error("the file is not on loan"))?;
         let throttle = &self.host.workshop.sending;
         let bytes = bytes.min(throttle.chunk_bytes());
         throttle.take(bytes).await;
         blocking(move || {
-            let mut chunk = vec![0; bytes as usize];
-            File::open(path)?.read_exact_at(&mut chunk, offset)?;
+            let (file, mut chunk) = (File::open(path)?, vec![0; bytes as usize]);
+            match file.read_exact_at(&mut chunk, offset) {
+                // A sector that cannot be read is sent as it comes, and fails its checksum there.
+                Err(_) if is_damaged => {
+                    let offsets = (offset..).step_by(SECTOR_BYTES);
+                    for (sector, offset) in chunk.chunks_mut(SECTOR_BYTES).zip(offsets) {
+                        let _ = file.read_exact_at(sector, offset);
+                    }
+                }
+                outcome => outcome?,
+            }
             Ok(chunk.into())
         })
         .await

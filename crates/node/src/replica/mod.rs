@@ -9,7 +9,8 @@
 //!   budget for [buffers] and at its [leisure];
 //! - [strain] holds writers back when that falls behind;
 //! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
-//! - [damage] has that replace a store that is damaged, which [scrub] looks out for;
+//! - [damage] has that replace a store that is damaged, which [scrub] looks out for, or else
+//!   [salvage] repair it from peers that are damaged too;
 //! - [retry] decides what each of these tasks does about a failure, and [unsynced] about a failed fsync;
 //! - [seal] seals the partition once it is quiet, and lets its group sleep;
 //! - [roster] changes who is in the group, when the steward says so;
@@ -29,6 +30,7 @@ mod quorum;
 pub(crate) mod repeats;
 mod retry;
 pub(crate) mod roster;
+mod salvage;
 pub(crate) mod scrub;
 pub(crate) mod seal;
 mod strain;

@@ -15,12 +15,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, NodeId, ReplicaState, Result, Task};
-use trefoil_store::{MANIFEST_NAME, still_to_copy};
+use trefoil_store::{Damage, MANIFEST_NAME, still_to_copy};
 
 use super::Replica;
 use super::damage::Suspect;
 use super::host::Workshop;
-use super::lend::{Borrow, Fetch, LOAN_LAPSES_AFTER, Renew};
+use super::lend::{Borrow, Fetch, LOAN_LAPSES_AFTER, Renew, Wanted};
 use super::pace::Meter;
 use crate::disk::remove_dir_if_present;
 use crate::net::call::NoReply;
@@ -82,8 +82,7 @@ impl Replica {
         workshop: &Workshop,
     ) -> Result<LogPosition> {
         let _turn = workshop.copies.acquire().await;
-        let mut untried: Vec<NodeId> = self.partition.lock().nodes().collect();
-        untried.retain(|&node| node != workshop.peers.me.node);
+        let mut untried = self.peers(workshop);
         let mut failures = String::new();
         while let Some(mut transfer) = Transfer::choose(self, workshop, &mut untried) {
             let (id, peer) = (self.id, transfer.peer);
@@ -103,6 +102,29 @@ impl Replica {
             }
         }
         Err(ErrorKind::Unavailable.error(format!("it has no peer to copy from{failures}")))
+    }
+
+    /// Fetches from each damaged peer the files that may make up for `damage`, and returns their folders.
+    pub(super) async fn fetch_donors(
+        self: &Arc<Self>,
+        damage: &Arc<Damage>,
+        workshop: &Workshop,
+    ) -> Vec<PathBuf> {
+        let (mut untried, mut donors) = (self.peers(workshop), Vec::new());
+        while let Some(mut transfer) = Transfer::choose(self, workshop, &mut untried) {
+            let damage = damage.clone();
+            match transfer.round(Wanted::Damaged, move |staging| damage.files_needed(staging)).await
+            {
+                Ok(_) => donors.push(transfer.staging.clone()),
+                Err(error) => tracing::debug!("node {} lends no files: {error}", transfer.peer),
+            }
+        }
+        donors
+    }
+
+    /// The other nodes that hold the partition.
+    fn peers(&self, workshop: &Workshop) -> Vec<NodeId> {
+        self.partition.lock().nodes().filter(|&node| node != workshop.peers.me.node).collect()
     }
 
     /// Removes what a copy left that turned out not to be needed.
@@ -174,7 +196,7 @@ impl<'a> Transfer<'a> {
 
     async fn copy(&mut self, at_least: LogIndex) -> Result<LogPosition> {
         for _ in 0..MAX_ROUNDS {
-            if self.round(at_least).await? < LONG_ROUND {
+            if self.round(Wanted::AtLeast(at_least), still_to_copy).await? < LONG_ROUND {
                 break;
             }
         }
@@ -182,10 +204,15 @@ impl<'a> Transfer<'a> {
         self.workshop.installs.run(move || replica.store.install(&staging)).await
     }
 
-    /// Makes the folder a copy of a new checkpoint, and says how long the fetching took.
-    async fn round(&mut self, at_least: LogIndex) -> Result<Duration> {
+    /// Fetches the manifest of a new checkpoint into the folder, and then the files that `needed` names
+    /// given that. Says how long those took.
+    async fn round(
+        &mut self,
+        wanted: Wanted,
+        needed: impl FnOnce(&Path) -> Result<Vec<String>> + Send + 'static,
+    ) -> Result<Duration> {
         let (peers, peer, partition) = (&self.workshop.peers, self.peer, self.replica.id);
-        let (loan, lengths) = lent(peers.call(peer, &Borrow { partition, at_least }).await)?;
+        let (loan, lengths) = lent(peers.call(peer, &Borrow { partition, wanted }).await)?;
         let length_of = |name: &str| {
             let is_plain = Path::new(name).file_name() == Some(name.as_ref());
             let length = lengths.get(name).copied().filter(|_| is_plain);
@@ -202,7 +229,7 @@ impl<'a> Transfer<'a> {
             blocking(move || fs::create_dir_all(staging)).await?;
             self.fetch(loan, MANIFEST_NAME, length_of(MANIFEST_NAME)?).await?;
             let staging = self.staging.clone();
-            let missing = self.workshop.installs.run(move || still_to_copy(&staging)).await?;
+            let missing = self.workshop.installs.run(move || needed(&staging)).await?;
 
             let left = missing.iter().map(|name| length_of(name)).sum::<Result<u64>>()?;
             let total = lengths.values().sum();

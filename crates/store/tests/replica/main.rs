@@ -8,3 +8,4 @@ mod layouts;
 mod model;
 mod random;
 mod rollups;
+mod salvage;

@@ -1,0 +1,68 @@
+//! Repairing a damaged store from peers that are damaged too, when there is no sound one to copy.
+//!
+//! The replica fetches those of its peers' segments that cover the time of its own damaged ones, and
+//! the store puts together what can be read. Only a peer that has flushed as far can help, so the
+//! replica that is furthest behind succeeds first. It catches up from its log, and the others then
+//! copy it as usual.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trefoil_model::{ErrorKind, Result};
+
+use super::Replica;
+use super::host::Workshop;
+
+/// An attempt reads the whole store, so a failed one is followed by a pause this many times as long.
+const PAUSE_FACTOR: u32 = 10;
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+
+/// When a replica may next try to salvage its store.
+#[derive(Default)]
+pub(super) struct Salvager {
+    not_before: Option<Instant>,
+}
+
+impl Salvager {
+    /// Says whether the store is back in service.
+    pub async fn attempt(&mut self, replica: &Arc<Replica>, workshop: &Workshop) -> bool {
+        let started = Instant::now();
+        if self.not_before.is_some_and(|moment| started < moment) || !replica.may_salvage() {
+            return false;
+        }
+        let outcome = replica.salvage(workshop).await;
+        self.not_before = Some(Instant::now() + LEAST_PAUSE.max(PAUSE_FACTOR * started.elapsed()));
+        match &outcome {
+            Ok(()) => tracing::info!("salvaged partition {} from its damaged peers", replica.id),
+            Err(error) => tracing::warn!("cannot salvage partition {} yet: {error}", replica.id),
+        }
+        outcome.is_ok()
+    }
+}
+
+impl Replica {
+    /// A store that the others have outvoted has a wrong digest, which would vouch for wrong rows.
+    /// And one that the log has left behind could not catch up.
+    fn may_salvage(&self) -> bool {
+        let status = self.group.status().borrow().clone();
+        let can_catch_up = self.store.applied().index.0 + 1 >= status.first_index.0;
+        self.has_corrupt_files() && can_catch_up && status.needs_checkpoint.is_none()
+    }
+
+    async fn salvage(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+        let _turn = workshop.copies.acquire().await;
+        let replica = self.clone();
+        let damage = Arc::new(workshop.installs.run(move || replica.store.damage()).await?);
+        if damage.is_empty() {
+            return Err(ErrorKind::Corrupt.error("the damage is not in its segments"));
+        }
+        let donors = self.fetch_donors(&damage, workshop).await;
+        let replica = self.clone();
+        workshop.installs.run(move || replica.store.salvage(&damage, &donors)).await?;
+        self.remove_staging().await;
+        self.absolve().await;
+        self.flushes.send_replace(());
+        Ok(())
+    }
+}
