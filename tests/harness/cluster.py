@@ -236,7 +236,8 @@ class Cluster:
         assert done.stdout, done.stderr
         report = json.loads(done.stdout)
         all_agreed = all(replica["outcome"] == "ok" for replica in report["replicas"])
-        assert (done.returncode == 0) == report["ok"] == all_agreed
+        is_whole = all(problem["kind"] == "too_few_nodes" for problem in report["problems"])
+        assert (done.returncode == 0) == report["ok"] == (all_agreed and is_whole)
         return report["replicas"]
 
     def folder_of(self, replica):

@@ -6,6 +6,7 @@
 mod flight;
 mod http;
 mod postgres;
+mod probes;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;

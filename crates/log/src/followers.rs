@@ -13,6 +13,8 @@ use crate::storage::Storage;
 
 /// What a slow network still carries between two heartbeats.
 const BYTES_PER_HEARTBEAT: usize = 4 << 20;
+/// A follower that lacks no more entries than this could stand in for another almost at once.
+const TOLERATED_LAG: u64 = 64;
 
 /// The entry that a leader appended in order to vouch for a member in doubt.
 #[derive(Clone, Copy)]
@@ -165,6 +167,13 @@ impl Followers {
         } else {
             Presence::CaughtUp
         }
+    }
+
+    /// The followers that need a checkpoint, or lack many entries that committed a while ago.
+    pub fn lagging(&self, raft: &Raft<Storage>) -> impl Iterator<Item = u64> {
+        let least = self.marks[0].saturating_sub(TOLERATED_LAG).max(raft.store().base());
+        let peers = raft.prs().iter().filter(|(peer, _)| **peer != raft.id);
+        peers.filter(move |(_, progress)| progress.matched < least).map(|(peer, _)| *peer)
     }
 
     /// Whether `peer` needs nothing more of this leader.

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -28,6 +29,7 @@ pub struct Log {
     pub(crate) requests: Budget,
     bulk_packets: Budget,
     control_packets: Budget,
+    is_abdicating: AtomicBool,
 }
 
 impl Log {
@@ -54,6 +56,7 @@ impl Log {
             requests: Budget::new(CONTROL_BYTES),
             bulk_packets: Budget::new(options.backlog_bytes),
             control_packets: Budget::new(CONTROL_BYTES),
+            is_abdicating: AtomicBool::new(false),
             threads,
             wal,
         }
@@ -119,8 +122,14 @@ impl Log {
     /// Resolves once no lead is left that a peer could take. Sleeping groups are left asleep.
     pub fn abdicate(&self) -> BoxFuture<'static, ()> {
         let (reply, done) = oneshot::channel();
+        self.is_abdicating.store(true, Relaxed);
         self.threads.inbox.send(Input::Abdicate(reply), None);
         done.map(drop).boxed()
+    }
+
+    /// Whether [`abdicate`](Self::abdicate) has been called, which means that the node is about to stop.
+    pub fn is_abdicating(&self) -> bool {
+        self.is_abdicating.load(Relaxed)
     }
 
     /// Resolves if the log fails: when a write or an fsync does, or with `StaleDisk` or `Corrupt` when

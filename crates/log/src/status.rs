@@ -19,6 +19,11 @@ pub struct Status {
     pub last: LogPosition,
     /// The voters.
     pub voters: Vec<MemberId>,
+    /// The voters after a change that is in its log, and has yet to take effect. A change of this
+    /// alone wakes no watcher.
+    pub next_voters: Option<Vec<MemberId>>,
+    /// If it leads: the members whose logs are far behind. A change of this alone wakes no watcher.
+    pub lagging: Vec<MemberId>,
     /// Members that receive the log but do not vote yet.
     pub learners: Vec<MemberId>,
     /// Set while the entries that the state machine needs next are gone, from the leader's log or

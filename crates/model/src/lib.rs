@@ -6,6 +6,7 @@ mod error;
 mod filter;
 mod grouping;
 mod id;
+mod problem;
 mod report;
 mod rows;
 mod stamp;
@@ -17,6 +18,7 @@ pub use grouping::{Grid, Grouping, Measure};
 pub use id::{
     Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold, WriteId,
 };
+pub use problem::{Problem, Severity};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
-use trefoil_catalog::{Catalog, Change, Partition};
+use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
 use trefoil_model::{
     ErrorKind, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId, Threshold,
 };
@@ -26,7 +26,7 @@ use crate::recover::recover;
 use crate::replica::host::Host;
 use crate::replica::lead::Firmness;
 use crate::replica::upkeep::Tidy;
-use crate::report::Report;
+use crate::report::{Report, Reporter};
 use crate::threads::finish;
 use crate::verify::verify;
 use crate::write::Writer;
@@ -41,6 +41,7 @@ pub(crate) struct ClusterHandle {
     pub host: Arc<Host>,
     pub writer: Arc<Writer>,
     pub cuts: Arc<Cuts>,
+    pub reporter: Arc<Reporter>,
 }
 
 impl ClusterHandle {
@@ -171,6 +172,12 @@ impl Cluster for ClusterHandle {
 
     async fn recover(&self, lost: &[NodeId]) -> Result<Vec<String>> {
         recover(&self.catalog, &self.leaders.peers, lost).await
+    }
+
+    async fn check_health(&self) -> Result<()> {
+        let catalog = self.snapshot(None).await?.catalog;
+        let shortcoming = own_shortcoming(&catalog, self.node(), &self.reporter.memberships());
+        shortcoming.map_or(Ok(()), |why| Err(ErrorKind::Unavailable.error(why)))
     }
 
     async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)> {

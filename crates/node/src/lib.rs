@@ -217,7 +217,7 @@ fn take_part(
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
-    report::serve(voter.clone(), host.clone(), &mut handlers);
+    let reporter = report::serve(me, log.clone(), voter.clone(), host.clone(), &mut handlers);
     recover::serve(voter.clone(), host.clone(), &mut handlers);
     renew::serve(&log, &mut handlers);
     let handlers = peers.serve(handlers);
@@ -239,7 +239,7 @@ fn take_part(
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let cuts = Arc::new(Cuts::default());
     vitals.spawn("taking cuts", cuts.clone().keep_cutting(catalog.clone(), leaders.clone()));
-    Ok((ClusterHandle { catalog, leaders, host, writer, cuts }, handlers))
+    Ok((ClusterHandle { catalog, leaders, host, writer, cuts, reporter }, handlers))
 }
 
 /// Starts what must wait until this process has heard from the catalog's leader.

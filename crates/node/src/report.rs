@@ -5,6 +5,9 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use trefoil_catalog::{MemberReport, Memberships};
+use trefoil_log::{Group, Log};
+use trefoil_model::{MemberId, PartitionId};
 use trefoil_query::NodeReport;
 
 use crate::catalog::voter::Voter;
@@ -20,18 +23,50 @@ impl Call for Report {
     const TIMEOUT: Duration = Duration::from_secs(3);
 }
 
-struct Reporter {
+pub(crate) struct Reporter {
+    me: MemberId,
+    log: Arc<Log>,
     voter: Arc<Voter>,
     host: Arc<Host>,
     started: Instant,
 }
 
-pub(crate) fn serve(voter: Arc<Voter>, host: Arc<Host>, handlers: &mut Handlers) {
-    let reporter = Arc::new(Reporter { voter, host, started: Instant::now() });
+pub(crate) fn serve(
+    me: MemberId,
+    log: Arc<Log>,
+    voter: Arc<Voter>,
+    host: Arc<Host>,
+    handlers: &mut Handlers,
+) -> Arc<Reporter> {
+    let reporter = Arc::new(Reporter { me, log, voter, host, started: Instant::now() });
     handlers.serve(&reporter, |reporter, Report| async move { reporter.report() });
+    reporter
+}
+
+/// Nothing, if the member has stopped for good.
+fn member_report(group: &Group, is_store_out_of_service: bool) -> Option<MemberReport> {
+    let status = group.status().borrow().clone();
+    status.stopped.is_none().then_some(MemberReport {
+        voters: status.voters,
+        next_voters: status.next_voters,
+        has_leader: status.leader.is_some(),
+        lagging: status.lagging,
+        doubt: status.doubt,
+        is_full: status.is_full,
+        lacks_copy: is_store_out_of_service || status.needs_checkpoint.is_some(),
+    })
 }
 
 impl Reporter {
+    pub fn memberships(&self) -> Memberships {
+        let catalog = self.voter.group().map(|group| (PartitionId::CATALOG, group));
+        let report =
+            |(id, group)| Some((id, member_report(&group, self.host.is_out_of_service(id))?));
+        let groups = self.host.groups().into_iter().chain(catalog).filter_map(report).collect();
+        let (incarnation, is_stopping) = (self.me.incarnation, self.log.is_abdicating());
+        Memberships { incarnation, is_stopping, groups }
+    }
+
     fn report(&self) -> NodeReport {
         let (catalog_voter, catalog_leader) = self.voter.role();
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
@@ -49,6 +84,8 @@ impl Reporter {
             memory_bytes: bytes("VmRSS:").unwrap_or(0),
             peak_memory_bytes: bytes("VmHWM:").unwrap_or(0),
             replicas: self.host.reports(),
+            memberships: self.memberships(),
+            problems: Vec::new(),
         }
     }
 }

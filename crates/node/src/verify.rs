@@ -10,7 +10,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Partition;
-use trefoil_model::{Audit, LogIndex, NodeId, PartitionId, ReplicaAudit, Result};
+use trefoil_model::{
+    Audit, ErrorKind, LogIndex, MemberId, NodeId, PartitionId, ReplicaAudit, Result,
+};
 
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Electorate, Leaders};
@@ -64,8 +66,13 @@ pub(crate) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
 /// One result for each replica of the partition.
 pub(crate) async fn verify(leaders: Arc<Leaders>, partition: Arc<Partition>) -> Vec<ReplicaAudit> {
     let mark = leaders.ask(&Electorate::from(&*partition), &Mark(partition.id)).await;
-    let audit = async |node| {
+    let audit = async |member: MemberId| {
+        let node = member.node;
         let outcome = match &mark {
+            // Its node would answer for the successor that is being built there, which does not count.
+            _ if !leaders.peers.knows(member) => {
+                Err(ErrorKind::Unavailable.error("the replica was lost with an earlier disk"))
+            }
             Ok(index) => {
                 let call = AuditAt { partition: partition.id, index: *index };
                 leaders.peers.call(node, &call).await.unwrap_or_else(|failure| Err(failure.into()))
@@ -74,7 +81,7 @@ pub(crate) async fn verify(leaders: Arc<Leaders>, partition: Arc<Partition>) -> 
         };
         ReplicaAudit { partition: partition.id, node, index: mark.as_ref().ok().copied(), outcome }
     };
-    let audits = join_all(partition.nodes().map(audit)).await;
+    let audits = join_all(partition.replicas.iter().map(|replica| audit(replica.member))).await;
     let content = |audit: &ReplicaAudit| Some((audit.node, *audit.outcome.as_ref().ok()?));
     if let (Ok(index), Some(all)) = (mark, audits.iter().map(content).collect::<Option<Vec<_>>>()) {
         outvote(&leaders.peers, partition.id, index, &all, true).await;

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
-use trefoil_catalog::{Catalog, Partition};
+use trefoil_catalog::{Catalog, Memberships, Partition};
 use trefoil_model::{
-    NodeId, PartitionId, ReplicaAudit, ReplicaReport, Result, Rows, Stamp, Table, TableId,
+    NodeId, PartitionId, Problem, ReplicaAudit, ReplicaReport, Result, Rows, Stamp, Table, TableId,
     Threshold,
 };
 use trefoil_router::Class;
@@ -54,6 +54,10 @@ pub struct NodeReport {
     pub peak_memory_bytes: u64,
     /// Its replicas.
     pub replicas: Vec<ReplicaReport>,
+    /// Its members of Raft groups.
+    pub memberships: Memberships,
+    /// What it knows to be wrong with itself.
+    pub problems: Vec<Problem>,
 }
 
 /// The cluster, as seen from one node.
@@ -144,6 +148,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// for them carry on from its most advanced survivor. Writes that only they held are lost.
     /// Returns what it did, a line for each group.
     async fn recover(&self, lost: &[NodeId]) -> Result<Vec<String>>;
+
+    /// Fails, saying why, unless this node can take a snapshot and has all the votes that it should.
+    async fn check_health(&self) -> Result<()> {
+        self.snapshot(None).await.map(drop)
+    }
 
     /// What each node of the catalog says about itself, or why it does not.
     async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)>;

@@ -31,4 +31,5 @@ pub use query::Query;
 pub use recency::Recency;
 pub use session::Session;
 pub use settings::{Distribute, Settings};
+pub use system::find_problems;
 pub use trefoil_router::Class;

@@ -90,6 +90,13 @@ pub fn typed<T: DeserializeOwned>(records: &[Value]) -> Result<Vec<T>> {
     rows.context("the node's answer has an unexpected shape; is it another version of Trefoil?")
 }
 
+/// Whether an error is the fault of the URL, and not of a node that is down or busy.
+pub fn is_lasting(error: &anyhow::Error) -> bool {
+    let text = format!("{error:#}");
+    // Class 28 is a refused login, class 3D an unknown database, and class 42 a missing right.
+    ["--url", "(SQLSTATE 28", "(SQLSTATE 3D", "(SQLSTATE 42"].iter().any(|sign| text.contains(sign))
+}
+
 fn to_json(ty: &Type, text: Option<String>) -> Value {
     let Some(text) = text else { return Value::Null };
     match *ty {

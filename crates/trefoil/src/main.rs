@@ -14,6 +14,7 @@ mod drain;
 mod inspect;
 mod local;
 mod node;
+mod problems;
 mod recover;
 mod settings;
 mod signal;
@@ -46,9 +47,10 @@ enum Command {
     Up(up::Options),
     /// Run one node.
     Node(Box<node::Options>),
-    /// Show a cluster's nodes, tables and replicas.
-    Status(client::Options),
-    /// Have every replica recompute its digest, and compare them. Exits 0 only if all agree.
+    /// Show a cluster's nodes, tables and replicas, and whether it can lose any one node.
+    Status(status::Options),
+    /// Have every replica recompute its digest, and compare them. Exits 0 only if all agree, and
+    /// none is missing.
     Verify(client::Options),
     /// Move everything off a node, so that it can be stopped for good.
     Drain(drain::Options),

@@ -1,20 +1,42 @@
-//! `trefoil status`: `system.nodes` and `system.replicas`, summed up and judged.
+//! `trefoil status`: `system.nodes` and `system.replicas` summed up, and `system.problems`.
 //!
-//! It exits 0 whenever it could ask, healthy or not. The JSON has the two tables whole.
+//! It exits 0 whenever it could ask, healthy or not. With `--wait` it first waits until the cluster can
+//! lose any one node, and fails if it cannot. The JSON has the three tables whole.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use console::style;
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
+use trefoil_model::Severity;
 
-use crate::client::{self, Client, Options};
+use crate::client::{self, Client};
 use crate::display::{self, Columns, bytes, count, counted};
+use crate::problems::{Problem, problems};
 
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// While it waits, it says at most this often what for.
+const TELL_EVERY: Duration = Duration::from_secs(5);
+/// A node that takes longer than this over one look has probably been frozen since it was reached.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(30);
 /// Beyond this many, replicas that need attention are only counted.
 const MAX_LISTED: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Wait until the cluster can lose any one node, also while the node that is asked is down
+    #[arg(long)]
+    wait: bool,
+
+    /// Give up waiting after this long, such as 10m, and fail
+    #[arg(long, requires = "wait", value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+
+    #[command(flatten)]
+    client: client::Options,
+}
 
 /// A row of `system.nodes`. A node that is down reports no figures.
 #[derive(Deserialize)]
@@ -49,45 +71,112 @@ struct Replica {
     task_seconds_left: Option<f64>,
 }
 
-pub async fn run(options: Options) -> Result<()> {
-    let client = Client::connect(&options.url).await?;
-    let node_records = client.records("SELECT * FROM system.nodes ORDER BY node").await?;
-    let replica_records = client
-        .records("SELECT * FROM system.replicas ORDER BY table_name, \"partition\", node")
-        .await?;
-    let nodes: Vec<Node> = client::typed(&node_records)?;
-    let replicas: Vec<Replica> = client::typed(&replica_records)?;
-    let warnings = warnings(&nodes, &replicas);
+/// The three tables, as one node gave them.
+struct Status {
+    nodes: Vec<Value>,
+    replicas: Vec<Value>,
+    problems: Vec<Problem>,
+}
 
-    if options.json {
-        let report = json!({
-            "healthy": nodes.iter().all(Node::is_up) && replicas.iter().all(Replica::is_ready),
-            "warnings": warnings,
-            "nodes": node_records,
-            "replicas": replica_records,
-        });
-        say!("{report:#}");
-        return Ok(());
-    }
-
-    say!("{}\n{}\n", style("Nodes").bold(), node_listing(&nodes));
-    if !replicas.is_empty() {
-        say!("{}\n{}\n", style("Layouts").bold(), layout_listing(&replicas));
-    }
-    if !replicas.iter().all(Replica::is_ready) {
-        say!("{}\n{}\n", style("Replicas that are not ready").bold(), unready_listing(&replicas));
-    }
-    if warnings.is_empty() {
-        let (nodes, replicas) = (counted(nodes.len(), "node"), counted(replicas.len(), "replica"));
-        say!("{} {nodes} up, {replicas} ready", style("healthy:").green().bold());
-    }
-    warnings.iter().for_each(display::warn);
+pub async fn run(Options { wait, timeout, client: options }: Options) -> Result<()> {
+    let status = match wait {
+        true => wait_until_safe(&options, timeout).await?,
+        false => Status::ask(&Client::connect(&options.url).await?).await?,
+    };
+    status.print(options.json)?;
+    ensure!(!wait || status.can_lose_a_node(), "the cluster still cannot lose a node");
     Ok(())
 }
 
+/// The first status that is safe, or else the one at the end of the `timeout`.
+async fn wait_until_safe(options: &client::Options, timeout: Option<Duration>) -> Result<Status> {
+    let (began, mut told) = (Instant::now(), None::<Instant>);
+    loop {
+        let is_last = timeout.is_some_and(|timeout| began.elapsed() >= timeout);
+        let look = async {
+            let client = Client::connect(&options.url).await?;
+            match problems(&client).await?.pop().filter(|gravest| gravest.is_risk() && !is_last) {
+                Some(risk) => anyhow::bail!(risk.message),
+                None => Status::ask(&client).await,
+            }
+        };
+        match tokio::time::timeout(LOOK_TIMEOUT, look).await.unwrap_or_else(|late| Err(late.into()))
+        {
+            Ok(status) if is_last || status.can_lose_a_node() => return Ok(status),
+            Err(error) if is_last || client::is_lasting(&error) => return Err(error),
+            Err(obstacle) if told.is_none_or(|told| told.elapsed() >= TELL_EVERY) => {
+                eprintln!("waiting: {obstacle:#}");
+                told = Some(Instant::now());
+            }
+            _ => {}
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+impl Status {
+    /// The problems come last, so that the verdict is the freshest part.
+    async fn ask(client: &Client) -> Result<Self> {
+        let replicas = "SELECT * FROM system.replicas ORDER BY table_name, \"partition\", node";
+        Ok(Self {
+            nodes: client.records("SELECT * FROM system.nodes ORDER BY node").await?,
+            replicas: client.records(replicas).await?,
+            problems: problems(client).await?,
+        })
+    }
+
+    fn can_lose_a_node(&self) -> bool {
+        !self.problems.iter().any(Problem::is_risk)
+    }
+
+    fn print(&self, as_json: bool) -> Result<()> {
+        let nodes: Vec<Node> = client::typed(&self.nodes)?;
+        let replicas: Vec<Replica> = client::typed(&self.replicas)?;
+        let unready = replicas.iter().filter(|replica| !replica.is_ready()).count();
+        let all = counted(replicas.len(), "replica");
+        let mut warnings =
+            Vec::from_iter((unready > 0).then(|| format!("not ready: {unready} of {all}")));
+        warnings.extend(self.problems.iter().map(|problem| problem.message.clone()));
+        let is_healthy =
+            unready == 0 && self.problems.iter().all(|it| it.severity() == Severity::Warning);
+
+        if as_json {
+            let report = json!({
+                "healthy": is_healthy,
+                "can_lose_a_node": self.can_lose_a_node(),
+                "warnings": warnings,
+                "problems": self.problems,
+                "nodes": self.nodes,
+                "replicas": self.replicas,
+            });
+            say!("{report:#}");
+            return Ok(());
+        }
+
+        say!("{}\n{}\n", style("Nodes").bold(), node_listing(&nodes));
+        if !replicas.is_empty() {
+            say!("{}\n{}\n", style("Layouts").bold(), layout_listing(&replicas));
+        }
+        if unready > 0 {
+            let heading = style("Replicas that are not ready").bold();
+            say!("{heading}\n{}\n", unready_listing(&replicas));
+        }
+        warnings.iter().for_each(display::warn);
+        if is_healthy {
+            let up = counted(nodes.iter().filter(|node| node.is_up()).count(), "node");
+            let healthy = style("healthy:").green().bold();
+            say!("{healthy} {up} up, {all} ready, and any one node can be lost");
+        } else if self.can_lose_a_node() {
+            say!("any one node can still be lost");
+        }
+        Ok(())
+    }
+}
+
 impl Node {
+    /// Its state does not tell, since a node that has been drained stays so once it is stopped.
     fn is_up(&self) -> bool {
-        matches!(self.state.as_str(), "up" | "draining" | "drained")
+        self.uptime_seconds.is_some() && self.state != "stopping"
     }
 }
 
@@ -103,44 +192,6 @@ impl Replica {
         let left = left.map(|left| format!(", {} left", display::duration(left)));
         Some(format!("{}: {done} of {total}{}", self.task.as_ref()?, left.unwrap_or_default()))
     }
-
-    /// Whether its node is there to vote and to store entries.
-    fn counts_to_a_majority(&self, nodes: &[Node]) -> bool {
-        let votes = !matches!(self.state.as_str(), "failed" | "lost" | "in_doubt");
-        votes && nodes.iter().any(|node| node.node == self.node && node.is_up())
-    }
-}
-
-/// What an operator should know, the gravest last, where the eye ends up.
-fn warnings(nodes: &[Node], replicas: &[Replica]) -> Vec<String> {
-    let mut warnings = Vec::from_iter(display::redundancy_warning(nodes.len()).map(String::from));
-    let mut partitions = BTreeMap::<_, Vec<_>>::new();
-    replicas
-        .iter()
-        .filter(|replica| replica.state != "rebuilding")
-        .for_each(|replica| partitions.entry(replica.partition).or_default().push(replica));
-    let of_all = |some: usize| format!("{some} of {}", counted(partitions.len(), "partition"));
-
-    let thin = partitions.values().filter(|replicas| replicas.len() < nodes.len().min(3)).count();
-    if thin > 0 {
-        warnings.push(format!("too few replicas: {}", of_all(thin)));
-    }
-    let unready = replicas.iter().filter(|replica| !replica.is_ready()).count();
-    if unready > 0 {
-        warnings.push(format!("not ready: {unready} of {}", counted(replicas.len(), "replica")));
-    }
-    let down = nodes.iter().filter(|node| !node.is_up());
-    warnings.extend(down.map(|node| format!("node {} is {}", node.node, node.state)));
-
-    let lacks_majority = |replicas: &&Vec<&Replica>| {
-        let present = replicas.iter().filter(|replica| replica.counts_to_a_majority(nodes));
-        present.count() <= replicas.len() / 2
-    };
-    let stuck = partitions.values().filter(lacks_majority).count();
-    if stuck > 0 {
-        warnings.push(format!("no majority, so writes are refused: {}", of_all(stuck)));
-    }
-    warnings
 }
 
 fn node_listing(nodes: &[Node]) -> Columns {
@@ -152,7 +203,8 @@ fn node_listing(nodes: &[Node]) -> Columns {
     };
     let mut listing = Columns::new(heading);
     for node in nodes {
-        let state = style(&node.state);
+        let is_retired = node.state == "drained" && !node.is_up();
+        let state = style(if is_retired { "drained and stopped" } else { &node.state });
         let catalog = match (node.catalog_leader, node.catalog_voter) {
             (Some(true), _) => "leader",
             (_, Some(true)) => "voter",
@@ -160,7 +212,7 @@ fn node_listing(nodes: &[Node]) -> Columns {
         };
         listing.row([
             node.node.to_string(),
-            if node.is_up() { state.green() } else { state.red() }.to_string(),
+            if node.is_up() || is_retired { state.green() } else { state.red() }.to_string(),
             node.postgres_address.clone(),
             catalog.into(),
             node.replicas.map(count).unwrap_or_default(),
@@ -208,31 +260,4 @@ fn unready_listing(replicas: &[Replica]) -> Columns {
         ]);
     }
     listing
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The warnings about nodes in these states, the first `replicas` of which hold one partition.
-    fn judged(states: &[&str], replicas: usize) -> String {
-        let numbered = || states.iter().zip(1..);
-        let nodes = numbered()
-            .map(|(state, node)| json!({"node": node, "state": state, "postgres_address": ""}));
-        let replicas = numbered().take(replicas).map(|(&state, node)| {
-            let state = if state == "up" { "ready" } else { state };
-            json!({"table_name": "t", "partition": 1, "node": node, "layout": "l", "state": state})
-        });
-        let nodes = client::typed(&nodes.collect::<Vec<_>>()).unwrap();
-        warnings(&nodes, &client::typed(&replicas.collect::<Vec<_>>()).unwrap()).join("; ")
-    }
-
-    #[test]
-    fn warnings_say_what_a_loss_means_for_writes() {
-        assert_eq!(judged(&["up", "up", "up"], 3), "");
-        assert!(judged(&["up"], 1).contains("no redundancy"));
-        assert!(judged(&["up", "up", "up"], 1).contains("too few replicas"));
-        assert!(judged(&["up", "up", "down"], 3).ends_with("node 3 is down"));
-        assert!(judged(&["up", "down", "down"], 3).contains("writes are refused: 1 of 1"));
-    }
 }

@@ -1,18 +1,25 @@
 //! `trefoil verify`: the rows of `trefoil_verify()`, as a verdict.
 //!
 //! A check that could not run has not passed. A replica that was down, or an outcome that this
-//! version does not know, fails the command just as a wrong digest does.
+//! version does not know, fails the command just as a wrong digest does. So does whatever else keeps
+//! the cluster from losing a node, such as a rebuilt replica that has no vote yet.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use console::style;
 use serde::Deserialize;
 use serde_json::json;
+use trefoil_catalog::TOO_FEW_NODES;
 
 use crate::client::{self, Client, Options};
 use crate::display::{self, Columns, count, counted};
+use crate::problems::{Problem, problems};
+
+/// The comparison wakes every sleeping group, and some then need an election before they count.
+const SETTLING: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A row of `trefoil_verify()`.
 #[derive(Deserialize)]
@@ -42,9 +49,22 @@ pub async fn run(options: Options) -> Result<()> {
         .await?;
     let findings: Vec<Finding> = client::typed(&records)?;
     let faults: Vec<_> = findings.iter().filter(|finding| !finding.agreed()).collect();
+    let took = started.elapsed();
+    let risks = risks(&client, if faults.is_empty() { SETTLING } else { Duration::ZERO }).await?;
+    // One or two nodes can never lose one, and their replicas are worth comparing all the same.
+    let failing = risks.iter().rfind(|risk| risk.kind != TOO_FEW_NODES);
 
     if options.json {
-        say!("{:#}", json!({ "ok": faults.is_empty(), "replicas": records }));
+        let (ok, can_lose_a_node) = (faults.is_empty() && failing.is_none(), risks.is_empty());
+        let report = json!({
+            "ok": ok,
+            "can_lose_a_node": can_lose_a_node,
+            "problems": risks,
+            "replicas": records,
+        });
+        say!("{report:#}");
+    } else if faults.is_empty() && failing.is_some() {
+        say!("{}\n", table_listing(&findings));
     } else if findings.is_empty() {
         say!("{} there are no replicas to compare yet", style("ok:").green().bold());
     } else if faults.is_empty() {
@@ -53,13 +73,29 @@ pub async fn run(options: Options) -> Result<()> {
             "{} {} recomputed from stored rows in {}, and all agree",
             style("ok:").green().bold(),
             counted(findings.len(), "digest"),
-            display::duration(started.elapsed())
+            display::duration(took)
         );
     } else {
         say!("{}\n\n{}\n", table_listing(&findings), fault_listing(&findings, &faults));
     }
+    if !options.json {
+        risks.iter().for_each(|risk| display::warn(&risk.message));
+    }
     ensure!(faults.is_empty(), "{}", verdict(&faults, findings.len()));
-    Ok(())
+    failing.map_or(Ok(()), |risk| Err(anyhow!("the digests agree, but: {}", risk.message)))
+}
+
+/// What keeps the cluster from losing a node, unless it passes within the `timeout`.
+async fn risks(client: &Client, timeout: Duration) -> Result<Vec<Problem>> {
+    let began = Instant::now();
+    loop {
+        let mut risks = problems(client).await?;
+        risks.retain(Problem::is_risk);
+        if risks.iter().all(|risk| risk.kind == TOO_FEW_NODES) || began.elapsed() >= timeout {
+            return Ok(risks);
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
 }
 
 fn table_listing(findings: &[Finding]) -> Columns {

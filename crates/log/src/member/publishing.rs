@@ -18,6 +18,10 @@ impl Member {
         let wants_release = self.unreleased_bytes() > context.options.unreleased_bytes / 2;
         self.status.send_if_modified(|status| {
             (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());
+            status.next_voters = log.store.changes().last().map(|next| next.voters.clone());
+            status.lagging.clear();
+            let lagging = self.lead.iter().flat_map(|lead| lead.followers.lagging(raft));
+            status.lagging.extend(lagging.map(member_id));
             let members_changed =
                 status.voters != membership.voters || status.learners != membership.learners;
             if members_changed {

@@ -204,6 +204,11 @@ impl Peers {
         Ok(peer.stages.lock().get_or_insert_with(open).clone())
     }
 
+    /// Whether calls to a member's node go to that member, and not to another disk of the node's.
+    pub fn knows(&self, member: MemberId) -> bool {
+        self.catalog.borrow().is_current(member)
+    }
+
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.in_use.lock().get(&node).is_some_and(|peer| peer.is_suspect())
     }

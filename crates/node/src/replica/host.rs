@@ -198,6 +198,13 @@ impl Host {
         self.member_of(partition).map_or(Duration::ZERO, lag)
     }
 
+    /// Whether the partition has a store here that has failed, or is being replaced by a copy.
+    pub fn is_out_of_service(&self, partition: PartitionId) -> bool {
+        let slots = self.slots.borrow();
+        let replica = slots.get(&partition).and_then(|slot| slot.replica.as_ref().ok());
+        replica.is_some_and(|replica| replica.progress.borrow().setback.is_some())
+    }
+
     pub fn reports(&self) -> Vec<ReplicaReport> {
         let report = |(&partition, slot): (&PartitionId, &Slot)| match &slot.replica {
             Ok(replica) => replica.report(),

@@ -3,6 +3,7 @@
 //! They are computed when scanned, and need no majority, since that is when they are wanted most.
 
 mod computed;
+mod problems;
 mod queries;
 mod replicas;
 mod verify;
@@ -15,6 +16,7 @@ use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_model::{ErrorKind, Result, Stamp};
 
 use self::computed::computed;
+pub use self::problems::find_problems;
 pub(crate) use self::queries::{Queries, Running};
 use crate::{Cluster, Snapshot};
 
@@ -38,6 +40,10 @@ impl System {
             "tables" => {
                 computed(replicas::table_columns, move || std::future::ready(tables.clone()))
             }
+            "problems" => computed(problems::columns, move || {
+                let cluster = cluster.clone();
+                async move { find_problems(&*cluster).await }
+            }),
             "queries" => computed(queries::columns, move || std::future::ready(queries.list())),
             _ => return None,
         })

@@ -32,6 +32,7 @@ pub(super) fn node_columns(columns: &mut Columns<'_, NodeRow>) {
         let state = match (&row.report, row.entry.draining) {
             _ if row.is_drained => "drained",
             (None, _) => "down",
+            (Some(report), _) if report.memberships.is_stopping => "stopping",
             (Some(_), true) => "draining",
             (Some(_), false) => "up",
         };

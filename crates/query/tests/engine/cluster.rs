@@ -257,6 +257,8 @@ impl Cluster for Node {
                 memory_bytes: 1,
                 peak_memory_bytes: 1,
                 replicas: replicas.collect(),
+                memberships: Default::default(),
+                problems: Vec::new(),
             })
         };
         self.catalog().nodes.keys().map(|&node| (node, report(node))).collect()

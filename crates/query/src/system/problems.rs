@@ -1,0 +1,39 @@
+//! `system.problems`: all that is wrong with the cluster, from the catalog and the nodes' reports.
+//!
+//! `trefoil status`, `trefoil verify` and `GET /ready` only read this list, so they cannot disagree.
+
+use trefoil_catalog::{Catalog, risks};
+use trefoil_model::{NodeId, Problem, Result, Severity};
+
+use super::computed::Columns;
+use crate::{Cluster, NodeReport};
+
+/// Asks every node how it is, and lists the cluster's problems, the gravest last. It needs no majority.
+pub async fn find_problems(cluster: &dyn Cluster) -> Vec<Problem> {
+    // A later catalog could have a partition that began only after the nodes had answered.
+    let catalog = cluster.catalog();
+    problems(&catalog, &cluster.reports().await)
+}
+
+fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<Problem> {
+    let answered =
+        || reports.iter().filter_map(|(node, report)| Some((*node, report.as_ref().ok()?)));
+    let mut problems = Vec::new();
+    for (node, _) in reports.iter().filter(|(_, report)| report.is_err()) {
+        let is_draining = catalog.nodes.get(node).is_some_and(|entry| entry.draining);
+        if !(is_draining && catalog.is_empty_handed(*node)) {
+            problems.push(Severity::Unhealthy.problem("node_down", format!("node {node} is down")));
+        }
+    }
+    problems.extend(answered().flat_map(|(_, report)| report.problems.iter().cloned()));
+    let memberships = answered().map(|(node, report)| (node, &report.memberships));
+    problems.extend(risks(catalog, &memberships.collect()));
+    problems.sort_by_key(|problem| problem.severity);
+    problems
+}
+
+pub(super) fn columns(columns: &mut Columns<'_, Problem>) {
+    columns.text("severity", |problem| Some(problem.severity.name().into()));
+    columns.text("kind", |problem| Some(problem.kind.clone()));
+    columns.text("message", |problem| Some(problem.message.clone()));
+}
