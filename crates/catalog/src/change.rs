@@ -9,8 +9,8 @@ use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, Tab
 
 use crate::retention::{has_expired, window_has_expired};
 use crate::{
-    Addresses, Catalog, NodeEntry, Partition, Phase, REPLICAS, ShardPlan, Step, TableEntry,
-    Transition, Window,
+    Addresses, Catalog, Event, NodeEntry, Partition, Phase, REPLICAS, ShardPlan, Step, TableEntry,
+    Transition, UserChange, Window,
 };
 
 /// Every replica has a running Raft group, so their number needs a bound.
@@ -55,6 +55,15 @@ pub enum Change {
     Transitions(Vec<Transition>),
     /// Sets the number of shards in the windows that a table opens from now on.
     SetShards(TableId, u32),
+    /// Creates, alters or drops users.
+    Users {
+        /// What changes.
+        change: UserChange,
+        /// Drawn at random, and the same in every retry.
+        request: u64,
+    },
+    /// Adds events to the audit log.
+    Audit(Vec<Arc<Event>>),
 }
 
 /// A node that asks to be in the cluster.
@@ -89,6 +98,10 @@ impl Catalog {
             Change::Drain { node, draining } => self.drain(*node, *draining)?,
             Change::Repair(steps) => steps.iter().for_each(|step| self.take_step(step)),
             Change::Transitions(all) => all.iter().for_each(|it| self.make_transition(stamp, it)),
+            Change::Users { change, request } => {
+                self.users = self.users.after(*request, change)?.into();
+            }
+            Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
             Change::Expire => self.expire(stamp),
             Change::OpenWindow { table, time, shards } => {
                 self.open_window(stamp, *table, *time, shards)?;

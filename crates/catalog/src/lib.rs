@@ -3,6 +3,7 @@
 //! The [`Catalog`] is a deterministic state machine, replicated by a Raft group of its own and
 //! copied to every node. Nothing here touches a socket, a disk or a clock.
 
+mod audit;
 mod balance;
 mod change;
 #[cfg(test)]
@@ -15,7 +16,9 @@ mod retention;
 mod seal;
 mod stamps;
 mod state;
+mod users;
 
+pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;
 pub use change::{Applicant, Change};
 pub use ledger::{Excerpt, Ledger};
@@ -28,3 +31,4 @@ pub use stamps::{StampIssuer, majority_time};
 pub use state::{
     Addresses, Catalog, Incoming, NodeEntry, Partition, PartitionKey, Placement, TableEntry, Window,
 };
+pub use users::{MAX_USER_NAME_BYTES, User, UserChange, UserEdit, Users};

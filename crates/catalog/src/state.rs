@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, MemberId, NodeId, PartitionId, Stamp, Table, TableId, TimeRange};
 
-use crate::{Expired, Phase};
+use crate::{AuditLog, Expired, Phase, Users};
 
 /// Everything that the cluster has agreed on, at one version. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,10 @@ pub struct Catalog {
     pub partitions_placed: u64,
     /// The last id given to a table or a partition.
     pub last_id: u64,
+    /// Who may log in.
+    pub users: Arc<Users>,
+    /// Who has changed the cluster, and who has been turned away.
+    pub audit: AuditLog,
 }
 
 /// A node of the cluster.

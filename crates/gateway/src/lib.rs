@@ -3,8 +3,10 @@
 //! Each door only turns its protocol into calls on a [`Session`], so every
 //! statement and every write follows the same rules whichever way it came in.
 
+mod accept;
 mod flight;
 mod http;
+mod login;
 mod postgres;
 mod probes;
 
@@ -16,9 +18,12 @@ use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_auth::{Limits, Listener, Tls};
+use trefoil_model::{Client, Error, ErrorKind, Result};
 use trefoil_query::session::{BATCH_BYTES, Budget};
 use trefoil_query::{Engine, Session};
+
+use crate::login::Logins;
 
 /// The rows that all loads on a node may hold before they are saved.
 const LOAD_MEMORY: usize = 256 << 20;
@@ -43,17 +48,34 @@ pub struct Listeners {
     pub flight: std::net::TcpListener,
 }
 
+/// How a node lets clients in.
+#[derive(Clone, Debug, Default)]
+pub struct Security {
+    /// With this, every client must use TLS and a password.
+    pub tls: Option<Arc<Tls>>,
+    /// Whether the first user needs no password from anywhere, and not only on loopback, while it has none.
+    pub insecure: bool,
+    /// The limits of each port.
+    pub limits: Limits,
+}
+
 /// Serves clients until the future is dropped: on the caller's runtime, except that rows which come by
 /// Flight SQL are taken in on `intake`.
-pub async fn serve(engine: Arc<Engine>, listeners: Listeners, intake: Handle) -> Result<()> {
+pub async fn serve(
+    engine: Arc<Engine>,
+    listeners: Listeners,
+    security: Security,
+    intake: Handle,
+) -> Result<()> {
     let (loads, messages) = (Budget::new(LOAD_MEMORY), Budget::new(MESSAGE_MEMORY));
-    let shared = Shared { engine: engine.clone(), loads, messages };
+    let logins = Arc::new(Logins::new(engine.clone(), security));
+    let shared = Shared { engine, logins, loads, messages };
     let flight = flight::serve(shared.clone(), listeners.flight, Handle::current());
     let flight = AbortOnDropHandle::new(intake.spawn(flight));
     tokio::select! {
-        never = postgres::serve(shared, asynchronous(listeners.postgres)?) => match never {},
+        never = postgres::serve(shared.clone(), shared.listen(listeners.postgres)?) => match never {},
         ended = flight => ended.map_err(stopped)?,
-        ended = http::serve(engine, asynchronous(listeners.http)?) => ended,
+        ended = http::serve(shared.clone(), shared.listen(listeners.http)?) => ended,
     }
 }
 
@@ -61,19 +83,19 @@ pub async fn serve(engine: Arc<Engine>, listeners: Listeners, intake: Handle) ->
 #[derive(Clone)]
 struct Shared {
     engine: Arc<Engine>,
+    logins: Arc<Logins>,
     loads: Budget,
     messages: Budget,
 }
 
 impl Shared {
-    fn session(&self) -> Session {
-        Session::new(self.engine.clone(), self.loads.clone())
+    fn session(&self, client: Arc<Client>) -> Session {
+        Session::new(self.engine.clone(), self.loads.clone(), client)
     }
-}
 
-fn asynchronous(listener: std::net::TcpListener) -> Result<tokio::net::TcpListener> {
-    listener.set_nonblocking(true)?;
-    Ok(tokio::net::TcpListener::from_std(listener)?)
+    fn listen(&self, socket: std::net::TcpListener) -> Result<Listener> {
+        Ok(Listener::new(socket, self.logins.security.limits)?)
+    }
 }
 
 fn stopped(task: JoinError) -> Error {

@@ -73,6 +73,14 @@ pub enum ErrorKind {
     Unsupported,
     /// Something that Trefoil will not do, such as touching the server's files.
     Forbidden,
+    /// A wrong password, or a name that cannot log in. The client is not told which.
+    WrongPassword,
+    /// A client that shows no password, or comes without TLS, or whose user has gone.
+    LoginRefused,
+    /// A client that has to wait, because of its failed logins.
+    TooManyLogins,
+    /// A user of that name exists.
+    DuplicateObject,
     /// A write while the connection is pinned to a snapshot.
     ReadOnly,
     /// A `ROLLBACK` that comes too late.
@@ -145,6 +153,9 @@ impl ErrorKind {
             Self::InvalidTableDefinition => "42P16",
             Self::Unsupported => "0A000",
             Self::Forbidden => "42501",
+            Self::WrongPassword => "28P01",
+            Self::LoginRefused | Self::TooManyLogins => "28000",
+            Self::DuplicateObject => "42710",
             Self::ReadOnly => "25006",
             Self::InvalidTransaction => "25000",
             Self::FailedTransaction => "25P02",
@@ -179,6 +190,10 @@ impl ErrorKind {
             Self::OutOfMemory => "Narrow the query, or give the nodes more query memory.",
             Self::OutcomeUnknown => "Send the same rows again: that duplicates nothing.",
             Self::SnapshotTooOld => "Take a new snapshot with SELECT trefoil_snapshot().",
+            Self::WrongPassword | Self::LoginRefused => {
+                "Check the user and the password, or ask an admin."
+            }
+            Self::TooManyLogins => "Wait, and try again with the right password.",
             Self::ReadOnly => "RESET trefoil.snapshot first.",
             Self::FailedTransaction => "End the transaction with ROLLBACK or COMMIT.",
             Self::TooManyConnections => "Close some connections, or connect to another node.",

@@ -11,6 +11,7 @@ mod report;
 mod rows;
 mod stamp;
 mod table;
+mod user;
 
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Band, Filter, TagRange, TagSet, TimeRange};
@@ -25,3 +26,4 @@ pub use report::{
 pub use rows::{EncodedRows, Rows, Tag, TagColumn};
 pub use stamp::Stamp;
 pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableDefinition};
+pub use user::{Client, FIRST_USER, Protocol, Role, UserId, Verifier};

@@ -125,6 +125,14 @@ impl Cluster for ClusterHandle {
         self.leaders.peers.is_suspect(node)
     }
 
+    async fn change(&self, change: Change) -> Result<()> {
+        self.catalog.change(change).await
+    }
+
+    async fn spread_catalog(&self) {
+        self.catalog.spread().await;
+    }
+
     async fn create_table(&self, table: Table) -> Result<()> {
         self.catalog
             .change(Change::CreateTable { table: table.into(), request: rand::random() })

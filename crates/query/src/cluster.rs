@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
-use trefoil_catalog::{Catalog, Memberships, Partition};
+use trefoil_catalog::{Catalog, Change, Memberships, Partition};
 use trefoil_model::{
     NodeId, PartitionId, Problem, ReplicaAudit, ReplicaReport, Result, Rows, Stamp, Table, TableId,
     Threshold,
@@ -118,6 +118,12 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Whether a node has lately failed to answer, so that others should be tried first.
     fn is_suspect(&self, node: NodeId) -> bool;
+
+    /// Makes a change to the catalog that needs no preparing, such as one to its users or its audit log.
+    async fn change(&self, change: Change) -> Result<()>;
+
+    /// Waits until every node that answers has all that this node's copy of the catalog has.
+    async fn spread_catalog(&self) {}
 
     /// Creates a table. Fails with `DuplicateTable` if the name is taken.
     async fn create_table(&self, table: Table) -> Result<()>;

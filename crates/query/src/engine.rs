@@ -6,14 +6,16 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::LogicalPlan;
-use futures::stream::BoxStream;
-use trefoil_model::{ErrorKind, Result};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_router::{Class, Form};
 use trefoil_store::Cache;
 
@@ -29,7 +31,7 @@ use crate::plan::states::{States, ZoneStates};
 use crate::stages::Stages;
 use crate::system::{Queries, System};
 use crate::template::{Declaration, Key, PlanCache, Shape, Template};
-use crate::{Cluster, Query, Settings, Snapshot, recency};
+use crate::{Audit, Cluster, Query, Settings, Snapshot, recency};
 
 /// How long the `system` tables wait for a current catalog, before making do with this node's.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
@@ -56,6 +58,7 @@ pub struct Engine {
     states: Arc<States>,
     admission: Arc<Admission>,
     plans: PlanCache,
+    audit: Arc<Audit>,
     pub(crate) system: System,
     pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) stages: Stages,
@@ -79,6 +82,22 @@ pub struct Answer {
     pub batches: BoxStream<'static, Result<RecordBatch>>,
 }
 
+impl Answer {
+    /// The same rows, unless `stop` comes before their end. Its error is then the last item.
+    pub fn until(self, stop: impl Future<Output = Error> + Send + 'static) -> Self {
+        let mut running = Some((self.batches, Box::pin(stop)));
+        let batches = stream::poll_fn(move |context| {
+            let Some((batches, stop)) = &mut running else { return Poll::Ready(None) };
+            let Poll::Ready(error) = stop.as_mut().poll(context) else {
+                return batches.poll_next_unpin(context);
+            };
+            running = None;
+            Poll::Ready(Some(Err(error)))
+        });
+        Self { schema: self.schema, batches: batches.boxed() }
+    }
+}
+
 impl Engine {
     /// An engine for this node.
     pub fn new(cluster: Arc<dyn Cluster>, options: EngineOptions) -> Result<Arc<Self>> {
@@ -92,12 +111,28 @@ impl Engine {
         let system = System { cluster: cluster.clone(), queries };
         let (admission, plans) =
             (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
-        Ok(Arc::new(Self { cluster, states, admission, plans, system, dispatcher, stages, bulk }))
+        let audit = Audit::new(cluster.clone());
+        Ok(Arc::new(Self {
+            cluster,
+            states,
+            admission,
+            plans,
+            audit,
+            system,
+            dispatcher,
+            stages,
+            bulk,
+        }))
     }
 
     /// The cluster that it runs on.
     pub fn cluster(&self) -> &Arc<dyn Cluster> {
         &self.cluster
+    }
+
+    /// This node's way to the audit log.
+    pub fn audit(&self) -> &Arc<Audit> {
+        &self.audit
     }
 
     /// Answers other engines' [`Cluster::call`].

@@ -4,6 +4,7 @@
 //! writes to the [`Cluster`], and hands queries to the node's one [`Engine`].
 
 mod admission;
+mod audit;
 mod bulk;
 mod cluster;
 pub mod dialect;
@@ -24,6 +25,7 @@ mod stages;
 mod system;
 mod template;
 
+pub use audit::Audit;
 pub use cluster::{Cluster, Cut, CutLease, NodeReport, Snapshot};
 pub use engine::{Answer, Engine, EngineOptions, PreparedQuery};
 pub use plan::statement::STACK_BYTES;

@@ -1,8 +1,9 @@
 //! What a connection has `SET`, as far as queries are concerned.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use trefoil_model::Stamp;
+use trefoil_model::{Client, Stamp};
 use trefoil_router::Policy;
 
 use crate::Recency;
@@ -28,6 +29,8 @@ pub struct Settings {
     pub distribute: Distribute,
     /// `TimeZone`: a name or an offset, as Arrow spells them.
     pub time_zone: String,
+    /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
+    pub client: Option<Arc<Client>>,
 }
 
 /// Whether joins, sorts and groupings run in stages across nodes.
@@ -54,6 +57,7 @@ impl Default for Settings {
             plan_cache: true,
             distribute: Distribute::default(),
             time_zone: "+00:00".into(),
+            client: None,
         }
     }
 }

@@ -110,7 +110,12 @@ async fn start(config: Config, peers: std::net::TcpListener) -> Result<&'static 
 
 /// Serves the node's clients until either fails.
 async fn serve(node: &Node, clients: Listeners) -> Result<std::convert::Infallible> {
-    let gateway = trefoil_gateway::serve(node.engine(), clients, node.intake_runtime().clone());
+    let gateway = trefoil_gateway::serve(
+        node.engine(),
+        clients,
+        Default::default(),
+        node.intake_runtime().clone(),
+    );
     let gateway = node.query_runtime().spawn(gateway);
     info!("serving clients");
     tokio::select! {

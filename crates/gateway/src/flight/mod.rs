@@ -2,6 +2,7 @@
 //!
 //! Each call is a connection of its own, with default settings.
 
+mod auth;
 mod ipc;
 mod meter;
 mod upload;
@@ -19,7 +20,10 @@ use arrow_flight::sql::{
     CommandStatementIngest, CommandStatementQuery, CommandStatementUpdate, ProstMessageExt,
     SqlInfo, TableExistsOption, TicketStatementQuery,
 };
-use arrow_flight::{FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, Ticket};
+use arrow_flight::{
+    FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, HandshakeRequest, HandshakeResponse,
+    Ticket,
+};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use prost::Message;
@@ -28,14 +32,13 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::metadata::MetadataValue;
 use tonic::transport::Server;
-use tonic::transport::server::TcpIncoming;
 use tonic::{Code, Request, Response, Status};
 use tower::ServiceExt;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Client, Error, ErrorKind, Protocol, Result};
 use trefoil_query::Session;
 use trefoil_query::session::{Outcome, Statement, literal};
 
-use crate::{MAX_MESSAGE_BYTES, Shared, asynchronous, stopped, supervise};
+use crate::{MAX_MESSAGE_BYTES, Shared, accept, stopped, supervise};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 256;
 /// What a call may send before it is read.
@@ -59,28 +62,31 @@ pub(crate) async fn serve(
     listener: std::net::TcpListener,
     queries: Handle,
 ) -> Result<()> {
-    let listener = asynchronous(listener)?;
-    let messages = shared.messages.clone();
+    let (messages, logins) = (shared.messages.clone(), shared.logins.clone());
+    let connections = accept::connections(shared.listen(listener)?, &logins, Protocol::Flight);
     let service = FlightServiceServer::new(Door { shared, queries })
         .max_decoding_message_size(MAX_MESSAGE_BYTES)
         .map_request(move |request| meter::metered(request, messages.reservation()));
+    let service = auth::authenticated(service, logins);
     Server::builder()
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
         .initial_stream_window_size(CALL_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_frame_size(FRAME_BYTES)
         .http2_keepalive_interval(Some(PING_INTERVAL))
-        .serve_with_incoming(service, TcpIncoming::from(listener).with_nodelay(Some(true)))
+        .serve_with_incoming(service, connections.map(Ok::<_, std::io::Error>))
         .await
         .map_err(|error| ErrorKind::Io.error(format!("cannot serve Flight SQL: {error}")))
 }
 
 async fn call<T>(
     shared: &Shared,
+    client: Arc<Client>,
     work: impl AsyncFnOnce(&mut Session) -> Result<T>,
 ) -> Result<T, Status> {
-    let mut session = shared.session();
-    let outcome = supervise(work(&mut session), std::future::pending()).await;
+    let mut session = shared.session(client);
+    let time_out = session.time_out();
+    let outcome = supervise(work(&mut session), time_out).await;
     outcome.map_err(|error| status(&session.fail(error)))
 }
 
@@ -117,17 +123,26 @@ impl Door {
 impl FlightSqlService for Door {
     type FlightService = Self;
 
+    /// The password has been checked, as for any call, and the answer's headers will hold a token.
+    async fn do_handshake(
+        &self,
+        _: Request<tonic::Streaming<HandshakeRequest>>,
+    ) -> Result<Response<BoxStream<'static, Result<HandshakeResponse, Status>>>, Status> {
+        Ok(Response::new(stream::iter([Ok(HandshakeResponse::default())]).boxed()))
+    }
+
     async fn do_put_statement_ingest(
         &self,
         command: CommandStatementIngest,
         request: Request<PeekableFlightDataStream>,
     ) -> Result<i64, Status> {
+        let client = auth::client(&request)?;
         let mut messages = request.into_inner().fuse();
         let ingest = async |session: &mut Session| {
             check_appends(&command)?;
             upload::save(session, &command.table, &mut messages).await
         };
-        let rows = call(&self.shared, ingest).await;
+        let rows = call(&self.shared, client, ingest).await;
         if rows.is_err() {
             // A client that is cut off while it sends may report only that, and not our error.
             let rest = async { while let Some(Ok(_)) = messages.next().await {} };
@@ -139,12 +154,12 @@ impl FlightSqlService for Door {
     async fn do_put_statement_update(
         &self,
         command: CommandStatementUpdate,
-        _: Request<PeekableFlightDataStream>,
+        request: Request<PeekableFlightDataStream>,
     ) -> Result<i64, Status> {
-        let shared = self.shared.clone();
+        let (shared, client) = (self.shared.clone(), auth::client(&request)?);
         let update =
             async move |session: &mut Session| update(session, &parse(&command.query)?).await;
-        self.on_query_threads(async move { call(&shared, update).await }).await
+        self.on_query_threads(async move { call(&shared, client, update).await }).await
     }
 
     /// A query's ticket is its text, so the node keeps nothing. Any other statement runs at once.
@@ -153,6 +168,7 @@ impl FlightSqlService for Door {
         command: CommandStatementQuery,
         request: Request<FlightDescriptor>,
     ) -> Result<Response<FlightInfo>, Status> {
+        let client = auth::client(&request)?;
         let info = FlightInfo::new().with_descriptor(request.into_inner());
         let describe = async move |session: &mut Session| {
             let statement = parse(&command.query)?;
@@ -171,27 +187,32 @@ impl FlightSqlService for Door {
                 .map_err(|error| ErrorKind::Internal.error(error.to_string()))
         };
         let shared = self.shared.clone();
-        self.on_query_threads(async move { call(&shared, describe).await }).await.map(Response::new)
+        self.on_query_threads(async move { call(&shared, client, describe).await })
+            .await
+            .map(Response::new)
     }
 
     async fn do_get_statement(
         &self,
         ticket: TicketStatementQuery,
-        _: Request<Ticket>,
+        request: Request<Ticket>,
     ) -> Result<Response<Pin<Box<dyn Stream<Item = Result<FlightData, Status>> + Send>>>, Status>
     {
+        let client = auth::client(&request)?;
         let start = async move |session: &mut Session| {
+            let time_out = session.time_out();
             let statement = parse(literal::text(&ticket.statement_handle)?)?;
             if statement.is_query()
                 && let Outcome::Rows(answer) =
                     session.execute(&statement, &[], &[], Instant::now()).await?
             {
-                return Ok(answer);
+                return Ok(answer.until(time_out));
             }
             Err(ErrorKind::Protocol.error("the ticket is not that of a query"))
         };
         let shared = self.shared.clone();
-        let answer = self.on_query_threads(async move { call(&shared, start).await }).await?;
+        let answer =
+            self.on_query_threads(async move { call(&shared, client, start).await }).await?;
         let batches = answer.batches.map_err(|error| FlightError::from(status(&error)));
         let messages = FlightDataEncoderBuilder::new().with_schema(answer.schema).build(batches);
         Ok(Response::new(self.relay(messages.map_err(Status::from))))
@@ -252,7 +273,8 @@ fn status(error: &Error) -> Status {
         Overloaded | DiskFull | OutOfMemory | TooManyConnections => Code::ResourceExhausted,
         OutcomeUnknown => Code::Unknown,
         UndefinedTable => Code::NotFound,
-        DuplicateTable => Code::AlreadyExists,
+        WrongPassword | LoginRefused | TooManyLogins => Code::Unauthenticated,
+        DuplicateTable | DuplicateObject => Code::AlreadyExists,
         Unsupported => Code::Unimplemented,
         Forbidden => Code::PermissionDenied,
         Cancelled => Code::Cancelled,

@@ -1,11 +1,12 @@
 //! Finds the connection that a cancel request, which comes on a socket of its own, is meant for.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Client, Error, ErrorKind, Result, UserId};
 
 /// What a client must know to cancel a connection's statement. Both halves are random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -15,32 +16,33 @@ pub(super) struct Key {
 }
 
 /// The open connections of one node.
+#[derive(Default)]
 pub(super) struct Registry {
-    capacity: usize,
+    /// How many each user has. Users with none are left out.
+    counts: Mutex<HashMap<UserId, u32>>,
     connections: Mutex<HashMap<Key, Arc<Notify>>>,
 }
 
 /// One connection's place in the [`Registry`], until it is dropped.
 pub(super) struct Registration<'a> {
     pub key: Key,
+    user: UserId,
     signal: Arc<Notify>,
     registry: &'a Registry,
 }
 
 impl Registry {
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, connections: Mutex::default() }
-    }
-
-    pub fn register(&self) -> Result<Registration<'_>> {
-        let mut connections = self.connections.lock();
-        if connections.len() >= self.capacity {
-            let message = format!("this node already has {} connections", self.capacity);
+    /// Adds a connection, unless its user already has as many as its `limit`.
+    pub fn register(&self, client: &Client, limit: Option<u32>) -> Result<Registration<'_>> {
+        let (mut counts, user) = (self.counts.lock(), client.user_id);
+        if limit.is_some_and(|limit| counts.get(&user).copied().unwrap_or(0) >= limit) {
+            let message = format!("too many connections for role \"{}\"", client.user);
             return Err(ErrorKind::TooManyConnections.error(message));
         }
+        *counts.entry(user).or_default() += 1;
         let key = Key { pid: rand::random_range(1..=i32::MAX), secret: rand::random() };
-        let signal = connections.entry(key).or_default().clone();
-        Ok(Registration { key, signal, registry: self })
+        let signal = self.connections.lock().entry(key).or_default().clone();
+        Ok(Registration { key, user, signal, registry: self })
     }
 
     /// Stops the connection's statement. If none is running, the next one is not affected.
@@ -65,6 +67,12 @@ impl Registration<'_> {
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
         self.registry.connections.lock().remove(&self.key);
+        if let Entry::Occupied(mut count) = self.registry.counts.lock().entry(self.user) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
     }
 }
 
@@ -74,10 +82,15 @@ mod tests {
 
     use super::*;
 
+    fn client() -> Client {
+        let (address, protocol) = (([127, 0, 0, 1], 1).into(), trefoil_model::Protocol::Postgres);
+        Client { user: "ada".into(), user_id: UserId(1), address, protocol }
+    }
+
     #[test]
     fn only_the_right_key_cancels_and_only_what_is_running() {
-        let registry = Registry::new(1);
-        let connection = registry.register().unwrap();
+        let registry = Registry::default();
+        let connection = registry.register(&client(), Some(1)).unwrap();
         registry.cancel(connection.key);
 
         let mut running = Box::pin(connection.cancelled());
@@ -88,11 +101,14 @@ mod tests {
     }
 
     #[test]
-    fn a_full_node_refuses_until_a_connection_closes() {
-        let registry = Registry::new(1);
-        let first = registry.register().unwrap();
-        assert_eq!(registry.register().err().unwrap().kind, ErrorKind::TooManyConnections);
+    fn a_user_at_its_limit_is_refused_until_a_connection_closes() {
+        let registry = Registry::default();
+        let first = registry.register(&client(), Some(1)).unwrap();
+        assert_eq!(
+            registry.register(&client(), Some(1)).err().unwrap().kind,
+            ErrorKind::TooManyConnections
+        );
         drop(first);
-        assert!(registry.register().is_ok());
+        assert!(registry.register(&client(), Some(1)).is_ok());
     }
 }

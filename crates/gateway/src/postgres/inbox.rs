@@ -8,13 +8,12 @@ use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::AsyncReadExt;
-use tokio::net::tcp::OwnedReadHalf;
+use trefoil_auth::ReadHalf;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::session::Reservation;
 
 use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large, unless_silent};
 
-const MAX_STARTUP_BYTES: usize = 10_000;
 const MIN_READ: usize = 8 << 10;
 const MAX_READ: usize = 1 << 20;
 /// The type of every message that a client may send after its greeting.
@@ -27,7 +26,7 @@ pub(super) struct Frame {
 }
 
 pub(super) struct Inbox {
-    socket: OwnedReadHalf,
+    socket: ReadHalf,
     buffer: BytesMut,
     /// Bytes still to come of a frame that was refused.
     unwanted: usize,
@@ -38,7 +37,7 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(socket: OwnedReadHalf, memory: Reservation) -> Self {
+    pub fn new(socket: ReadHalf, memory: Reservation) -> Self {
         Self {
             socket,
             buffer: BytesMut::new(),
@@ -52,17 +51,6 @@ impl Inbox {
     /// A moment by which every frame so far had arrived.
     pub fn last_arrival(&self) -> Instant {
         self.last_arrival
-    }
-
-    /// One of the messages that open a connection, which have no tag.
-    pub async fn greeting(&mut self) -> Result<Bytes> {
-        self.fill(4).await?;
-        let length = self.length_at(0);
-        if !(8..=MAX_STARTUP_BYTES).contains(&length) {
-            return Err(protocol("this is not a PostgreSQL startup message"));
-        }
-        self.fill(length).await?;
-        Ok(self.buffer.split_to(length).freeze().slice(4..))
     }
 
     /// The next frame. After an error there is none, and every later call fails too.

@@ -10,6 +10,7 @@ mod cancel;
 mod connection;
 mod encode;
 mod inbox;
+mod login;
 mod named;
 mod numeric;
 mod outbox;
@@ -24,76 +25,73 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use trefoil_model::{ErrorKind, Result};
+use trefoil_auth::{Listener, Slot};
+use trefoil_model::Result;
 
 use crate::Shared;
 use cancel::Registry;
 use connection::Connection;
 use inbox::Inbox;
 use outbox::Outbox;
-use startup::Greeting;
+use startup::{Greeting, Opened};
 
-const MAX_CONNECTIONS: usize = 5000;
-/// Further sockets, so that a full node can still say so, and take cancel requests.
-const MAX_GREETINGS: usize = 1000;
-const GREETING_TIME: Duration = Duration::from_secs(30);
+/// How long a client is given to take the error that ends its connection.
+const GOODBYE_TIME: Duration = Duration::from_secs(5);
 
 struct Door {
     shared: Shared,
     registry: Registry,
 }
 
-pub(crate) async fn serve(shared: Shared, listener: TcpListener) -> Infallible {
-    let door = Arc::new(Door { shared, registry: Registry::new(MAX_CONNECTIONS) });
+pub(crate) async fn serve(shared: Shared, listener: Listener) -> Infallible {
+    let door = Arc::new(Door { shared, registry: Registry::default() });
     let mut sockets = JoinSet::new();
     loop {
         tokio::select! {
             Some(_) = sockets.join_next() => {}
-            accepted = listener.accept(), if sockets.len() < MAX_CONNECTIONS + MAX_GREETINGS => {
-                match accepted {
-                    Ok((socket, _)) => drop(sockets.spawn(attend(door.clone(), socket))),
-                    Err(error) => {
-                        // Most likely no file descriptor is free, and one soon will be.
-                        tracing::warn!(%error, "cannot accept a PostgreSQL connection");
-                        tokio::time::sleep(Duration::from_millis(100)).await;
-                    }
-                }
+            (socket, slot) = listener.accept() => {
+                sockets.spawn(attend(door.clone(), socket, slot));
             }
         }
     }
 }
 
-async fn attend(door: Arc<Door>, socket: TcpStream) {
-    if socket.set_nodelay(true).is_err() {
+async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
+    let tls = door.shared.logins.security.tls.as_ref();
+    let Ok(Opened { stream, encryption, greeting }) = Box::pin(startup::open(socket, tls)).await
+    else {
         return;
-    }
-    let (reader, writer) = socket.into_split();
-    let mut inbox = Inbox::new(reader, door.shared.messages.reservation());
+    };
+    let (mut reader, writer) = stream.split();
     let mut outbox = Outbox::new(writer);
-    if let Err(error) = converse(&door, &mut inbox, &mut outbox).await {
+    let converse = async {
+        let startup = match greeting? {
+            Greeting::Cancel(key) => {
+                door.registry.cancel(key);
+                return Ok(());
+            }
+            Greeting::Connect(startup) => startup,
+        };
+        startup.negotiate(&mut outbox);
+        let (logins, user) = (&door.shared.logins, &startup.user);
+        let login = login::log_in(logins, &slot, user, encryption, &mut reader, &mut outbox);
+        let (client, limit) = Box::pin(login).await?;
+        slot.log_in()?;
+        let registration = door.registry.register(&client, limit)?;
+        let mut session = door.shared.session(client);
+        for (name, value) in startup.settings {
+            session.configure(&name, &value).await?;
+        }
+        let mut inbox = Inbox::new(reader, door.shared.messages.reservation());
+        Connection::new(session, &mut inbox, &mut outbox).run(&registration).await
+    };
+    let outcome: Result<()> = converse.await;
+    if let Err(error) = outcome {
         tracing::debug!(%error, "a PostgreSQL connection ends");
         outbox.error("FATAL", &error);
         // The client may be gone, or may have stopped reading.
-        let _ = tokio::time::timeout(GREETING_TIME, outbox.flush()).await;
-    }
-}
-
-async fn converse(door: &Door, inbox: &mut Inbox, outbox: &mut Outbox) -> Result<()> {
-    let greeting = tokio::time::timeout(GREETING_TIME, startup::greet(inbox, outbox)).await;
-    match greeting.map_err(|_| ErrorKind::Protocol.error("no startup message came in time"))?? {
-        Greeting::Cancel(key) => {
-            door.registry.cancel(key);
-            Ok(())
-        }
-        Greeting::Connect(settings) => {
-            let registration = door.registry.register()?;
-            let mut session = door.shared.session();
-            for (name, value) in settings {
-                session.configure(&name, &value).await?;
-            }
-            Connection::new(session, inbox, outbox).run(&registration).await
-        }
+        let _ = tokio::time::timeout(GOODBYE_TIME, outbox.flush()).await;
     }
 }

@@ -4,7 +4,7 @@ use bytes::{BufMut, BytesMut};
 use pgwire::messages::Message;
 use pgwire::messages::response::{CommandComplete, ErrorResponse};
 use tokio::io::AsyncWriteExt;
-use tokio::net::tcp::OwnedWriteHalf;
+use trefoil_auth::WriteHalf;
 use trefoil_model::{Error, Result};
 
 use super::inbox::hung_up;
@@ -14,12 +14,12 @@ const FULL_BYTES: usize = 64 << 10;
 /// It only ever takes whole messages, so a statement can be dropped at any await and an error can
 /// still follow what it sent.
 pub(super) struct Outbox {
-    socket: OwnedWriteHalf,
+    socket: WriteHalf,
     buffer: BytesMut,
 }
 
 impl Outbox {
-    pub fn new(socket: OwnedWriteHalf) -> Self {
+    pub fn new(socket: WriteHalf) -> Self {
         Self { socket, buffer: BytesMut::new() }
     }
 
@@ -68,6 +68,7 @@ impl Outbox {
     pub async fn flush(&mut self) -> Result<()> {
         let grown = self.buffer.len() > 4 * FULL_BYTES;
         self.socket.write_all_buf(&mut self.buffer).await.map_err(|_| hung_up())?;
+        self.socket.flush().await.map_err(|_| hung_up())?;
         if grown {
             self.buffer = BytesMut::new();
         }

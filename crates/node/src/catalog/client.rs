@@ -40,6 +40,16 @@ impl Call for Join {
     const NAME: &'static str = "join";
 }
 
+/// Has a node bring its copy of the catalog up to a version at once.
+#[derive(Serialize, Deserialize)]
+struct CatchUp(u64);
+
+impl Call for CatchUp {
+    type Reply = ();
+    const NAME: &'static str = "catch-up-catalog";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+}
+
 type Reader = ((), oneshot::Sender<Result<Stamp>>);
 type Writer = ((Option<PartitionId>, u32), oneshot::Sender<Result<Stamp>>);
 type Reopener = (Transition, oneshot::Sender<Result<()>>);
@@ -87,6 +97,12 @@ impl CatalogClient {
             client.change(Change::Join(applicant)).await?;
             Ok(Catalog::clone(&client.copy.get()))
         });
+        handlers.serve(&client, |client, CatchUp(version)| async move {
+            if client.copy.get().version < version {
+                // Any stamp brings the changes below it. A node that gets none follows when it can.
+                let _ = client.write_stamps(None, 1).await;
+            }
+        });
         {
             // A query then gets its stamp without waking any other thread of this node.
             let _query_threads = client.leaders.peers.runtime(Lane::Stamps).enter();
@@ -124,6 +140,13 @@ impl CatalogClient {
     /// Changes the catalog, and the copy with it.
     pub async fn change(&self, change: Change) -> Result<()> {
         self.petition(Wish::Change(change)).await.map(drop).map_err(Unconfirmed::into_outcome)
+    }
+
+    /// Waits until every node that answers has all that this node's copy has.
+    pub async fn spread(&self) {
+        let catalog = self.copy.get();
+        let (peers, call) = (&self.leaders.peers, CatchUp(catalog.version));
+        join_all(catalog.nodes.keys().map(|&node| peers.call(node, &call))).await;
     }
 
     /// Makes sure that the window which holds `time` has its partitions.

@@ -5,6 +5,7 @@
 //! [`Session::fail`], which knows what the statement had saved and so what the client must be told.
 
 pub mod literal;
+mod rights;
 mod setting_functions;
 mod sql;
 mod transaction;
@@ -21,8 +22,10 @@ use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_catalog::Change;
+use trefoil_model::{Client, Error, ErrorKind, Result};
 
+use rights::Access;
 use sql::Command;
 pub use sql::{CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement};
 pub(crate) use sql::{Lexer, Token, parse_query};
@@ -37,6 +40,7 @@ use crate::{Answer, CutLease, Engine, Query, Snapshot};
 /// One client's connection.
 pub struct Session {
     engine: Arc<Engine>,
+    client: Arc<Client>,
     loads: Budget,
     variables: Variables,
     /// What `RESET` goes back to.
@@ -80,14 +84,18 @@ pub enum Outcome {
 }
 
 impl Session {
-    /// A new connection. All those of one node share the memory for `loads`.
-    pub fn new(engine: Arc<Engine>, loads: Budget) -> Self {
-        let (variables, progress): (Variables, _) = Default::default();
+    /// A new connection of a client that has logged in. All those of one node share the memory for `loads`.
+    pub fn new(engine: Arc<Engine>, loads: Budget, client: Arc<Client>) -> Self {
+        let mut variables =
+            Variables::of(engine.cluster().catalog().users.of(&client).map(|it| &**it));
+        variables.settings.client = Some(client.clone());
+        let progress = Arc::default();
         // A clone, so that `RESET ALL` keeps the connection's recency.
         let initial = variables.clone();
         let (transaction, cuts, batches_inserts, batch) = Default::default();
-        Self {
+        let mut session = Self {
             engine,
+            client,
             loads,
             variables,
             initial,
@@ -96,7 +104,14 @@ impl Session {
             cuts,
             batches_inserts,
             batch,
-        }
+        };
+        session.mind_staleness();
+        session
+    }
+
+    /// Who is on the other end.
+    pub fn client(&self) -> &Arc<Client> {
+        &self.client
     }
 
     /// From now on `INSERT ... VALUES` only adds its rows to a batch, so that a pipeline of them
@@ -153,11 +168,12 @@ impl Session {
     /// Resolves when a statement that starts now has used up `statement_timeout`.
     pub fn time_out(&self) -> impl Future<Output = Error> + use<> {
         let limit = self.variables.statement_timeout;
+        let start = tokio::time::Instant::now();
         async move {
             if limit.is_zero() {
                 return std::future::pending().await;
             }
-            tokio::time::sleep(limit).await;
+            tokio::time::sleep(limit.saturating_sub(start.elapsed())).await;
             ErrorKind::Cancelled.error("canceling statement due to statement timeout")
         }
     }
@@ -178,6 +194,7 @@ impl Session {
         declared: &[Option<DataType>],
     ) -> Result<Signature> {
         self.check_transaction(statement)?;
+        self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(Instant::now());
         let (engine, settings) = (&self.engine, &self.variables.settings);
         let as_declared =
@@ -220,14 +237,48 @@ impl Session {
         arrived: Instant,
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
+        let access = self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(arrived);
-        match &*statement.0 {
+        let outcome = match &*statement.0 {
             Command::Query(query) => {
-                self.query(query, coerce(parameters, types)?).await.map(Outcome::Rows)
+                Outcome::Rows(self.query(query, coerce(parameters, types)?).await?)
             }
             // On the heap, so that a query does not carry the state of a write about.
-            command => Box::pin(self.command(command, parameters, types)).await,
+            _ => Box::pin(self.audited(statement, access, parameters, types)).await?,
+        };
+        if access == Access::Read {
+            // Its snapshot has brought the catalog up to date, perhaps with a `REVOKE`.
+            self.authorize(statement)?;
         }
+        Ok(outcome)
+    }
+
+    /// Runs a statement that is not a query, and records it if it changes the cluster.
+    async fn audited(
+        &mut self,
+        statement: &Statement,
+        access: Access,
+        parameters: &[ScalarValue],
+        types: &[DataType],
+    ) -> Result<Outcome> {
+        let audit = self.engine.audit();
+        let entry = match access {
+            Access::Anyone | Access::Read | Access::Write => {
+                return self.command(&statement.0, parameters, types).await;
+            }
+            Access::Admin | Access::Own => audit.begin(&self.client, &statement.summary()).await?,
+            Access::Rescue => audit.begin_unrecorded(&self.client, &statement.summary()),
+        };
+        // Recording has brought the catalog up to date too.
+        let outcome = match self.authorize(statement) {
+            Ok(_) => self.command(&statement.0, parameters, types).await,
+            Err(error) => Err(error),
+        };
+        // A cancel that comes during this wait must not say that nothing was done.
+        self.progress.lock().defining = outcome.is_ok();
+        entry.finish(outcome.as_ref().err()).await;
+        self.progress.lock().defining = false;
+        outcome
     }
 
     async fn query(&mut self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Answer> {
@@ -307,6 +358,16 @@ impl Session {
                 self.check_writable()?;
                 Outcome::Rows(recovered(&engine.cluster().recover(lost).await?))
             }
+            Command::Users(statement) => {
+                let (change, request) = (statement.change(&self.client)?, rand::random());
+                let change = async {
+                    engine.cluster().change(Change::Users { change, request }).await?;
+                    engine.cluster().spread_catalog().await;
+                    Ok(())
+                };
+                self.define(change, None).await?;
+                Outcome::Done(statement.tag)
+            }
             Command::Set { name, value: Some(value), local } => {
                 self.set(name, value, *local).await?;
                 Outcome::Done("SET")
@@ -381,6 +442,8 @@ impl Session {
             Some(snapshot) => snapshot,
             None => cluster.snapshot_to_write().await?,
         };
+        // Every write begins here, with or without a statement, and the catalog is now up to date.
+        self.require(Access::Write, || sql::writing_to(table))?;
         let (memory, recency) = (self.loads.reservation(), self.variables.settings.recency.clone());
         Load::begin(cluster, snapshot, table, self.zone(), memory, self.progress.clone(), recency)
     }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrow::array::timezone::Tz;
-use trefoil_model::{Error, ErrorKind, Result, Stamp};
+use trefoil_catalog::User;
+use trefoil_model::{Error, ErrorKind, Result, Role, Stamp};
 use trefoil_router::Policy;
 
 use super::literal::{self, excerpt};
@@ -12,6 +13,8 @@ use crate::{Distribute, Settings};
 
 const MAX_VALUE_BYTES: usize = 1024;
 const MAX_CUSTOM: usize = 64;
+/// Long enough for any query that someone is waiting for. It ends those that have been forgotten.
+const READERS_TIMEOUT: &str = "5min";
 
 /// What setting a variable does.
 #[derive(Clone, Copy)]
@@ -52,6 +55,7 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("lock_timeout", "0", Rule::Remembered),
     ("idle_in_transaction_session_timeout", "0", Rule::Remembered),
     ("work_mem", "4MB", Rule::Remembered),
+    ("password_encryption", "scram-sha-256", Rule::Only(|it| it == "scram-sha-256")),
     ("jit", "off", Rule::Remembered),
     ("idle_session_timeout", "0", Rule::Remembered),
     ("row_security", "on", Rule::Remembered),
@@ -93,6 +97,19 @@ pub(super) struct Variables {
 }
 
 impl Variables {
+    /// What a session of this user begins with.
+    pub fn of(user: Option<&User>) -> Self {
+        let mut variables = Self::default();
+        let is_reader = user.is_none_or(|user| !user.has(Role::Writer));
+        let timeout = is_reader.then_some(("statement_timeout", READERS_TIMEOUT));
+        let own = user.into_iter().flat_map(|user| &user.settings);
+        for (name, value) in timeout.into_iter().chain(own.map(|(k, v)| (k.as_str(), v.as_str()))) {
+            // It was checked when it was stored, perhaps by a version with other settings.
+            let _ = variables.set(name, value);
+        }
+        variables
+    }
+
     /// Sets a variable, or fails and changes nothing.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         if name.split_once('.').is_some_and(|(owner, _)| !owner.eq_ignore_ascii_case("trefoil")) {

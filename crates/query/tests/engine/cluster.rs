@@ -215,6 +215,10 @@ impl Cluster for Node {
         self.world.replicas.lock().values().try_for_each(|replica| replica.flush().map(drop))
     }
 
+    async fn change(&self, _: trefoil_catalog::Change) -> Result<()> {
+        Err(ErrorKind::Unsupported.error("these nodes have no users"))
+    }
+
     async fn drain(&self, _: NodeId, _: bool) -> Result<()> {
         Err(ErrorKind::Unsupported.error("these nodes keep their replicas"))
     }

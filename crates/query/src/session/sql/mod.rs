@@ -5,6 +5,8 @@ mod definition;
 mod lexer;
 mod named;
 mod query;
+mod secrets;
+mod users;
 mod values;
 
 use std::sync::Arc;
@@ -15,6 +17,7 @@ pub use copy::{CopyFormat, Delimited, Quoting};
 pub(crate) use lexer::{Lexer, Token};
 pub use named::{Declaration, Direction, Named};
 pub(crate) use query::parse as parse_query;
+use secrets::discreet;
 pub(super) use values::{Cell, Plain, Values};
 
 use super::off_the_reactor;
@@ -22,9 +25,10 @@ use crate::Query;
 
 const MAX_STATEMENTS: usize = 10_000;
 
-/// One statement that has parsed. Cheap to clone.
+/// One statement that has parsed, with its text for the audit log unless it reads or writes rows.
+/// Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Statement(pub(super) Arc<Command>);
+pub struct Statement(pub(super) Arc<Command>, Option<Arc<str>>);
 
 #[derive(Debug)]
 pub(super) enum Command {
@@ -76,6 +80,7 @@ pub(super) enum Command {
     Recover {
         lost: Vec<NodeId>,
     },
+    Users(users::UserStatement),
 }
 
 /// Where rows are written.
@@ -94,9 +99,37 @@ impl Statement {
         off_the_reactor(sql.len(), || {
             let statements = split(sql)?;
             let mut allowance = query::Allowance::new(statements.len());
-            let parse = |sql| Ok(Self(Arc::new(command(sql, &mut allowance)?)));
-            statements.into_iter().map(parse).collect()
+            let parse = |sql| Ok(Self::new(command(sql, &mut allowance)?, sql));
+            statements.into_iter().map(parse).collect::<Result<_>>()
         })
+        .map_err(|error| discreet(sql, error))
+    }
+
+    fn new(command: Command, sql: &str) -> Self {
+        use Command::*;
+        let moves_rows = matches!(
+            command,
+            Query(_)
+                | CopyOut(..)
+                | Declare(..)
+                | Named(_)
+                | InsertValues(..)
+                | InsertQuery(..)
+                | CopyIn(..)
+        );
+        Self(Arc::new(command), (!moves_rows).then(|| secrets::without_password(sql).into()))
+    }
+
+    /// What the audit log says of it. That holds no password, and no rows.
+    pub(super) fn summary(&self) -> String {
+        match (&*self.0, &self.1) {
+            (_, Some(text)) => text.to_string(),
+            (
+                Command::InsertValues(to, _) | Command::InsertQuery(to, _) | Command::CopyIn(to, _),
+                _,
+            ) => writing_to(&to.table),
+            _ => "run a query".into(),
+        }
     }
 
     /// Whether it only reads, so that abandoning it loses nothing.
@@ -135,6 +168,11 @@ impl Statement {
             Set { .. } | Reset(_) | Begin { .. } | SetTransaction { .. } | Commit | Rollback
         ) || matches!(*self.0, Savepoint(_) | Release(_) | RollbackTo(_) | Declare(..) | Named(_))
     }
+}
+
+/// What the audit log says of a write.
+pub(super) fn writing_to(table: &str) -> String {
+    format!("write to {table}")
 }
 
 fn split(sql: &str) -> Result<Vec<&str>> {
@@ -179,6 +217,12 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
             lexer.any_of(&["cascade", "restrict"]);
             Command::DropTables { names, if_exists }
         }
+        "create" if lexer.keywords("user") => users::create(lexer, true)?,
+        "create" if lexer.keywords("role") => users::create(lexer, false)?,
+        "alter" if lexer.any_of(&["user", "role"]).is_some() => users::alter(lexer)?,
+        "drop" if lexer.any_of(&["user", "role"]).is_some() => users::drop(lexer)?,
+        "grant" => users::grant(lexer)?,
+        "revoke" => users::revoke(lexer)?,
         "set" => set(lexer)?,
         "reset" => Command::Reset(all_or(lexer, setting_name)?),
         "show" => Command::Show(all_or(lexer, setting_name)?),

@@ -4,8 +4,6 @@
 //! protocol's `Parse` does. Drivers mix the two ways freely, so the gateway keeps both kinds in one
 //! place, and these statements are handed to it.
 
-use std::sync::Arc;
-
 use trefoil_model::{Error, ErrorKind, Result};
 
 use super::lexer::{Lexer, Token};
@@ -136,7 +134,7 @@ pub(super) fn prepare(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Na
     if !starts_well && lexer.peek()? != Token::Symbol(b'(') {
         return Err(lexer.expected("a query or an INSERT"));
     }
-    let statement = Statement(Arc::new(command(lexer.rest(), allowance)?));
+    let statement = Statement::new(command(lexer.rest(), allowance)?, lexer.rest());
     Ok(Named::Prepare { name, types, statement, bytes: lexer.rest().len() })
 }
 
@@ -163,7 +161,7 @@ fn one_row(
     let items = lexer.group(Lexer::list_item)?.into_iter().enumerate();
     let columns: Vec<_> = items.map(|(at, item)| format!("{} AS \"{at}\"", column(item))).collect();
     let query = allowance.parse(&format!("SELECT {}", columns.join(", ")))?;
-    Ok(Some(Statement(Arc::new(Command::Query(query)))))
+    Ok(Some(Statement::new(Command::Query(query), "")))
 }
 
 #[cfg(test)]

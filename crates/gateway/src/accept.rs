@@ -1,0 +1,157 @@
+//! The connections of HTTP and Flight SQL, each after its TLS handshake, in the form that their servers take.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use axum::serve::IncomingStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+use trefoil_auth::{Listener, Slot, Stream, Tls};
+use trefoil_model::Protocol;
+
+use crate::login::Logins;
+
+/// The first byte of a TLS handshake.
+const HANDSHAKE: u8 = 0x16;
+const USE_HTTPS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\
+    content-length: 36\r\n\r\nThis port needs TLS: use https://.\r\n";
+
+/// The connection that a request came on.
+#[derive(Clone)]
+pub(crate) struct Origin(pub Arc<Slot>);
+
+pub(crate) struct Connection {
+    stream: Stream,
+    origin: Origin,
+}
+
+pub(crate) struct Connections {
+    ready: mpsc::Receiver<Connection>,
+    _accepting: AbortOnDropHandle<()>,
+}
+
+/// Accepts connections. Each handshake has a task of its own, so that a slow one holds up no other.
+pub(crate) fn connections(
+    listener: Listener,
+    logins: &Arc<Logins>,
+    protocol: Protocol,
+) -> Connections {
+    let ((sender, ready), logins) = (mpsc::channel(64), logins.clone());
+    let accepting = tokio::spawn(async move {
+        loop {
+            let (socket, slot) = listener.accept().await;
+            let (sender, logins) = (sender.clone(), logins.clone());
+            tokio::spawn(async move {
+                // Such a client may connect long before its first request, and is no stranger meanwhile.
+                if logins.needs_no_password(&slot) {
+                    let _ = slot.log_in();
+                }
+                if let Ok(stream) = open(socket, logins.security.tls.as_ref(), protocol).await {
+                    let _ = sender.send(Connection { stream, origin: Origin(slot.into()) }).await;
+                }
+            });
+        }
+    });
+    Connections { ready, _accepting: AbortOnDropHandle::new(accepting) }
+}
+
+async fn open(
+    mut socket: TcpStream,
+    tls: Option<&Arc<Tls>>,
+    protocol: Protocol,
+) -> io::Result<Stream> {
+    let Some(tls) = tls else { return Ok(socket.into()) };
+    if protocol == Protocol::Http && !begins_with_tls(&socket).await? {
+        // Closing with the request unread would reset the connection, and lose the answer.
+        let _ = socket.read(&mut vec![0; 8 << 10]).await?;
+        socket.write_all(USE_HTTPS).await?;
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    Ok(tls.accept(socket, protocol).await?.0)
+}
+
+/// Waits for a client's first byte, and leaves it unread.
+pub(crate) async fn begins_with_tls(socket: &TcpStream) -> io::Result<bool> {
+    let mut first = [0];
+    socket.peek(&mut first).await?;
+    Ok(first == [HANDSHAKE])
+}
+
+impl futures::Stream for Connections {
+    type Item = Connection;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Connection>> {
+        self.ready.poll_recv(context)
+    }
+}
+
+impl axum::serve::Listener for Connections {
+    type Io = Connection;
+    type Addr = ();
+
+    async fn accept(&mut self) -> (Connection, ()) {
+        (self.ready.recv().await.expect("accepting never ends"), ())
+    }
+
+    fn local_addr(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl axum::extract::connect_info::Connected<IncomingStream<'_, Connections>> for Origin {
+    fn connect_info(connection: IncomingStream<'_, Connections>) -> Self {
+        connection.io().origin.clone()
+    }
+}
+
+impl tonic::transport::server::Connected for Connection {
+    type ConnectInfo = Origin;
+
+    fn connect_info(&self) -> Origin {
+        self.origin.clone()
+    }
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,88 @@
+//! The one layer through which every HTTP request passes, and which gives it its [`Client`].
+//!
+//! [`Client`]: trefoil_model::Client
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{ConnectInfo, Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use trefoil_model::{Error, ErrorKind, Protocol};
+
+use crate::accept::Origin;
+use crate::login::Logins;
+
+/// What load balancers ask, without a password. A route that is not listed here needs one.
+pub(super) const OPEN_PATHS: [&str; 2] = ["/health", "/ready"];
+
+pub(super) async fn authenticate(
+    State(logins): State<Arc<Logins>>,
+    ConnectInfo(origin): ConnectInfo<Origin>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    if OPEN_PATHS.contains(&request.uri().path()) {
+        return next.run(request).await;
+    }
+    if is_from_another_site(request.headers()) {
+        return refusal(&ErrorKind::Forbidden.error("requests from other web sites are refused"));
+    }
+    let authorization = request.headers_mut().remove(header::AUTHORIZATION);
+    match logins.by_header(&origin.0, Protocol::Http, authorization.as_ref()).await {
+        // A site can have its own name resolve to loopback, and the browser then sees nothing wrong.
+        Ok(login)
+            if login.is_on_trust()
+                && !logins.security.insecure
+                && !names_loopback(request.headers()) =>
+        {
+            refusal(&ErrorKind::Forbidden.error("without a password, the host must be localhost"))
+        }
+        Ok(login) => {
+            request.extensions_mut().insert(login.client);
+            next.run(request).await
+        }
+        Err(error) => refusal(&error),
+    }
+}
+
+/// Any web page can have a browser send a request, from loopback and with a password that it remembers.
+fn is_from_another_site(headers: &HeaderMap) -> bool {
+    let origin = headers.get(header::ORIGIN).map(|origin| origin.to_str().unwrap_or_default());
+    origin.is_some_and(|origin| origin.split_once("://").is_none_or(|(_, it)| it != host(headers)))
+}
+
+fn names_loopback(headers: &HeaderMap) -> bool {
+    let Ok(host) = host(headers).parse::<Authority>() else { return false };
+    let address = host.host().trim_matches(['[', ']']).parse::<IpAddr>();
+    host.host() == "localhost" || address.is_ok_and(|address| address.is_loopback())
+}
+
+fn host(headers: &HeaderMap) -> &str {
+    headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or_default()
+}
+
+/// The body has the fields that InfluxDB's clients look for.
+fn refusal(error: &Error) -> Response {
+    let (status, code) = match error.kind {
+        ErrorKind::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+        ErrorKind::TooManyLogins => (StatusCode::TOO_MANY_REQUESTS, "too many requests"),
+        ErrorKind::TooManyConnections => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        _ => (StatusCode::UNAUTHORIZED, "unauthorized"),
+    };
+    let body = [
+        ("code", code),
+        ("sqlstate", error.kind.sqlstate()),
+        ("message", &error.message),
+        ("hint", error.advice()),
+    ];
+    let mut response = (status, Json(std::collections::BTreeMap::from(body))).into_response();
+    if status == StatusCode::UNAUTHORIZED {
+        let challenge = HeaderValue::from_static("Basic realm=\"Trefoil\", charset=\"UTF-8\"");
+        response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
+    }
+    response
+}

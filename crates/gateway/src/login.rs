@@ -1,0 +1,290 @@
+//! Deciding who a client is, for all three protocols.
+//!
+//! Whatever a client shows (a SCRAM proof, a password or a token) comes down to a [`ClientKey`], which
+//! [`Attempt::conclude`] holds against the user's verifier. That is also where failures are counted and
+//! recorded. A name that cannot log in gets a decoy verifier, and fails just as a wrong password does.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::http::HeaderValue;
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD_PAD_INDIFFERENT;
+use chrono::Utc;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use trefoil_auth::password::{self, ClientKey};
+use trefoil_auth::token::Token;
+use trefoil_auth::{Slot, Throttle};
+use trefoil_catalog::{MAX_USER_NAME_BYTES, User};
+use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Protocol, Result, Verifier};
+use trefoil_query::Engine;
+
+use crate::{Security, stopped};
+
+/// How long a login waits for a current catalog. Without a majority, admins must still get in.
+const CATALOG_TIMEOUT: Duration = Duration::from_millis(500);
+/// Keys are derived on at most this many threads, so that strangers cannot take the node's cores.
+const DERIVATIONS: usize = 1;
+const TOKEN_SECONDS: i64 = 24 * 3600;
+const RENEW_AFTER_SECONDS: i64 = 3600;
+
+/// What a node needs to let clients in.
+pub(crate) struct Logins {
+    pub security: Security,
+    engine: Arc<Engine>,
+    throttle: Mutex<Throttle>,
+    derivations: Arc<Semaphore>,
+    /// For each user, the fingerprint of the password that last fitted, and its key. HTTP brings the
+    /// password with every request, and deriving the key each time would cost more than a panel does.
+    known: Mutex<HashMap<String, ([u8; 32], ClientKey)>>,
+    /// Keys those fingerprints.
+    secret: [u8; 32],
+}
+
+/// One try at logging in.
+pub(crate) struct Attempt<'a> {
+    logins: &'a Logins,
+    slot: &'a Slot,
+    protocol: Protocol,
+    name: &'a str,
+    user: Option<Arc<User>>,
+    /// The user's own, or a decoy.
+    verifier: Verifier,
+}
+
+/// A request that has shown who made it.
+pub(crate) struct Login {
+    pub client: Arc<Client>,
+    /// What a token can be made from, unless no password was needed.
+    keys: Option<(ClientKey, Verifier)>,
+    /// Whether it showed a token that should be replaced.
+    is_aging: bool,
+}
+
+/// What an `Authorization` header holds.
+pub(crate) enum Credentials {
+    Password { user: String, password: Vec<u8> },
+    Token(Token),
+}
+
+impl Logins {
+    pub fn new(engine: Arc<Engine>, security: Security) -> Self {
+        let (throttle, known) = Default::default();
+        let derivations = Arc::new(Semaphore::new(DERIVATIONS));
+        Self { security, engine, throttle, derivations, known, secret: rand::random() }
+    }
+
+    /// Whether whoever is on this connection may be the first user just by saying so.
+    pub fn needs_no_password(&self, slot: &Slot) -> bool {
+        let is_trusted = self.security.insecure || slot.address.ip().is_loopback();
+        is_trusted && self.security.tls.is_none() && self.look_up(FIRST_USER).1.is_none()
+    }
+
+    pub fn attempt<'a>(&'a self, slot: &'a Slot, protocol: Protocol, name: &'a str) -> Attempt<'a> {
+        // One byte more than any user has, so that a longer name is bounded and still is nobody's.
+        let name = &name[..name.ceil_char_boundary(MAX_USER_NAME_BYTES + 1)];
+        let (user, verifier) = self.look_up(name);
+        let verifier = verifier.unwrap_or_else(|| {
+            // The first user's key is a secret that all nodes share.
+            let secret = self.look_up(FIRST_USER).1.map_or(self.secret, |first| first.server_key);
+            password::decoy(name, &secret)
+        });
+        Attempt { logins: self, slot, protocol, name, user, verifier }
+    }
+
+    /// A user and its password. Until the catalog has one for the first user, the node's folder does.
+    fn look_up(&self, name: &str) -> (Option<Arc<User>>, Option<Verifier>) {
+        let user = self.engine.cluster().catalog().users.get(name).cloned();
+        let first =
+            || Some(self.security.tls.as_ref().filter(|_| name == FIRST_USER)?.first_password());
+        let verifier = user.as_ref().and_then(|user| user.password.clone().or_else(first));
+        (user, verifier)
+    }
+
+    /// Logs in a request of HTTP or Flight SQL, by its `Authorization` header.
+    pub async fn by_header(
+        &self,
+        slot: &Slot,
+        protocol: Protocol,
+        header: Option<&HeaderValue>,
+    ) -> Result<Login> {
+        let credentials = header.and_then(|header| Credentials::parse(header.as_bytes()));
+        let name = match &credentials {
+            Some(Credentials::Password { user, .. } | Credentials::Token(Token { user, .. })) => {
+                user
+            }
+            None => FIRST_USER,
+        };
+        let mut attempt = self.attempt(slot, protocol, name);
+        let login = match (attempt.without_password(), &credentials) {
+            (Some(client), _) => Login { client, keys: None, is_aging: false },
+            (None, Some(Credentials::Password { password, .. })) => {
+                let key = attempt.key_of(password).await?;
+                let client = attempt.conclude(&key)?;
+                Login { client, keys: Some((key, attempt.verifier)), is_aging: false }
+            }
+            (None, Some(Credentials::Token(token))) => attempt.by_token(token)?,
+            (None, None) => {
+                // What was sent instead is not recorded: it may be some other system's secret.
+                let why =
+                    if header.is_some() { "unreadable credentials" } else { "no credentials" };
+                self.engine.audit().failed_login(None, slot.address, protocol, why);
+                return Err(ErrorKind::LoginRefused.error("a user and a password are needed").with_hint(
+                    "Send them by Basic authentication, or as \"Authorization: Token user:password\".",
+                ));
+            }
+        };
+        slot.log_in().map(|()| login)
+    }
+}
+
+impl Attempt<'_> {
+    pub fn verifier(&self) -> &Verifier {
+        &self.verifier
+    }
+
+    pub fn connection_limit(&self) -> Option<u32> {
+        self.user.as_ref()?.connection_limit
+    }
+
+    /// The client, if it needs no password.
+    pub fn without_password(&self) -> Option<Arc<Client>> {
+        let needs_none = self.name == FIRST_USER && self.logins.needs_no_password(self.slot);
+        self.user.as_deref().filter(|_| needs_none).map(|user| self.client(user))
+    }
+
+    /// Looks the user up in a current catalog, if one is to be had. A node that has just come back
+    /// must not take a password that was changed while it was away.
+    pub async fn refresh(&mut self) {
+        let snapshot = self.logins.engine.cluster().snapshot_to_write();
+        let _ = tokio::time::timeout(CATALOG_TIMEOUT, snapshot).await;
+        *self = self.logins.attempt(self.slot, self.protocol, self.name);
+    }
+
+    /// Lets the client in if it has shown the right key, and is not having to wait.
+    pub fn conclude(&self, key: &ClientKey) -> Result<Arc<Client>> {
+        // Held throughout, so that guesses which arrive together are all counted.
+        let mut throttle = self.logins.throttle.lock();
+        self.check_pace(&throttle)?;
+        self.judge(key).inspect_err(|_| {
+            throttle.note_failure(self.slot.address.ip(), self.name, Instant::now());
+        })
+    }
+
+    /// Records that the attempt has failed for this reason.
+    pub fn refuse(&self, error: Error) -> Error {
+        self.record(&error.message);
+        error
+    }
+
+    fn judge(&self, key: &ClientKey) -> Result<Arc<Client>> {
+        let why = match (&self.user, key.fits(&self.verifier)) {
+            (Some(user), true) if user.can_login => return Ok(self.client(user)),
+            (Some(_), true) => "the user may not log in",
+            (Some(_), false) => "wrong password",
+            (None, _) => "no such user",
+        };
+        self.record(why);
+        let message = format!("password authentication failed for user \"{}\"", self.name);
+        Err(ErrorKind::WrongPassword.error(message))
+    }
+
+    fn check_pace(&self, throttle: &Throttle) -> Result<()> {
+        let Some(wait) = throttle.wait(self.slot.address.ip(), self.name, Instant::now()) else {
+            return Ok(());
+        };
+        let hint = format!("Try again in {} seconds, with the right password.", wait.as_secs() + 1);
+        Err(self.refuse(ErrorKind::TooManyLogins.error("too many failed logins").with_hint(hint)))
+    }
+
+    /// The key of a password that was sent as it is.
+    async fn key_of(&mut self, password: &[u8]) -> Result<ClientKey> {
+        let logins = self.logins;
+        let fingerprint =
+            |verifier: &Verifier| password::fingerprint(&logins.secret, password, verifier);
+        let known = |attempt: &Self| {
+            // First, since how quickly a refusal comes must not tell whether the password was right.
+            attempt.check_pace(&logins.throttle.lock())?;
+            let wanted = fingerprint(&attempt.verifier);
+            let known = logins.known.lock().get(attempt.name).copied();
+            Ok::<_, Error>(known.filter(|(found, _)| *found == wanted).map(|(_, key)| key))
+        };
+        if let Some(key) = known(self)? {
+            return Ok(key);
+        }
+        self.refresh().await;
+        let turn = logins.derivations.clone().acquire_owned().await.expect("it is never closed");
+        // Much may have happened during the wait, such as the same login on another connection.
+        if let Some(key) = known(self)? {
+            return Ok(key);
+        }
+        let (verifier, password) = (self.verifier.clone(), password.to_vec());
+        let derive = move || (ClientKey::derive(&password, &verifier), turn);
+        let (key, _turn) = tokio::task::spawn_blocking(derive).await.map_err(stopped)?;
+        if key.fits(&self.verifier) {
+            let (mut known, catalog) = (logins.known.lock(), logins.engine.cluster().catalog());
+            known.retain(|name, _| catalog.users.get(name).is_some());
+            known.insert(self.name.to_owned(), (fingerprint(&self.verifier), key));
+        }
+        Ok(key)
+    }
+
+    /// A token cannot be guessed, so it is taken even from an address that has to wait with passwords.
+    fn by_token(self, token: &Token) -> Result<Login> {
+        let left = token.expires.saturating_sub(Utc::now().timestamp());
+        if left < 0 {
+            let error = ErrorKind::LoginRefused.error("the token has expired");
+            return Err(self.refuse(error.with_hint("Log in with the password again.")));
+        }
+        let key = token.key(&self.verifier);
+        let (client, is_aging) = (self.judge(&key)?, left < TOKEN_SECONDS - RENEW_AFTER_SECONDS);
+        Ok(Login { client, keys: Some((key, self.verifier)), is_aging })
+    }
+
+    fn client(&self, user: &User) -> Arc<Client> {
+        let (address, protocol) = (self.slot.address, self.protocol);
+        Arc::new(Client { user: self.name.to_owned(), user_id: user.id, address, protocol })
+    }
+
+    fn record(&self, why: &str) {
+        let audit = self.logins.engine.audit();
+        audit.failed_login(Some(self.name), self.slot.address, self.protocol, why);
+    }
+}
+
+impl Login {
+    /// Whether it was let in for where it came from, and not for a secret.
+    pub fn is_on_trust(&self) -> bool {
+        self.keys.is_none()
+    }
+
+    /// A token for the client's next calls, if it has asked for one, or needs one.
+    pub fn new_token(&self, is_asked_for: bool) -> Option<String> {
+        if !is_asked_for && !self.is_aging {
+            return None;
+        }
+        // A client that needs no password still expects a token from the handshake.
+        let Some((key, verifier)) = &self.keys else { return Some("none".into()) };
+        Some(Token::issue(&self.client.user, Utc::now().timestamp() + TOKEN_SECONDS, key, verifier))
+    }
+}
+
+impl Credentials {
+    /// Reads `Basic base64(user:password)`, or `Token` or `Bearer` with `user:password` or with a token.
+    pub fn parse(header: &[u8]) -> Option<Self> {
+        let (scheme, value) = header.split_at(header.iter().position(|&byte| byte == b' ')?);
+        let pair = match &scheme.to_ascii_lowercase()[..] {
+            b"basic" => STANDARD_PAD_INDIFFERENT.decode(value.trim_ascii()).ok()?,
+            b"token" | b"bearer" if value.contains(&b':') => value.trim_ascii_start().to_vec(),
+            b"token" | b"bearer" => {
+                return Token::parse(str::from_utf8(value.trim_ascii()).ok()?).map(Self::Token);
+            }
+            _ => return None,
+        };
+        let (user, password) = pair.split_at(pair.iter().position(|&byte| byte == b':')?);
+        let password = Some(password[1..].to_vec()).filter(|it| it.len() <= password::MAX_BYTES)?;
+        Some(Self::Password { user: str::from_utf8(user).ok()?.to_owned(), password })
+    }
+}

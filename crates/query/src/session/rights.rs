@@ -1,0 +1,85 @@
+//! Who may run which statement.
+//!
+//! Every statement of every protocol passes [`Session::authorize`]. The user's roles are read from the
+//! node's copy of the catalog each time, so a `REVOKE` or a `DROP USER` reaches open connections.
+
+use trefoil_catalog::Catalog;
+use trefoil_model::{Client, ErrorKind, Result, Role};
+
+use super::Session;
+use super::sql::{Command, Statement};
+
+/// What a statement needs of its user, and whether the audit log records it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Access {
+    /// It concerns only the connection.
+    Anyone,
+    /// It reads.
+    Read,
+    /// It saves rows.
+    Write,
+    /// It changes tables, users or nodes. It is recorded before it runs.
+    Admin,
+    /// The same, but it mends a catalog that cannot record anything. It is recorded afterwards.
+    Rescue,
+    /// It changes only what is the user's own, and is recorded like an admin's.
+    Own,
+}
+
+impl Access {
+    /// There is no arm for "the rest", so that whoever adds a command must decide.
+    pub fn of(command: &Command, client: &Client) -> Self {
+        use Command::*;
+        match command {
+            Set { .. } | Reset(_) | Show(_) | DiscardAll | ClearNothing(_) => Self::Anyone,
+            Begin { .. } | SetTransaction { .. } | Commit | Rollback => Self::Anyone,
+            Savepoint(_) | Release(_) | RollbackTo(_) => Self::Anyone,
+            Query(_) | CopyOut(..) | Declare(..) | Named(super::Named::Fetch { .. }) => Self::Read,
+            // A statement that was prepared by name is checked itself, each time that it is run.
+            Named(_) => Self::Anyone,
+            InsertValues(..) | InsertQuery(..) | CopyIn(..) => Self::Write,
+            Users(statement) if statement.sets_own_password(client) => Self::Own,
+            CreateTable { .. } | SetShards { .. } | DropTables { .. } | Users(_) => Self::Admin,
+            Checkpoint | Drain { .. } => Self::Admin,
+            Recover { .. } => Self::Rescue,
+        }
+    }
+
+    fn role(self) -> Option<Role> {
+        match self {
+            Self::Anyone | Self::Own => None,
+            Self::Read => Some(Role::Reader),
+            Self::Write => Some(Role::Writer),
+            Self::Admin | Self::Rescue => Some(Role::Admin),
+        }
+    }
+}
+
+/// Fails unless the client's user still exists, and has `role`.
+pub(crate) fn require(catalog: &Catalog, client: &Client, role: Option<Role>) -> Result<()> {
+    let name = &client.user;
+    let Some(user) = catalog.users.of(client) else {
+        let message = format!("user \"{name}\" has been dropped, or may no longer log in");
+        return Err(ErrorKind::LoginRefused.error(message));
+    };
+    match role.filter(|&role| !user.has(role)).map(Role::name) {
+        None => Ok(()),
+        Some(role) => Err(ErrorKind::Forbidden
+            .error(format!("permission denied: user \"{name}\" lacks the role {role}"))
+            .with_hint(format!("Ask an admin to GRANT {role} TO \"{name}\"."))),
+    }
+}
+
+impl Session {
+    /// Fails unless the user may run this statement now.
+    pub(super) fn authorize(&self, statement: &Statement) -> Result<Access> {
+        let access = Access::of(&statement.0, &self.client);
+        self.require(access, || statement.summary()).map(|()| access)
+    }
+
+    /// Fails unless the user has this access now. A refusal is recorded, as one of `action`.
+    pub(super) fn require(&self, access: Access, action: impl FnOnce() -> String) -> Result<()> {
+        require(&self.engine.cluster().catalog(), &self.client, access.role())
+            .inspect_err(|error| self.engine.audit().denied(&self.client, &action(), error))
+    }
+}
