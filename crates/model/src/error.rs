@@ -47,6 +47,34 @@ pub enum ErrorKind {
     DivisionByZero,
     /// An option, a setting or an argument with a value that it cannot take.
     InvalidParameter,
+    /// Text that is not a date, a time or an interval.
+    InvalidTime,
+    /// A zone's offset of 16 hours or more.
+    InvalidOffset,
+    /// A field of an interval's text that is too large.
+    IntervalOutOfRange,
+    /// A logarithm of zero or less.
+    InvalidLogarithm,
+    /// A root or a power that is undefined or complex.
+    InvalidPower,
+    /// Bounds or a count that `width_bucket` cannot take.
+    InvalidBucket,
+    /// A regular expression that does not parse.
+    InvalidRegex,
+    /// An escape character that is misused in a pattern.
+    InvalidEscape,
+    /// A substring of negative length.
+    InvalidSubstring,
+    /// A null where a function cannot take one.
+    NullValue,
+    /// An expression of another type than its place calls for.
+    DatatypeMismatch,
+    /// A cast that does not exist.
+    CannotCoerce,
+    /// A call that several signatures fit equally well.
+    AmbiguousFunction,
+    /// An expression whose type nothing decides.
+    IndeterminateType,
     /// Any other bad input.
     BadData,
     /// A null in the primary key.
@@ -140,6 +168,20 @@ impl ErrorKind {
             Self::TimeOutOfRange => "22008",
             Self::DivisionByZero => "22012",
             Self::InvalidParameter => "22023",
+            Self::InvalidTime => "22007",
+            Self::InvalidOffset => "22009",
+            Self::IntervalOutOfRange => "22015",
+            Self::InvalidLogarithm => "2201E",
+            Self::InvalidPower => "2201F",
+            Self::InvalidBucket => "2201G",
+            Self::InvalidRegex => "2201B",
+            Self::InvalidEscape => "22025",
+            Self::InvalidSubstring => "22011",
+            Self::NullValue => "22004",
+            Self::DatatypeMismatch => "42804",
+            Self::CannotCoerce => "42846",
+            Self::AmbiguousFunction => "42725",
+            Self::IndeterminateType => "42P18",
             Self::BadData => "22000",
             Self::NullKey => "23502",
             Self::TooLarge => "54000",

@@ -1,0 +1,134 @@
+//! Casts. Each is a function that is named for the type it gives, such as `int4` or `int4_array`.
+//! [`Type::coercion`] says which exist.
+
+use trefoil_model::{ErrorKind, Result};
+
+use super::{Table, named};
+use crate::number::{out_of_range, overflow, underflow};
+use crate::time::{self, DAY, Interval, Unit};
+use crate::{Function, Numeric, Rounding, Type, Value, Zone, text};
+
+/// 2000-01-01, from which PostgreSQL counts, and so away from which it rounds halves.
+const START_OF_2000: i64 = 10_957 * DAY;
+
+/// The function that casts between two different types.
+pub fn cast(from: Type, to: Type) -> &'static Function {
+    let name = if to.element().unwrap_or(to) == Type::Decimal { "float8" } else { to.name() };
+    let signatures =
+        named(&format!("{name}{}", if to.element().is_some() { "_array" } else { "" }));
+    let is_decimal = from.element().unwrap_or(from) == Type::Decimal;
+    signatures.iter().find(|it| it.takes_decimal() == is_decimal).unwrap_or(&signatures[0])
+}
+
+pub(super) fn add_to(table: &mut Table) {
+    for ty in Type::scalars().filter(|&ty| ty != Type::Decimal).map(Type::name) {
+        let signatures = format!("{ty}(any) {ty}; {ty}_array(any) {ty}[]");
+        table.strict(&signatures, |a, cx| convert(&a[0], cx.types[0], cx.result, cx.zone));
+    }
+    for ty in ["int2", "int4", "int8", "numeric"] {
+        let signatures = format!("{ty}(decimal) {ty}; {ty}_array(decimal[]) {ty}[]");
+        table.strict(&signatures, |a, cx| convert(&a[0], Type::Decimal, cx.result, cx.zone));
+    }
+
+    // These apply the modifiers of a type, as in `numeric(10, 2)`.
+    table.strict("modified(numeric, int4, int4) numeric", |a, _| {
+        let (precision, scale) = (a[1].int(), a[2].int());
+        let rounded = a[0].numeric().round(scale, Rounding::Nearest)?;
+        let is_too_large = rounded.to_float().is_infinite() && rounded.scale().is_none();
+        if is_too_large
+            || (rounded.scale().is_some()
+                && !rounded.is_zero()
+                && rounded.exponent() >= precision - scale)
+        {
+            return Err(ErrorKind::NumberOutOfRange.error("numeric field overflow"));
+        }
+        Ok(rounded.into())
+    });
+    table.strict("modified(varchar, int4) varchar", |a, _| {
+        Ok(a[0].text().chars().take(a[1].int() as usize).collect::<String>().into())
+    });
+    table.strict("modified(time, int4) time", |a, _| {
+        Ok(time::round_to(a[0].int(), a[1].int(), 0).into())
+    });
+    table.strict(
+        "modified(timestamp, int4) timestamp; modified(timestamptz, int4) timestamptz",
+        |a, _| Ok(time::round_to(a[0].int(), a[1].int(), START_OF_2000).into()),
+    );
+    table.strict("modified(interval, int4, text) interval", |a, _| {
+        let (span, last) =
+            (a[0].interval(), Unit::named(a[2].text()).filter(|&it| it > Unit::Second));
+        let rounded = Interval { micros: time::round_to(span.micros, a[1].int(), 0), ..span };
+        Ok(last.and_then(|unit| time::truncate_interval(unit, span)).unwrap_or(rounded).into())
+    });
+}
+
+/// A decimal that took 17 digits to write has been rounded on the way, as 0.1 + 0.2 has. Its first
+/// 15 are nearer to what a `numeric` would have held.
+fn numeric_of_decimal(float: f64) -> Numeric {
+    let to_16 = Numeric::of_float(float, Some(16));
+    let is_exact = to_16.to_float() == float;
+    Numeric::of_float(float, if is_exact { None } else { Some(15) })
+}
+
+fn convert(value: &Value, from: Type, to: Type, zone: Zone) -> Result<Value<'static>> {
+    use Type::{
+        Array, Bool, Date, Decimal, Float4, Float8, Int4, Oid, Time, Timestamp, Timestamptz,
+    };
+    Ok(match (value, from, to) {
+        (Value::Null, ..) => Value::Null,
+        (Value::Array(items), _, Array(to)) => {
+            let each = |item| convert(item, from.element().unwrap_or(from), *to, zone);
+            Value::Array(items.iter().map(each).collect::<Result<_>>()?)
+        }
+        (Value::Text(it), ..) => text::parse(it, to, zone)?,
+        (Value::Bool(it), ..) if to.is_string() => it.to_string().into(),
+        _ if to.is_string() => text::shown(value, from, zone).into(),
+        (&Value::Bool(it), _, Int4) => i64::from(it).into(),
+        (&Value::Int(it), _, Bool) => (it != 0).into(),
+
+        (&Value::Int(it), _, Type::Numeric) => Numeric::from(it).into(),
+        (&Value::Int(it), _, Float4) => f64::from(it as f32).into(),
+        (&Value::Int(it), _, Float8) => (it as f64).into(),
+        (&Value::Int(it), Type::Int2 | Int4, Oid) => i64::from(it as u32).into(),
+        (&Value::Int(it), Oid, Int4) => i64::from(it as i32).into(),
+        (&Value::Float(it), Decimal, Type::Numeric) => numeric_of_decimal(it).into(),
+        (&Value::Float(it), _, Type::Numeric) => {
+            Numeric::of_float(it, Some(if from == Float4 { 6 } else { 15 })).into()
+        }
+        (&Value::Float(it), _, Float4) => match it as f32 {
+            narrow if narrow.is_infinite() && it.is_finite() => return Err(overflow()),
+            0.0 if it != 0.0 => return Err(underflow()),
+            narrow => f64::from(narrow).into(),
+        },
+        (&Value::Float(it), ..) if to.is_integer() => {
+            let whole = if from == Decimal { it.round() } else { it.round_ties_even() };
+            let fits = (i64::MIN as f64..i64::MAX as f64).contains(&whole);
+            fits.then_some(whole as i64).ok_or_else(|| out_of_range(to))?.into()
+        }
+        (Value::Numeric(it), _, Float4 | Float8) => text::parse(&it.to_string(), to, zone)?,
+        (Value::Numeric(it @ Numeric::Special(_)), ..) if to.is_integer() => {
+            let error = ErrorKind::Unsupported.error(format!("cannot convert {it} to {to}"));
+            return Err(error.with_hint("Leave such values out first."));
+        }
+        (Value::Numeric(it), ..) if to.is_integer() => {
+            it.to_integer().ok_or_else(|| out_of_range(to))?.into()
+        }
+
+        (&Value::Int(it), Date, Timestamp) => time::at_time(it, 0)?.into(),
+        (&Value::Int(it), Date, Timestamptz) => zone.to_instant(time::at_time(it, 0)?)?.into(),
+        (&Value::Int(it), Timestamp, Timestamptz) => zone.to_instant(it)?.into(),
+        (&Value::Int(it), Timestamptz, Date | Time | Timestamp) => {
+            convert(&zone.to_local(it).into(), Timestamp, to, zone)?
+        }
+        (&Value::Int(it), Timestamp, Date) => time::date_of(it).into(),
+        (&Value::Int(it), Timestamp, Time) => {
+            time::is_finite(it).then(|| it.rem_euclid(DAY)).into()
+        }
+        (&Value::Int(micros), Time, Type::Interval) => {
+            Interval { micros, ..Interval::default() }.into()
+        }
+        (Value::Interval(it), _, Time) => it.micros.rem_euclid(DAY).into(),
+        // An integer's range is checked as its array is built.
+        _ => value.owned(),
+    })
+}

@@ -1,0 +1,374 @@
+//! `LIKE`, `SIMILAR TO` and regular expressions.
+//!
+//! PostgreSQL's regular expressions are translated into those of `regex_automata`, which match in
+//! linear time. So back references and look-around are refused. One difference needs care: of the
+//! matches that start first, PostgreSQL takes the longest, or the shortest if the first quantifier
+//! is not greedy, while the library takes the one whose alternatives were written first.
+
+use std::collections::HashMap;
+use std::iter::Peekable;
+use std::ops::Range;
+use std::str::Chars;
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
+
+use regex_automata::meta::Regex;
+use regex_automata::{Anchored, Input, MatchKind};
+use trefoil_model::{Error, ErrorKind, Result};
+
+use super::excerpt;
+
+const MAX_PATTERN_BYTES: usize = 1 << 16;
+const MAX_COMPILED_BYTES: usize = 1 << 20;
+const MAX_KEPT: usize = 16;
+
+/// The escape character, which may be none.
+fn escape_of(text: &str) -> Result<Option<char>> {
+    let mut characters = text.chars();
+    let (first, invalid) =
+        (characters.next(), ErrorKind::InvalidEscape.error("invalid escape string"));
+    if characters.next().is_none() {
+        Ok(first)
+    } else {
+        Err(invalid.with_hint("Give one character, or none."))
+    }
+}
+
+/// The same `LIKE` pattern with backslashes, and only before `%`, `_` and a backslash.
+pub(crate) fn like_pattern(pattern: &str, escape: &str) -> Result<String> {
+    let (escape, mut rest, mut out) = (escape_of(escape)?, pattern.chars(), String::new());
+    let dangling =
+        || ErrorKind::InvalidEscape.error("LIKE pattern must not end with escape character");
+    while let Some(next) = rest.next() {
+        let is_escaped = Some(next) == escape;
+        let next = if is_escaped { rest.next().ok_or_else(dangling)? } else { next };
+        out.extend((next == '\\' || (is_escaped && matches!(next, '%' | '_'))).then_some('\\'));
+        out.push(next);
+    }
+    Ok(out)
+}
+
+/// The regular expression that matches what a `LIKE` pattern does.
+pub(crate) fn like(pattern: &str) -> Result<String> {
+    let (pattern, mut out) = (like_pattern(pattern, "\\")?, String::from("^"));
+    let mut rest = pattern.chars();
+    while let Some(next) = rest.next() {
+        match next {
+            '%' => out += ".*",
+            '_' => out += ".",
+            '\\' => out.extend(['\\'].into_iter().chain(rest.next())),
+            _ => out.extend(next.is_ascii_punctuation().then_some('\\').into_iter().chain([next])),
+        }
+    }
+    Ok(out + "$")
+}
+
+/// The regular expression for a `SIMILAR TO` pattern. What lies between two escaped double quotes
+/// is its first group.
+pub(crate) fn similar_to_regex(pattern: &str, escape: &str) -> Result<String> {
+    let (escape, mut rest, mut out) = (escape_of(escape)?, pattern.chars(), String::from("^(?:"));
+    let (mut brackets, mut quotes) = (0, ["){1,1}?(", "){1,1}(?:"].into_iter());
+    while let Some(next) = rest.next() {
+        match next {
+            _ if Some(next) == escape => match rest.next() {
+                Some('"') if brackets == 0 => {
+                    let message =
+                        "SQL regular expression has over two escape-double-quote separators";
+                    out += quotes.next().ok_or_else(|| ErrorKind::InvalidEscape.error(message))?;
+                }
+                escaped => out.extend(escaped.into_iter().flat_map(|it| ['\\', it])),
+            },
+            '[' | ']' => {
+                brackets = if next == '[' { brackets + 1 } else { (brackets - 1).max(0) };
+                out.push(next);
+            }
+            '\\' => out += "\\\\",
+            _ if brackets > 0 => out.push(next),
+            '%' => out += ".*",
+            '_' => out += ".",
+            '(' => out += "(?:",
+            '.' | '^' | '$' => out.extend(['\\', next]),
+            _ => out.push(next),
+        }
+    }
+    Ok(out + ")$")
+}
+
+fn invalid(why: &str) -> Error {
+    ErrorKind::InvalidRegex.error(format!("invalid regular expression: {why}"))
+}
+
+fn unsupported(what: &str) -> Error {
+    let error = ErrorKind::Unsupported.error(format!("regular expressions cannot have {what}"));
+    error.with_hint("Combine several matches with AND and NOT, or compare the captured groups.")
+}
+
+/// Translates one regular expression.
+struct Translation<'a> {
+    rest: Peekable<Chars<'a>>,
+    out: String,
+    /// Whether newlines end what `.` and `[^x]` match.
+    stops_at_newline: bool,
+    is_expanded: bool,
+    /// Whether the first quantifier or alternation prefers a longer match.
+    is_greedy: Option<bool>,
+}
+
+impl Translation<'_> {
+    fn literal(&mut self, character: char) {
+        self.out += &format!("\\x{{{:x}}}", u32::from(character));
+    }
+
+    fn digits(&mut self, radix: u32, most: usize) -> Option<u32> {
+        let digits = std::iter::from_fn(|| self.rest.next_if(|it| it.is_digit(radix)));
+        u32::from_str_radix(&digits.take(most).collect::<String>(), radix).ok()
+    }
+
+    fn escape(&mut self) -> Result<()> {
+        let bad = || invalid("invalid escape \\ sequence");
+        let code = match self.rest.next().ok_or_else(bad)? {
+            other if !other.is_ascii_alphanumeric() => Some(other.into()),
+            '1'..='9' => return Err(unsupported("back references")),
+            '0' => Some(self.digits(8, 2).unwrap_or(0)),
+            'x' => self.digits(16, 8),
+            'u' => self.digits(16, 4),
+            'U' => self.digits(16, 8),
+            'b' => Some(8),
+            'B' => Some('\\'.into()),
+            'e' => Some(27),
+            letter => {
+                self.out += match letter {
+                    'd' => "[0-9]",
+                    'D' => "[^0-9]",
+                    'm' => "\\b{start}",
+                    'M' => "\\b{end}",
+                    'y' => "\\b",
+                    'Y' => "\\B",
+                    'Z' => "\\z",
+                    _ if "AsSwWafnrtv".contains(letter) => "\\",
+                    _ => return Err(bad()),
+                };
+                self.out.extend(self.out.ends_with('\\').then_some(letter));
+                return Ok(());
+            }
+        };
+        self.literal(code.and_then(char::from_u32).ok_or_else(bad)?);
+        Ok(())
+    }
+
+    fn bracket(&mut self) -> Result<()> {
+        let is_negated = self.rest.next_if_eq(&'^').is_some();
+        self.out += if is_negated { "[^" } else { "[" };
+        for place in 0.. {
+            match self.rest.next().ok_or_else(|| invalid("brackets [] not balanced"))? {
+                ']' if place > 0 => break,
+                '\\' => self.escape()?,
+                '-' if place > 0 && self.rest.peek() != Some(&']') => self.out.push('-'),
+                '[' if self.rest.next_if_eq(&':').is_some() => {
+                    let name: String = self.rest.by_ref().take_while(|&it| it != ']').collect();
+                    self.out += &match name.as_str() {
+                        "alpha:" => "\\p{Alphabetic}".into(),
+                        "alnum:" => "\\p{Alphabetic}0-9".into(),
+                        "upper:" => "\\p{Uppercase}".into(),
+                        "lower:" => "\\p{Lowercase}".into(),
+                        "word:" => "\\w".into(),
+                        "space:" => "\\s".into(),
+                        "digit:" | "xdigit:" | "punct:" | "blank:" | "cntrl:" | "ascii:" => {
+                            format!("[:{name}]")
+                        }
+                        "print:" => "\\P{Cc}".into(),
+                        "graph:" => "[^\\s\\p{Cc}]".into(),
+                        "<:" | ">:" => {
+                            return Err(unsupported("[[:<:]] or [[:>:]], which are \\m and \\M"));
+                        }
+                        _ => return Err(invalid("invalid character class")),
+                    };
+                }
+                '[' if matches!(self.rest.peek(), Some('.' | '=')) => {
+                    return Err(unsupported("collating elements"));
+                }
+                other => self.literal(other),
+            }
+        }
+        self.out += if is_negated && self.stops_at_newline { "\\n]" } else { "]" };
+        Ok(())
+    }
+
+    fn quantifier(&mut self, first: char) -> Result<()> {
+        self.out.push(first);
+        let mut is_exact = false;
+        if first == '{' {
+            let bounds: String = self.rest.by_ref().take_while(|&it| it != '}').collect();
+            if bounds.split(',').any(|it| !it.is_empty() && it.parse::<u8>().is_err()) {
+                return Err(invalid("invalid repetition count(s)"));
+            }
+            is_exact = !bounds.contains(',');
+            self.out += &(bounds + "}");
+        }
+        let is_lazy = self.rest.next_if_eq(&'?').is_some();
+        self.out.extend(is_lazy.then_some('?'));
+        self.is_greedy = self.is_greedy.or((!is_exact).then_some(!is_lazy));
+        Ok(())
+    }
+
+    fn run(&mut self) -> Result<()> {
+        let (mut depth, mut has_operand, mut has_branches) = (0, false, false);
+        while let Some(next) = self.rest.next() {
+            let is_bound = next == '{' && self.rest.peek().is_some_and(char::is_ascii_digit);
+            let is_quantifier = is_bound || matches!(next, '*' | '+' | '?');
+            match next {
+                _ if self.is_expanded && next.is_whitespace() => continue,
+                '#' if self.is_expanded => drop(self.rest.find(|&it| it == '\n')),
+                _ if is_quantifier && !has_operand => {
+                    return Err(invalid("quantifier operand invalid"));
+                }
+                _ if is_quantifier => self.quantifier(next)?,
+                '\\' => self.escape()?,
+                '[' => self.bracket()?,
+                '(' if self.rest.next_if_eq(&'?').is_some() => match self.rest.next() {
+                    Some(':') => self.out += "(?:",
+                    Some('=' | '!' | '<') => return Err(unsupported("look-ahead or look-behind")),
+                    _ => return Err(invalid("quantifier operand invalid")),
+                },
+                '(' | ')' | '|' | '.' | '^' | '$' => self.out.push(next),
+                other => self.literal(other),
+            }
+            depth += i32::from(next == '(') - i32::from(next == ')');
+            has_branches |= next == '|' && depth == 0;
+            self.is_greedy = self.is_greedy.or((next == '|').then_some(true));
+            has_operand = !is_quantifier && !matches!(next, '(' | '|' | '^' | '$');
+        }
+        self.is_greedy = if has_branches { Some(true) } else { self.is_greedy };
+        Ok(())
+    }
+}
+
+/// A compiled regular expression.
+pub(crate) struct Pattern {
+    first: Regex,
+    /// The same, but finding the longest match.
+    longest: Regex,
+    /// The same, but matching only up to the end of the text.
+    to_end: Regex,
+    is_greedy: bool,
+}
+
+impl Pattern {
+    fn new(source: &str, flags: &str) -> Result<Self> {
+        if source.len() > MAX_PATTERN_BYTES {
+            return Err(invalid("regular expression is too complex"));
+        }
+        let embedded = source.strip_prefix("(?").and_then(|rest| rest.split_once(')'));
+        let embedded =
+            embedded.filter(|(flags, _)| flags.bytes().all(|it| it.is_ascii_alphabetic()));
+        let (more, source) =
+            embedded.or(source.strip_prefix("***=").map(|it| ("q", it))).unwrap_or(("", source));
+        let (mut ignores_case, mut by_lines, mut is_literal) = (false, (false, false), false);
+        let mut is_expanded = false;
+        for flag in flags.chars().chain(more.chars()) {
+            match flag {
+                'i' | 'c' => ignores_case = flag == 'i',
+                'n' | 'm' | 's' | 'p' | 'w' => {
+                    by_lines = ("nmp".contains(flag), "nmw".contains(flag))
+                }
+                'x' | 't' => is_expanded = flag == 'x',
+                'q' => is_literal = true,
+                'g' => {}
+                'b' | 'e' => return Err(unsupported("the flags b and e")),
+                _ => {
+                    let message = format!("invalid regular expression option: \"{flag}\"");
+                    return Err(ErrorKind::InvalidParameter.error(message));
+                }
+            }
+        }
+        let (rest, out) = (source.chars().peekable(), String::new());
+        let mut translation =
+            Translation { rest, out, stops_at_newline: by_lines.0, is_expanded, is_greedy: None };
+        match is_literal {
+            true => source.chars().for_each(|it| translation.literal(it)),
+            false => translation.run()?,
+        }
+        let modes = [(ignores_case, "i"), (!by_lines.0, "s"), (by_lines.1, "m"), (true, "u")];
+        let modes: String = modes.into_iter().filter(|mode| mode.0).map(|mode| mode.1).collect();
+        let compile = |kind, end: &str| {
+            let config = Regex::config().match_kind(kind).nfa_size_limit(Some(MAX_COMPILED_BYTES));
+            let built = Regex::builder()
+                .configure(config)
+                .build(&format!("(?{modes}:{}){end}", translation.out));
+            built.map_err(|error| match error.size_limit() {
+                Some(_) => unsupported("so many states"),
+                None => invalid(&format!("\"{}\" is malformed", excerpt(source))),
+            })
+        };
+        Ok(Self {
+            first: compile(MatchKind::LeftmostFirst, "")?,
+            longest: compile(MatchKind::All, "")?,
+            to_end: compile(MatchKind::LeftmostFirst, "\\z")?,
+            is_greedy: translation.is_greedy.unwrap_or(true),
+        })
+    }
+
+    pub fn is_match(&self, text: &str) -> bool {
+        self.first.is_match(text)
+    }
+
+    /// The first match from a place on, and then each of its groups.
+    fn find(&self, text: &str, from: usize) -> Option<Groups> {
+        let mut groups = self.first.create_captures();
+        self.first.search_captures(&Input::new(text).range(from..), &mut groups);
+        let found = groups.get_match()?;
+        let anchored = |text| Input::new(text).range(found.start()..).anchored(Anchored::Yes);
+        let end = self.longest.search_half(&anchored(text).earliest(!self.is_greedy));
+        if let Some(end) = end.map(|end| end.offset()).filter(|&end| end != found.end()) {
+            let mut better = self.to_end.create_captures();
+            self.to_end.search_captures(&anchored(&text[..end]), &mut better);
+            groups = if better.is_match() { better } else { groups };
+        }
+        Some(groups.iter().map(|group| group.map(|span| span.range())).collect())
+    }
+
+    /// The matches that do not overlap, from a place on.
+    pub fn matches(
+        &self,
+        text: &str,
+        mut from: usize,
+    ) -> impl Iterator<Item = (Range<usize>, Groups)> {
+        std::iter::from_fn(move || {
+            let groups = (from <= text.len()).then(|| self.find(text, from))??;
+            let whole = groups[0].clone()?;
+            let next = text[whole.end..].chars().next().map_or(1, char::len_utf8);
+            from = whole.end + if whole.is_empty() { next } else { 0 };
+            Some((whole, groups))
+        })
+    }
+}
+
+/// Where a match and each of its groups lie.
+pub(crate) type Groups = Vec<Option<Range<usize>>>;
+
+type Key = (String, String);
+
+/// The pattern that a batch of rows used last. The few that the process used last are kept too,
+/// since compiling one costs more than matching a batch.
+#[derive(Default)]
+pub(crate) struct Patterns(Option<(Key, Arc<Pattern>)>);
+
+impl Patterns {
+    pub fn get(&mut self, source: &str, flags: &str) -> Result<Arc<Pattern>> {
+        static KEPT: LazyLock<Mutex<HashMap<Key, Arc<Pattern>>>> = LazyLock::new(Mutex::default);
+        if let Some((_, last)) =
+            self.0.as_ref().filter(|(key, _)| key.0 == source && key.1 == flags)
+        {
+            return Ok(last.clone());
+        }
+        let key = (source.to_owned(), flags.to_owned());
+        let kept = || KEPT.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = kept().get(&key).cloned();
+        let pattern = known.map_or_else(|| Pattern::new(source, flags).map(Arc::new), Ok)?;
+        let mut kept = kept();
+        if kept.len() >= MAX_KEPT {
+            kept.clear();
+        }
+        kept.insert(key.clone(), pattern.clone());
+        Ok(self.0.insert((key, pattern)).1.clone())
+    }
+}

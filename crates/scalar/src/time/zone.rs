@@ -1,0 +1,161 @@
+//! Time zones: those of the IANA database, abbreviations, and fixed offsets.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use chrono::{DateTime, NaiveDateTime, Offset, TimeZone};
+use chrono_tz::{OffsetName, TZ_VARIANTS, Tz};
+use trefoil_model::{ErrorKind, Result};
+
+use super::calendar::{is_leap, weekday};
+use super::{Civil, DAY, SECOND, checked_timestamp, days_from_civil, is_finite};
+use crate::number::split_sign;
+use crate::text::excerpt;
+
+/// The abbreviations in common use, in minutes east of Greenwich. Each is a fixed offset, whatever
+/// the season.
+#[rustfmt::skip]
+const ABBREVIATIONS: [(&str, i32); 55] = [
+    ("z", 0), ("zulu", 0), ("ut", 0), ("utc", 0), ("uct", 0), ("gmt", 0), ("wet", 0),
+    ("wetdst", 60), ("bst", 60), ("cet", 60), ("met", 60), ("mez", 60), ("wat", 60),
+    ("cest", 120), ("cetdst", 120), ("mest", 120), ("mesz", 120), ("metdst", 120), ("eet", 120),
+    ("ist", 120), ("sast", 120), ("eest", 180), ("eetdst", 180), ("eat", 180), ("idt", 180),
+    ("pkt", 300), ("npt", 345), ("mmt", 390), ("ict", 420), ("hkt", 480), ("awst", 480),
+    ("jst", 540), ("kst", 540), ("acst", 570), ("aest", 600), ("acdt", 630), ("aedt", 660),
+    ("nzst", 720), ("nzdt", 780), ("ndt", -150), ("brt", -180), ("adt", -180), ("nst", -210),
+    ("ast", -240), ("edt", -240), ("est", -300), ("cdt", -300), ("cst", -360), ("mdt", -360),
+    ("mst", -420), ("pdt", -420), ("pst", -480), ("akdt", -480), ("akst", -540), ("hst", -600),
+];
+
+/// The last year for which the database lists the changes of the clocks.
+const LAST_LISTED_YEAR: i64 = 2095;
+
+static BY_NAME: LazyLock<HashMap<String, Tz>> =
+    LazyLock::new(|| TZ_VARIANTS.iter().map(|&it| (it.name().to_ascii_lowercase(), it)).collect());
+
+/// A time zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Zone {
+    /// So many seconds east of Greenwich.
+    Fixed(i32),
+    /// A place, whose clocks may change.
+    Place(Tz),
+}
+
+impl Zone {
+    /// UTC.
+    pub const UTC: Self = Self::Fixed(0);
+
+    /// A connection's zone, as Arrow spells it: a place, or an offset east such as `+02:00`.
+    pub fn of_connection(name: &str) -> Result<Self> {
+        let offset = || name.starts_with(['+', '-']).then(|| clock_offset(name)).flatten();
+        (offset().map(Self::Fixed).or_else(|| name.parse().ok().map(Self::Place)))
+            .ok_or_else(|| Self::unknown(name))
+    }
+
+    /// The zone that `AT TIME ZONE` or a literal names. As in POSIX, the offset in `'UTC+2'` or
+    /// `'+02'` counts westwards.
+    pub fn named(name: &str) -> Result<Self> {
+        let lower = name.to_ascii_lowercase();
+        let known = Self::abbreviation(&lower).or_else(|| Self::place(&lower));
+        if let Some(zone) = known {
+            return Ok(zone);
+        }
+        let offset = match lower.strip_prefix('<') {
+            Some(quoted) => quoted.split_once('>').map_or("", |(_, offset)| offset),
+            None => lower.trim_start_matches(|it: char| it.is_ascii_alphabetic()),
+        };
+        let (standard, summer) =
+            offset.split_at(offset.find(char::is_alphabetic).unwrap_or(offset.len()));
+        match clock_offset(standard) {
+            Some(westwards) if summer.is_empty() => Ok(Self::Fixed(-westwards)),
+            None if lower != "msk" => Err(Self::unknown(name)),
+            _ => Err(ErrorKind::Unsupported
+                .error(format!("time zone \"{}\" is not supported", excerpt(name)))
+                .with_hint("Name a place, such as 'Europe/Berlin'.")),
+        }
+    }
+
+    pub(super) fn abbreviation(lower: &str) -> Option<Self> {
+        ABBREVIATIONS.iter().find(|it| it.0 == lower).map(|it| Self::Fixed(it.1 * 60))
+    }
+
+    pub(super) fn place(lower: &str) -> Option<Self> {
+        BY_NAME.get(lower).copied().map(Self::Place)
+    }
+
+    fn unknown(name: &str) -> trefoil_model::Error {
+        let message = format!("time zone \"{}\" not recognized", excerpt(name));
+        ErrorKind::InvalidParameter
+            .error(message)
+            .with_hint("Name a place, such as 'Europe/Berlin'.")
+    }
+
+    /// How far its clocks are ahead of UTC at an instant, in microseconds.
+    pub fn offset_at(self, instant: i64) -> i64 {
+        let seconds = match self {
+            Self::Fixed(seconds) => seconds,
+            Self::Place(zone) => {
+                zone.offset_from_utc_datetime(&listed(instant)).fix().local_minus_utc()
+            }
+        };
+        i64::from(seconds) * SECOND
+    }
+
+    /// What its clocks show at an instant.
+    pub fn to_local(self, instant: i64) -> i64 {
+        if is_finite(instant) { instant.saturating_add(self.offset_at(instant)) } else { instant }
+    }
+
+    /// The instant at which its clocks show `local`. As in PostgreSQL, a reading that occurs twice
+    /// means the later, and one that is skipped has the offset from before the change.
+    pub fn to_instant(self, local: i64) -> Result<i64> {
+        if !is_finite(local) {
+            return Ok(local);
+        }
+        let (before, after) =
+            (self.offset_at(local.saturating_sub(DAY)), self.offset_at(local.saturating_add(DAY)));
+        let is_after = before == after || self.offset_at(local.saturating_sub(after)) == after;
+        checked_timestamp(i128::from(local) - i128::from(if is_after { after } else { before }))
+    }
+
+    /// What the zone is called at an instant, such as `CEST` or `+0545`.
+    pub(super) fn abbreviation_at(self, instant: i64) -> String {
+        let name = match self {
+            Self::UTC => Some("UTC".into()),
+            Self::Fixed(_) => None,
+            Self::Place(zone) => {
+                zone.offset_from_utc_datetime(&listed(instant)).abbreviation().map(String::from)
+            }
+        };
+        name.unwrap_or_else(|| {
+            let offset = super::picture::hours_and_minutes(self.offset_at(instant));
+            if matches!(self, Self::Fixed(_)) { offset } else { offset.replace(':', "") }
+        })
+    }
+}
+
+/// An instant that the database covers, and at which any zone has the same offset as at this one.
+/// For the far future, that is the same time of a year that has the same calendar.
+fn listed(instant: i64) -> NaiveDateTime {
+    let mut instant = instant.max(days_from_civil(1, 1, 1) * DAY);
+    if instant >= days_from_civil(LAST_LISTED_YEAR, 1, 1) * DAY {
+        let (own, start) = (Civil::of(instant).year, |year| days_from_civil(year, 1, 1));
+        let calendar = |year| (is_leap(year), weekday(start(year)));
+        let twin = (0..LAST_LISTED_YEAR).rev().find(|&year| calendar(year) == calendar(own));
+        instant -= (start(own) - start(twin.unwrap_or(own))) * DAY;
+    }
+    DateTime::from_timestamp_micros(instant).unwrap_or_default().naive_utc()
+}
+
+/// `2`, `-05:30` or `+05:30:15`, in seconds.
+fn clock_offset(text: &str) -> Option<i32> {
+    let (is_negative, clock) = split_sign(text);
+    let (mut parts, mut seconds) = (clock.split(':'), 0);
+    for ((unit, limit), part) in [(3600, 168), (60, 60), (1, 60)].into_iter().zip(&mut parts) {
+        let count =
+            part.parse::<u8>().ok().filter(|&count| count < limit && !part.starts_with('+'));
+        seconds += i32::from(count?) * unit;
+    }
+    parts.next().is_none().then_some(if is_negative { -seconds } else { seconds })
+}
