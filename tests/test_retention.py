@@ -14,7 +14,7 @@ def create(cluster, window, retention):
     cluster.sql(f"""
         CREATE TABLE t (time timestamptz, tag integer, PRIMARY KEY (time, tag))
         WITH (layouts = 'by_time (time), by_tag (tag)', shards = 4,
-              time_window = '{window}', retention = '{retention}')""")
+              time_window = '{window}', retention = '{retention}', trash_retention = '0 s')""")
 
 
 def fill(cluster, offset):
@@ -67,7 +67,11 @@ def test_the_files_of_an_expired_window_go_once_the_horizon_has_passed(cluster):
     wait_until(lambda: count(cluster) == 40, "the window expires")
     assert all(folder.exists() for folder in folders)
 
-    restart(cluster, cluster.nodes, "+35m")
+    # The horizon goes by running time, and an outage counts as that if it is under five minutes.
+    for clock in ["+19m", "+23m", "+27m", "+31m"]:
+        assert all(folder.exists() for folder in folders)
+        restart(cluster, cluster.nodes, clock)
+        assert count(cluster) == 40
     wait_until(lambda: not any(folder.exists() for folder in folders), "its files are deleted")
     assert count(cluster) == 40
 

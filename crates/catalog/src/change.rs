@@ -5,16 +5,15 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, Table, TableId};
+use trefoil_model::{
+    Error, ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, Table, TableChanges, TableId,
+};
 
 use crate::retention::{has_expired, window_has_expired};
 use crate::{
     Addresses, Catalog, Event, NodeEntry, Partition, Phase, REPLICAS, ShardPlan, Step, TableEntry,
-    Transition, UserChange, Window,
+    TimeSetting, Transition, TrashKey, UserChange, Window,
 };
-
-/// Every replica has a running Raft group, so their number needs a bound.
-const MAX_REPLICAS_PER_NODE: usize = 4096;
 
 /// A change to the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,10 +27,10 @@ pub enum Change {
         /// Drawn at random, and the same in every retry.
         request: u64,
     },
-    /// Hides a table from later snapshots.
+    /// Moves a table to the trash, which hides it from later snapshots.
     DropTable(TableId),
-    /// Hides the windows that are past their retention from later snapshots, and forgets the windows
-    /// and tables that were hidden before the horizon.
+    /// Moves the windows that are past their retention to the trash, and forgets whatever has been there
+    /// for its grace period.
     Expire,
     /// Creates the partitions of a window.
     OpenWindow {
@@ -53,8 +52,6 @@ pub enum Change {
     Repair(Vec<Step>),
     /// Closes, seals and reopens partitions.
     Transitions(Vec<Transition>),
-    /// Sets the number of shards in the windows that a table opens from now on.
-    SetShards(TableId, u32),
     /// Creates, alters or drops users.
     Users {
         /// What changes.
@@ -64,6 +61,23 @@ pub enum Change {
     },
     /// Adds events to the audit log.
     Audit(Vec<Arc<Event>>),
+    /// Changes a table's options.
+    AlterTable(TableId, TableChanges),
+    /// Changes the time that later stamps stand for.
+    SetTime(TimeSetting),
+    /// Brings a dropped table back from the trash.
+    RestoreTable {
+        /// The table.
+        table: TableId,
+        /// Its name from now on.
+        name: String,
+    },
+    /// Brings all of a table's expired windows back from the trash.
+    RestoreWindows(TableId),
+    /// Gives these up before their grace period is over.
+    Purge(Vec<TrashKey>),
+    /// Notes how many replicas a node has room for.
+    SetCapacity(NodeId, u64),
 }
 
 /// A node that asks to be in the cluster.
@@ -86,15 +100,27 @@ impl Catalog {
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
         match change {
             Change::Join(applicant) => self.join(applicant)?,
-            Change::CreateTable { table, request } => self.create_table(stamp, table, *request)?,
+            Change::CreateTable { table, request } => {
+                self.if_it_fits(|catalog| catalog.create_table(stamp, table, *request))?;
+            }
             Change::DropTable(table) => {
                 Arc::make_mut(self.table_mut(*table)?).dropped.get_or_insert(stamp);
             }
-            Change::SetShards(table, shards) => {
-                let entry = self.table_mut(*table)?;
-                let table = entry.table.with_shards(*shards)?;
-                Arc::make_mut(entry).table = table.into();
+            Change::AlterTable(table, changes) => {
+                self.if_it_fits(|catalog| catalog.alter_table(stamp, *table, changes))?;
             }
+            Change::SetTime(setting) => {
+                self.time.set(stamp, *setting);
+                self.restore_unexpired(stamp);
+            }
+            Change::RestoreTable { table, name } => {
+                self.if_it_fits(|catalog| catalog.restore_table(stamp, *table, name))?;
+            }
+            Change::RestoreWindows(table) => {
+                self.if_it_fits(|catalog| catalog.restore_windows(stamp, *table))?;
+            }
+            Change::Purge(keys) => keys.iter().for_each(|key| self.purge(key)),
+            Change::SetCapacity(node, replicas) => _ = self.capacities.insert(*node, *replicas),
             Change::Drain { node, draining } => self.drain(*node, *draining)?,
             Change::Repair(steps) => steps.iter().for_each(|step| self.take_step(step)),
             Change::Transitions(all) => all.iter().for_each(|it| self.make_transition(stamp, it)),
@@ -120,18 +146,6 @@ impl Catalog {
     pub fn predecessor_of(&self, applicant: &Applicant) -> Option<MemberId> {
         let old = self.nodes.values().find(|old| old.addresses.peer == applicant.addresses.peer)?;
         self.node_with_disk(applicant.disk).is_none().then_some(old.member)
-    }
-
-    /// Fails unless the cluster can take this many more partitions.
-    pub fn check_room(&self, more: usize) -> Result<()> {
-        let existing = self.partitions().count();
-        let room = MAX_REPLICAS_PER_NODE * self.nodes.len().max(REPLICAS) / REPLICAS;
-        if existing + more <= room {
-            return Ok(());
-        }
-        Err(ErrorKind::Overloaded
-            .error(format!("{more} more partitions would pass this cluster's limit of {room}"))
-            .with_hint("Use a longer time_window or fewer shards, or add nodes."))
     }
 
     fn join(&mut self, applicant: &Applicant) -> Result<()> {
@@ -204,9 +218,17 @@ impl Catalog {
             created: stamp,
             dropped: None,
             windows: Default::default(),
-            expired: Vec::new(),
+            trash: Default::default(),
         };
         self.tables.insert(entry.id, entry.into());
+        Ok(())
+    }
+
+    fn alter_table(&mut self, stamp: Stamp, table: TableId, changes: &TableChanges) -> Result<()> {
+        let entry = self.table_mut(table)?;
+        let table = entry.table.altered(changes)?;
+        Arc::make_mut(entry).table = table.into();
+        self.restore_unexpired(stamp);
         Ok(())
     }
 
@@ -217,15 +239,19 @@ impl Catalog {
         time: i64,
         shards: &[ShardPlan],
     ) -> Result<()> {
+        let now = self.time.for_retention(stamp);
         let entry = self.table_mut(table)?;
+        if entry.dropped.is_some() {
+            return Err(table_was_dropped());
+        }
         let time = entry.table.window_of(time);
         if entry.windows.contains_key(&time.first) {
             return Ok(());
         }
-        if has_expired(&entry.table, time, stamp) {
+        if has_expired(&entry.table, time, now) {
             return Err(window_has_expired());
         }
-        self.check_room(shards.len())?;
+        self.check_room(table, &[time], stamp)?;
         let first_id = self.last_id + 1;
         let partition = |(shard, plan): (usize, &ShardPlan)| {
             Arc::new(Partition {
@@ -249,13 +275,18 @@ impl Catalog {
         Arc::make_mut(self.table_mut(table)?).windows.insert(time.first, window);
         self.last_id += shards.len() as u64;
         self.partitions_placed += shards.len() as u64;
+        self.purge_for_room();
         Ok(())
     }
 
-    fn table_mut(&mut self, table: TableId) -> Result<&mut Arc<TableEntry>> {
-        let entry = self.tables.get_mut(&table);
-        entry.ok_or_else(|| ErrorKind::UndefinedTable.error("the table has been dropped"))
+    pub(crate) fn table_mut(&mut self, table: TableId) -> Result<&mut Arc<TableEntry>> {
+        self.tables.get_mut(&table).ok_or_else(table_was_dropped)
     }
+}
+
+/// What a statement is told whose table was dropped while it ran.
+pub fn table_was_dropped() -> Error {
+    ErrorKind::UndefinedTable.error("the table has been dropped")
 }
 
 #[cfg(test)]
@@ -309,7 +340,7 @@ mod tests {
     }
 
     #[test]
-    fn a_dropped_table_serves_older_snapshots_until_the_horizon_passes() {
+    fn a_dropped_table_serves_older_snapshots_until_its_grace_period_is_over() {
         let mut catalog = Catalog::default();
         catalog.apply(Stamp(10), &create(1)).unwrap();
         catalog.apply(Stamp(20), &Change::DropTable(TableId(1))).unwrap();
@@ -319,7 +350,7 @@ mod tests {
 
         catalog.apply(Stamp(20).plus(Duration::from_secs(600)), &Change::Expire).unwrap();
         assert_eq!(catalog.tables.len(), 2);
-        catalog.apply(Stamp(21).plus(Stamp::HORIZON_LAG), &Change::Expire).unwrap();
+        catalog.apply(Stamp(21).plus(Duration::from_secs(86_400)), &Change::Expire).unwrap();
         assert_eq!(catalog.tables.len(), 1);
     }
 }

@@ -5,6 +5,7 @@
 
 mod audit;
 mod balance;
+mod capacity;
 mod change;
 #[cfg(test)]
 mod example;
@@ -16,19 +17,24 @@ mod retention;
 mod seal;
 mod stamps;
 mod state;
+mod time;
+mod trash;
 mod users;
 
 pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;
-pub use change::{Applicant, Change};
+pub use capacity::Usage;
+pub use change::{Applicant, Change, table_was_dropped};
 pub use ledger::{Excerpt, Ledger};
 pub use placement::{REPLICAS, ShardPlan, place};
 pub use redundancy::{Answers, MemberReport, Memberships, TOO_FEW_NODES, own_shortcoming, risks};
 pub use repair::{Action, Health, Step, plan_repairs};
-pub use retention::{Expired, window_has_expired};
+pub use retention::window_has_expired;
 pub use seal::{Phase, Transition};
-pub use stamps::{StampIssuer, majority_time};
+pub use stamps::StampIssuer;
 pub use state::{
     Addresses, Catalog, Incoming, NodeEntry, Partition, PartitionKey, Placement, TableEntry, Window,
 };
+pub use time::{Clocks, Correction, TimeSetting, Timekeeping};
+pub use trash::{Trash, TrashItem, TrashKey};
 pub use users::{MAX_USER_NAME_BYTES, User, UserChange, UserEdit, Users};

@@ -1,27 +1,17 @@
-//! Dropping the windows that have outlived their table's retention.
+//! Expiring the windows that have outlived their table's retention.
 //!
 //! A window expires as one stamped change, like a dropped table: snapshots from that stamp on lack
-//! it, and earlier ones keep it until the horizon has passed them. Only the change's stamp says what
+//! it, earlier ones keep it, and it waits in the trash. Only the change's stamp says what
 //! time it is, so every copy of the catalog expires the same windows, whatever its node's clock says.
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use trefoil_model::{Error, ErrorKind, Stamp, Table, TimeRange};
 
-use crate::{Catalog, TableEntry, Window};
+use crate::{Catalog, TableEntry};
 
-/// A window that only older snapshots see. It takes no writes, and is not repaired.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Expired {
-    /// Snapshots from this stamp on lack it.
-    pub at: Stamp,
-    /// Its partitions, as they were then.
-    pub window: Arc<Window>,
-}
-
-/// Whether even the last microsecond of a window is older than the retention.
-pub(crate) fn has_expired(table: &Table, window: TimeRange, now: Stamp) -> bool {
+/// Whether even the last microsecond of a window is older than the retention at the time `now`.
+pub(crate) fn has_expired(table: &Table, window: TimeRange, now: i64) -> bool {
     window.last < table.accepted_times(now).first
 }
 
@@ -31,44 +21,36 @@ pub fn window_has_expired() -> Error {
 }
 
 impl Catalog {
-    /// Whether [`Change::Expire`](crate::Change::Expire) would do anything at `now`.
-    pub fn has_anything_to_expire(&self, now: Stamp) -> bool {
+    /// Whether [`Change::Expire`](crate::Change::Expire) would do anything at `stamp`.
+    pub fn has_anything_to_expire(&self, stamp: Stamp) -> bool {
+        let now = self.time.for_retention(stamp);
         self.tables.values().any(|entry| {
-            entry.is_forgettable(now)
-                || entry.oldest_has_expired(now)
-                || entry.expired.first().is_some_and(|oldest| oldest.at < now.horizon())
+            entry.is_forgettable(stamp)
+                || entry.has_overdue_windows(stamp)
+                || entry.expiring(stamp, now).next().is_some()
         })
     }
 
-    pub(crate) fn expire(&mut self, now: Stamp) {
-        self.tables.retain(|_, entry| !entry.is_forgettable(now));
+    pub(crate) fn expire(&mut self, stamp: Stamp) {
+        let now = self.time.for_retention(stamp);
+        self.tables.retain(|_, entry| !entry.is_forgettable(stamp));
         for entry in self.tables.values_mut().map(Arc::make_mut) {
-            entry.expired.retain(|expired| expired.at >= now.horizon());
-            while entry.oldest_has_expired(now) {
-                let oldest = entry.windows.pop_first();
-                entry.expired.extend(oldest.map(|(_, window)| Expired { at: now, window }));
+            entry.forget_overdue(stamp);
+            for first in Vec::from_iter(entry.expiring(stamp, now)) {
+                entry.trash_window(stamp, first);
             }
         }
     }
 }
 
 impl TableEntry {
-    /// The table with the windows that a snapshot at `stamp` sees, some of which may have expired since.
-    pub fn as_of(self: &Arc<Self>, stamp: Stamp) -> Arc<Self> {
-        let mut then = self.clone();
-        for Expired { window, .. } in self.expired.iter().filter(|expired| stamp < expired.at) {
-            Arc::make_mut(&mut then).windows.insert(window.time.first, window.clone());
-        }
-        then
-    }
-
-    /// Whether no snapshot that can still be read at `now` sees the table.
-    fn is_forgettable(&self, now: Stamp) -> bool {
-        self.dropped.is_some_and(|dropped| dropped < now.horizon())
-    }
-
-    fn oldest_has_expired(&self, now: Stamp) -> bool {
-        self.windows.values().next().is_some_and(|it| has_expired(&self.table, it.time, now))
+    /// The starts of the windows that are due to expire. A dropped table stays as it was dropped.
+    fn expiring(&self, stamp: Stamp, now: i64) -> impl Iterator<Item = i64> {
+        let is_too_old =
+            move |time: &TimeRange| self.dropped.is_none() && has_expired(&self.table, *time, now);
+        let too_old = self.windows.values().map(|window| window.time).take_while(is_too_old);
+        let is_spared = move |first: &i64| self.trash.spared.get(first) > Some(&stamp);
+        too_old.map(|time| time.first).filter(move |first| !is_spared(first))
     }
 }
 
@@ -76,12 +58,7 @@ impl TableEntry {
 mod tests {
     use super::*;
     use crate::Change;
-    use crate::example::{SECOND, TABLE, catalog_with_windows, open_window};
-
-    /// The second at which each window that a snapshot sees begins.
-    fn seen_at(catalog: &Catalog, stamp: Stamp) -> Vec<i64> {
-        catalog.tables[&TABLE].as_of(stamp).windows.keys().map(|first| first / SECOND).collect()
-    }
+    use crate::example::{SECOND, TABLE, catalog_with_windows, open_window, seen_at};
 
     #[test]
     fn a_window_expires_only_once_its_last_microsecond_is_too_old() {
@@ -100,13 +77,13 @@ mod tests {
     }
 
     #[test]
-    fn an_expired_window_serves_older_snapshots_until_the_horizon_passes() {
+    fn an_expired_window_serves_older_snapshots_and_is_forgotten_after_its_grace_period() {
         let (mut catalog, expiry) = (catalog_with_windows(1), Stamp(100 * SECOND));
         catalog.apply(expiry, &Change::Expire).unwrap();
         assert_eq!(seen_at(&catalog, Stamp(expiry.0 - 1)), [0]);
-        assert_eq!((catalog.partitions().count(), catalog.live_partitions().count()), (1, 0));
+        assert_eq!((catalog.partitions().count(), catalog.trash().len()), (1, 1));
 
-        let last_chance = expiry.plus(Stamp::HORIZON_LAG);
+        let last_chance = expiry.plus(catalog.tables[&TABLE].table.window_grace());
         assert!(!catalog.has_anything_to_expire(last_chance));
         assert!(catalog.has_anything_to_expire(Stamp(last_chance.0 + 1)));
         catalog.apply(Stamp(last_chance.0 + 1), &Change::Expire).unwrap();

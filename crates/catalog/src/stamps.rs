@@ -2,7 +2,8 @@
 //!
 //! Stamps must increase across leaders without an fsync each. So a leader logs a *ceiling* a little
 //! ahead of the present and issues stamps only up to it, and its successor starts above the last
-//! ceiling in the log. Clocks decide how close stamps stay to the real time, and nothing else.
+//! ceiling in the log. The `time` that it is given comes from its running clock, which decides how
+//! closely stamps measure elapsed time, and nothing else.
 
 use std::time::Duration;
 
@@ -25,6 +26,11 @@ impl StampIssuer {
         Self { last: ceiling }
     }
 
+    /// What the running clock of the leader that logged `ceiling` had reached by then.
+    pub fn time_behind(ceiling: Stamp) -> Stamp {
+        ceiling.minus(LEASE)
+    }
+
     /// The first of `count` consecutive new stamps, unless they would pass the committed `ceiling`.
     pub fn issue(&mut self, count: u32, time: Stamp, ceiling: Stamp) -> Option<Stamp> {
         let first = time.max(Stamp(self.last.0 + 1));
@@ -43,14 +49,6 @@ impl StampIssuer {
         let is_low = ceiling < time.plus(RENEW_WITHIN) || ceiling < self.last.plus(room / 2);
         is_low.then(|| time.plus(LEASE).max(self.last.plus(room)))
     }
-}
-
-/// The latest time that a majority of all the `voters` has reached, if that many clocks are known.
-///
-/// A minority of wild clocks cannot push it ahead of every good one.
-pub fn majority_time(mut clocks: Vec<Stamp>, voters: usize) -> Option<Stamp> {
-    clocks.sort_unstable_by(|a, b| b.cmp(a));
-    clocks.get(voters / 2).copied()
 }
 
 #[cfg(test)]
@@ -76,21 +74,6 @@ mod tests {
             let ceiling = issuer.renewal(time, Stamp(60_000_000)).unwrap();
             assert!(issuer.issue(1000, time, ceiling).is_some());
             assert_eq!(issuer.renewal(time, ceiling), None);
-        }
-    }
-
-    #[test]
-    fn one_wild_clock_does_not_move_the_time_ahead() {
-        for (clocks, voters, time) in [
-            (vec![10], 1, Some(10)),
-            (vec![10, 11, 9999], 3, Some(11)),
-            (vec![10, 11, -9999], 3, Some(10)),
-            (vec![10, 9999], 3, Some(10)),
-            (vec![9999], 3, None),
-            (vec![10, 9999, 9999], 5, Some(10)),
-        ] {
-            let clocks = clocks.into_iter().map(Stamp).collect();
-            assert_eq!(majority_time(clocks, voters), time.map(Stamp));
         }
     }
 }

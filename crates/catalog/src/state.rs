@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, MemberId, NodeId, PartitionId, Stamp, Table, TableId, TimeRange};
 
-use crate::{AuditLog, Expired, Phase, Users};
+use crate::{AuditLog, Phase, Timekeeping, Trash, Users};
 
 /// Everything that the cluster has agreed on, at one version. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Catalog {
     pub version: u64,
     /// Every node that has joined.
     pub nodes: BTreeMap<NodeId, Arc<NodeEntry>>,
-    /// Every table, including dropped ones that older snapshots can still read.
+    /// Every table, including dropped ones that are in the trash.
     pub tables: BTreeMap<TableId, Arc<TableEntry>>,
     /// The node that founded the cluster, and with it the catalog's group.
     pub founder: Option<MemberId>,
@@ -34,6 +34,10 @@ pub struct Catalog {
     pub users: Arc<Users>,
     /// Who has changed the cluster, and who has been turned away.
     pub audit: AuditLog,
+    /// The time of each stamp.
+    pub time: Timekeeping,
+    /// How many replicas each node has said that it has room for.
+    pub capacities: BTreeMap<NodeId, u64>,
 }
 
 /// A node of the cluster.
@@ -79,8 +83,8 @@ pub struct TableEntry {
     pub dropped: Option<Stamp>,
     /// Its windows, by their first microsecond.
     pub windows: BTreeMap<i64, Arc<Window>>,
-    /// Those that only older snapshots see, oldest first.
-    pub expired: Vec<Expired>,
+    /// Those that have expired, and what older snapshots must know of restorations.
+    pub trash: Trash,
 }
 
 /// The partitions of one table for one span of time.
@@ -138,6 +142,8 @@ pub struct PartitionKey {
     table: TableId,
     window: i64,
     shard: u32,
+    /// A window that was purged can be opened again, with other partitions.
+    id: PartitionId,
 }
 
 /// Where one replica lives, and in which order.
@@ -154,38 +160,39 @@ pub struct Placement {
 impl Catalog {
     /// The tables that a snapshot at `stamp` sees.
     pub fn tables_at(&self, stamp: Stamp) -> impl Iterator<Item = &Arc<TableEntry>> {
-        self.tables.values().filter(move |entry| {
-            entry.created <= stamp && entry.dropped.is_none_or(|dropped| stamp < dropped)
-        })
+        self.tables.values().filter(move |entry| entry.name_at(stamp).is_some())
     }
 
     /// The table that a snapshot at `stamp` knows by this name.
     pub fn table_at(&self, name: &str, stamp: Stamp) -> Option<&Arc<TableEntry>> {
-        self.tables_at(stamp).find(|entry| entry.table.name == name)
+        self.tables.values().find(|entry| entry.name_at(stamp) == Some(name))
     }
 
-    /// Every partition that nodes keep, including those that only older snapshots see.
+    /// Every partition that nodes keep, including those in the trash.
     pub fn partitions(&self) -> impl Iterator<Item = &Arc<Partition>> {
-        self.tables.values().flat_map(|entry| {
-            let expired = entry.expired.iter().flat_map(|expired| &expired.window.partitions);
-            expired.chain(entry.partitions())
-        })
+        let windows = self.tables.values().flat_map(|entry| entry.all_windows());
+        windows.flat_map(|window| &window.partitions)
     }
 
-    /// The partitions that have neither expired nor been dropped.
-    pub fn live_partitions(&self) -> impl Iterator<Item = &Arc<Partition>> {
-        let live = self.tables.values().filter(|entry| entry.dropped.is_none());
-        live.flat_map(|entry| entry.partitions())
-    }
-
-    /// The partition with this key, unless it has expired or been forgotten.
+    /// The partition with this key, even if it is in the trash.
     pub fn partition(&self, key: PartitionKey) -> Option<&Arc<Partition>> {
-        self.tables.get(&key.table)?.windows.get(&key.window)?.partitions.get(key.shard as usize)
+        let entry = self.tables.get(&key.table)?;
+        let expired = || entry.trash.windows.get(&key.window).map(|expired| &expired.window);
+        let window = entry.windows.get(&key.window).or_else(expired)?;
+        window.partitions.get(key.shard as usize).filter(|partition| partition.id == key.id)
+    }
+
+    /// Whether a partition of this catalog has expired, or its table has been dropped.
+    pub fn is_in_trash(&self, partition: &Partition) -> bool {
+        let entry = &self.tables[&partition.table];
+        entry.dropped.is_some() || !entry.windows.contains_key(&partition.time.first)
     }
 
     pub(crate) fn partition_mut(&mut self, key: PartitionKey) -> Option<&mut Partition> {
-        let table = Arc::make_mut(self.tables.get_mut(&key.table)?);
-        let window = Arc::make_mut(table.windows.get_mut(&key.window)?);
+        self.partition(key)?;
+        let TableEntry { windows, trash, .. } = Arc::make_mut(self.tables.get_mut(&key.table)?);
+        let expired = trash.windows.get_mut(&key.window).map(|expired| &mut expired.window);
+        let window = Arc::make_mut(windows.get_mut(&key.window).or(expired)?);
         window.partitions.get_mut(key.shard as usize).map(Arc::make_mut)
     }
 
@@ -223,7 +230,7 @@ impl NodeEntry {
 impl Partition {
     /// Where to find it in the catalog.
     pub fn key(&self) -> PartitionKey {
-        PartitionKey { table: self.table, window: self.time.first, shard: self.shard }
+        PartitionKey { table: self.table, window: self.time.first, shard: self.shard, id: self.id }
     }
 
     /// Every copy that some node keeps: the replicas, and those on their way in or out.
@@ -242,6 +249,11 @@ impl TableEntry {
     /// The partitions of its `windows`, oldest window first.
     pub fn partitions(&self) -> impl Iterator<Item = &Arc<Partition>> {
         self.windows.values().flat_map(|window| &window.partitions)
+    }
+
+    /// Its windows, including those that have expired and are in the trash.
+    pub(crate) fn all_windows(&self) -> impl Iterator<Item = &Arc<Window>> {
+        self.trash.windows.values().map(|expired| &expired.window).chain(self.windows.values())
     }
 
     /// The partitions that can hold rows which pass `filter`.

@@ -25,5 +25,5 @@ pub use report::{
 };
 pub use rows::{EncodedRows, Rows, Tag, TagColumn};
 pub use stamp::Stamp;
-pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableDefinition};
+pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableChanges, TableDefinition};
 pub use user::{Client, FIRST_USER, Protocol, Role, UserId, Verifier};

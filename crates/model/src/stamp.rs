@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 /// A place in the order of all writes and queries, issued by the catalog's leader.
 ///
-/// Stamps only ever increase, whatever the clocks do. They also read as microseconds since 1970,
-/// which is what `now()`, retention and the horizon go by.
+/// Stamps only ever increase, whatever the clocks do. They count the microseconds for which the cluster
+/// has been running, from the time of its founding, and the horizon goes by that. The catalog says which
+/// time of day a stamp stands for, which is the same number until a long outage or a correction.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::stamp::micros;
-use crate::{Error, ErrorKind, Filter, Result, Stamp, Tag, TimeRange};
+use crate::{Error, ErrorKind, Filter, Result, Tag, TimeRange};
 
 const MAX_COLUMNS: usize = 256;
 const MAX_SHARDS: u32 = 1024;
@@ -17,6 +17,8 @@ const MIN_WINDOW: Duration = Duration::from_secs(1);
 const MAX_WINDOW: Duration = Duration::from_secs(3660 * 86_400);
 /// How far ahead of the present a row may be.
 const MAX_LEAD: Duration = Duration::from_secs(3600);
+/// How long what is dropped or expires waits in the trash, unless its table says otherwise.
+const TRASH_RETENTION: Duration = Duration::from_secs(86_400);
 /// 0001-01-01: the oldest time of a table without retention, so that window arithmetic is safe.
 const DAWN: i64 = -62_135_596_800_000_000;
 
@@ -123,6 +125,19 @@ pub struct TableDefinition {
     pub time_window: Option<Duration>,
     /// How long rows are kept; for ever by default.
     pub retention: Option<Duration>,
+    /// How long the table or a window of it waits in the trash; up to a day by default.
+    pub trash_retention: Option<Duration>,
+}
+
+/// The options that an `ALTER TABLE` sets. Those that are `None` stay as they are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableChanges {
+    /// Shards in each new window.
+    pub shards: Option<u32>,
+    /// How long rows are kept, or that they are kept for ever.
+    pub retention: Option<Option<Duration>>,
+    /// How long the table or a window of it waits in the trash, or that this is the default.
+    pub trash_retention: Option<Option<Duration>>,
 }
 
 /// A checked table definition. Columns are referred to by their position in `columns`.
@@ -148,6 +163,8 @@ pub struct Table {
     pub time_window: Duration,
     /// How long rows are kept, if not for ever.
     pub retention: Option<Duration>,
+    /// How long the table or a window of it waits in the trash, if not the default.
+    pub trash_retention: Option<Duration>,
 }
 
 impl Table {
@@ -181,12 +198,9 @@ impl Table {
 
         let shards = checked_shards(definition.shards.unwrap_or(1))?;
         let time_window = definition.time_window.unwrap_or(Duration::from_secs(86_400));
-        let out_of_range = |message: String| Err(ErrorKind::InvalidParameter.error(message));
         if !(MIN_WINDOW..=MAX_WINDOW).contains(&time_window) {
-            return out_of_range("time_window must be from a second to ten years".into());
-        }
-        if definition.retention.is_some_and(|retention| retention.is_zero()) {
-            return out_of_range("retention must be longer than zero".into());
+            let message = "time_window must be from a second to ten years";
+            return Err(ErrorKind::InvalidParameter.error(message));
         }
 
         Ok(Self {
@@ -199,13 +213,32 @@ impl Table {
             shard_by,
             shards,
             time_window,
-            retention: definition.retention,
+            retention: checked_retention(definition.retention)?,
+            trash_retention: definition.trash_retention,
         })
     }
 
-    /// The same table, with another number of shards in its new windows.
-    pub fn with_shards(&self, shards: u32) -> Result<Self> {
-        Ok(Self { shards: checked_shards(shards)?, ..self.clone() })
+    /// The same table, with other options.
+    pub fn altered(&self, changes: &TableChanges) -> Result<Self> {
+        Ok(Self {
+            shards: checked_shards(changes.shards.unwrap_or(self.shards))?,
+            retention: checked_retention(changes.retention.unwrap_or(self.retention))?,
+            trash_retention: changes.trash_retention.unwrap_or(self.trash_retention),
+            ..self.clone()
+        })
+    }
+
+    /// How long the table waits in the trash once it has been dropped.
+    pub fn table_grace(&self) -> Duration {
+        self.trash_retention.unwrap_or(TRASH_RETENTION)
+    }
+
+    /// How long an expired window waits in the trash. By default that ends once the window would have
+    /// expired even if the time had been wrong, so that a short retention does not keep a day's rows.
+    pub fn window_grace(&self) -> Duration {
+        let longest_life = self.retention.map(|it| it.saturating_add(self.time_window + MAX_LEAD));
+        let default = longest_life.map_or(TRASH_RETENTION, |life| life.min(TRASH_RETENTION));
+        self.trash_retention.unwrap_or(default)
     }
 
     /// The table's columns as Arrow fields. Only values can be null.
@@ -238,10 +271,11 @@ impl Table {
         TimeRange { first, last: first + length - 1 }
     }
 
-    /// The times that a row may have if it is written at `now`.
-    pub fn accepted_times(&self, now: Stamp) -> TimeRange {
-        let first = self.retention.map_or(DAWN, |retention| now.minus(retention).0.max(DAWN));
-        TimeRange { first, last: now.plus(MAX_LEAD).0 }
+    /// The times that a row may have if it is written at the time `now`.
+    pub fn accepted_times(&self, now: i64) -> TimeRange {
+        let oldest = |retention| now.saturating_sub(micros(retention)).max(DAWN);
+        let last = now.saturating_add(micros(MAX_LEAD));
+        TimeRange { first: self.retention.map_or(DAWN, oldest), last }
     }
 
     /// The shard, out of `shards`, of the rows whose `shard_by` tags have these values.
@@ -288,6 +322,13 @@ fn checked_shards(shards: u32) -> Result<u32> {
         return Err(ErrorKind::InvalidParameter.error(message));
     }
     Ok(shards)
+}
+
+fn checked_retention(retention: Option<Duration>) -> Result<Option<Duration>> {
+    if retention.is_some_and(|retention| retention.is_zero()) {
+        return Err(ErrorKind::InvalidParameter.error("retention must be longer than zero"));
+    }
+    Ok(retention)
 }
 
 fn invalid(message: String) -> Error {

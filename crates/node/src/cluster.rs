@@ -139,8 +139,8 @@ impl Cluster for ClusterHandle {
             .await
     }
 
-    async fn set_shards(&self, name: &str, shards: u32) -> Result<()> {
-        self.catalog.change(Change::SetShards(self.table_named(name).await?, shards)).await
+    async fn accept_clocks(&self) -> Result<()> {
+        self.catalog.accept_clocks().await
     }
 
     async fn drop_table(&self, name: &str) -> Result<()> {

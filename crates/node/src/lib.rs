@@ -9,6 +9,7 @@
 
 mod acquaintances;
 mod catalog;
+mod clock;
 mod cluster;
 mod config;
 mod crew;
@@ -21,6 +22,7 @@ mod recover;
 mod renew;
 mod replica;
 mod report;
+mod room;
 #[cfg(all(test, target_os = "linux"))]
 mod simulation;
 mod threads;
@@ -230,6 +232,8 @@ fn take_part(
     vitals.spawn("the scrub", keep_scrubbing(host.clone(), leaders.clone(), scrub_interval));
     let seal_after = config.seal_after.unwrap_or(DEFAULT_SEAL_AFTER);
     vitals.spawn("sealing", keep_sealing(host.clone(), catalog.clone(), seal_after));
+    vitals
+        .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));
     vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone(), me));

@@ -76,7 +76,10 @@ impl Reporter {
             let line = status.lines().find_map(|line| line.strip_prefix(field))?;
             Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
         };
+        let (clock, cluster_time) = self.voter.times();
         NodeReport {
+            clock,
+            cluster_time,
             catalog_voter,
             catalog_leader,
             uptime_seconds: self.started.elapsed().as_secs_f64(),

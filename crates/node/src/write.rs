@@ -10,10 +10,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use trefoil_catalog::{Partition, TableEntry, window_has_expired};
-use trefoil_model::{
-    EncodedRows, Error, ErrorKind, Result, Rows, Stamp, TableId, TimeRange, WriteId,
-};
+use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
+use trefoil_model::{EncodedRows, ErrorKind, Result, Rows, Stamp, TableId, TimeRange, WriteId};
 
 use crate::catalog::client::CatalogClient;
 use crate::net::call::MAX_MESSAGE_BYTES;
@@ -42,12 +40,13 @@ impl Writer {
         Arc::new(Self { catalog, leaders, ledger, opening: Default::default() })
     }
 
-    /// Saves rows whose times the table accepts at `now`.
-    pub async fn write(self: Arc<Self>, now: Stamp, table: TableId, rows: Rows) -> Result<()> {
+    /// Saves rows whose times the table accepts at `stamp`.
+    pub async fn write(self: Arc<Self>, stamp: Stamp, table: TableId, rows: Rows) -> Result<()> {
         let entry = self.table(table)?;
         let windows = rows.windows(&entry.table);
-        let entry = self.open_windows(entry, &windows).await?;
-        self.open_ahead(&entry, &windows, now);
+        let entry = self.open_windows(entry, &windows, stamp).await?;
+        let now = self.catalog.copy.get().time.at(stamp);
+        self.open_ahead(&entry, &windows, stamp, now);
 
         let total = rows.len();
         let writes = if total < ENCODE_IN_PLACE_BELOW {
@@ -70,6 +69,7 @@ impl Writer {
         &self,
         mut entry: Arc<TableEntry>,
         windows: &[TimeRange],
+        stamp: Stamp,
     ) -> Result<Arc<TableEntry>> {
         let mut missing = windows.to_vec();
         missing.retain(|window| !entry.windows.contains_key(&window.first));
@@ -77,7 +77,7 @@ impl Writer {
             return Ok(entry);
         }
         // Checked as a whole, so that a statement which cannot fit does not use up the room.
-        self.catalog.copy.get().check_room(missing.len() * entry.table.shards as usize)?;
+        self.catalog.copy.get().check_room(entry.id, &missing, stamp)?;
         for window in missing {
             let _turn = self.opening.lock().await;
             if !self.table(entry.id)?.windows.contains_key(&window.first) {
@@ -93,16 +93,22 @@ impl Writer {
     }
 
     /// Opens the next window while the present one is being written, so that midnight is no event.
-    fn open_ahead(self: &Arc<Self>, entry: &Arc<TableEntry>, written: &[TimeRange], now: Stamp) {
+    fn open_ahead(
+        self: &Arc<Self>,
+        entry: &Arc<TableEntry>,
+        written: &[TimeRange],
+        stamp: Stamp,
+        now: i64,
+    ) {
         let table = &entry.table;
-        let soon = table.window_of(now.plus(OPEN_AHEAD.min(table.time_window / 4)).0);
-        if written.contains(&table.window_of(now.0))
+        let soon = table.window_of(now + OPEN_AHEAD.min(table.time_window / 4).as_micros() as i64);
+        if written.contains(&table.window_of(now))
             && !entry.windows.contains_key(&soon.first)
             && self.opening.try_lock().is_ok()
         {
             let (writer, entry) = (self.clone(), entry.clone());
             // If it fails, the first write that needs the window will try again, and hear why.
-            tokio::spawn(async move { writer.open_windows(entry, &[soon]).await });
+            tokio::spawn(async move { writer.open_windows(entry, &[soon], stamp).await });
         }
     }
 
@@ -117,10 +123,6 @@ impl Writer {
     }
 }
 
-pub(crate) fn table_was_dropped() -> Error {
-    ErrorKind::UndefinedTable.error("the table has been dropped")
-}
-
 /// The rows of a statement that fall in one partition.
 struct Part {
     partition: Arc<Partition>,
@@ -129,7 +131,7 @@ struct Part {
     may_be_repeats: bool,
 }
 
-fn encode(entry: &TableEntry, rows: Rows, now: Stamp) -> Result<Vec<Part>> {
+fn encode(entry: &TableEntry, rows: Rows, now: i64) -> Result<Vec<Part>> {
     let partitions = |window: i64| &entry.windows[&window].partitions;
     let write = |((window, shard), rows): ((i64, u32), Rows)| {
         let encoded = rows.encode()?;

@@ -25,6 +25,13 @@ pub struct Snapshot {
     pub catalog: Arc<Catalog>,
 }
 
+impl Snapshot {
+    /// Its time, in microseconds since 1970, which is what `now()` gives.
+    pub fn now(&self) -> i64 {
+        self.catalog.time.at(self.stamp)
+    }
+}
+
 /// A snapshot of known age.
 #[derive(Clone, Debug)]
 pub struct Cut {
@@ -52,6 +59,10 @@ pub struct NodeReport {
     pub memory_bytes: u64,
     /// The most resident memory that it has had.
     pub peak_memory_bytes: u64,
+    /// What its wall clock says, in microseconds since 1970.
+    pub clock: i64,
+    /// The cluster's time at that moment, if it is a voter of the catalog and knows it.
+    pub cluster_time: Option<i64>,
     /// Its replicas.
     pub replicas: Vec<ReplicaReport>,
     /// Its members of Raft groups.
@@ -128,8 +139,8 @@ pub trait Cluster: Send + Sync + 'static {
     /// Creates a table. Fails with `DuplicateTable` if the name is taken.
     async fn create_table(&self, table: Table) -> Result<()>;
 
-    /// Sets the number of shards in the windows that a table has yet to open.
-    async fn set_shards(&self, name: &str, shards: u32) -> Result<()>;
+    /// Sets the cluster's time to what most of the catalog's voters' clocks say, on an operator's word.
+    async fn accept_clocks(&self) -> Result<()>;
 
     /// Drops a table. Fails with `UndefinedTable` if there is none.
     async fn drop_table(&self, name: &str) -> Result<()>;

@@ -9,7 +9,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use trefoil_model::{Filter, Stamp};
+use trefoil_model::Filter;
 
 /// So many filters in a row must have been suited by one layout...
 const AGREEING: u32 = 32;
@@ -23,12 +23,12 @@ pub struct Shape(u64);
 
 impl Shape {
     /// The shapes of the filter of a query that reads at `now`: with its tags' values, and without.
-    pub fn of(filter: &Filter, now: Stamp) -> (Self, Self) {
+    pub fn of(filter: &Filter, now: i64) -> (Self, Self) {
         let since_first =
             |time: i64| magnitude(time.saturating_sub(filter.time.first).max(0) as u64);
         let mut general = DefaultHasher::new();
         // How long ago its time range starts, and how much of the past it covers.
-        (since_first(now.0), since_first(filter.time.last.min(now.0))).hash(&mut general);
+        (since_first(now), since_first(filter.time.last.min(now))).hash(&mut general);
         for (column, set) in &filter.tags {
             match set.points() {
                 Some(points) => (column, magnitude(points.len() as u64)).hash(&mut general),
@@ -86,7 +86,7 @@ mod tests {
     fn shapes(now: i64, seconds: i64, column: usize, values: &[&str]) -> (Shape, Shape) {
         let time = TimeRange { first: now - seconds * 1_000_000, last: i64::MAX };
         let set = TagSet::of(values.iter().map(|&value| Tag::from(value)));
-        Shape::of(&Filter { time, tags: [(column, set)].into(), ..Filter::default() }, Stamp(now))
+        Shape::of(&Filter { time, tags: [(column, set)].into(), ..Filter::default() }, now)
     }
 
     #[test]

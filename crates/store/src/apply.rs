@@ -68,7 +68,9 @@ impl Applier {
         for segment in version.segments.iter() {
             let last = segment.data.index.time.last;
             let raise = |id: u32| last_times[id as usize] = last_times[id as usize].max(last);
-            if last <= version.flushed.stamp.0 || segment.data.for_each_series(raise).is_err() {
+            if last <= version.time_of(version.flushed.stamp)
+                || segment.data.for_each_series(raise).is_err()
+            {
                 of_all = of_all.max(last);
             }
         }

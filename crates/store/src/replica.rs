@@ -160,6 +160,13 @@ impl Replica {
         replica
     }
 
+    /// Says what must be added to a new stamp to give its time. Only speed depends on it.
+    pub fn set_time_offset(&self, offset: i64) {
+        if self.version().time_offset.swap(offset, Ordering::Relaxed) != offset {
+            self.reconsider_merging();
+        }
+    }
+
     /// Has `listener` told of the first damage that any view comes across. Installing a checkpoint
     /// forgets it.
     pub fn on_damage(&self, listener: impl FnOnce(Error) + Send + 'static) {
@@ -448,7 +455,9 @@ impl Replica {
         self.directory.establish()?;
         self.ensure_manifest(&mut self.saved.lock())?;
         let (new, writers) = checkpoint::adopt(&self.directory, staging, &self.version().table)?;
-        let new = Version { order: Arc::clone(&self.version().order), ..new };
+        let old = self.version();
+        let new = Version { order: old.order.clone(), time_offset: old.time_offset.clone(), ..new };
+        drop(old);
 
         let (_merging, _flushing) = (self.merging.lock(), self.flushing.lock());
         let old_alarm = Arc::clone(&self.version().alarm);
@@ -563,7 +572,11 @@ impl Replica {
         let bodies = segments.iter().filter(|segment| !segment.stray);
         let front = match self.is_at_rest.load(Ordering::Relaxed) {
             true => i64::MAX,
-            false => bodies.map(|segment| segment.time.last).max().unwrap_or(i64::MIN).min(stamp.0),
+            false => bodies
+                .map(|segment| segment.time.last)
+                .max()
+                .unwrap_or(i64::MIN)
+                .min(version.time_of(stamp)),
         };
         Situation { segments, slice, max_bytes: self.options.segment_bytes as u64, front }
     }

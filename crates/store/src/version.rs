@@ -1,6 +1,7 @@
 //! Everything that a replica holds at one moment.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
@@ -76,6 +77,8 @@ pub struct Version {
     pub donors_horizon: Stamp,
     pub changes: Arc<Changes>,
     pub alarm: Arc<Alarm>,
+    /// Shared by all versions of a replica. See [`Self::time_of`].
+    pub time_offset: Arc<AtomicI64>,
 }
 
 impl Version {
@@ -94,7 +97,14 @@ impl Version {
             donors_horizon: Life::ALWAYS,
             changes: Arc::default(),
             alarm: Arc::default(),
+            time_offset: Arc::default(),
         }
+    }
+
+    /// About the time of a recent stamp. It says where new rows are likely to fall, and so what is worth
+    /// caching or merging. No answer depends on it.
+    pub fn time_of(&self, stamp: Stamp) -> i64 {
+        stamp.0.saturating_add(self.time_offset.load(Ordering::Relaxed))
     }
 
     /// The same version, with its dictionary at hand even if the replica is dormant.

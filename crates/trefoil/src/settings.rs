@@ -133,6 +133,16 @@ pub struct Tuning {
     /// [default: 1h]
     #[arg(long, env = "TREFOIL_SCRUB_INTERVAL", value_name = "TIME")]
     pub scrub_interval: Option<Span>,
+
+    /// How many replicas a node has room for [default: as many as fit in a quarter of its memory, up
+    /// to 65536]
+    #[arg(long, env = "TREFOIL_MAX_REPLICAS", value_name = "N")]
+    pub max_replicas: Option<u32>,
+
+    /// A node purges the trash early while its disk has less than this free [default: a twentieth of
+    /// the disk, from 128MiB to 16GiB]
+    #[arg(long, env = "TREFOIL_KEEP_FREE", value_name = "SIZE")]
+    pub keep_free: Option<Size>,
 }
 
 impl Tuning {
@@ -150,6 +160,8 @@ impl Tuning {
             grace: self.grace.or(fallback.grace),
             copy_rate: self.copy_rate.or(fallback.copy_rate),
             scrub_interval: self.scrub_interval.or(fallback.scrub_interval),
+            max_replicas: self.max_replicas.or(fallback.max_replicas),
+            keep_free: self.keep_free.or(fallback.keep_free),
         }
     }
 }
@@ -262,6 +274,8 @@ impl Settings {
             grace: tuning.grace.map(|span| span.0),
             copy_rate: tuning.copy_rate.map(|size| size.0),
             scrub_interval: tuning.scrub_interval.map(|span| span.0),
+            max_replicas: tuning.max_replicas.map(u64::from),
+            keep_free: tuning.keep_free.map(|size| size.0),
             mark_dir: self.mark_dir.clone(),
         })
     }

@@ -4,7 +4,7 @@
 //! before its group has made it a voter, and a voter may be running and yet be unable to vote. So the
 //! verdict rests on what the members themselves report. A member is *sound* if it answers, may vote,
 //! has room, follows a leader closely and holds a whole copy. The cluster can lose any one node if, for
-//! the catalog's group and for every live partition:
+//! the catalog's group and for every partition, in the trash or not:
 //!
 //! - at least three of the members that the catalog names are sound, so that two copies would be left
 //!   to rebuild from, and
@@ -74,7 +74,7 @@ pub fn risks(catalog: &Catalog, answers: &Answers) -> Vec<Problem> {
         }
     }
 
-    let total = catalog.live_partitions().count();
+    let total = catalog.partitions().count();
     let mut problems = Vec::from_iter(too_few_nodes(catalog.nodes.len()));
     let unlisted = reasons.len().saturating_sub(MAX_REASONS);
     if unlisted > 0 {
@@ -109,7 +109,7 @@ pub fn own_shortcoming(catalog: &Catalog, node: NodeId, own: &Memberships) -> Op
         here.any(|&member| member != me || group.report(me).is_some_and(is_awaited))
     };
     let missing: Vec<_> = groups(catalog, &answers).filter(is_missing).map(|it| it.id).collect();
-    let groups = name_groups(&missing, catalog.live_partitions().count());
+    let groups = name_groups(&missing, catalog.partitions().count());
     (!missing.is_empty()).then(|| format!("this node has yet to earn its vote in {groups}"))
 }
 
@@ -150,7 +150,7 @@ fn groups<'a>(catalog: &'a Catalog, answers: &'a Answers) -> impl Iterator<Item 
     let (wanted, leaving) = (catalog.voters.clone(), catalog.leaving_voters.clone());
     let own =
         Group { catalog, answers, id: PartitionId::CATALOG, wanted, leaving, needs_leader: true };
-    let partitions = catalog.live_partitions().map(move |partition| Group {
+    let partitions = catalog.partitions().map(move |partition| Group {
         catalog,
         answers,
         id: partition.id,

@@ -41,7 +41,7 @@ pub(super) struct Census {
 impl Census {
     pub fn of(catalog: &Catalog) -> Self {
         let mut census = Self::default();
-        for partition in catalog.live_partitions() {
+        for partition in catalog.partitions() {
             census.count(partition, Duty::Lead, partition.preferred_leader, 1);
             for replica in &partition.replicas {
                 census.count(partition, Duty::Layout(replica.layout), replica.member.node, 1);

@@ -1,7 +1,7 @@
 //! Deciding which moves to begin.
 //!
-//! Redundancy comes first, newest windows first, as those take the writes and most of the queries.
-//! Evening out waits until every node is up and nothing is short of a replica.
+//! Redundancy comes first, newest windows first, as those take the writes and most of the queries, and
+//! the trash last. Evening out waits until every node is up and nothing is short of a replica.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -28,8 +28,8 @@ pub struct Health {
 
 /// The steps to take now. Planning again once they are in the catalog gives the next ones.
 pub fn plan_repairs(catalog: &Catalog, health: &Health) -> Vec<Step> {
-    let mut partitions: Vec<&Partition> = catalog.live_partitions().map(|p| &**p).collect();
-    partitions.sort_by_key(|partition| Reverse(partition.time.first));
+    let mut partitions: Vec<&Partition> = catalog.partitions().map(|p| &**p).collect();
+    partitions.sort_by_key(|it| (catalog.is_in_trash(it), Reverse(it.time.first)));
     let takers = takers(catalog, health).map(|entry| entry.member.node).collect();
     let mut planner = Planner { catalog, health, queues: Queues::new(Census::of(catalog), takers) };
 

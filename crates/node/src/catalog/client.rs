@@ -149,6 +149,11 @@ impl CatalogClient {
         join_all(catalog.nodes.keys().map(|&node| peers.call(node, &call))).await;
     }
 
+    /// Has the catalog's leader take the voters' clocks for right.
+    pub async fn accept_clocks(&self) -> Result<()> {
+        self.petition(Wish::AcceptClocks).await.map(drop).map_err(Unconfirmed::into_outcome)
+    }
+
     /// Makes sure that the window which holds `time` has its partitions.
     pub async fn open_window(&self, table: TableId, time: i64) -> Result<()> {
         let outcome = self.petition(Wish::Window { table, time }).await;

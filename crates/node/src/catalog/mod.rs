@@ -8,6 +8,7 @@ pub(crate) mod client;
 pub(crate) mod copy;
 pub(crate) mod oracle;
 pub(crate) mod steward;
+mod timekeeper;
 pub(crate) mod voter;
 mod windows;
 pub(crate) mod witness;

@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use trefoil_catalog::{Catalog, Change, Excerpt, Ledger, StampIssuer, Step, majority_time};
+use trefoil_catalog::{Catalog, Change, Excerpt, Ledger, StampIssuer, Step, TimeSetting};
 use trefoil_log::{Failure, Group, Roster, Status};
 use trefoil_model::{ErrorKind, PartitionId, Stamp, TableId, Term};
 
 use super::copy::Update;
+use super::timekeeper::{self, Timekeeper};
 use super::voter::{Command, State, Voter};
 use super::windows;
 use super::witness::{self, Claim, OnTrust};
@@ -51,6 +52,8 @@ pub(super) enum Wish {
         table: TableId,
         time: i64,
     },
+    /// An operator's word that the voters' clocks are right.
+    AcceptClocks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -194,34 +197,27 @@ impl OracleTask {
                 _ = chores.tick() => true,
             };
             let outcome = async {
-                // Followers read the clocks too, so that the readings are there when one is elected.
-                let time = self.time(group);
+                if chores_due {
+                    timekeeper::follow(&self.voter.peers, group);
+                }
                 let term = leading_term(group)?;
                 let reign = match reign.take_if(|reign| reign.term == term) {
                     Some(current) => reign.insert(current),
                     None => reign.insert(Reign::begin(&self.voter, group, term).await?),
                 };
-                let mut time = time.ok_or(Rebuff::NotLeader(None))?;
                 if chores_due {
-                    return reign.do_chores(time).await;
+                    return reign.do_chores().await;
                 }
                 if batch.iter().any(|request| request.claimed != Some(term)) {
                     group.fence(term).await.map_err(|failure| Rebuff::of(failure, group))?;
-                    time = self.time(group).unwrap_or(time);
                 }
-                reign.grant_all(&mut batch, time).await;
+                reign.grant_all(&mut batch, reign.timekeeper.running()).await;
                 Ok(())
             };
             if let Err(rebuff) = outcome.await {
                 batch.drain(..).for_each(|request| _ = request.reply.send(Err(rebuff.clone())));
             }
         }
-    }
-
-    fn time(&self, group: &Group) -> Option<Stamp> {
-        let voters = group.status().borrow().voters.clone();
-        let clocks = voters.iter().filter_map(|voter| self.voter.peers.clock(voter.node));
-        majority_time(clocks.collect(), voters.len())
     }
 }
 
@@ -231,6 +227,7 @@ struct Reign {
     group: Group,
     term: Term,
     issuer: StampIssuer,
+    timekeeper: Timekeeper,
     ledger: Ledger,
     /// The highest ceiling proposed so far.
     proposed: Stamp,
@@ -241,9 +238,11 @@ struct Reign {
 impl Reign {
     async fn begin(voter: &Arc<Voter>, group: &Group, term: Term) -> Result<Self, Rebuff> {
         let ceiling = wait_for(voter, |state| state.applied.term >= term).await.ceiling;
+        let timekeeper = Timekeeper::take_over(&voter.peers, group, ceiling)?;
         tracing::info!("leading the catalog in term {term}");
         let issuer = StampIssuer::above(ceiling);
-        Ok(Self {
+        let mut reign = Self {
+            timekeeper,
             voter: voter.clone(),
             group: group.clone(),
             term,
@@ -251,7 +250,24 @@ impl Reign {
             ledger: Ledger::above(ceiling),
             proposed: ceiling,
             deposed: false,
-        })
+        };
+        // After an outage, no client may be given a stamp that stands for the time before it.
+        reign.keep_time().await?;
+        Ok(reign)
+    }
+
+    async fn keep_time(&mut self) -> Result<(), Rebuff> {
+        let catalog = self.voter.state.borrow().catalog.clone();
+        match self.timekeeper.correct(&catalog.time) {
+            Some(setting) => self.set_time(setting).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    async fn set_time(&mut self, setting: TimeSetting) -> Result<Stamp, Rebuff> {
+        let stamp = self.change(Change::SetTime(setting), self.timekeeper.running()).await?;
+        self.timekeeper.note_setting();
+        Ok(stamp)
     }
 
     /// Every node seals its own partitions, and each change holds up all stamps for an fsync. So the
@@ -284,6 +300,11 @@ impl Reign {
                 (self.issue_for_writes(counts, time).await?, Excerpt::default())
             }
             Wish::Change(change) => (self.change(change, time).await?, Excerpt::default()),
+            Wish::AcceptClocks => {
+                let catalog = self.voter.state.borrow().catalog.clone();
+                let setting = self.timekeeper.accept(&catalog.time).map_err(Rebuff::Refused)?;
+                (self.set_time(setting).await?, Excerpt::default())
+            }
             Wish::Window { .. } => unreachable!("a window is planned before it is queued"),
         };
         Ok(Grant { stamp, writes })
@@ -334,7 +355,9 @@ impl Reign {
         Ok(())
     }
 
-    async fn do_chores(&mut self, time: Stamp) -> Result<(), Rebuff> {
+    async fn do_chores(&mut self) -> Result<(), Rebuff> {
+        self.keep_time().await?;
+        let time = self.timekeeper.running();
         if let Some(ceiling) = self.issuer.renewal(time, self.proposed) {
             self.proposed = ceiling;
             // Not waited for: stamps go on under the old ceiling meanwhile.

@@ -59,9 +59,7 @@ impl Steward {
                 planned_for = steps.is_empty().then_some(situation);
             }
 
-            for partition in
-                catalog.live_partitions().filter(|p| p.incoming.is_some() || p.unsettled)
-            {
+            for partition in catalog.partitions().filter(|p| p.incoming.is_some() || p.unsettled) {
                 if moving.insert(partition.id) {
                     moves.spawn(advance(self.leaders.clone(), partition.clone()));
                 }

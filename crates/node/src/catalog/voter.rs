@@ -17,6 +17,7 @@ use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Stamp
 
 use super::copy::{CatalogCopy, Update};
 use super::oracle::OracleTask;
+use crate::clock::Reading;
 use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
@@ -95,6 +96,13 @@ impl Voter {
         let Some(group) = self.group() else { return (false, false) };
         let status = group.status().borrow().clone();
         (status.voters.contains(&self.peers.me), status.leading)
+    }
+
+    /// What this node's wall clock says, and the cluster's time if this node helps to keep it.
+    pub fn times(&self) -> (i64, Option<i64>) {
+        let Reading { wall, running } = self.peers.running_clock.reading();
+        let running = running.filter(|_| self.group().is_some());
+        (wall, running.map(|running| running.stamp.0 + self.copy.get().time.offset()))
     }
 
     /// Runs a member of the catalog's group, and `oracle` on it, whenever the catalog wants one here.

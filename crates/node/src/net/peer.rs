@@ -16,10 +16,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tonic::transport::Channel;
 use trefoil_catalog::NodeEntry;
-use trefoil_model::{MemberId, Stamp};
+use trefoil_model::MemberId;
 use trefoil_wire::Caller;
 
 use super::lane::Lane;
+use crate::clock::Reading;
 
 /// The least silence after which a group replaces its leader, so that callers are free by the time that
 /// there is another, and a peer is not suspected for less than would depose it.
@@ -50,7 +51,7 @@ pub(super) struct Peer {
     callers: [OnceLock<(Lane, Caller)>; Lane::COUNT],
     pub stages: Mutex<Option<Channel>>,
     /// Its clock at the last ping, and when that was.
-    clock: Mutex<Option<(Stamp, Instant)>>,
+    clock: Mutex<Option<(Reading, Instant)>>,
 }
 
 impl Peer {
@@ -94,12 +95,12 @@ impl Peer {
     }
 
     /// What its clock says by now, if it answers pings.
-    pub fn clock(&self) -> Option<Stamp> {
-        self.clock.lock().map(|(reading, read_at)| reading.plus(read_at.elapsed()))
+    pub fn clock(&self) -> Option<Reading> {
+        self.clock.lock().map(|(reading, read_at)| reading.after(read_at.elapsed()))
     }
 
     /// Waits for the answer to a ping, which is a reading of its clock, and judges it by that.
-    pub async fn judge(&self, ping: impl Future<Output = Option<Stamp>>) {
+    pub async fn judge(&self, ping: impl Future<Output = Option<Reading>>) {
         let had_failed = self.is_suspect() && self.clock.lock().is_none();
         let timeouts = self.timeouts.load(Relaxed).min(MOST_DOUBLINGS);
         let mut ping = pin!(tokio::time::timeout(PING_TIMEOUT * (1 << timeouts), ping));
@@ -152,7 +153,7 @@ mod tests {
         let peer = Peer::at(MemberId { node: NodeId(2), incarnation: 0 }, String::new());
         for _ in 0..2 {
             let connecting = tokio::time::sleep(PING_TIMEOUT.mul_f32(1.2));
-            peer.judge(connecting.map(|()| Some(Stamp(1)))).await;
+            peer.judge(connecting.map(|()| Some(Reading::default()))).await;
         }
         assert!(!peer.is_suspect());
     }

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -18,23 +18,24 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::transport::Channel;
 use trefoil_catalog::Catalog;
-use trefoil_model::{MemberId, NodeId, Stamp};
+use trefoil_model::{MemberId, NodeId};
 use trefoil_wire::Caller;
 
 use super::call::{self, Call, Handlers, NoReply};
 use super::lane::{self, ClusterId, Greeting, Lane};
 use super::peer::{PING_TIMEOUT, Peer};
 use super::vigil::{SMALL_CLUSTER, Signs, Vigil};
+use crate::clock::{Reading, RunningClock};
 
 /// All peers are looked at on the same beat, which then wakes a thread only once.
 const BEAT: Duration = Duration::from_millis(200);
 
-/// Asks whether a node is there, and what its clock says.
+/// Asks whether a node is there, and what its clocks say.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ping;
 
 impl Call for Ping {
-    type Reply = Stamp;
+    type Reply = Reading;
     const NAME: &'static str = "ping";
     const TIMEOUT: Duration = PING_TIMEOUT;
 }
@@ -57,6 +58,7 @@ impl Call for Relay {
 /// This node's way to every node, itself included.
 pub(crate) struct Peers {
     pub me: MemberId,
+    pub running_clock: RunningClock,
     cluster: ClusterId,
     catalog: watch::Receiver<Arc<Catalog>>,
     in_use: Mutex<HashMap<NodeId, Arc<Peer>>>,
@@ -79,6 +81,7 @@ impl Peers {
         let (first_beat, control) = (Instant::now(), Handle::current());
         Arc::new(Self {
             me,
+            running_clock: RunningClock::default(),
             cluster,
             catalog,
             in_use,
@@ -92,7 +95,7 @@ impl Peers {
 
     /// Completes this node's handlers, and has calls to itself go straight to them.
     pub fn serve(self: &Arc<Self>, mut handlers: Handlers) -> Arc<Handlers> {
-        handlers.serve(self, |_, Ping| async { wall_clock() });
+        handlers.serve(self, |peers, Ping| async move { peers.running_clock.reading() });
         handlers.serve(self, |peers, Relay { to, name, call }| async move {
             peers.exchange(to, Relay::LANE, &name, call).await
         });
@@ -221,10 +224,10 @@ impl Peers {
         }
     }
 
-    /// What a node's clock says by now, if it answers pings.
-    pub fn clock(self: &Arc<Self>, node: NodeId) -> Option<Stamp> {
+    /// What a node's clocks say by now, if it answers pings.
+    pub fn clock(self: &Arc<Self>, node: NodeId) -> Option<Reading> {
         if node == self.me.node {
-            return Some(wall_clock());
+            return Some(self.running_clock.reading());
         }
         let peer = self.peer(node).ok()?;
         peer.is_watched.store(true, Relaxed);
@@ -307,9 +310,4 @@ impl Peers {
             in_use.remove(&peer.member.node);
         }
     }
-}
-
-/// This machine's time. Only the catalog's leader makes anything of it, and never of one alone.
-fn wall_clock() -> Stamp {
-    Stamp(0).plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }

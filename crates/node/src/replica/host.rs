@@ -232,6 +232,7 @@ impl Host {
 
     async fn keep_hosting(self: Arc<Self>) -> Result<()> {
         let (mut latest, mut settled) = (self.catalog.copy.watch(), self.catalog.copy.settled());
+        let mut time_offset = latest.borrow().time.offset();
         loop {
             let placed = self.placed_here(&latest.borrow_and_update());
             // The newest first, since those are the ones that take writes.
@@ -239,6 +240,10 @@ impl Host {
             postings.sort_by_key(|posting| std::cmp::Reverse(posting.partition.time.first));
             let host = |posting| self.clone().host(posting);
             futures::stream::iter(postings).for_each_concurrent(STARTING_AT_ONCE, host).await;
+            let offset = latest.borrow().time.offset();
+            if std::mem::replace(&mut time_offset, offset) != offset {
+                self.running().iter().for_each(|replica| replica.store.set_time_offset(offset));
+            }
 
             // A copy that is old may not know that a replica has been moved here. And if the saved
             // one still had a deleted replica here, a restart would bring it back without its votes.
@@ -323,6 +328,7 @@ impl Host {
             }
         };
         let (store, finding, failure) = blocking(open).await?;
+        store.set_time_offset(self.catalog.copy.get().time.offset());
         let applied = store.applied();
         let spec = GroupSpec {
             id: partition.id,

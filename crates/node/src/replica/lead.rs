@@ -19,7 +19,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use trefoil_catalog::{Phase, window_has_expired};
+use trefoil_catalog::{Phase, table_was_dropped, window_has_expired};
 use trefoil_log::Failure;
 use trefoil_model::{EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Stamp, Term, WriteId};
 
@@ -30,7 +30,6 @@ use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Rebuff, leading_term};
 use crate::net::peers::Peers;
-use crate::write::table_was_dropped;
 
 const QUEUE: usize = 1024;
 /// The encoded rows that a leader admits ahead of what its own store has applied.
@@ -280,12 +279,11 @@ impl Replica {
             let (first, ()) = tokio::try_join!(stamps, self.find_majority(term, peers))?;
             let catalog = client.copy.get();
             // The writer may have found the table in an old snapshot.
-            let dropped = catalog.tables.get(&table).and_then(|table| table.dropped);
-            if dropped.is_some_and(|dropped| dropped < first) {
+            if catalog.tables.get(&table).is_none_or(|table| table.dropped.is_some()) {
                 return Err(Rebuff::Refused(table_was_dropped()));
             }
-            let partition = catalog.partition(key).ok_or_else(window_has_expired);
-            let partition = partition.map_err(Rebuff::Refused)?;
+            let partition = catalog.partition(key).filter(|it| !catalog.is_in_trash(it));
+            let partition = partition.ok_or_else(window_has_expired).map_err(Rebuff::Refused)?;
             if partition.was_open_at(first) {
                 return Ok((term, first));
             }

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use trefoil_model::{EncodedRows, Result, Rows, Stamp};
+use trefoil_model::{EncodedRows, Result, Rows};
 
 use super::Replica;
 use super::host::Workshop;
@@ -24,8 +24,8 @@ const LEAST_AGE: Duration = Duration::from_secs(60);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Whether rows that are written at `now` are worth looking up before they are logged.
-pub(crate) fn may_be_repeats(rows: &Rows, now: Stamp) -> bool {
-    let old = now.minus(LEAST_AGE).0;
+pub(crate) fn may_be_repeats(rows: &Rows, now: i64) -> bool {
+    let old = now - LEAST_AGE.as_micros() as i64;
     rows.len() >= LEAST_ROWS && rows.times.last().is_some_and(|&time| time < old)
 }
 

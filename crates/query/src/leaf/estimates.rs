@@ -132,7 +132,8 @@ impl Dispatcher {
             }
             (Purpose::Run(Class::Panel, _), Some(first)) => first.table,
         };
-        let (shapes @ (exact, general), now) = (Shape::of(filter, stamp), Instant::now());
+        let time = self.cluster.catalog().time.at(stamp);
+        let (shapes @ (exact, general), now) = (Shape::of(filter, time), Instant::now());
         let is_shared =
             self.remembered.agreements.get(&(table, general)).is_some_and(Agreement::holds);
         let (shape, life) = if is_shared { (general, GENERAL) } else { (exact, EXACT) };

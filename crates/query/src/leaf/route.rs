@@ -197,6 +197,7 @@ impl Dispatcher {
         settings: &Settings,
         purpose: Purpose,
     ) -> Result<Arc<Route>> {
+        entry.check_readable(stamp)?;
         let table = &entry.table;
         let forced =
             settings.layout.as_deref().map(|name| layout_named(table, name)).transpose()?;

@@ -1,6 +1,6 @@
 //! The functions that read a query's stamp.
 //!
-//! The optimiser is given the stamp as the time at which the query started, and folds these into
+//! The optimiser is given the time of the stamp as that at which the query started, and folds these into
 //! constants. So no clock is ever read, and a pinned snapshot has the `now()` that it had at first.
 
 use std::sync::Arc;
@@ -13,11 +13,14 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 
+use crate::Snapshot;
+
 /// `now()` and its other names, in microseconds like the time column, and `trefoil_snapshot()`.
 /// `localtimestamp` is what the clocks of the zone show then.
 pub(super) fn functions(time_zone: &str) -> [Arc<ScalarUDF>; 3] {
     let function = |name, ty| {
-        ScalarUDF::from(StampAs { name, ty, signature: Signature::nullary(Volatility::Stable) })
+        let signature = Signature::nullary(Volatility::Stable);
+        ScalarUDF::from(StampAs { name, ty, signature, stamp: None })
     };
     let now = function("now", DataType::Timestamp(TimeUnit::Microsecond, Some(time_zone.into())))
         .with_aliases(["current_timestamp", "transaction_timestamp", "statement_timestamp"]);
@@ -25,11 +28,27 @@ pub(super) fn functions(time_zone: &str) -> [Arc<ScalarUDF>; 3] {
     [now, local, function("trefoil_snapshot", DataType::Int64)].map(Arc::new)
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+/// The function as a query at `snapshot` calls it. The optimiser knows only the time, from which the
+/// stamp does not follow, so `trefoil_snapshot()` is given that here.
+pub(super) fn at_snapshot(
+    function: &Arc<ScalarUDF>,
+    snapshot: Option<&Snapshot>,
+) -> Arc<ScalarUDF> {
+    match function.inner().downcast_ref::<StampAs>() {
+        Some(own) if own.ty == DataType::Int64 => {
+            let stamp = snapshot.map(|snapshot| snapshot.stamp.0);
+            Arc::new(StampAs { stamp, ..own.clone() }.into())
+        }
+        _ => function.clone(),
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct StampAs {
     name: &'static str,
     ty: DataType,
     signature: Signature,
+    stamp: Option<i64>,
 }
 
 impl ScalarUDFImpl for StampAs {
@@ -57,7 +76,7 @@ impl ScalarUDFImpl for StampAs {
                 ScalarValue::TimestampMicrosecond(Some(local.and_utc().timestamp_micros()), None)
             }
             DataType::Timestamp(_, zone) => ScalarValue::TimestampMicrosecond(micros, zone.clone()),
-            _ => ScalarValue::Int64(micros),
+            _ => ScalarValue::Int64(self.stamp),
         })))
     }
 

@@ -30,8 +30,8 @@ use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_model::ErrorKind;
 
 use super::states::ZoneStates;
-use super::syntax;
 use super::table::UserTable;
+use super::{clock, syntax};
 use crate::failure::into_datafusion;
 use crate::system::System;
 use crate::{Snapshot, dialect};
@@ -190,7 +190,7 @@ impl ContextProvider for Planner<'_> {
         if function.signature().volatility == Volatility::Stable {
             self.need(Needs::Snapshot);
         }
-        Some(function.clone())
+        Some(clock::at_snapshot(function, self.snapshot))
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
@@ -232,7 +232,7 @@ impl ContextProvider for Planner<'_> {
 
 impl OptimizerConfig for Planner<'_> {
     fn query_execution_start_time(&self) -> Option<DateTime<Utc>> {
-        DateTime::from_timestamp_micros(self.snapshot?.stamp.0)
+        DateTime::from_timestamp_micros(self.snapshot?.now())
     }
 
     fn alias_generator(&self) -> &Arc<AliasGenerator> {

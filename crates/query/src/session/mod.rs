@@ -338,9 +338,21 @@ impl Session {
                 self.define(engine.cluster().create_table(table.clone()), harmless).await?;
                 Outcome::Done("CREATE TABLE")
             }
-            Command::SetShards { name, shards } => {
-                self.define(engine.cluster().set_shards(name, *shards), None).await?;
+            Command::AlterTable { name, changes } => {
+                let cluster = engine.cluster();
+                let (table, _) = write::find_table(&cluster.snapshot(None).await?, name)?;
+                self.define(cluster.change(Change::AlterTable(table, changes.clone())), None)
+                    .await?;
                 Outcome::Done("ALTER TABLE")
+            }
+            Command::AcceptClocks => {
+                self.define(engine.cluster().accept_clocks(), None).await?;
+                Outcome::Done("ACCEPT CLOCKS")
+            }
+            Command::Trash(command) => {
+                let change = command.change(&engine.cluster().snapshot(None).await?)?;
+                self.define(engine.cluster().change(change), None).await?;
+                Outcome::Done(command.tag())
             }
             Command::DropTables { names, if_exists } => {
                 self.drop_tables(names, *if_exists).await?;

@@ -39,8 +39,8 @@ impl Access {
             Named(_) => Self::Anyone,
             InsertValues(..) | InsertQuery(..) | CopyIn(..) => Self::Write,
             Users(statement) if statement.sets_own_password(client) => Self::Own,
-            CreateTable { .. } | SetShards { .. } | DropTables { .. } | Users(_) => Self::Admin,
-            Checkpoint | Drain { .. } => Self::Admin,
+            CreateTable { .. } | AlterTable { .. } | DropTables { .. } | Users(_) => Self::Admin,
+            Checkpoint | Drain { .. } | AcceptClocks | Trash(_) => Self::Admin,
             Recover { .. } => Self::Rescue,
         }
     }

@@ -2,10 +2,12 @@
 //!
 //! They are computed when scanned, and need no majority, since that is when they are wanted most.
 
+mod clocks;
 mod computed;
 mod problems;
 mod queries;
 mod replicas;
+mod trash;
 mod verify;
 
 use std::sync::Arc;
@@ -37,13 +39,17 @@ impl System {
             "replicas" => computed(replicas::replica_columns, move || {
                 replicas::replicas(cluster.clone(), tables.clone())
             }),
-            "tables" => {
-                computed(replicas::table_columns, move || std::future::ready(tables.clone()))
+            "tables" => computed(replicas::table_columns, move || {
+                std::future::ready(replicas::tables(&tables, &catalog))
+            }),
+            "trash" => {
+                computed(trash::columns, move || trash::trash(cluster.clone(), catalog.clone()))
             }
             "problems" => computed(problems::columns, move || {
                 let cluster = cluster.clone();
                 async move { find_problems(&*cluster).await }
             }),
+            "clocks" => computed(clocks::columns, move || clocks::clocks(cluster.clone())),
             "queries" => computed(queries::columns, move || std::future::ready(queries.list())),
             _ => return None,
         })

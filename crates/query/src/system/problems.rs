@@ -5,6 +5,7 @@
 use trefoil_catalog::{Catalog, risks};
 use trefoil_model::{NodeId, Problem, Result, Severity};
 
+use super::clocks;
 use super::computed::Columns;
 use crate::{Cluster, NodeReport};
 
@@ -28,6 +29,8 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
     problems.extend(answered().flat_map(|(_, report)| report.problems.iter().cloned()));
     let memberships = answered().map(|(node, report)| (node, &report.memberships));
     problems.extend(risks(catalog, &memberships.collect()));
+    problems.extend(catalog.clock_problems(&clocks::leads(reports)));
+    problems.extend(catalog.usage().problem());
     problems.sort_by_key(|problem| problem.severity);
     problems
 }

@@ -13,6 +13,7 @@ pub(super) struct NodeRow {
     entry: Arc<NodeEntry>,
     report: Option<NodeReport>,
     is_drained: bool,
+    max_replicas: u64,
 }
 
 pub(super) async fn nodes(cluster: Arc<dyn Cluster>, catalog: Arc<Catalog>) -> Vec<NodeRow> {
@@ -20,6 +21,7 @@ pub(super) async fn nodes(cluster: Arc<dyn Cluster>, catalog: Arc<Catalog>) -> V
     let row = |(node, entry): (_, &Arc<NodeEntry>)| NodeRow {
         entry: entry.clone(),
         report: reports.remove(node).and_then(Result::ok),
+        max_replicas: catalog.capacity_of(entry.member.node),
         is_drained: entry.draining && catalog.is_empty_handed(entry.member.node),
     };
     catalog.nodes.iter().map(row).collect()
@@ -53,6 +55,7 @@ pub(super) fn node_columns(columns: &mut Columns<'_, NodeRow>) {
     columns.integer("peak_memory_bytes", |row| Some(row.report.as_ref()?.peak_memory_bytes));
     columns.text("zone", |row| row.entry.zone.clone());
     columns.integer("incarnation", |row| Some(row.entry.member.incarnation));
+    columns.integer("max_replicas", |row| Some(row.max_replicas));
 }
 
 pub(super) struct ReplicaRow {
@@ -150,28 +153,50 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     columns.float("task_seconds_left", |row| Some(progress(row)?.time_left?.as_secs_f64()));
 }
 
-pub(super) fn table_columns(columns: &mut Columns<'_, Arc<TableEntry>>) {
+pub(super) struct TableRow {
+    entry: Arc<TableEntry>,
+    created: i64,
+}
+
+pub(super) fn tables(tables: &[Arc<TableEntry>], catalog: &Catalog) -> Vec<TableRow> {
+    let row = |entry: &Arc<TableEntry>| TableRow {
+        entry: entry.clone(),
+        created: catalog.time.at(entry.created),
+    };
+    tables.iter().map(row).collect()
+}
+
+pub(super) fn table_columns(columns: &mut Columns<'_, TableRow>) {
     fn names(table: &Table, columns: &[usize]) -> String {
         let names: Vec<_> = columns.iter().map(|&at| table.columns[at].name.as_str()).collect();
         names.join(", ")
     }
-    columns.text("table_name", |entry| Some(entry.table.name.clone()));
-    columns.text("columns", |entry| {
+    columns.text("table_name", |TableRow { entry, .. }| Some(entry.table.name.clone()));
+    columns.text("columns", |TableRow { entry, .. }| {
         let columns = entry.table.columns.iter();
         let columns: Vec<_> = columns.map(|c| format!("{} {}", c.name, c.ty.sql_name())).collect();
         Some(columns.join(", "))
     });
-    columns.text("time_column", |entry| Some(names(&entry.table, &[entry.table.time])));
-    columns.text("tags", |entry| Some(names(&entry.table, &entry.table.tags)));
-    columns.text("layouts", |entry| {
+    columns.text("time_column", |TableRow { entry, .. }| {
+        Some(names(&entry.table, &[entry.table.time]))
+    });
+    columns.text("tags", |TableRow { entry, .. }| Some(names(&entry.table, &entry.table.tags)));
+    columns.text("layouts", |TableRow { entry, .. }| {
         let layouts = entry.table.layouts.iter();
         let layouts = layouts.map(|l| format!("{} ({})", l.name, names(&entry.table, &l.order)));
         Some(layouts.collect::<Vec<_>>().join(", "))
     });
-    columns.text("shard_by", |entry| Some(names(&entry.table, &entry.table.shard_by)));
-    columns.integer("shards", |entry| Some(entry.table.shards));
-    columns.integer("time_window_seconds", |entry| Some(entry.table.time_window.as_secs()));
-    columns.integer("retention_seconds", |entry| Some(entry.table.retention?.as_secs()));
-    columns.integer("partitions", |entry| Some(entry.partitions().count()));
-    columns.time("created", |entry| Some(entry.created.0));
+    columns.text("shard_by", |TableRow { entry, .. }| {
+        Some(names(&entry.table, &entry.table.shard_by))
+    });
+    columns.integer("shards", |TableRow { entry, .. }| Some(entry.table.shards));
+    columns.integer("time_window_seconds", |TableRow { entry, .. }| {
+        Some(entry.table.time_window.as_secs())
+    });
+    columns.integer("retention_seconds", |TableRow { entry, .. }| {
+        Some(entry.table.retention?.as_secs())
+    });
+    columns.integer("partitions", |TableRow { entry, .. }| Some(entry.partitions().count()));
+    columns.time("created", |row| Some(row.created));
+    columns.integer("claimed_partitions", |row| Some(row.entry.claim()));
 }

@@ -12,7 +12,7 @@ use arrow::compute::kernels::cast_utils::{
 };
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
-use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
+use trefoil_model::{ColumnType, Table, TimeRange};
 
 use super::condition::{Condition, Name, Test, Value, Word};
 use crate::dialect;
@@ -35,7 +35,7 @@ pub(super) struct Scope {
 /// What differs from run to run.
 #[derive(Clone, Copy)]
 pub(super) struct Arguments<'a> {
-    pub stamp: Stamp,
+    pub now: i64,
     pub parameters: &'a [ScalarValue],
 }
 
@@ -88,8 +88,8 @@ impl Scope {
     }
 
     /// What `now()` gives.
-    pub fn now(&self, stamp: Stamp) -> ScalarValue {
-        ScalarValue::TimestampMicrosecond(Some(stamp.0), Some(self.zone.0.clone()))
+    pub fn now(&self, time: i64) -> ScalarValue {
+        ScalarValue::TimestampMicrosecond(Some(time), Some(self.zone.0.clone()))
     }
 
     fn test(&self, name: &Name, test: &Test, arguments: Arguments) -> Option<Expr> {
@@ -135,14 +135,14 @@ impl Scope {
             Value::Text(text) => text.as_str().into(),
             Value::Integer(integer) => (*integer).into(),
             Value::Parameter(at) => arguments.parameters.get(*at)?.clone(),
-            Value::Now => self.now(arguments.stamp),
-            Value::Epoch(seconds) => self.now(Stamp(dialect::micros_of(*seconds)?)),
+            Value::Now => self.now(arguments.now),
+            Value::Epoch(seconds) => self.now(dialect::micros_of(*seconds)?),
             Value::Truncated(seconds, time) => match inner(time).filter(|_| self.is_utc())? {
                 ScalarValue::TimestampMicrosecond(Some(time), Some(zone))
                     if zone == self.zone.0 =>
                 {
                     let time = time.checked_sub(time.rem_euclid(seconds * 1_000_000))?;
-                    self.time(self.now(Stamp(time)))?
+                    self.time(self.now(time))?
                 }
                 _ => return None,
             },
@@ -162,7 +162,7 @@ impl Scope {
                     (length.months, length.days, &time)
                 {
                     let by = length.nanoseconds / if *op == Operator::Plus { 1000 } else { -1000 };
-                    return self.time(self.now(Stamp(time + by)));
+                    return self.time(self.now(time + by));
                 }
                 let shifted =
                     if *op == Operator::Plus { time.add_checked(by) } else { time.sub_checked(by) };
@@ -189,7 +189,7 @@ impl Scope {
                 (time.timestamp_subsec_nanos() % 1000 == 0).then(|| time.timestamp_micros())?
             }
         };
-        TIMES.contains(micros).then(|| self.now(Stamp(micros)))
+        TIMES.contains(micros).then(|| self.now(micros))
     }
 }
 

@@ -111,9 +111,9 @@ impl Template {
         parameters: &[ScalarValue],
         snapshot: &Snapshot,
     ) -> Option<Bound> {
-        let (entry, stamp) = (self.entry_at(snapshot)?.as_of(snapshot.stamp), snapshot.stamp);
+        let (entry, now) = (self.entry_at(snapshot)?.as_of(snapshot.stamp), snapshot.now());
         let predicate = match &shape.condition {
-            Some(condition) => Some(self.scope.bind(condition, Arguments { stamp, parameters })?),
+            Some(condition) => Some(self.scope.bind(condition, Arguments { now, parameters })?),
             None => None,
         };
         let (filter, residual) =
@@ -123,7 +123,7 @@ impl Template {
 
     /// Starts the query.
     pub async fn answer(&self, bound: Bound, mut execution: Execution) -> Result<Answer> {
-        let now = self.scope.now(bound.snapshot.stamp);
+        let now = self.scope.now(bound.snapshot.now());
         if let Some(tail) = &self.tail
             && execution.settings.distribute != Distribute::On
         {

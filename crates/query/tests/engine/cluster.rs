@@ -167,8 +167,12 @@ impl Cluster for Node {
         self.world.change(Change::CreateTable { table: table.into(), request: rand::random() })
     }
 
-    async fn set_shards(&self, _: &str, _: u32) -> Result<()> {
-        Err(trefoil_model::ErrorKind::Unsupported.error("these tests alter no table"))
+    async fn change(&self, change: Change) -> Result<()> {
+        self.world.change(change)
+    }
+
+    async fn accept_clocks(&self) -> Result<()> {
+        Err(ErrorKind::Unsupported.error("these nodes have no clocks"))
     }
 
     async fn drop_table(&self, name: &str) -> Result<()> {
@@ -215,10 +219,6 @@ impl Cluster for Node {
         self.world.replicas.lock().values().try_for_each(|replica| replica.flush().map(drop))
     }
 
-    async fn change(&self, _: trefoil_catalog::Change) -> Result<()> {
-        Err(ErrorKind::Unsupported.error("these nodes have no users"))
-    }
-
     async fn drain(&self, _: NodeId, _: bool) -> Result<()> {
         Err(ErrorKind::Unsupported.error("these nodes keep their replicas"))
     }
@@ -260,6 +260,8 @@ impl Cluster for Node {
                 cpu_seconds: 1.0,
                 memory_bytes: 1,
                 peak_memory_bytes: 1,
+                clock: 0,
+                cluster_time: None,
                 replicas: replicas.collect(),
                 memberships: Default::default(),
                 problems: Vec::new(),
@@ -331,6 +333,7 @@ impl TestCluster {
             shard_by: names("site"),
             shards: Some(4),
             time_window: Some(Duration::from_secs(300)),
+            trash_retention: None,
             retention: None,
         });
         self.engine.cluster().create_table(table.unwrap()).await.unwrap();

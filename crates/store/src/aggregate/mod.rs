@@ -146,12 +146,12 @@ impl Question {
 
     fn plan(&self, searches: bool) -> Option<(Sweep, Strategy)> {
         let Self { version, stamp, filter, grouping, parts, cache } = self;
+        let now = version.time_of(*stamp);
         // Most replicas that are asked about one value of a tag do not have it.
         let most = Selection::most_matching(&version.dictionary, filter);
         // The slabs are taken before the series are, so that they hold no series unknown to us.
         let cached = cache.as_ref().filter(|_| !searches && most > 0).map(|cache| {
-            let key =
-                Key::new(version, filter, grouping, parts, tiles::rungs(filter.time, stamp.0));
+            let key = Key::new(version, filter, grouping, parts, tiles::rungs(filter.time, now));
             (cache.get(&key), key, cache)
         });
         let resolve = || {
@@ -180,7 +180,7 @@ impl Question {
             return None;
         }
         if let Some((found, key, cache)) = cached
-            && let tiles = tiles::cover(filter.time, time, stamp.0, is_crowded)
+            && let tiles = tiles::cover(filter.time, time, now, is_crowded)
             && buckets_in(tiles::span(tiles.iter().copied()), grid)
                 .saturating_add(tiles.len() as u64)
                 <= most_intervals

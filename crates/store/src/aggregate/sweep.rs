@@ -162,10 +162,13 @@ impl Sweep {
         for edge in edges {
             let found = match known.iter().find(|label| label.time.intersect(edge) == edge) {
                 Some(&label) => Some((label, cache.excerpt(label))),
-                None => {
-                    Excerpt::plan(&self.version, (&mut pruner, series), edge, self.sieve.stamp.0)
-                        .map(|(label, excerpt)| (label, excerpt.map(Arc::new)))
-                }
+                None => Excerpt::plan(
+                    &self.version,
+                    (&mut pruner, series),
+                    edge,
+                    self.version.time_of(self.sieve.stamp),
+                )
+                .map(|(label, excerpt)| (label, excerpt.map(Arc::new))),
             };
             if let Some((label, excerpt)) = found
                 && labels.last().is_none_or(|before| before.time.last < label.time.first)

@@ -1,6 +1,8 @@
 //! `CREATE TABLE` and `ALTER TABLE`. A clause that Trefoil would not honour is an error, never ignored.
 
-use trefoil_model::{Column, ColumnType, Error, ErrorKind, Result, Table, TableDefinition};
+use trefoil_model::{
+    Column, ColumnType, Error, ErrorKind, Result, Table, TableChanges, TableDefinition,
+};
 
 use super::lexer::{Lexer, Token};
 use super::{Command, table_name};
@@ -81,15 +83,30 @@ pub(super) fn create_table(lexer: &mut Lexer) -> Result<Command> {
 /// Parses what follows `ALTER TABLE`.
 pub(super) fn alter_table(lexer: &mut Lexer) -> Result<Command> {
     let name = table_name(lexer)?;
-    if !(lexer.keywords("set") && lexer.symbol(b'(') && lexer.keywords("shards")) {
-        return Err(ErrorKind::Unsupported
-            .error("only a table's number of shards can be altered")
-            .with_hint("Write ALTER TABLE name SET (shards = 16)."));
+    let only_options = || {
+        ErrorKind::Unsupported
+            .error("only a table's shards, retention and trash_retention can be altered")
+            .with_hint("Write ALTER TABLE name SET (shards = 16, retention = '90 days').")
+    };
+    let is_set = lexer.any_of(&["set", "reset"]).ok_or_else(only_options)? == "set";
+    if lexer.peek()? != Token::Symbol(b'(') {
+        return Err(only_options());
     }
-    lexer.expect_symbol(b'=')?;
-    let shards = shards(&lexer.value()?)?;
-    lexer.expect_symbol(b')')?;
-    Ok(Command::SetShards { name, shards })
+    let mut changes = TableChanges::default();
+    lexer.group(|lexer| {
+        let option = lexer.name()?;
+        let mut value = || lexer.expect_symbol(b'=').and_then(|()| lexer.value());
+        let value = is_set.then(&mut value).transpose()?;
+        let duration = || value.as_deref().map(|it| literal::duration(it, "s")).transpose();
+        match option.as_str() {
+            "shards" => changes.shards = Some(value.as_deref().map_or(Ok(1), shards)?),
+            "retention" => changes.retention = Some(duration()?),
+            "trash_retention" => changes.trash_retention = Some(duration()?),
+            _ => return Err(only_options()),
+        }
+        Ok(())
+    })?;
+    Ok(Command::AlterTable { name, changes })
 }
 
 fn shards(value: &str) -> Result<u32> {
@@ -159,9 +176,10 @@ fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<(
         "shards" => definition.shards = Some(shards(value)?),
         "time_window" => definition.time_window = Some(literal::duration(value, "s")?),
         "retention" => definition.retention = Some(literal::duration(value, "s")?),
+        "trash_retention" => definition.trash_retention = Some(literal::duration(value, "s")?),
         _ => {
             return Err(ErrorKind::InvalidParameter.error("there is no such option").with_hint(
-                "The options are layouts, shard_by, shards, time_window and retention.",
+                "The options are layouts, shard_by, shards, time_window, retention and trash_retention.",
             ));
         }
     }

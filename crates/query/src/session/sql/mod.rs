@@ -6,12 +6,13 @@ mod lexer;
 mod named;
 mod query;
 mod secrets;
+mod trash;
 mod users;
 mod values;
 
 use std::sync::Arc;
 
-use trefoil_model::{Error, ErrorKind, NodeId, Result, Table};
+use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, TableChanges};
 
 pub use copy::{CopyFormat, Delimited, Quoting};
 pub(crate) use lexer::{Lexer, Token};
@@ -20,6 +21,7 @@ pub(crate) use query::parse as parse_query;
 use secrets::discreet;
 pub(super) use values::{Cell, Plain, Values};
 
+pub(super) use self::trash::TrashCommand;
 use super::off_the_reactor;
 use crate::Query;
 
@@ -37,9 +39,9 @@ pub(super) enum Command {
         table: Table,
         if_not_exists: bool,
     },
-    SetShards {
+    AlterTable {
         name: String,
-        shards: u32,
+        changes: TableChanges,
     },
     DropTables {
         names: Vec<String>,
@@ -81,6 +83,8 @@ pub(super) enum Command {
         lost: Vec<NodeId>,
     },
     Users(users::UserStatement),
+    AcceptClocks,
+    Trash(TrashCommand),
 }
 
 /// Where rows are written.
@@ -252,6 +256,9 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "execute" => Command::Named(named::execute(lexer, allowance)?),
         "deallocate" => Command::Named(named::deallocate(lexer)?),
         "checkpoint" => Command::Checkpoint,
+        "accept" if lexer.keywords("clocks") => Command::AcceptClocks,
+        "restore" => Command::Trash(trash::restore(lexer)?),
+        "purge" => Command::Trash(trash::purge(lexer)?),
         "drain" if lexer.keywords("node") => Command::Drain { node: node(lexer)?, draining: true },
         "undrain" if lexer.keywords("node") => {
             Command::Drain { node: node(lexer)?, draining: false }

@@ -145,7 +145,7 @@ impl Load {
 
     /// Checks the times of rows that begin at row `first` of the statement.
     fn check_times(&self, times: &[i64], first: usize) -> Result<()> {
-        let accepted = self.table.accepted_times(self.snapshot.stamp);
+        let accepted = self.snapshot.catalog.accepted_times(&self.table, self.snapshot.stamp);
         let range = accepted.first..=accepted.last;
         let Some(row) = times.iter().position(|time| !range.contains(time)) else { return Ok(()) };
         let fault = match times[row] < accepted.first {
@@ -155,7 +155,10 @@ impl Load {
         let (first_time, last_time) = (show(accepted.first), show(accepted.last));
         let error = ErrorKind::TimeOutOfRange
             .error(format!("{} {fault}", show(times[row])))
-            .with_hint(format!("The table now accepts times from {first_time} to {last_time}."));
+            .with_hint(format!(
+                "The table now accepts times from {first_time} to {last_time}. If now() is wrong, \
+                 `trefoil status` says why."
+            ));
         let error = builder::in_column(error, &self.table.columns[self.table.time].name);
         Err(self.numbering.locate(error, first + row))
     }

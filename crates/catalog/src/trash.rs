@@ -1,0 +1,355 @@
+//! The trash, where expired windows and dropped tables wait for a grace period before they are purged.
+//!
+//! Something in the trash takes no writes, and new snapshots do not see it. In every other way its
+//! partitions are like the rest: they stay on their nodes, and are sealed, repaired and moved. So
+//! restoring one changes only the catalog.
+//!
+//! A snapshot must keep its answer whatever is trashed or restored after it. So a table remembers
+//! between which stamps it, or one of its windows, was absent, until the horizon has passed them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, Result, Stamp, Table, TableId};
+
+use crate::retention::has_expired;
+use crate::{Catalog, Partition, TableEntry, Window};
+
+/// A table's windows that are in the trash, and the record of what has come back from it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Trash {
+    /// By their first microsecond, which no live window shares.
+    pub(crate) windows: BTreeMap<i64, Expired>,
+    /// Windows that have been restored.
+    window_absences: Vec<(Absence, i64)>,
+    /// Each time that the table itself was restored, with the name that it had before.
+    table_absences: Vec<(Absence, String)>,
+    /// Windows that were restored although they are too old, and until when they do not expire.
+    pub(crate) spared: BTreeMap<i64, Stamp>,
+    /// When a window last expired or was restored. Later snapshots see just the live ones.
+    changed: Stamp,
+    /// Snapshots below this would see something that has been purged.
+    readable_from: Option<Stamp>,
+}
+
+/// A window that is in the trash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Expired {
+    /// Snapshots from this stamp on lack it.
+    at: Stamp,
+    pub window: Arc<Window>,
+}
+
+/// The stamps at which something was in the trash.
+type Absence = std::ops::Range<Stamp>;
+
+/// Names a window or a table in the trash. It no longer does once that has been restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrashKey {
+    table: TableId,
+    window: Option<i64>,
+    trashed: Stamp,
+}
+
+/// A window or a table in the trash.
+#[derive(Clone, Debug)]
+pub struct TrashItem {
+    /// The table, or the one that the window belongs to.
+    pub entry: Arc<TableEntry>,
+    /// The window, unless it is the whole table.
+    pub window: Option<Arc<Window>>,
+    /// When it expired or was dropped.
+    pub trashed: Stamp,
+    /// When it is purged, unless its room is needed sooner.
+    pub kept_until: Stamp,
+}
+
+impl TrashItem {
+    /// Its name in a [`Change::Purge`](crate::Change::Purge).
+    pub fn key(&self) -> TrashKey {
+        let window = self.window.as_ref().map(|window| window.time.first);
+        TrashKey { table: self.entry.id, window, trashed: self.trashed }
+    }
+
+    /// Its partitions.
+    pub fn partitions(&self) -> impl Iterator<Item = &Arc<Partition>> {
+        let of_table = self.window.is_none().then(|| self.entry.partitions());
+        of_table.into_iter().flatten().chain(self.window.iter().flat_map(|it| &it.partitions))
+    }
+}
+
+/// Whatever the grace period, snapshots from before `trashed` must stay readable.
+fn kept_until(trashed: Stamp, grace: Duration) -> Stamp {
+    trashed.plus(grace.max(Stamp::HORIZON_LAG))
+}
+
+impl Catalog {
+    /// All that is in the trash, in the order in which it is given up for room: oldest first.
+    pub fn trash(&self) -> Vec<TrashItem> {
+        let mut items = Vec::new();
+        for entry in self.tables.values() {
+            let item = |window, trashed, grace| {
+                let kept_until = kept_until(trashed, grace);
+                TrashItem { entry: entry.clone(), window, trashed, kept_until }
+            };
+            items.extend(entry.trash.windows.values().map(|Expired { at, window }| {
+                item(Some(window.clone()), *at, entry.table.window_grace())
+            }));
+            let dropped = entry.dropped.filter(|_| !entry.is_purged());
+            items.extend(dropped.map(|at| item(None, at, entry.table.table_grace())));
+        }
+        items.sort_by_key(|item| item.trashed);
+        items
+    }
+
+    pub(crate) fn purge(&mut self, key: &TrashKey) {
+        let Some(entry) = self.tables.get_mut(&key.table).map(Arc::make_mut) else { return };
+        let trash = &mut entry.trash;
+        match key.window {
+            Some(first) if trash.windows.get(&first).is_some_and(|it| it.at == key.trashed) => {
+                trash.windows.remove(&first);
+            }
+            None if entry.dropped == Some(key.trashed) => {
+                entry.windows.clear();
+                trash.windows.clear();
+            }
+            _ => return,
+        }
+        trash.readable_from = trash.readable_from.max(Some(key.trashed));
+    }
+
+    /// Brings a dropped table back as `name`. Doing so a second time does nothing.
+    pub(crate) fn restore_table(&mut self, stamp: Stamp, id: TableId, name: &str) -> Result<()> {
+        let entry = self.tables.get(&id).filter(|entry| !entry.is_purged());
+        let entry = entry.ok_or_else(|| ErrorKind::UndefinedTable.error("it has been purged"))?;
+        let Some(dropped) = entry.dropped else { return Ok(()) };
+        if self.table_at(name, stamp).is_some() {
+            return Err(ErrorKind::DuplicateTable
+                .error(format!("table \"{name}\" already exists"))
+                .with_hint("Give the old one another name: RESTORE TABLE name AS other."));
+        }
+        let entry = Arc::make_mut(self.table_mut(id)?);
+        entry.trash.table_absences.push((dropped..stamp, entry.table.name.clone()));
+        entry.table = renamed(&entry.table, name);
+        entry.dropped = None;
+        Ok(())
+    }
+
+    /// Brings all of a table's expired windows back. They expire again after another grace period,
+    /// unless the table's retention has been raised by then.
+    pub(crate) fn restore_windows(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
+        let entry = Arc::make_mut(self.table_mut(id)?);
+        let until = kept_until(stamp, entry.table.table_grace());
+        for first in Vec::from_iter(entry.trash.windows.keys().copied()) {
+            entry.restore_window(stamp, first);
+            entry.trash.spared.insert(first, until);
+        }
+        Ok(())
+    }
+
+    /// Brings back the windows that are within their retention again, because the time has been set
+    /// back or the retention raised. So a row that is accepted never belongs to a window in the trash.
+    pub(crate) fn restore_unexpired(&mut self, stamp: Stamp) {
+        let now = self.time.for_retention(stamp);
+        for entry in self.tables.values_mut() {
+            while let Some((&first, newest)) = entry.trash.windows.last_key_value()
+                && !has_expired(&entry.table, newest.window.time, now)
+            {
+                Arc::make_mut(entry).restore_window(stamp, first);
+            }
+        }
+    }
+}
+
+fn renamed(table: &Table, name: &str) -> Arc<Table> {
+    Arc::new(Table { name: name.into(), ..table.clone() })
+}
+
+impl TableEntry {
+    /// The name by which a snapshot at `stamp` knows the table, if it sees it.
+    pub fn name_at(&self, stamp: Stamp) -> Option<&str> {
+        if stamp < self.created || self.dropped.is_some_and(|dropped| dropped <= stamp) {
+            return None;
+        }
+        match self.trash.table_absences.iter().find(|(absence, _)| stamp < absence.end) {
+            None => Some(&self.table.name),
+            Some((absence, former_name)) => (stamp < absence.start).then_some(former_name),
+        }
+    }
+
+    /// The table as a snapshot at `stamp` sees it, whatever has expired or been restored since.
+    pub fn as_of(self: &Arc<Self>, stamp: Stamp) -> Arc<Self> {
+        let mut then = self.clone();
+        if let Some(name) = self.name_at(stamp).filter(|name| *name != self.table.name) {
+            Arc::make_mut(&mut then).table = renamed(&self.table, name);
+        }
+        if stamp < self.trash.changed {
+            let windows = &mut Arc::make_mut(&mut then).windows;
+            let expired_since = self.trash.windows.iter().filter(|(_, it)| stamp < it.at);
+            windows.extend(expired_since.map(|(&first, it)| (first, it.window.clone())));
+            for (_, first) in self.trash.window_absences.iter().filter(|it| it.0.contains(&stamp)) {
+                windows.remove(first);
+            }
+        }
+        then
+    }
+
+    /// Fails if a snapshot at `stamp` would see rows that have been purged.
+    pub fn check_readable(&self, stamp: Stamp) -> Result<()> {
+        if self.trash.readable_from.is_none_or(|from| from <= stamp) {
+            return Ok(());
+        }
+        let name = &self.table.name;
+        Err(ErrorKind::SnapshotTooOld
+            .error(format!("rows that table \"{name}\" had at snapshot {stamp} have been purged")))
+    }
+
+    /// Whether it was dropped, and is only remembered so that older snapshots can be refused.
+    pub(crate) fn is_purged(&self) -> bool {
+        self.dropped.is_some() && self.dropped <= self.trash.readable_from
+    }
+
+    pub(crate) fn trash_window(&mut self, stamp: Stamp, first: i64) {
+        let Some(window) = self.windows.remove(&first) else { return };
+        self.trash.windows.insert(first, Expired { at: stamp, window });
+        self.trash.changed = stamp;
+    }
+
+    fn restore_window(&mut self, stamp: Stamp, first: i64) {
+        let Some(Expired { at, window }) = self.trash.windows.remove(&first) else { return };
+        self.windows.insert(first, window);
+        self.trash.window_absences.push((at..stamp, first));
+        self.trash.changed = stamp;
+    }
+
+    /// Whether it was dropped, and neither an operator nor a snapshot can want it any more.
+    pub(crate) fn is_forgettable(&self, now: Stamp) -> bool {
+        let grace = if self.is_purged() { Duration::ZERO } else { self.table.table_grace() };
+        self.dropped.is_some_and(|dropped| kept_until(dropped, grace) < now)
+    }
+
+    pub(crate) fn has_overdue_windows(&self, now: Stamp) -> bool {
+        let grace = self.table.window_grace();
+        self.trash.windows.values().any(|expired| kept_until(expired.at, grace) < now)
+    }
+
+    /// Forgets the windows whose grace period is over, and records that no snapshot needs.
+    pub(crate) fn forget_overdue(&mut self, now: Stamp) {
+        let (trash, grace) = (&mut self.trash, self.table.window_grace());
+        trash.windows.retain(|_, expired| now <= kept_until(expired.at, grace));
+        trash.window_absences.retain(|(absence, _)| now.horizon() < absence.end);
+        trash.table_absences.retain(|(absence, _)| now.horizon() < absence.end);
+        trash.spared.retain(|_, until| now < *until);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::TableChanges;
+
+    use super::*;
+    use crate::Change;
+    use crate::example::{SECOND, TABLE, at, catalog_with_windows, create_table, seen_at};
+
+    const DAY: i64 = 86_400;
+
+    fn apply(catalog: &mut Catalog, second: i64, change: Change) {
+        catalog.apply(at(second), &change).unwrap();
+    }
+
+    fn set_time(catalog: &mut Catalog, second: i64, time: i64) {
+        apply(catalog, second, Change::SetTime(catalog.time.accepting(at(second), time * SECOND)));
+        apply(catalog, second + 1, Change::Expire);
+    }
+
+    #[test]
+    fn windows_come_back_with_the_right_time_and_every_snapshot_keeps_its_answer() {
+        let mut catalog = catalog_with_windows(2);
+        set_time(&mut catalog, 10, 100 * DAY);
+        assert_eq!(catalog.trash().len(), 2);
+        set_time(&mut catalog, 20, 20);
+        assert!(catalog.trash().is_empty());
+        set_time(&mut catalog, 30, 60);
+        let seen = [10, 11, 19, 20, 31].map(|second| seen_at(&catalog, at(second)));
+        assert_eq!(seen, [&[0, 1][..], &[], &[], &[0, 1], &[1]]);
+    }
+
+    #[test]
+    fn a_restored_window_that_is_too_old_is_spared_for_a_grace_period() {
+        let mut catalog = catalog_with_windows(1);
+        apply(&mut catalog, 100, Change::Expire);
+        apply(&mut catalog, 200, Change::RestoreWindows(TABLE));
+        assert!(!catalog.has_anything_to_expire(at(199 + DAY)));
+        assert!(catalog.has_anything_to_expire(at(200 + DAY)));
+        apply(&mut catalog, 200 + DAY, Change::Expire);
+        assert_eq!((seen_at(&catalog, at(200 + DAY)), catalog.trash().len()), (vec![], 1));
+    }
+
+    #[test]
+    fn raising_the_retention_restores_the_windows_that_it_covers() {
+        let mut catalog = catalog_with_windows(3);
+        apply(&mut catalog, 100, Change::Expire);
+        let retention = Some(Some(Duration::from_secs(100)));
+        let changes = TableChanges { retention, ..TableChanges::default() };
+        apply(&mut catalog, 101, Change::AlterTable(TABLE, changes));
+        assert_eq!(seen_at(&catalog, at(101)), [1, 2]);
+    }
+
+    #[test]
+    fn a_table_that_is_restored_under_another_name_keeps_its_old_one_for_older_snapshots() {
+        let mut catalog = catalog_with_windows(1);
+        apply(&mut catalog, 10, Change::DropTable(TABLE));
+        apply(&mut catalog, 20, create_table("t", 1, None));
+        let restore = |name: &str| Change::RestoreTable { table: TABLE, name: name.into() };
+        assert_eq!(
+            catalog.apply(at(25), &restore("t")).unwrap_err().kind,
+            ErrorKind::DuplicateTable
+        );
+        apply(&mut catalog, 30, restore("old"));
+        apply(&mut catalog, 31, restore("old"));
+
+        let is_first = |name, second| catalog.table_at(name, at(second)).map(|it| it.id == TABLE);
+        assert_eq!(
+            [9, 10, 30].map(|second| is_first("t", second)),
+            [Some(true), None, Some(false)]
+        );
+        assert_eq!([9, 29, 30].map(|second| is_first("old", second)), [None, None, Some(true)]);
+        assert_eq!(catalog.tables[&TABLE].as_of(at(9)).table.name, "t");
+    }
+
+    #[test]
+    fn a_snapshot_that_would_see_purged_rows_is_refused() {
+        for change in [Change::Expire, Change::DropTable(TABLE)] {
+            let mut catalog = catalog_with_windows(1);
+            apply(&mut catalog, 100, change);
+            let keys = catalog.trash().iter().map(TrashItem::key).collect();
+            apply(&mut catalog, 101, Change::Purge(keys));
+            assert_eq!((catalog.partitions().count(), catalog.trash().len()), (0, 0));
+            let is_readable = |second| catalog.tables[&TABLE].check_readable(at(second)).is_ok();
+            assert_eq!([99, 100].map(is_readable), [false, true]);
+        }
+    }
+
+    #[test]
+    fn a_purge_that_was_planned_before_a_restore_does_nothing() {
+        let mut catalog = catalog_with_windows(1);
+        apply(&mut catalog, 10, Change::DropTable(TABLE));
+        let keys = catalog.trash().iter().map(TrashItem::key).collect();
+        apply(&mut catalog, 11, Change::RestoreTable { table: TABLE, name: "t".into() });
+        apply(&mut catalog, 12, Change::Purge(keys));
+        assert_eq!(seen_at(&catalog, at(12)), [0]);
+    }
+
+    #[test]
+    fn the_grace_period_goes_by_running_time_which_no_setting_of_the_time_shortens() {
+        let mut catalog = catalog_with_windows(1);
+        apply(&mut catalog, 10, Change::DropTable(TABLE));
+        set_time(&mut catalog, 20, 100 * DAY);
+        assert!(!catalog.has_anything_to_expire(at(10 + DAY)));
+        assert_eq!(catalog.partitions().count(), 1);
+        apply(&mut catalog, 11 + DAY, Change::Expire);
+        assert!(catalog.tables.is_empty());
+    }
+}

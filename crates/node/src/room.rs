@@ -1,0 +1,98 @@
+//! Keeping room on this node: telling the catalog how many replicas its memory allows, warning when the
+//! cluster nears that limit, and giving up the trash when the disk runs low.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use trefoil_catalog::{Catalog, Change, TrashItem};
+use trefoil_model::{MemberId, PartitionId, Result};
+
+use crate::Config;
+use crate::catalog::client::CatalogClient;
+use crate::disk::Disk;
+use crate::threads::blocking;
+
+const ROUND: Duration = Duration::from_secs(1);
+const WARN_EVERY: Duration = Duration::from_secs(600);
+/// The memory that a sealed, unloaded replica takes, rounded up. `journal/replica-limit.md` has the
+/// measurement.
+const REPLICA_BYTES: u64 = 64 << 10;
+/// The most replicas that a node offers by default, since some of its chores visit every one.
+const MOST_REPLICAS: u64 = 65_536;
+/// What a node offers if it cannot find out how much memory it has.
+const FALLBACK_REPLICAS: u64 = 16_384;
+/// By default the trash is given up while less than a twentieth of the disk is free, within these bounds. The
+/// lower one is above the point at which the log starts to refuse writes.
+const WANTED_FREE_BYTES: (u64, u64) = (128 << 20, 16 << 30);
+
+pub(crate) async fn keep_room(
+    client: Arc<CatalogClient>,
+    disk: Arc<Disk>,
+    me: MemberId,
+    Config { max_replicas, keep_free, .. }: Config,
+) -> Result<()> {
+    let by_memory = |bytes: u64| (bytes / 4 / REPLICA_BYTES).min(MOST_REPLICAS);
+    let capacity = max_replicas.or_else(|| memory_bytes().map(by_memory));
+    let capacity = capacity.unwrap_or(FALLBACK_REPLICAS);
+    let mut warned: Option<Instant> = None;
+    let mut purged = Vec::new();
+    loop {
+        let catalog = client.copy.get();
+        let mut change = None;
+        if catalog.capacities.get(&me.node) != Some(&capacity) {
+            change = catalog.is_current(me).then_some(Change::SetCapacity(me.node, capacity));
+        } else if let Some(item) = oldest_trash_on(&catalog, me)
+            && needs_room(&disk, keep_free, purged.clone()).await
+        {
+            let what =
+                if item.window.is_some() { "a window of table" } else { "the dropped table" };
+            tracing::warn!("the disk is nearly full: purging {what} \"{}\"", item.entry.table.name);
+            purged = item.partitions().map(|partition| partition.id).collect();
+            change = Some(Change::Purge(vec![item.key()]));
+        }
+        if let Some(change) = change
+            && let Err(error) = client.change(change).await
+        {
+            tracing::debug!("cannot tell the catalog of this node's room: {error}");
+            purged.clear();
+        }
+
+        match catalog.usage().problem() {
+            Some(problem) if warned.is_none_or(|warned| warned.elapsed() > WARN_EVERY) => {
+                tracing::warn!("{}", problem.message);
+                warned = Some(Instant::now());
+            }
+            _ => {}
+        }
+        tokio::time::sleep(ROUND).await;
+    }
+}
+
+fn oldest_trash_on(catalog: &Catalog, me: MemberId) -> Option<TrashItem> {
+    let is_here = |item: &TrashItem| item.partitions().any(|it| it.nodes().any(|n| n == me.node));
+    catalog.trash().into_iter().find(is_here)
+}
+
+/// Whether the disk is low even though the files of the partitions that were `purged` last are gone.
+async fn needs_room(disk: &Disk, keep_free: Option<u64>, purged: Vec<PartitionId>) -> bool {
+    let replicas = disk.replicas();
+    blocking(move || {
+        let is_low = rustix::fs::statvfs(&replicas).is_ok_and(|disk| {
+            let (least, most) = WANTED_FREE_BYTES;
+            let by_default = (disk.f_blocks * disk.f_frsize / 20).clamp(least, most);
+            disk.f_bavail * disk.f_frsize < keep_free.unwrap_or(by_default)
+        });
+        is_low && !purged.iter().any(|id| replicas.join(id.to_string()).exists())
+    })
+    .await
+}
+
+/// The machine's memory, or the limit of the process's control group if that is lower.
+fn memory_bytes() -> Option<u64> {
+    let read = |path| std::fs::read_to_string(path).ok();
+    let machine = read("/proc/meminfo")?;
+    let machine = machine.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
+    let machine = machine.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10;
+    let limit = read("/sys/fs/cgroup/memory.max").and_then(|limit| limit.trim().parse().ok());
+    Some(machine.min(limit.unwrap_or(u64::MAX)))
+}

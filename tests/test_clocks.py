@@ -1,0 +1,164 @@
+"""Clocks that are wrong together lose no rows, and there is a way back from any wrong time."""
+
+import json
+from datetime import UTC, datetime, timedelta
+
+import psycopg
+import pytest
+
+from harness import eventually, trefoil, wait_until
+from harness.clocks import RIGHT, Clocks
+
+HOUR, DAY = timedelta(hours=1), timedelta(days=1)
+DAYS = 8
+
+
+@pytest.fixture
+def cluster(unstarted):
+    return unstarted()
+
+
+def fill(cluster):
+    """One row on each of the last days, in a table that keeps them for twenty. Returns a stamp."""
+    create = """CREATE TABLE IF NOT EXISTS r (time timestamptz, id int, PRIMARY KEY (time, id))
+                WITH (retention = '20 days')"""
+    eventually(lambda: cluster.sql(create))
+    rows = ", ".join(f"('{datetime.now(UTC) - day * DAY}', 1)" for day in range(DAYS))
+    eventually(lambda: cluster.sql(f"INSERT INTO r VALUES {rows}"))
+    return eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+
+
+def count(cluster, **settings):
+    return eventually(lambda: cluster.value("SELECT count(*) FROM r WHERE id = 1", **settings))
+
+
+def assert_time_is(cluster, error):
+    """`now()` is so far from the true time, and a row of that moment is saved and counts as recent."""
+    before = datetime.now(UTC) + error
+    now = eventually(lambda: cluster.value("SELECT now()"))
+    assert before - timedelta(seconds=5) < now < datetime.now(UTC) + error + timedelta(seconds=5)
+    eventually(lambda: cluster.sql("INSERT INTO r VALUES (%s, 2)", [before]))
+    recent = "SELECT count(*) FROM r WHERE time = %s AND time > now() - interval '5 minutes'"
+    assert eventually(lambda: cluster.value(recent, [before])) == 1
+
+
+def status(cluster):
+    """Whether it is healthy once its replicas are, and what it says of clocks."""
+    cluster.settle()
+    report = json.loads(trefoil("status", "--url", cluster.url, "--json").stdout)
+    return report["healthy"], " ".join(it for it in report["warnings"] if "clock" in it.lower())
+
+
+def wait_until_healthy(cluster):
+    wait_until(lambda: status(cluster) == (True, ""), "status has nothing to say")
+
+
+@pytest.mark.parametrize(
+    "errors, words",
+    [
+        ((RIGHT, 100 * DAY, 100 * DAY), "100 days ahead"),
+        ((RIGHT, 2 * HOUR, 2 * HOUR), "2 hours ahead"),
+        ((-100 * DAY,) * 3, "100 days behind"),
+    ],
+    ids=["months", "hours", "backwards"],
+)
+def test_clocks_that_jump_together_move_nothing_even_across_elections(cluster, errors, words):
+    clocks = Clocks(cluster)
+    pin = fill(cluster)
+    clocks.set(*errors)
+    assert count(cluster) == count(cluster, snapshot=pin) == DAYS
+    assert_time_is(cluster, RIGHT)
+    is_healthy, warning = status(cluster)
+    assert not is_healthy and words in warning and "ACCEPT CLOCKS" in warning
+
+    # In the end no process is left that ever saw the right time.
+    for node in cluster.nodes:
+        node.kill()
+        assert_time_is(cluster, RIGHT)
+        clocks.start([node])
+    assert_time_is(cluster, RIGHT)
+
+    clocks.reboot_all(RIGHT, RIGHT, RIGHT)
+    assert count(cluster) == count(cluster, snapshot=pin) == DAYS
+    assert_time_is(cluster, RIGHT)
+    wait_until_healthy(cluster)
+
+
+def test_a_cluster_that_was_off_for_a_month_resumes_and_expires_on_an_operators_word(cluster):
+    clocks = Clocks(cluster)
+    fill(cluster)
+    clocks.reboot_all(*[30 * DAY] * 3)
+    assert_time_is(cluster, 30 * DAY)
+    assert count(cluster) == DAYS
+    wait_until(lambda: status(cluster)[0], "it is healthy")
+    assert "30 days" in status(cluster)[1] and "ACCEPT CLOCKS" in status(cluster)[1]
+
+    cluster.sql("ACCEPT CLOCKS")
+    wait_until(lambda: count(cluster) == 0, "the old windows expire")
+    wait_until_healthy(cluster)
+
+
+@pytest.mark.parametrize("error", [100 * DAY, -100 * DAY], ids=["ahead", "behind"])
+def test_a_restart_with_wrong_clocks_loses_nothing_and_needs_no_operator(cluster, error):
+    clocks = Clocks(cluster)
+    pin = fill(cluster)
+    clocks.reboot_all(*[error] * 3)
+    assert count(cluster) == count(cluster, snapshot=pin) == DAYS
+    eventually(lambda: cluster.sql("INSERT INTO r VALUES (%s, 2)", [datetime.now(UTC)]))
+
+    clocks.set(RIGHT, RIGHT, RIGHT)
+    assert_time_is(cluster, RIGHT)
+    assert count(cluster) == count(cluster, snapshot=pin) == DAYS
+    wait_until_healthy(cluster)
+
+
+def test_a_wrong_time_that_an_operator_accepted_is_undone_and_its_snapshots_stand(cluster):
+    clocks = Clocks(cluster)
+    before = fill(cluster)
+    clocks.set(*[100 * DAY] * 3)
+    cluster.sql("ACCEPT CLOCKS")
+    wait_until(lambda: count(cluster) == 0, "every window expires")
+    [(during, wrong_now)] = cluster.sql("SELECT trefoil_snapshot(), now()")
+    assert cluster.value("SELECT sum(rows) FROM system.trash") == DAYS
+
+    clocks.reboot_all(RIGHT, RIGHT, RIGHT)
+    assert "100 days behind" in status(cluster)[1]
+    eventually(lambda: cluster.sql("ACCEPT CLOCKS"))
+    assert_time_is(cluster, RIGHT)
+    assert before < during < cluster.value("SELECT trefoil_snapshot()")
+    for node in cluster.nodes:
+        assert [count(node, snapshot=before), count(node, snapshot=during), count(node)] == [DAYS, 0, DAYS]
+        assert node.value("SELECT now()", snapshot=during) == wrong_now
+    wait_until_healthy(cluster)
+    cluster.verify()
+
+
+def test_a_founder_with_a_wrong_clock_is_overruled_by_the_nodes_that_join(cluster):
+    clocks = Clocks(cluster, 100 * DAY, RIGHT, RIGHT)
+    fill(cluster)
+    assert_time_is(cluster, RIGHT)
+    wait_until(lambda: status(cluster)[0], "it is healthy")
+    assert "node 1" in status(cluster)[1]
+    clocks.reboot_all(RIGHT, RIGHT, RIGHT)
+    assert_time_is(cluster, RIGHT)
+
+
+def test_a_cluster_that_was_founded_at_a_wrong_time_is_set_right(cluster):
+    clocks = Clocks(cluster, *[100 * DAY] * 3)
+    clocks.set(RIGHT, DAY, 100 * DAY)
+    with pytest.raises(psycopg.Error, match="no majority .* agrees on the time"):
+        cluster.sql("ACCEPT CLOCKS")
+    clocks.set(RIGHT, RIGHT, RIGHT)
+    cluster.sql("ACCEPT CLOCKS")
+    fill(cluster)
+    assert_time_is(cluster, RIGHT)
+
+
+def test_one_slow_clock_and_one_dead_node_do_not_stop_the_time(cluster):
+    clocks = Clocks(cluster)
+    fill(cluster)
+    cluster.node(3).kill()
+    clocks.set(RIGHT, -DAY, RIGHT)
+    for _ in range(3):
+        clocks.let_run()
+    assert_time_is(cluster, RIGHT)
