@@ -78,6 +78,8 @@ pub enum Change {
     Purge(Vec<TrashKey>),
     /// Notes how many replicas a node has room for.
     SetCapacity(NodeId, u64),
+    /// Notes that some partitions are about to carry on without writes that they may have had.
+    Recover,
 }
 
 /// A node that asks to be in the cluster.
@@ -129,11 +131,13 @@ impl Catalog {
             }
             Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
             Change::Expire => self.expire(stamp),
+            Change::Recover => self.recovered = stamp,
             Change::OpenWindow { table, time, shards } => {
                 self.open_window(stamp, *table, *time, shards)?;
             }
         }
         self.version += 1;
+        self.changed = stamp;
         Ok(())
     }
 
@@ -142,14 +146,34 @@ impl Catalog {
         self.nodes.values().find(|entry| entry.disk == disk)
     }
 
-    /// The member that had an applicant's address, if the applicant has another disk.
+    /// The member whose place an applicant with an unknown disk takes, if any.
+    ///
+    /// An applicant that has no number takes the place of the member that had its address. One that
+    /// asks for a number never takes another's, since nodes may have exchanged their addresses. It
+    /// takes that member's place if it has its address, or if the member has no disk or address left.
     pub fn predecessor_of(&self, applicant: &Applicant) -> Option<MemberId> {
-        let old = self.nodes.values().find(|old| old.addresses.peer == applicant.addresses.peer)?;
+        let was_there = |old: &NodeEntry| old.addresses.peer == applicant.addresses.peer;
+        let is_vacant = |old: &NodeEntry| old.disk == 0 || old.addresses.peer.is_empty();
+        let old = match applicant.node {
+            Some(node) => self.nodes.get(&node).filter(|old| was_there(old) || is_vacant(old))?,
+            None => self.nodes.values().find(|old| was_there(old))?,
+        };
         self.node_with_disk(applicant.disk).is_none().then_some(old.member)
     }
 
     fn join(&mut self, applicant: &Applicant) -> Result<()> {
         let member = self.identify(applicant)?;
+        self.reseat(member, applicant);
+        self.expected_nodes = self.expected_nodes.max(applicant.expected_nodes);
+        if self.founder.is_none() {
+            self.founder = Some(member);
+            self.voters.push(member);
+        }
+        Ok(())
+    }
+
+    /// Makes an applicant the node of this member, whichever disk that node had.
+    pub fn reseat(&mut self, member: MemberId, applicant: &Applicant) {
         let entry = NodeEntry {
             member,
             disk: applicant.disk,
@@ -157,13 +181,15 @@ impl Catalog {
             zone: applicant.zone.clone(),
             draining: self.node_with_disk(applicant.disk).is_some_and(|known| known.draining),
         };
+        self.vacate(&applicant.addresses.peer);
         self.nodes.insert(member.node, entry.into());
-        self.expected_nodes = self.expected_nodes.max(applicant.expected_nodes);
-        if self.founder.is_none() {
-            self.founder = Some(member);
-            self.voters.push(member);
+    }
+
+    /// Notes that whichever node had this peer address is no longer there.
+    fn vacate(&mut self, address: &str) {
+        for old in self.nodes.values_mut().filter(|old| old.addresses.peer == address) {
+            Arc::make_mut(old).addresses = Addresses::default();
         }
-        Ok(())
     }
 
     fn drain(&mut self, node: NodeId, draining: bool) -> Result<()> {
@@ -322,6 +348,19 @@ mod tests {
         let new = join(&mut catalog, "moved", 2);
         assert_eq!(new, MemberId { node: old.node, incarnation: 1 });
         assert!(!catalog.voters.contains(&new));
+    }
+
+    #[test]
+    fn a_node_that_comes_to_anothers_address_is_not_taken_for_that_one() {
+        let mut catalog = Catalog::default();
+        let (one, two) = (join(&mut catalog, "a", 1), join(&mut catalog, "b", 2));
+        let addresses = Addresses { peer: "a".into(), ..Addresses::default() };
+        let emptied =
+            Applicant { node: Some(two.node), disk: 3, addresses, zone: None, expected_nodes: 1 };
+        assert_eq!(catalog.predecessor_of(&emptied), None);
+
+        assert_eq!(join(&mut catalog, "b", 1), one);
+        assert_eq!(catalog.predecessor_of(&emptied), Some(two));
     }
 
     #[test]

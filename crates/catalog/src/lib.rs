@@ -7,6 +7,7 @@ mod audit;
 mod balance;
 mod capacity;
 mod change;
+mod epoch;
 #[cfg(test)]
 mod example;
 mod ledger;
@@ -25,6 +26,7 @@ pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;
 pub use capacity::Usage;
 pub use change::{Applicant, Change, table_was_dropped};
+pub use epoch::Epoch;
 pub use ledger::{Excerpt, Ledger};
 pub use placement::{REPLICAS, ShardPlan, place};
 pub use redundancy::{Answers, MemberReport, Memberships, TOO_FEW_NODES, own_shortcoming, risks};

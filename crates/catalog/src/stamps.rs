@@ -10,7 +10,7 @@ use std::time::Duration;
 use trefoil_model::Stamp;
 
 /// How far ahead a ceiling is set, and so how far `now()` can jump when the leader changes.
-const LEASE: Duration = Duration::from_millis(1500);
+pub(crate) const LEASE: Duration = Duration::from_millis(1500);
 /// A ceiling is renewed while this much of it is left, so that a slow fsync delays no stamp.
 const RENEW_WITHIN: Duration = Duration::from_millis(1000);
 

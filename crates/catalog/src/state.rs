@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, MemberId, NodeId, PartitionId, Stamp, Table, TableId, TimeRange};
 
-use crate::{AuditLog, Phase, Timekeeping, Trash, Users};
+use crate::{AuditLog, Epoch, Phase, Timekeeping, Trash, Users};
 
 /// Everything that the cluster has agreed on, at one version. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,6 +38,12 @@ pub struct Catalog {
     pub time: Timekeeping,
     /// How many replicas each node has said that it has room for.
     pub capacities: BTreeMap<NodeId, u64>,
+    /// The epoch that this catalog belongs to. Its version means nothing in any other.
+    pub epoch: Epoch,
+    /// The stamp of the last forced recovery. No snapshot up to it can be read.
+    pub recovered: Stamp,
+    /// The stamp of the last change.
+    pub changed: Stamp,
 }
 
 /// A node of the cluster.

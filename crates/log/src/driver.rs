@@ -16,7 +16,7 @@ use trefoil_model::{
 };
 
 use crate::cache::{Cache, weight};
-use crate::disk::{Batch, Disk};
+use crate::disk::{Batch, Disk, Update};
 use crate::doubt::Reboots;
 use crate::health::Health;
 use crate::lead::Request;
@@ -37,6 +37,9 @@ pub(crate) enum Input {
     Rest(PartitionId, bool),
     Wake(PartitionId),
     ForceAlone(PartitionId, u64, oneshot::Sender<Result<()>>),
+    Suspend(oneshot::Sender<Result<()>>),
+    /// What to write and what to remove, of groups that have not been started.
+    Refound(Vec<Update>, Vec<PartitionId>, oneshot::Sender<Result<()>>),
     BoundDoubt(PartitionId),
     Emptied(MemberId),
     Gone(MemberId),
@@ -105,6 +108,8 @@ pub(crate) struct Driver {
     unsaved: BTreeSet<PartitionId>,
     unsaved_bytes: usize,
     unsaved_reboots: Option<Reboots>,
+    unsaved_refoundings: Vec<Update>,
+    is_suspended: bool,
     /// Why the disk can no longer be trusted.
     failure: Option<Error>,
     reads: Vec<Read>,
@@ -143,6 +148,8 @@ impl Driver {
             unsaved: BTreeSet::new(),
             unsaved_bytes: 0,
             unsaved_reboots: None,
+            unsaved_refoundings: Vec::new(),
+            is_suspended: false,
             failure: None,
             reads: Vec::new(),
             cached: VecDeque::new(),
@@ -152,6 +159,12 @@ impl Driver {
 
     pub fn handle(&mut self, input: Input) {
         match input {
+            Input::Tick | Input::Packet(_) | Input::Steer(..) if self.is_suspended => {}
+            Input::Remove(_, reply) | Input::ForceAlone(.., reply) if self.is_suspended => {
+                let _ = reply.send(Err(ErrorKind::Unavailable.error("the log is suspended")));
+            }
+            Input::Suspend(reply) => self.suspend(reply),
+            Input::Refound(updates, removals, reply) => self.refound(updates, removals, reply),
             Input::Tick => {
                 self.context.health.tick();
                 self.context.ticks += 1;
@@ -303,6 +316,29 @@ impl Driver {
         self.finish_group(group)
     }
 
+    fn suspend(&mut self, reply: oneshot::Sender<Result<()>>) {
+        (self.is_suspended, self.context.health.is_abdicating) = (true, true);
+        self.members.values_mut().for_each(Member::suspend);
+        self.touched.extend(self.members.keys());
+        // This makes sure that there is a next batch to wait for.
+        self.unsaved_reboots = Some(self.context.reboots);
+        self.awaiting_next.push(reply);
+    }
+
+    fn refound(
+        &mut self,
+        updates: Vec<Update>,
+        removals: Vec<PartitionId>,
+        reply: oneshot::Sender<Result<()>>,
+    ) {
+        assert!(self.members.is_empty(), "groups are refounded before any is started");
+        self.unsaved_refoundings = updates;
+        self.removals.extend(removals.into_iter().map(|group| (group, oneshot::channel().0)));
+        self.context.reboots = self.context.reboots.one_more();
+        self.unsaved_reboots = Some(self.context.reboots);
+        self.awaiting_next.push(reply);
+    }
+
     /// A later call may name groups that are younger than the reboot too, so the lowest bound holds.
     fn bound_doubt(&mut self, last: PartitionId) {
         let reboots = &mut self.context.reboots;
@@ -393,8 +429,9 @@ impl Driver {
         if !self.awaiting_abdication.is_empty() && !self.awake.iter().any(has_heir) {
             self.awaiting_abdication.drain(..).for_each(|reply| _ = reply.send(()));
         }
+        let packets = self.context.outbox.take_packets(self.context.me);
         Ok(Output {
-            packets: self.context.outbox.take_packets(self.context.me),
+            packets: if self.is_suspended { Vec::new() } else { packets },
             batch: if self.context.health.writing.is_some() { None } else { self.take_batch() },
             reads: std::mem::take(&mut self.reads),
         })
@@ -404,6 +441,7 @@ impl Driver {
         let updates: Vec<_> = std::mem::take(&mut self.unsaved)
             .iter()
             .filter_map(|group| self.members.get_mut(group).map(Member::take_update))
+            .chain(std::mem::take(&mut self.unsaved_refoundings))
             .collect();
         let removals: Vec<_> = self.removals.iter().map(|(group, _)| *group).collect();
         self.unsaved_bytes = 0;

@@ -26,6 +26,7 @@
 //! | `lead`, `fences`, `followers`, `handover` | what a leader owes and knows, and when it gives way |
 //! | `membership`, `steering` | who votes, and the next step towards who should |
 //! | `mark`, `doubt` | whether a disk has gone back in time, and what to do if nobody can tell |
+//! | `refound` | how groups are described and rewritten in a forced recovery |
 //! | `health`, `reserve` | what goes on when a disk is full or hangs |
 //! | `truncation` | which entries to drop |
 //! | `storage`, `cache`, `disk`, `wal`, `memory` | where the entries are |
@@ -50,6 +51,7 @@ mod membership;
 mod memory;
 mod options;
 mod packet;
+mod refound;
 mod reserve;
 #[cfg(test)]
 mod simulation;
@@ -66,6 +68,7 @@ mod wal;
 pub use group::{Entry, Failure, Group, GroupSpec};
 pub use log::Log;
 pub use options::Options;
+pub use refound::{FORCED_TERMS, Origin, Outline, Refounding};
 pub use status::Status;
 pub use steering::Roster;
 pub use stepped::{SimulatedDisk, SteppedLog};

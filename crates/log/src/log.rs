@@ -146,7 +146,10 @@ impl Log {
         .boxed()
     }
 
-    async fn ask<T>(&self, input: impl FnOnce(oneshot::Sender<Result<T>>) -> Input) -> Result<T> {
+    pub(crate) async fn ask<T>(
+        &self,
+        input: impl FnOnce(oneshot::Sender<Result<T>>) -> Input,
+    ) -> Result<T> {
         let (reply, outcome) = oneshot::channel();
         self.threads.inbox.send(input(reply), None);
         outcome.await.map_err(|_| self.threads.failure.borrow().clone().unwrap_or_else(closed))?

@@ -141,6 +141,8 @@ pub enum ErrorKind {
     Mismatch,
     /// A node's disk has gone back in time, or the cluster has written it off.
     StaleDisk,
+    /// A node's process must start over, as it does to enter a new epoch.
+    Restart,
     /// The operating system failed a read or a write.
     Io,
     /// A bug.
@@ -156,7 +158,7 @@ impl ErrorKind {
     /// The code that PostgreSQL clients see.
     pub fn sqlstate(self) -> &'static str {
         match self {
-            Self::Unavailable => "57P03",
+            Self::Unavailable | Self::Restart => "57P03",
             Self::Overloaded => "53000",
             Self::DiskFull => "53100",
             Self::OutOfMemory => "53200",

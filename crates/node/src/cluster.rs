@@ -22,7 +22,7 @@ use crate::cuts::Cuts;
 use crate::fence::fence_all;
 use crate::net::lane::Lane;
 use crate::net::leaders::Leaders;
-use crate::recover::recover;
+use crate::recovery::Recovery;
 use crate::replica::host::Host;
 use crate::replica::lead::Firmness;
 use crate::replica::upkeep::Tidy;
@@ -42,6 +42,7 @@ pub(crate) struct ClusterHandle {
     pub writer: Arc<Writer>,
     pub cuts: Arc<Cuts>,
     pub reporter: Arc<Reporter>,
+    pub recovery: Arc<Recovery>,
 }
 
 impl ClusterHandle {
@@ -65,7 +66,9 @@ impl Cluster for ClusterHandle {
 
     async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot> {
         let fresh = self.catalog.stamp().await?;
-        Ok(Snapshot { stamp: stamp_to_read_at(pinned, fresh)?, catalog: self.catalog() })
+        let (stamp, catalog) = (stamp_to_read_at(pinned, fresh)?, self.catalog());
+        pinned.map_or(Ok(()), |pinned| catalog.check_not_before_recovery(pinned))?;
+        Ok(Snapshot { stamp, catalog })
     }
 
     async fn snapshot_to_write(&self) -> Result<Snapshot> {
@@ -82,7 +85,8 @@ impl Cluster for ClusterHandle {
     }
 
     fn cut(&self) -> Option<Cut> {
-        Some(self.cuts.latest()?.cut.clone())
+        let cut = self.cuts.latest()?.cut.clone();
+        self.catalog().check_not_before_recovery(cut.snapshot.stamp).ok().map(|()| cut)
     }
 
     fn thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold> {
@@ -179,7 +183,7 @@ impl Cluster for ClusterHandle {
     }
 
     async fn recover(&self, lost: &[NodeId]) -> Result<Vec<String>> {
-        recover(&self.catalog, &self.leaders.peers, lost).await
+        self.recovery.without(lost).await
     }
 
     async fn check_health(&self) -> Result<()> {

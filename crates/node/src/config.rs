@@ -15,9 +15,10 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// Where others reach it.
     pub advertise: Addresses,
-    /// The peer addresses of a few nodes of the cluster. Only a node with an empty disk uses them.
+    /// The peer addresses of a few nodes of the cluster. A node with an empty disk joins through
+    /// them, and any node looks there for peers that have moved.
     ///
-    /// If the list is empty, or starts with the node's own address and no other node on it has a
+    /// If the list is empty, or starts with an address of this node and no other node on it has a
     /// cluster, the node founds one.
     pub join: Vec<String>,
     /// A file off the data disk in which it notes its peers, so that it founds no second cluster if

@@ -8,6 +8,8 @@
 //! voter         on a voter of the catalog: its state machine, as of a position in its log
 //! log/          the write-ahead log of all its Raft groups
 //! replicas/N/   its replica of partition N, and any checkpoint that is on its way in
+//! suspended     present while the node waits for a forced recovery
+//! recovery      the plan of the last forced recovery
 //! retired       present from when the disk is found old or damaged until the node has a new name
 //! former-*/     what the disk held before that, each replica until it has been rebuilt
 //! apply-delay   put there by an operator, to rehearse lag
@@ -20,7 +22,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, PartitionId, Result};
 
 /// The last byte is the version of the small files' contents.
 const MAGIC: &[u8; 8] = b"trefoil\x01";
@@ -59,6 +61,13 @@ impl Disk {
 
     pub fn replicas(&self) -> PathBuf {
         self.root.join("replicas")
+    }
+
+    /// The partitions that have a folder here.
+    pub fn stored_partitions(&self) -> Result<Vec<PartitionId>> {
+        let dirs = fs::read_dir(self.replicas())?.flatten();
+        let ids = dirs.filter_map(|dir| dir.file_name().to_str()?.parse().ok().map(PartitionId));
+        Ok(ids.filter(|&id| id != PartitionId::CATALOG).collect())
     }
 
     pub fn scratch(&self) -> PathBuf {

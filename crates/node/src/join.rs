@@ -8,7 +8,8 @@
 //! none. So it must also hear from the peers that it [knew](crate::acquaintances) before. And a cluster
 //! keeps calling on a node that it is missing, so whoever calls counts as a seed too.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -22,7 +23,7 @@ use crate::catalog::copy;
 use crate::disk::Disk;
 use crate::net::call::{self, Call};
 use crate::net::door::Door;
-use crate::net::lane::{self, ClusterId, Greeting};
+use crate::net::lane::{self, Affiliation, ClusterId, Greeting};
 use crate::{Config, renew};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -77,9 +78,14 @@ pub(crate) fn set_disk_id(disk: &Disk, id: u128) -> Result<u128> {
 
 /// What this node tells the catalog about itself.
 pub(crate) fn applicant(config: &Config, disk: u128) -> Applicant {
-    let expected_nodes = if may_found(config) { config.join.len().clamp(1, REPLICAS) } else { 1 };
     let (addresses, zone) = (config.advertise.clone(), config.zone.clone());
-    Applicant { node: config.id, disk, addresses, zone, expected_nodes }
+    Applicant { node: config.id, disk, addresses, zone, expected_nodes: 1 }
+}
+
+/// The first node of a catalog also tells it how many nodes to expect.
+pub(crate) fn as_founder_if_first(me: Applicant, config: &Config, catalog: &Catalog) -> Applicant {
+    let expected_nodes = config.join.len().clamp(1, REPLICAS);
+    if catalog.founder.is_none() { Applicant { expected_nodes, ..me } } else { me }
 }
 
 /// Joins or founds a cluster, however long its seeds take to appear, and saves the result.
@@ -91,42 +97,74 @@ pub(crate) async fn enter(
 ) -> Result<Identity> {
     let file = peers_file(config)?;
     let known = file.as_deref().map(Acquaintances::load).transpose()?.flatten();
-    match file.filter(|_| known.is_some()) {
-        Some(file) if may_found(config) => tracing::warn!(
-            "the disk is empty, but this node had peers, and founds no cluster while one of them may \
-             still have theirs; if that cluster is gone for good, remove {} and start again",
-            file.display()
-        ),
-        None if has_no_seeds(config) && config.peers_file.is_none() => {
-            tokio::time::sleep(LISTEN_BEFORE_FOUNDING).await
-        }
-        _ => {}
-    }
+    let listens = known.is_none() && config.join.len() <= 1 && config.peers_file.is_none();
+    let not_before = Instant::now() + if listens { LISTEN_BEFORE_FOUNDING } else { Duration::ZERO };
+    let first_seed = config.join.first().unwrap_or(&config.advertise.peer);
+    let founding = Founding { first_seed, not_before, peers_file: file.as_deref(), door };
     let seeds = || [config.join.clone(), door.callers()].concat();
-    let (identity, catalog) = find_cluster(seeds, known, may_found(config), applicant).await?;
+    let (identity, catalog) = find_cluster(seeds, known, Some(founding), applicant).await?;
     identity.save(disk, &catalog)
 }
 
-/// Where the node notes its peers. Unless it is told where, only one that has no seeds does.
+/// Where the node notes its peers. Unless it is told where, only one that may have no seed but itself does.
 pub(crate) fn peers_file(config: &Config) -> Result<Option<PathBuf>> {
     match &config.peers_file {
-        None if has_no_seeds(config) => renew::beside_mark(config, "peers"),
+        None if config.join.len() <= 1 => renew::beside_mark(config, "peers"),
         given => Ok(given.clone()),
     }
 }
 
-fn has_no_seeds(config: &Config) -> bool {
-    config.join.iter().all(|seed| *seed == config.advertise.peer)
+/// What decides whether a node may found a cluster, besides its seeds' answers.
+pub(crate) struct Founding<'a> {
+    first_seed: &'a str,
+    not_before: Instant,
+    peers_file: Option<&'a Path>,
+    door: &'a Door,
 }
 
-fn may_found(config: &Config) -> bool {
-    config.join.first().is_none_or(|first| *first == config.advertise.peer)
+/// A seed's address, and its answer.
+type Answer = (String, std::io::Result<Affiliation>);
+
+impl Founding<'_> {
+    /// Says why this node does not found a cluster now, unless it does.
+    ///
+    /// Two nodes may each be first on their own lists. So a node says that it is about to found before
+    /// it asks for the last time, and of two that say so, the one with the higher id takes it back.
+    fn obstacle(&self, me: &Applicant, is_first: bool, others: &[Answer]) -> Option<String> {
+        let answers = || others.iter().filter_map(|(_, answer)| answer.as_ref().ok());
+        let rivals = || answers().filter(|other| other.is_founding);
+        let intends = is_first && rivals().all(|rival| me.disk < rival.disk);
+        let intended = self.door.is_founding.swap(intends, SeqCst);
+        let (first, own) = (self.first_seed, &me.addresses.peer);
+        if answers().any(|other| other.cluster.is_some()) {
+            Some("a seed has a cluster".into())
+        } else if !is_first {
+            Some(format!(
+                "only the first node on the join list founds a cluster, and {first} is not this \
+                 node, which is at {own}; give every node the same list"
+            ))
+        } else if let Some((silent, _)) = others.iter().find(|(_, answer)| answer.is_err()) {
+            let file = self.peers_file.filter(|file| file.exists()).map(Path::display);
+            let advice = file.map(|file| {
+                format!(
+                    "; if this node's earlier cluster is gone for good, remove {file} and restart"
+                )
+            });
+            let advice = advice.unwrap_or_default();
+            Some(format!("it founds none until {silent} has said that it has no cluster{advice}"))
+        } else if !intended || rivals().next().is_some() || Instant::now() < self.not_before {
+            Some("another node may be founding one".into())
+        } else {
+            None
+        }
+    }
 }
 
+/// Without a `founding`, it only ever joins.
 pub(crate) async fn find_cluster(
     seeds: impl Fn() -> Vec<String>,
     known: Option<Acquaintances>,
-    may_found: bool,
+    founding: Option<Founding<'_>>,
     applicant: &Applicant,
 ) -> Result<(Identity, Catalog)> {
     let mut quiet_since = Instant::now();
@@ -136,19 +174,32 @@ pub(crate) async fn find_cluster(
         for Acquaintances { cluster, addresses } in known.iter().cloned() {
             seeds.extend(addresses.into_iter().map(|address| (address, Some(cluster))));
         }
-        seeds.retain(|(seed, _)| *seed != applicant.addresses.peer);
-        let answers = join_all(seeds.iter().map(|(seed, only)| which_cluster(seed, *only))).await;
-        if may_found && answers.iter().all(|answer| matches!(answer, Ok(None))) {
-            tracing::info!("founding a new cluster");
-            let member = MemberId { node: applicant.node.unwrap_or(NodeId(1)), incarnation: 0 };
-            let identity = Identity { cluster: ClusterId(rand::random()), member };
-            return Ok((identity, Catalog::default()));
-        }
+        let own = &applicant.addresses.peer;
+        seeds.retain(|(seed, _)| seed != own && !seed.is_empty());
+        let ask =
+            async |(seed, only): (String, _)| (seed.clone(), which_cluster(&seed, only).await);
+        // A seed may be this very node under another name, such as localhost.
+        let (aliases, others): (Vec<Answer>, Vec<Answer>) = (join_all(seeds.into_iter().map(ask)))
+            .await
+            .into_iter()
+            .partition(|(_, answer)| answer.as_ref().is_ok_and(|it| it.disk == applicant.disk));
 
         let mut obstacles = Vec::new();
-        for ((seed, _), answer) in seeds.iter().zip(answers) {
-            let outcome = match answer {
-                Ok(Some(cluster)) => apply(seed, cluster, applicant).await,
+        if let Some(founding) = &founding {
+            let mut names = aliases.iter().map(|(alias, _)| alias).chain([own]);
+            let is_first = names.any(|name| name == founding.first_seed);
+            let Some(obstacle) = founding.obstacle(applicant, is_first, &others) else {
+                tracing::info!("founding a new cluster");
+                let node = applicant.node.unwrap_or(NodeId(1));
+                let member = MemberId { node, incarnation: 0 };
+                let identity = Identity { cluster: ClusterId(rand::random()), member };
+                return Ok((identity, Catalog::default()));
+            };
+            obstacles.push(obstacle);
+        }
+        for (seed, answer) in others {
+            let outcome = match answer.map(|answer| answer.cluster) {
+                Ok(Some(cluster)) => apply(&seed, cluster, applicant).await,
                 Ok(None) => Err(ErrorKind::Unavailable.error("it has no cluster yet")),
                 Err(error) => Err(ErrorKind::Unavailable.error(error.to_string())),
             };
@@ -170,11 +221,12 @@ pub(crate) async fn find_cluster(
     }
 }
 
-/// The seed's cluster, if it has one, and if that is the `only` one of interest.
-async fn which_cluster(seed: &str, only: Option<ClusterId>) -> std::io::Result<Option<ClusterId>> {
+/// What a seed says about itself. Its cluster is left out unless it is the `only` one of interest.
+async fn which_cluster(seed: &str, only: Option<ClusterId>) -> std::io::Result<Affiliation> {
     let ask = async { lane::hear(&mut lane::dial(seed, Greeting::WhichCluster).await?).await };
-    let cluster: Option<ClusterId> = tokio::time::timeout(ASK_TIMEOUT, ask).await??;
-    Ok(cluster.filter(|&cluster| only.is_none_or(|only| only == cluster)))
+    let answer: Affiliation = tokio::time::timeout(ASK_TIMEOUT, ask).await??;
+    let cluster = answer.cluster.filter(|&cluster| only.is_none_or(|only| only == cluster));
+    Ok(Affiliation { cluster, ..answer })
 }
 
 async fn apply(
@@ -182,7 +234,7 @@ async fn apply(
     cluster: ClusterId,
     applicant: &Applicant,
 ) -> Result<(Identity, Catalog)> {
-    let greeting = Greeting::Open { cluster, lane: Join::LANE, from: None, to: None };
+    let greeting = Greeting::Open { cluster, lane: Join::LANE, ends: None };
     let caller = lane::caller(&tokio::runtime::Handle::current(), seed, move || greeting.clone());
     let catalog = call::send(&caller, &Join(applicant.clone())).await??;
     let entry = catalog.node_with_disk(applicant.disk);

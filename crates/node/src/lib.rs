@@ -14,11 +14,12 @@ mod cluster;
 mod config;
 mod crew;
 mod cuts;
+mod discovery;
 mod disk;
 mod fence;
 mod join;
 mod net;
-mod recover;
+mod recovery;
 mod renew;
 mod replica;
 mod report;
@@ -37,6 +38,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::runtime::Handle;
 pub use trefoil_catalog::Addresses;
+use trefoil_catalog::Applicant;
 use trefoil_log::Log;
 use trefoil_model::{Error, PartitionId, Result};
 use trefoil_query::{Engine, EngineOptions};
@@ -49,6 +51,7 @@ use crate::catalog::voter::Voter;
 use crate::cluster::ClusterHandle;
 pub use crate::config::Config;
 use crate::cuts::Cuts;
+use crate::discovery::Discovery;
 use crate::disk::Disk;
 use crate::join::Identity;
 use crate::net::call::Handlers;
@@ -56,6 +59,7 @@ use crate::net::door::Door;
 use crate::net::leaders::Leaders;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
+use crate::recovery::{Parts, Recovery};
 pub use crate::renew::trust_disk;
 use crate::replica::host::{Host, Workshop};
 use crate::replica::scrub::keep_scrubbing;
@@ -77,7 +81,7 @@ const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A running node. It has nothing to save when it stops: its process just ends.
 ///
-/// If starting or running fails with `StaleDisk`, the process should start over.
+/// If starting or running fails with `StaleDisk` or `Restart`, the process should start over.
 pub struct Node {
     engine: Arc<Engine>,
     log: Arc<Log>,
@@ -142,7 +146,7 @@ async fn assemble(
     let new_disk = renewed || (!join::has_disk_id(&disk)? && !disk.log().exists());
     let applicant = join::applicant(&config, join::disk_id(&disk)?);
     let known = Identity::load(&disk)?;
-    let door = Door::open(listener, known.map(|identity| identity.cluster))?;
+    let door = Door::open(listener, applicant.disk, known.map(|identity| identity.cluster))?;
     let identity = match known {
         Some(identity) => identity,
         None => join::enter(&config, &disk, &door, &applicant).await?,
@@ -151,6 +155,7 @@ async fn assemble(
     let me = identity.member;
 
     let copy = CatalogCopy::load(&disk)?;
+    let applicant = join::as_founder_if_first(applicant, &config, &copy.get());
     if let Some(file) = join::peers_file(&config)? {
         vitals.spawn("noting peers", acquaintances::keep_noting(file, identity, copy.clone()));
     }
@@ -171,7 +176,8 @@ async fn assemble(
     let log = Arc::new(log);
 
     let footing = Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone() };
-    let (cluster, handlers) = take_part(&config, footing, threads, cores, vitals)?;
+    let (cluster, handlers) =
+        take_part(&config, &applicant, footing, threads, cores, vitals).await?;
     let catalog = cluster.catalog.clone();
     let options = EngineOptions {
         memory_bytes: config.query_memory_bytes.unwrap_or(DEFAULT_QUERY_MEMORY_BYTES),
@@ -186,10 +192,10 @@ async fn assemble(
     };
     door.serve(peers, log.clone(), handlers, engine.clone(), threads.queries.clone());
 
-    let announcing = tokio::spawn(async move { catalog.announce(&applicant).await });
     if known.is_none() {
-        threads::finish(announcing).await;
+        catalog.announce(&applicant).await;
     }
+    tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
     Ok((engine, log))
 }
 
@@ -202,25 +208,41 @@ struct Footing {
 }
 
 /// Starts all that lies below SQL, and returns it with the calls that it serves.
-fn take_part(
+async fn take_part(
     config: &Config,
-    Footing { disk, copy, peers, log }: Footing,
+    applicant: &Applicant,
+    footing: Footing,
     threads: &Threads,
     cores: usize,
     vitals: &Vitals,
 ) -> Result<(ClusterHandle, Arc<Handlers>)> {
+    let suspension = recovery::prepare(&footing).await?;
+    let Footing { disk, copy, peers, log } = footing;
     let (me, leaders) = (peers.me, Leaders::new(peers.clone()));
     let mut handlers = Handlers::default();
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
-    let catalog = CatalogClient::start(copy.clone(), leaders.clone(), &mut handlers, vitals);
+    let refusal = suspension.map(recovery::Suspension::refusal);
+    let catalog =
+        CatalogClient::start(copy.clone(), leaders.clone(), refusal, &mut handlers, vitals);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let workshop =
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
     let reporter = report::serve(me, log.clone(), voter.clone(), host.clone(), &mut handlers);
-    recover::serve(voter.clone(), host.clone(), &mut handlers);
+    let discovery =
+        Discovery::serve(config, peers.clone(), catalog.clone(), voter.clone(), &mut handlers);
+    let parts = Parts {
+        disk: disk.clone(),
+        log: log.clone(),
+        client: catalog.clone(),
+        voter: voter.clone(),
+        host: host.clone(),
+        discovery,
+        applicant: applicant.clone(),
+    };
+    let recovery = Recovery::serve(parts, suspension, &mut handlers);
     renew::serve(&log, &mut handlers);
     let handlers = peers.serve(handlers);
 
@@ -236,14 +258,18 @@ fn take_part(
         .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));
     vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
-    vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone(), me));
-    vitals.spawn("the disk", renew::keep_disowning(copy.clone(), peers.clone()));
+    vitals.spawn("recovery", recovery.clone().run());
+    // An operator may restore a disk that the catalog on it has written off.
+    if suspension.is_none() {
+        vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone(), me));
+        vitals.spawn("the disk", renew::keep_disowning(copy.clone(), peers.clone()));
+    }
     vitals.spawn("the disk", renew::discard_former(disk.clone(), copy, me));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let cuts = Arc::new(Cuts::default());
     vitals.spawn("taking cuts", cuts.clone().keep_cutting(catalog.clone(), leaders.clone()));
-    Ok((ClusterHandle { catalog, leaders, host, writer, cuts, reporter }, handlers))
+    Ok((ClusterHandle { catalog, leaders, host, writer, cuts, reporter, recovery }, handlers))
 }
 
 /// Starts what must wait until this process has heard from the catalog's leader.

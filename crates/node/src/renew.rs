@@ -26,10 +26,11 @@ use crate::disk::{Disk, remove_dir_if_present};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::threads::blocking;
-use crate::{Config, join};
+use crate::{Config, join, recovery};
 
 const FILE: &str = "retired";
 const DISOWN_EVERY: Duration = Duration::from_millis(500);
+const MOST_PEERS: usize = 16;
 const FORMER: &str = "former-";
 const STATE: [&str; 6] = ["identity", "disk", "catalog", "voter", "log", "replicas"];
 
@@ -47,8 +48,10 @@ pub(crate) fn retire_if_at_fault(disk: &Disk, error: Error) -> Error {
         return error;
     }
     let catalog = CatalogCopy::load(disk).map(|copy| copy.get()).unwrap_or_default();
-    let voters = catalog.voters.iter().map(|voter| &catalog.nodes[&voter.node]);
-    let peers = voters.map(|entry| entry.addresses.peer.clone()).collect();
+    // After a forced recovery, none of the old voters may be left.
+    let mut nodes: Vec<_> = catalog.nodes.values().collect();
+    nodes.sort_by_key(|entry| !catalog.voters.contains(&entry.member));
+    let peers = nodes.iter().take(MOST_PEERS).map(|entry| entry.addresses.peer.clone()).collect();
     let retirement = Retirement { why: error.to_string(), next_disk_id: rand::random(), peers };
     disk.save(FILE, &retirement).err().unwrap_or(Error { kind: ErrorKind::StaleDisk, ..error })
 }
@@ -62,11 +65,11 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     );
     let seeds = || [&config.join[..], &peers].concat();
     let applicant = join::applicant(config, next_disk_id);
-    let (identity, catalog) = join::find_cluster(seeds, None, false, &applicant).await?;
+    let (identity, catalog) = join::find_cluster(seeds, None, None, &applicant).await?;
 
     let former = disk.root().join(format!("{FORMER}{next_disk_id:032x}"));
     fs::create_dir_all(&former)?;
-    for name in STATE {
+    for name in STATE.into_iter().chain(recovery::FILES) {
         // After a crash in here, what is in place may be the new incarnation's, and still unused.
         if disk.root().join(name).exists() && !former.join(name).exists() {
             fs::rename(disk.root().join(name), former.join(name))?;
@@ -205,10 +208,15 @@ pub(crate) fn beside_mark(config: &Config, name: &str) -> Result<Option<PathBuf>
 
 /// Has a stopped node take its disk as it is, although it is known to be old.
 ///
-/// This is for restoring a whole cluster from copies of its disks. The node then starts as it does
-/// after a power cut, and whatever was saved after the copies were made is lost.
+/// This is for restoring a cluster from copies of its disks. The node then waits for the others, and
+/// they begin a new epoch with the most that any of them has. What was saved later than that is lost.
 pub fn trust_disk(config: &Config) -> Result<()> {
     let disk = Disk::open(&config.data_dir)?;
+    if join::Identity::load(&disk)?.is_none() {
+        let empty = format!("{} holds no node's data", config.data_dir.display());
+        return Err(ErrorKind::InvalidParameter.error(empty));
+    }
+    recovery::suspend(&disk)?;
     if let Some((dir, prefix)) = marks(config)? {
         entries_named(&dir, &prefix).iter().try_for_each(fs::remove_file)?;
     }

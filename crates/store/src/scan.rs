@@ -117,6 +117,11 @@ impl View {
         self.0.applied.position
     }
 
+    /// The stamp of the last write that the view reflects.
+    pub fn last_write(&self) -> Stamp {
+        self.0.applied.stamp
+    }
+
     /// The digest of the live rows, as it was kept while entries applied.
     pub fn digest(&self) -> u128 {
         self.0.applied.digest.0

@@ -87,8 +87,12 @@ pub async fn run(options: Options) -> Result<()> {
             std::process::exit(0)
         }
         Err(failure) => {
-            error!("the node cannot go on: {failure:#}");
-            if failure.downcast_ref::<Error>().is_some_and(|e| e.kind == ErrorKind::StaleDisk) {
+            let kind = failure.downcast_ref::<Error>().map(|error| error.kind);
+            match kind {
+                Some(ErrorKind::Restart) => info!("starting over: {failure:#}"),
+                _ => error!("the node cannot go on: {failure:#}"),
+            }
+            if matches!(kind, Some(ErrorKind::StaleDisk | ErrorKind::Restart)) {
                 error!("it cannot start over either: {}", start_over());
             }
             if settings.log_file.is_some() && !options.tethered {

@@ -215,6 +215,17 @@ impl Timekeeping {
         TimeSetting { offset: self.offset(), outage, is_corroborated }
     }
 
+    /// Notes that stamps jump ahead, and keeps the time from jumping with them. The next leader then
+    /// judges the difference like any outage. A small jump is what it would have done itself.
+    pub(crate) fn skip(&mut self, from: Stamp, to: Stamp) {
+        let by = to.0 - from.0;
+        if by > SMALL && from != Stamp::default() {
+            let shifted = |it: Outage| Outage { least: it.least - by, most: it.most - by, ..it };
+            let (offset, outage) = (self.offset() - by, self.outage.map(shifted));
+            self.set(to, TimeSetting { offset, outage, ..self.setting() });
+        }
+    }
+
     pub(crate) fn set(&mut self, stamp: Stamp, setting: TimeSetting) {
         if setting.offset != self.offset() {
             self.offsets.push((stamp, setting.offset));

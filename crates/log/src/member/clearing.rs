@@ -8,9 +8,7 @@ use super::{Context, Member, internal};
 use crate::doubt::{Finding, Report, reaches};
 use crate::membership::{Membership, member_id, raft_id};
 use crate::packet::Note;
-
-/// Further than the members that are gone can have got without the one that is forced.
-const FORCED_TERMS: u64 = 1 << 20;
+use crate::refound::FORCED_TERMS;
 
 impl Member {
     pub(super) fn is_silent(&self) -> bool {
@@ -170,6 +168,11 @@ impl Member {
         (self.leaders_base, self.is_eager) = (None, true);
         self.wake();
         Ok(())
+    }
+
+    /// Gives up any lead or campaign, so that its log stays as it is.
+    pub fn suspend(&mut self) {
+        self.raft.become_follower(self.raft.term, INVALID_ID);
     }
 
     pub(super) fn raise_term(&mut self, term: u64) {

@@ -4,6 +4,7 @@
 //! for everyone who was waiting when it was sent. Nobody shares a request that left before they
 //! arrived: its stamps might be older than a write that was acknowledged in between.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc, oneshot};
 use trefoil_catalog::{Applicant, Catalog, Change, Ledger, Partition, Transition};
-use trefoil_model::{ErrorKind, PartitionId, Result, Stamp, TableId};
+use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp, TableId};
 
 use super::copy::CatalogCopy;
 use super::oracle::{Grant, Petition, Watch, Wish};
@@ -20,6 +21,7 @@ use super::witness::Witnesses;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
+use crate::net::peers::Ping;
 use crate::renew::Emptied;
 use crate::vital::Vitals;
 
@@ -30,6 +32,10 @@ const RECENT_FOR: Duration = Duration::from_millis(250);
 /// For each node of the cluster, how long one waits before it asks for changes again. So the leader
 /// answers at most 500 such calls a second, however many nodes there are and however much changes.
 const FOLLOWING_PAUSE: Duration = Duration::from_millis(2);
+/// An applicant asks again far sooner than this, for as long as it waits.
+const APPLICANT_WAITS_FOR: Duration = Duration::from_secs(15);
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
+const MOST_APPLICANTS: usize = 64;
 
 /// Asks any node of a cluster to have the catalog admit the caller.
 #[derive(Serialize, Deserialize)]
@@ -60,6 +66,10 @@ pub(crate) struct CatalogClient {
     pub ledger: RwLock<Ledger>,
     /// The last stamp for writes, and when it was asked for.
     recent: Mutex<Option<(Stamp, Instant)>>,
+    /// What every request is told, once the node is waiting for a forced recovery.
+    refusal: Mutex<Option<Error>>,
+    /// Who has asked to be admitted, and when.
+    applicants: Mutex<VecDeque<(Applicant, Instant)>>,
     leaders: Arc<Leaders>,
     hurry: Notify,
     readers: mpsc::Sender<Reader>,
@@ -71,30 +81,61 @@ impl CatalogClient {
     pub fn start(
         copy: Arc<CatalogCopy>,
         leaders: Arc<Leaders>,
+        refusal: Option<Error>,
         handlers: &mut Handlers,
         vitals: &Vitals,
     ) -> Arc<Self> {
         let (readers, reading) = mpsc::channel(QUEUE);
         let (writers, writing) = mpsc::channel(QUEUE);
         let (reopeners, reopening) = mpsc::channel(QUEUE);
-        let (ledger, recent, hurry) = Default::default();
-        let client =
-            Arc::new(Self { copy, ledger, recent, leaders, hurry, readers, writers, reopeners });
+        let (ledger, recent, applicants, hurry) = Default::default();
+        let refusal = Mutex::new(refusal);
+        let client = Arc::new(Self {
+            copy,
+            ledger,
+            recent,
+            refusal,
+            applicants,
+            leaders,
+            hurry,
+            readers,
+            writers,
+            reopeners,
+        });
         handlers.serve(&client, |client, Join(applicant)| async move {
             // The catalog takes its first node for the founder of its group. Another node in that
             // place would elect itself, and lead a second catalog.
             if client.copy.get().nodes.is_empty() {
                 return Err(ErrorKind::Unavailable.error("it has yet to enter its own catalog"));
             }
+            client.note_applicant(&applicant);
+            client.check_not_suspended()?;
             let catalog = client.copy.get();
             if let Some(old) = catalog.predecessor_of(&applicant) {
+                if client.leaders.peers.has_moved(old.node) {
+                    let moved = format!("node {} has yet to give its new address", old.node);
+                    return Err(ErrorKind::Unavailable.error(moved));
+                }
                 // After a power cut, the other voters may be waiting for that very disk. One that is
                 // leaving still votes until its group has let it go.
                 let (peers, news) = (&client.leaders.peers, Emptied(old));
                 let voters = catalog.voters.iter().chain(&catalog.leaving_voters);
                 join_all(voters.map(|voter| peers.call(voter.node, &news))).await;
             }
-            client.change(Change::Join(applicant)).await?;
+            let wanted = applicant.node;
+            match (client.change(Change::Join(applicant)).await, wanted) {
+                // The number may yet become free: another node may be about to announce its address.
+                (Err(taken), Some(node))
+                    if taken.kind == ErrorKind::InvalidParameter
+                        && client.leaders.peers.call(node, &Ping).await.is_err() =>
+                {
+                    return Err(ErrorKind::Unavailable.error(format!(
+                        "{taken}, and does not answer; if it is gone for good, run `trefoil recover \
+                         --lost {node}`"
+                    )));
+                }
+                (outcome, _) => outcome?,
+            }
             Ok(Catalog::clone(&client.copy.get()))
         });
         handlers.serve(&client, |client, CatchUp(version)| async move {
@@ -112,6 +153,33 @@ impl CatalogClient {
         vitals.spawn("reopening partitions", client.clone().keep_reopening(reopening));
         vitals.spawn("following the catalog", client.clone().keep_following());
         client
+    }
+
+    /// Refuses every request from now on, and stops following the catalog.
+    pub fn suspend(&self, refusal: Error) {
+        *self.refusal.lock() = Some(refusal);
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.refusal.lock().is_some()
+    }
+
+    fn check_not_suspended(&self) -> Result<()> {
+        self.refusal.lock().clone().map_or(Ok(()), Err)
+    }
+
+    /// The nodes that are asking this one for admission.
+    pub fn applicants(&self) -> Vec<Applicant> {
+        let applicants = self.applicants.lock();
+        let waiting = applicants.iter().filter(|(_, asked)| asked.elapsed() < APPLICANT_WAITS_FOR);
+        waiting.map(|(applicant, _)| applicant.clone()).collect()
+    }
+
+    fn note_applicant(&self, applicant: &Applicant) {
+        let mut applicants = self.applicants.lock();
+        applicants.retain(|(earlier, _)| earlier.disk != applicant.disk);
+        applicants.push_front((applicant.clone(), Instant::now()));
+        applicants.truncate(MOST_APPLICANTS);
     }
 
     /// A stamp to read at, above every stamp issued before this call. By the time that it returns,
@@ -164,15 +232,29 @@ impl CatalogClient {
     /// this way, and any node its new addresses.
     pub async fn announce(&self, applicant: &Applicant) {
         let is_known = |catalog: Arc<Catalog>| {
-            let entry = catalog.node_with_disk(applicant.disk);
-            entry
-                .is_some_and(|e| (&e.addresses, &e.zone) == (&applicant.addresses, &applicant.zone))
+            // A disk that has been replaced or written off must not apply as if it were a new one.
+            let entry = catalog.nodes.get(&self.leaders.peers.me.node);
+            entry.is_some_and(|entry| {
+                entry.disk != applicant.disk
+                    || (&entry.addresses, &entry.zone) == (&applicant.addresses, &applicant.zone)
+            })
         };
-        while !is_known(self.copy.get()) {
+        while !is_known(self.copy.get()) && !self.is_suspended() {
             if let Err(error) = self.change(Change::Join(applicant.clone())).await {
                 tracing::warn!("cannot tell the catalog this node's addresses: {error}");
                 tokio::time::sleep(RETRY_AFTER).await;
             }
+        }
+    }
+
+    /// The same, and again whenever the catalog says otherwise. The copy that a node starts with may
+    /// be from before it last moved.
+    pub async fn keep_announcing(&self, applicant: &Applicant) {
+        let mut changes = self.copy.watch();
+        while !self.is_suspended() {
+            self.announce(applicant).await;
+            tokio::time::sleep(ANNOUNCE_EVERY).await;
+            changes.changed().await.expect("the copy is held here");
         }
     }
 
@@ -191,6 +273,7 @@ impl CatalogClient {
     }
 
     async fn petition(&self, wish: Wish) -> Result<Grant, Unconfirmed> {
+        self.check_not_suspended().map_err(|error| Unconfirmed { maybe_done: false, error })?;
         let catalog = self.copy.get();
         let petition = Petition { version: catalog.version, wish };
         let (grant, update) = self.leaders.ask(&Electorate::from(&*catalog), &petition).await?;
@@ -199,6 +282,7 @@ impl CatalogClient {
     }
 
     async fn ask_for_stamps(&self, witnesses: &mut Witnesses, wish: Wish) -> Result<Grant> {
+        self.check_not_suspended()?;
         let catalog = self.copy.get();
         let petition = Petition { version: catalog.version, wish: wish.clone() };
         let Some((grant, update)) = witnesses.ask(&catalog, petition).await else {
@@ -261,7 +345,7 @@ impl CatalogClient {
 
     /// Keeps the copy current on a node that asks for no stamps, so that it starts its new replicas.
     async fn keep_following(self: Arc<Self>) -> Result<()> {
-        loop {
+        while !self.is_suspended() {
             let catalog = self.copy.get();
             let watch = Watch { version: catalog.version };
             match self.leaders.ask(&Electorate::from(&*catalog), &watch).await {
@@ -273,6 +357,7 @@ impl CatalogClient {
                 Err(_) => tokio::time::sleep(RETRY_AFTER).await,
             }
         }
+        Ok(())
     }
 }
 

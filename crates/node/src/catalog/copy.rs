@@ -1,4 +1,5 @@
-//! This node's copy of the catalog. It only ever moves forward, and changes travel as differences.
+//! This node's copy of the catalog. Within an epoch it only moves forward, and changes travel as
+//! differences.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -92,6 +93,13 @@ impl CatalogCopy {
 
     pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
         self.current.subscribe()
+    }
+
+    /// Takes the first catalog of a new epoch, whatever its version. Nothing may be running yet.
+    pub fn replace(&self, disk: &Disk, catalog: Arc<Catalog>) -> Result<()> {
+        save(disk, &catalog)?;
+        self.current.send_replace(catalog);
+        Ok(())
     }
 
     /// The latest version that is on disk and no older than this process: one to delete things by.

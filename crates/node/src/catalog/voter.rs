@@ -46,10 +46,38 @@ impl Command {
 
 /// What the log comes to, up to `applied`.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct State {
+pub(crate) struct State {
     pub applied: LogPosition,
     pub ceiling: Stamp,
     pub catalog: Arc<Catalog>,
+}
+
+impl State {
+    pub fn save(&self, disk: &Disk) -> Result<()> {
+        disk.save(FILE, self)
+    }
+
+    /// Applies the next entry of the log, and returns the change that it made, if any.
+    pub fn apply(&mut self, entry: &Entry) -> Result<Option<(Stamp, Change)>> {
+        self.applied = entry.position;
+        if entry.data.is_empty() {
+            return Ok(None);
+        }
+        let command = postcard::from_bytes(&entry.data).map_err(|error| {
+            ErrorKind::Corrupt.error(format!("entry {}: {error}", entry.position.index))
+        })?;
+        match command {
+            Command::Ceiling(ceiling) => {
+                self.ceiling = self.ceiling.max(ceiling);
+                Ok(None)
+            }
+            // The leader tried it first. If it fails after all, it does so on every voter.
+            Command::Change(stamp, change) => {
+                let applied = Arc::make_mut(&mut self.catalog).apply(stamp, &change);
+                Ok(applied.ok().map(|()| (stamp, change)))
+            }
+        }
+    }
 }
 
 /// Asks a voter for its state.
@@ -65,7 +93,7 @@ impl Call for CopyState {
 /// This node's seat among the catalog's voters, which stays empty on most nodes.
 pub(crate) struct Voter {
     group: Mutex<Option<Group>>,
-    pub(super) state: watch::Sender<State>,
+    pub state: watch::Sender<State>,
     pub(super) copy: Arc<CatalogCopy>,
     pub(super) peers: Arc<Peers>,
     disk: Arc<Disk>,
@@ -136,7 +164,11 @@ impl Voter {
             }
             *self.group.lock() = None;
             oracle.turn_away_the_rest();
-            log.remove(PartitionId::CATALOG).await?;
+            match log.remove(PartitionId::CATALOG).await {
+                // A suspended log removes nothing, and the node restarts before it goes on.
+                Err(error) if error.kind == ErrorKind::Unavailable => return Ok(()),
+                outcome => outcome?,
+            }
         }
     }
 
@@ -167,21 +199,9 @@ impl Voter {
 
     fn apply(&self, entry: &Entry) -> Result<()> {
         let mut state = self.state.borrow().clone();
-        state.applied = entry.position;
-        if !entry.data.is_empty() {
-            let command = postcard::from_bytes(&entry.data).map_err(|error| {
-                ErrorKind::Corrupt.error(format!("entry {}: {error}", entry.position.index))
-            })?;
-            match command {
-                Command::Ceiling(ceiling) => state.ceiling = state.ceiling.max(ceiling),
-                Command::Change(stamp, change) => {
-                    let after = state.catalog.version;
-                    // The leader tried it first. If it fails after all, it does so on every voter.
-                    if Arc::make_mut(&mut state.catalog).apply(stamp, &change).is_ok() {
-                        self.copy.accept(Update::Changes { after, changes: vec![(stamp, change)] });
-                    }
-                }
-            }
+        let after = state.catalog.version;
+        if let Some(change) = state.apply(entry)? {
+            self.copy.accept(Update::Changes { after, changes: vec![change] });
         }
         // After the copy, so that whoever sees the entry applied finds the copy up to date.
         self.state.send_replace(state);
@@ -209,6 +229,6 @@ impl Voter {
 
     async fn save(&self, state: State) -> Result<()> {
         let disk = self.disk.clone();
-        blocking(move || disk.save(FILE, &state)).await
+        blocking(move || state.save(&disk)).await
     }
 }

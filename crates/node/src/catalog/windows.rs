@@ -21,8 +21,9 @@ pub(super) async fn plan(
     entry: &TableEntry,
     time: i64,
 ) -> Vec<ShardPlan> {
-    let nodes: Vec<&NodeEntry> =
-        catalog.nodes.values().map(|entry| &**entry).filter(|entry| !entry.draining).collect();
+    // A node that has been written off has no disk, and may never have one again.
+    let nodes = catalog.nodes.values().filter(|entry| !entry.draining && entry.disk != 0);
+    let nodes: Vec<&NodeEntry> = nodes.map(|entry| &**entry).collect();
     // In a large cluster the steward's last ping will do. Of a thousand new ones, some would be late.
     let is_large = nodes.len() > SMALL_CLUSTER;
     let answers = async |node| {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use trefoil_query::Engine;
 use trefoil_wire::Service;
 
 use super::call::Handlers;
-use super::lane::{self, ClusterId, Greeting, Lane};
+use super::lane::{self, Affiliation, ClusterId, Ends, Greeting, Lane};
 use super::packets::Inbox;
 use super::peers::{Peers, Ping};
 
@@ -31,6 +32,9 @@ const BACKLOG: usize = 256;
 #[derive(Default)]
 pub(crate) struct Door {
     cluster: OnceLock<ClusterId>,
+    disk: u128,
+    /// Whether this node is about to found a cluster.
+    pub is_founding: AtomicBool,
     /// The addresses of members who came for this node before it had a cluster.
     callers: Mutex<BTreeSet<String>>,
     lanes: watch::Sender<Option<Arc<Lanes>>>,
@@ -50,10 +54,11 @@ impl Door {
     /// Starts answering on `listener`, for a node that already belongs to `cluster` or to none.
     pub fn open(
         listener: std::net::TcpListener,
+        disk: u128,
         cluster: Option<ClusterId>,
     ) -> io::Result<Arc<Self>> {
         listener.set_nonblocking(true)?;
-        let door = Arc::new(Self::default());
+        let door = Arc::new(Self { disk, ..Self::default() });
         if let Some(cluster) = cluster {
             door.belong_to(cluster);
         }
@@ -110,10 +115,14 @@ impl Door {
 
     async fn greet(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let Greeting::Open { cluster, lane, from, to } = lane::hear(&mut stream).await? else {
-            return lane::say(&mut stream, &self.cluster.get()).await;
+        let Greeting::Open { cluster, lane, ends } = lane::hear(&mut stream).await? else {
+            let (cluster, is_founding) =
+                (self.cluster.get().copied(), self.is_founding.load(SeqCst));
+            let affiliation = Affiliation { cluster, disk: self.disk, is_founding };
+            return lane::say(&mut stream, &affiliation).await;
         };
-        if let (None, Some((_, address))) = (self.cluster.get(), &from) {
+        if self.cluster.get().is_none() {
+            let Some(Ends { address, .. }) = &ends else { return Ok(()) };
             let mut callers = self.callers.lock();
             if callers.len() < MAX_CALLERS {
                 callers.insert(address.clone());
@@ -125,11 +134,11 @@ impl Door {
         if self.cluster.get() != Some(&cluster) {
             return Err(io::Error::other("it belongs to another cluster"));
         }
-        if to.is_some_and(|to| to != lanes.peers.me) {
-            // Its catalog is behind, and it is looking for whoever had this address before.
-            return Ok(());
-        }
-        if let Some((from, _)) = &from {
+        if let Some(Ends { from, to, epoch, .. }) = ends {
+            if (to, epoch) != (lanes.peers.me, lanes.peers.epoch()) {
+                // It is looking for whoever had this address before, or one of us missed a recovery.
+                return Ok(());
+            }
             lanes.peers.heard_from(from.node);
         }
         let (stream, control) = (stream.into_std()?, Handle::current());
@@ -149,7 +158,7 @@ impl Door {
             };
             tracing::debug!("a peer's connection for {lane:?} has ended: {end}");
             // A process that dies closes its connections, and that is far sooner known than its silence.
-            if let (Lane::Heartbeats, Some((peer, _))) = (lane, from)
+            if let (Lane::Heartbeats, Some(Ends { from: peer, .. })) = (lane, ends)
                 && !lanes.peers.is_suspect(peer.node)
                 && lanes.peers.call(peer.node, &Ping).await.is_err()
             {

@@ -13,7 +13,7 @@ use trefoil_model::MemberId;
 use trefoil_wire::Caller;
 
 /// The last byte is the version of everything that nodes send each other.
-const MAGIC: [u8; 8] = *b"trefoil\x02";
+const MAGIC: [u8; 8] = *b"trefoil\x03";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_AFTER: Duration = Duration::from_secs(1);
 
@@ -60,8 +60,29 @@ impl Lane {
 pub(crate) enum Greeting {
     /// Asks for the node's cluster, if it has one yet. The connection carries nothing else.
     WhichCluster,
-    /// Opens a lane, from a member at an address. A node that is still joining knows neither its own name nor its seed's.
-    Open { cluster: ClusterId, lane: Lane, from: Option<(MemberId, String)>, to: Option<MemberId> },
+    /// Opens a lane. A caller that goes by an address alone cannot say who the two ends are.
+    Open { cluster: ClusterId, lane: Lane, ends: Option<Ends> },
+}
+
+/// The members that a lane is between.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ends {
+    pub from: MemberId,
+    /// The caller's peer address.
+    pub address: String,
+    pub to: MemberId,
+    /// The id of the caller's epoch. No lane is opened between two epochs.
+    pub epoch: u64,
+}
+
+/// The answer to [`Greeting::WhichCluster`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Affiliation {
+    pub cluster: Option<ClusterId>,
+    /// The id of its data directory, by which a node knows itself under any name.
+    pub disk: u128,
+    /// Whether it is about to found a cluster.
+    pub is_founding: bool,
 }
 
 /// Connects to a peer and greets it.

@@ -15,7 +15,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tonic::transport::Channel;
-use trefoil_catalog::NodeEntry;
 use trefoil_model::MemberId;
 use trefoil_wire::Caller;
 
@@ -72,8 +71,8 @@ impl Peer {
         }
     }
 
-    pub fn is(&self, entry: &NodeEntry) -> bool {
-        (self.member, &self.address) == (entry.member, &entry.addresses.peer)
+    pub fn is(&self, member: MemberId, address: &str) -> bool {
+        self.member == member && self.address == address
     }
 
     pub fn is_suspect(&self) -> bool {

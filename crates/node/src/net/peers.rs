@@ -17,12 +17,12 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::transport::Channel;
-use trefoil_catalog::Catalog;
+use trefoil_catalog::{Catalog, NodeEntry};
 use trefoil_model::{MemberId, NodeId};
 use trefoil_wire::Caller;
 
 use super::call::{self, Call, Handlers, NoReply};
-use super::lane::{self, ClusterId, Greeting, Lane};
+use super::lane::{self, ClusterId, Ends, Greeting, Lane};
 use super::peer::{PING_TIMEOUT, Peer};
 use super::vigil::{SMALL_CLUSTER, Signs, Vigil};
 use crate::clock::{Reading, RunningClock};
@@ -62,6 +62,8 @@ pub(crate) struct Peers {
     cluster: ClusterId,
     catalog: watch::Receiver<Arc<Catalog>>,
     in_use: Mutex<HashMap<NodeId, Arc<Peer>>>,
+    /// Where nodes have been found instead, for as long as the catalog has the same entry for them.
+    moved: Mutex<HashMap<NodeId, (Arc<NodeEntry>, String)>>,
     own_handlers: OnceLock<Arc<Handlers>>,
     /// When the beats began.
     first_beat: Instant,
@@ -77,7 +79,7 @@ impl Peers {
         catalog: watch::Receiver<Arc<Catalog>>,
         queries: Handle,
     ) -> Arc<Self> {
-        let (in_use, own_handlers, analysts) = Default::default();
+        let (in_use, moved, own_handlers, analysts) = Default::default();
         let (first_beat, control) = (Instant::now(), Handle::current());
         Arc::new(Self {
             me,
@@ -85,6 +87,7 @@ impl Peers {
             cluster,
             catalog,
             in_use,
+            moved,
             own_handlers,
             first_beat,
             control,
@@ -126,6 +129,27 @@ impl Peers {
         call::decode::<C>(&reply.map_err(named)?)
     }
 
+    /// Makes a call of whichever node of the cluster is at an address, in whichever epoch, over a
+    /// connection of its own.
+    pub async fn call_at<C: Call>(&self, address: &str, call: &C) -> Result<C::Reply, NoReply> {
+        let exchange = self.carry_to(address, C::NAME, call::encode(call));
+        let reply = tokio::time::timeout(C::TIMEOUT, exchange).await;
+        let reply = reply.unwrap_or_else(|_| Err(NoReply::lost("no answer in time")));
+        let named =
+            |failure: NoReply| NoReply { why: format!("{address}: {}", failure.why), ..failure };
+        call::decode::<C>(&reply.map_err(named)?)
+    }
+
+    async fn carry_to(&self, address: &str, name: &str, call: Bytes) -> Result<Bytes, NoReply> {
+        #[cfg(all(test, target_os = "linux"))]
+        if let Some(machine) = crate::simulation::here() {
+            return machine.call_at(address, name, call).await;
+        }
+        let greeting = Greeting::Open { cluster: self.cluster, lane: Lane::Control, ends: None };
+        let caller = lane::caller(&self.control, address, move || greeting.clone());
+        call::send_encoded(&caller, name, call).await
+    }
+
     /// Makes a call through a third node, for when only the link between the two is cut.
     pub async fn call_via<C: Call>(
         self: &Arc<Self>,
@@ -163,7 +187,7 @@ impl Peers {
         }
     }
 
-    /// The one way by which calls leave the node, so that the simulation can carry them instead.
+    /// The one way by which calls to a peer leave the node, so that the simulation can carry them instead.
     async fn carry(
         &self,
         peer: &Peer,
@@ -173,7 +197,7 @@ impl Peers {
     ) -> Result<Bytes, NoReply> {
         #[cfg(all(test, target_os = "linux"))]
         if let Some(machine) = crate::simulation::here() {
-            return machine.call(peer.member, name, call).await;
+            return machine.call(&peer.address, (peer.member, self.epoch()), name, call).await;
         }
         call::send_encoded(self.caller(peer, lane), name, call).await
     }
@@ -216,6 +240,43 @@ impl Peers {
         self.in_use.lock().get(&node).is_some_and(|peer| peer.is_suspect())
     }
 
+    pub fn suspects(&self) -> Vec<NodeId> {
+        let in_use = self.in_use.lock();
+        in_use.iter().filter(|(_, peer)| peer.is_suspect()).map(|(&node, _)| node).collect()
+    }
+
+    /// The id of this node's epoch, which never changes while it takes part in the cluster.
+    pub fn epoch(&self) -> u64 {
+        self.catalog.borrow().epoch.id()
+    }
+
+    /// Has a member reached at an address where it has been [found](crate::discovery).
+    pub fn relocate(&self, member: MemberId, address: &str) {
+        let entry = self.catalog.borrow().nodes.get(&member.node).cloned();
+        if let Some(entry) = entry.filter(|entry| entry.member == member)
+            && self.address_of(member.node).is_some_and(|known| known != address)
+        {
+            tracing::info!("node {} has moved to {address}", member.node);
+            self.moved.lock().insert(member.node, (entry, address.to_owned()));
+        }
+    }
+
+    /// Whether a node has been found at another address than the catalog's.
+    pub fn has_moved(&self, node: NodeId) -> bool {
+        self.locate(node, |entry, address| entry.addresses.peer != address) == Some(true)
+    }
+
+    pub fn address_of(&self, node: NodeId) -> Option<String> {
+        self.locate(node, |_, address| address.to_owned())
+    }
+
+    fn locate<T>(&self, node: NodeId, found: impl FnOnce(&NodeEntry, &str) -> T) -> Option<T> {
+        let entry = self.catalog.borrow().nodes.get(&node).cloned()?;
+        let moved = self.moved.lock();
+        let elsewhere = moved.get(&node).filter(|(was, _)| *was == entry);
+        Some(found(&entry, elsewhere.map_or(&entry.addresses.peer, |(_, address)| address)))
+    }
+
     /// Notes that a node has just connected, as one does that has been restarted. That does not
     /// clear it: one that can send and not receive does so again and again.
     pub fn heard_from(&self, node: NodeId) {
@@ -236,17 +297,18 @@ impl Peers {
 
     /// The node as the catalog now knows it. Asking counts as using it.
     pub(super) fn peer(self: &Arc<Self>, node: NodeId) -> Result<Arc<Peer>, NoReply> {
-        let entry = self.catalog.borrow().nodes.get(&node).cloned();
-        let entry = entry.ok_or_else(|| NoReply::unsent("not in this node's catalog yet"))?;
-        let mut in_use = self.in_use.lock();
-        if let Some(peer) = in_use.get(&node).filter(|peer| peer.is(&entry)) {
-            peer.is_used.store(true, Relaxed);
-            return Ok(peer.clone());
-        }
-        let peer = Arc::new(Peer::at(entry.member, entry.addresses.peer.clone()));
-        in_use.insert(node, peer.clone());
-        self.control.spawn(self.clone().keep_watching(node, Arc::downgrade(&peer)));
-        Ok(peer)
+        let peer = self.locate(node, |entry, address| {
+            let mut in_use = self.in_use.lock();
+            if let Some(peer) = in_use.get(&node).filter(|peer| peer.is(entry.member, address)) {
+                peer.is_used.store(true, Relaxed);
+                return peer.clone();
+            }
+            let peer = Arc::new(Peer::at(entry.member, address.to_owned()));
+            in_use.insert(node, peer.clone());
+            self.control.spawn(self.clone().keep_watching(node, Arc::downgrade(&peer)));
+            peer
+        });
+        peer.ok_or_else(|| NoReply::unsent("not in this node's catalog yet"))
     }
 
     pub(super) fn caller<'a>(&self, peer: &'a Peer, lane: Lane) -> &'a Caller {
@@ -267,13 +329,10 @@ impl Peers {
     fn greeter(&self, peer: &Peer, lane: Lane) -> impl Fn() -> Greeting + Send + Sync + use<> {
         let (me, cluster, catalog, to) = (self.me, self.cluster, self.catalog.clone(), peer.member);
         move || {
-            let own = catalog.borrow().nodes.get(&me.node).map(|me| me.addresses.peer.clone());
-            Greeting::Open {
-                cluster,
-                lane,
-                from: Some((me, own.unwrap_or_default())),
-                to: Some(to),
-            }
+            let catalog = catalog.borrow();
+            let own = catalog.nodes.get(&me.node).map(|me| me.addresses.peer.clone());
+            let (address, epoch) = (own.unwrap_or_default(), catalog.epoch.id());
+            Greeting::Open { cluster, lane, ends: Some(Ends { from: me, address, to, epoch }) }
         }
     }
 
@@ -301,7 +360,7 @@ impl Peers {
     }
 
     fn is_current(&self, peer: &Peer) -> bool {
-        self.catalog.borrow().nodes.get(&peer.member.node).is_some_and(|entry| peer.is(entry))
+        self.locate(peer.member.node, |entry, address| peer.is(entry.member, address)) == Some(true)
     }
 
     fn forget(&self, peer: &Arc<Peer>) {

@@ -249,7 +249,7 @@ impl Host {
             // one still had a deleted replica here, a restart would bring it back without its votes.
             let saved = settled.borrow_and_update().clone();
             if let Some(saved) = saved.map(|saved| self.placed_here(&saved)) {
-                for id in self.stored_partitions()? {
+                for id in self.workshop.disk.stored_partitions()? {
                     if !placed.contains_key(&id) && !saved.contains_key(&id) {
                         self.remove(id).await;
                     }
@@ -272,10 +272,15 @@ impl Host {
         catalog.partitions().filter_map(posting).collect()
     }
 
-    fn stored_partitions(&self) -> Result<Vec<PartitionId>> {
-        let dirs = std::fs::read_dir(self.workshop.disk.replicas())?.flatten();
-        let ids = dirs.filter_map(|dir| dir.file_name().to_str()?.parse().ok().map(PartitionId));
-        Ok(ids.filter(|&id| id != PartitionId::CATALOG).collect())
+    /// Waits until every replica that the catalog places here has been started, or has failed to.
+    pub(super) async fn until_all_started(&self) {
+        let mut placed = Vec::from_iter(self.placed_here(&self.catalog.copy.get()).into_keys());
+        let mut slots = self.slots.subscribe();
+        let all_started = slots.wait_for(|slots| {
+            placed.retain(|id| !slots.contains_key(id));
+            placed.is_empty()
+        });
+        drop(all_started.await);
     }
 
     /// Starts a replica, or tells the one that is running what has changed.

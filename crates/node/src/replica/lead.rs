@@ -278,6 +278,10 @@ impl Replica {
             let stamps = client.write_stamps(Some(self.id), count).map_err(Rebuff::Refused);
             let (first, ()) = tokio::try_join!(stamps, self.find_majority(term, peers))?;
             let catalog = client.copy.get();
+            // Members that an operator has written off may have formed a majority among themselves.
+            if !catalog.is_current(peers.me) {
+                return Err(Rebuff::NotLeader(None));
+            }
             // The writer may have found the table in an old snapshot.
             if catalog.tables.get(&table).is_none_or(|table| table.dropped.is_some()) {
                 return Err(Rebuff::Refused(table_was_dropped()));

@@ -14,6 +14,7 @@
 //! - [retry] decides what each of these tasks does about a failure, and [unsynced] about a failed fsync;
 //! - [seal] seals the partition once it is quiet, and lets its group sleep;
 //! - [roster] changes who is in the group, when the steward says so;
+//! - [holding] says how far it has got, for a forced recovery;
 //! - [host] starts and removes replicas as the catalog says.
 
 mod apply;
@@ -21,6 +22,7 @@ mod arrears;
 mod buffers;
 pub(crate) mod damage;
 mod delay;
+pub(crate) mod holding;
 pub(crate) mod host;
 pub(crate) mod lead;
 mod leisure;

@@ -1,5 +1,5 @@
 //! A replica's part in changing who is in its group. The [steward](crate::catalog::steward) and
-//! [`recover`](crate::recover) decide; this only passes their word to the log.
+//! a [forced recovery](crate::recovery) decide; this only passes their word to the log.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,6 +49,8 @@ pub(crate) fn here() -> Option<&'static Machine> {
 
 pub(crate) struct Machine {
     pub id: NodeId,
+    /// The number in its address, which is its own until it moves.
+    pub(super) address: AtomicU32,
     dir: PathBuf,
     log_disk: Mutex<Arc<SimulatedDisk>>,
     process: Mutex<Option<Runtime>>,
@@ -84,6 +87,11 @@ pub(super) struct RunningNode {
 }
 
 impl RunningNode {
+    /// Its member and its epoch, which a caller must both get right.
+    pub fn name(&self) -> (MemberId, u64) {
+        (self.me, self.cluster.leaders.peers.epoch())
+    }
+
     /// Does something in the node's process, unless that ends first. Dropping this cancels it.
     pub async fn run<T: Send + 'static>(
         &self,
@@ -96,12 +104,27 @@ impl RunningNode {
 impl Machine {
     pub(super) fn new(id: NodeId, dir: PathBuf) -> Self {
         let (log_disk, process, node, condition) = Default::default();
-        Self { id, dir, log_disk, process, node, condition }
+        Self { id, address: id.0.into(), dir, log_disk, process, node, condition }
     }
 
     /// Carries a call that the node makes.
-    pub async fn call(&self, to: MemberId, name: &str, call: Bytes) -> Result<Bytes, NoReply> {
-        world().call((self.id, to.node), Some(to), name, call).await
+    pub async fn call(
+        &self,
+        address: &str,
+        to: (MemberId, u64),
+        name: &str,
+        call: Bytes,
+    ) -> Result<Bytes, NoReply> {
+        world().call((self.id, world().machine_at(address)?), Some(to), name, call).await
+    }
+
+    /// Carries a call to whichever node is at an address.
+    pub async fn call_at(&self, address: &str, name: &str, call: Bytes) -> Result<Bytes, NoReply> {
+        world().call((self.id, world().machine_at(address)?), None, name, call).await
+    }
+
+    pub(super) fn address(&self) -> String {
+        format!("machine-{}", self.address.load(Relaxed))
     }
 
     /// Does a job that the node would give to another thread: all at once, after a while.
@@ -179,11 +202,10 @@ impl Machine {
 
     async fn boot(&'static self, may_found: bool, vitals: &Vitals) -> Result<()> {
         let setup = world().setup;
-        let address = |machine: &Self| format!("machine-{}", machine.id);
         let config = Config {
             id: Some(self.id),
-            advertise: Addresses { peer: address(self), ..Addresses::default() },
-            join: world().machines.iter().map(address).collect(),
+            advertise: Addresses { peer: self.address(), ..Addresses::default() },
+            join: world().machines.iter().map(Self::address).collect(),
             block_rows: Some(64),
             buffer_bytes: Some(setup.buffer_bytes),
             seal_after: Some(setup.seal_after),
@@ -211,9 +233,12 @@ impl Machine {
         let (log, copy, runtime) = (Arc::new(log), CatalogCopy::load(&disk)?, Handle::current());
         let peers = Peers::new(me, CLUSTER, copy.watch(), runtime.clone());
         let footing = Footing { disk, copy, peers, log: log.clone() };
-        let (cluster, handlers) = take_part(&config, footing, &Threads::only(&runtime), 1, vitals)?;
+        let applicant = join::as_founder_if_first(applicant, &config, &footing.copy.get());
+        let threads = Threads::only(&runtime);
+        let (cluster, handlers) =
+            take_part(&config, &applicant, footing, &threads, 1, vitals).await?;
         let catalog = cluster.catalog.clone();
-        tokio::spawn(async move { catalog.announce(&applicant).await });
+        tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
         *self.node.lock() = Some(Arc::new(RunningNode { me, cluster, handlers, log, runtime }));
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! it heals, and loses most packets. A call whose caller has given up, or whose connection has broken,
 //! may be dropped at any point, or may still arrive and run to its end.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trefoil_log::{Lane, Transport};
 use trefoil_model::{MemberId, NodeId};
 
+use super::machine::RunningNode;
 use super::weather::{any, ms, up_to};
 use super::world::{World, world};
 use crate::net::call::{Call, NoReply};
@@ -38,6 +40,11 @@ impl World {
         self.cuts.lock().insert(link, Instant::now() + lasting);
     }
 
+    pub fn machine_at(&self, address: &str) -> Result<NodeId, NoReply> {
+        let found = self.machines.iter().find(|machine| machine.address() == address);
+        found.map(|machine| machine.id).ok_or_else(|| NoReply::unsent("no route to host"))
+    }
+
     fn is_cut_until(&self, link: Link) -> Option<Instant> {
         self.cuts.lock().get(&link).copied().filter(|&heals| heals > Instant::now())
     }
@@ -59,11 +66,11 @@ impl World {
         true
     }
 
-    /// Makes a call of whichever member is at `to`, or only of the one that is `expected`.
+    /// Makes a call of whichever member is at `to`, or only of the one that is `expected` in an epoch.
     pub async fn call(
         &'static self,
         (from, to): (NodeId, NodeId),
-        expected: Option<MemberId>,
+        expected: Option<(MemberId, u64)>,
         name: &str,
         call: Bytes,
     ) -> Result<Bytes, NoReply> {
@@ -80,7 +87,8 @@ impl World {
             }
             self.travel((from, to, Traffic::Calls), call.len()).await;
             let node = self.machine(to).node();
-            let reply = match node.filter(|node| expected.is_none_or(|it| it == node.me)) {
+            let is_meant = |node: &Arc<RunningNode>| expected.is_none_or(|it| it == node.name());
+            let reply = match node.filter(is_meant) {
                 None => Err(NoReply::unsent("connection refused")),
                 Some(node) => {
                     let handlers = node.handlers.clone();
@@ -118,9 +126,14 @@ impl Transport for Socket {
     fn send(&self, to: NodeId, lane: Lane, packet: Bytes) {
         let traffic = if lane == Lane::Bulk { Traffic::Entries } else { Traffic::Control };
         let (world, from) = (world(), self.0);
+        let Some(sender) = world.machine(from).node() else { return };
+        let peers = &sender.cluster.leaders.peers;
+        let found = peers.address_of(to).and_then(|address| world.machine_at(&address).ok());
+        let (Some(to), epoch) = (found, peers.epoch()) else { return };
         world.spawn(async move {
             if world.travel((from, to, traffic), packet.len()).await
                 && let Some(node) = world.machine(to).node()
+                && node.name().1 == epoch
             {
                 node.log.receive(packet);
             }

@@ -1,0 +1,242 @@
+//! Finding nodes that are not where the catalog says, or are not in this node's epoch.
+//!
+//! A node that moves tells the catalog its new address. That needs a leader, and so fails when most
+//! voters have moved at once. So while some peer is silent, a node *introduces* itself at the addresses
+//! where that peer might be: the catalog's, those on its join list, and those that it has been told
+//! of. Whoever answers says who it is. Only that is believed, so nodes that have exchanged their
+//! addresses are not mistaken for each other. The catalog is put right once it has a leader again.
+//!
+//! Introductions are the only thing that passes between epochs. They are how a node that has missed
+//! a forced recovery learns that its disk is out of date.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use trefoil_catalog::{Applicant, Catalog, Epoch};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
+
+use crate::catalog::client::CatalogClient;
+use crate::catalog::voter::Voter;
+use crate::net::call::{Call, Handlers};
+use crate::net::peers::Peers;
+
+const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// In a large cluster, all nodes may be looking for the same few voters.
+const PAUSE_PER_NODE: Duration = Duration::from_millis(5);
+/// How many silent nodes are looked for at a time. The catalog's voters come first.
+const MOST_SOUGHT: usize = 16;
+const MOST_HINTS: usize = 4096;
+
+/// Tells whoever is at an address who is calling, and asks the same.
+#[derive(Serialize, Deserialize)]
+struct Introduce {
+    node: NodeId,
+    address: String,
+}
+
+impl Call for Introduce {
+    type Reply = Introduction;
+    const NAME: &'static str = "introduce";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+}
+
+/// What a node says about itself to any node of its cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    pub member: MemberId,
+    /// The peer address that it advertises.
+    pub address: String,
+    pub epoch: Epoch,
+    /// The version of its copy of the catalog.
+    pub version: u64,
+    pub leads_catalog: bool,
+    /// Whether it is waiting for a [forced recovery](crate::recovery).
+    pub is_suspended: bool,
+    /// The nodes with unknown disks that have just asked it for admission.
+    pub applicants: Vec<Applicant>,
+    /// Where it has found other nodes, and where it expects the catalog's voters.
+    hints: Vec<(NodeId, String)>,
+}
+
+pub(crate) struct Discovery {
+    pub peers: Arc<Peers>,
+    client: Arc<CatalogClient>,
+    voter: Arc<Voter>,
+    address: String,
+    seeds: Vec<String>,
+    /// Where each node last answered.
+    found: Mutex<BTreeMap<NodeId, String>>,
+    /// Where nodes are said to be. Each hint is tried once.
+    hints: Mutex<BTreeSet<(NodeId, String)>>,
+    hinted: Notify,
+}
+
+impl Discovery {
+    pub fn serve(
+        config: &crate::Config,
+        peers: Arc<Peers>,
+        client: Arc<CatalogClient>,
+        voter: Arc<Voter>,
+        handlers: &mut Handlers,
+    ) -> Arc<Self> {
+        let (address, seeds) = (config.advertise.peer.clone(), config.join.clone());
+        let (found, hints, hinted) = Default::default();
+        let discovery =
+            Arc::new(Self { peers, client, voter, address, seeds, found, hints, hinted });
+        handlers.serve(&discovery, |discovery, Introduce { node, address }| async move {
+            discovery.note_hint(node, address);
+            discovery.introduction()
+        });
+        discovery
+    }
+
+    pub fn introduction(&self) -> Introduction {
+        let catalog = self.client.copy.get();
+        let voters = catalog.voters.iter().filter_map(|voter| catalog.nodes.get(&voter.node));
+        let mut hints: BTreeMap<_, _> =
+            voters.map(|entry| (entry.member.node, entry.addresses.peer.clone())).collect();
+        hints.extend(self.found.lock().clone());
+        Introduction {
+            member: self.peers.me,
+            address: self.address.clone(),
+            epoch: catalog.epoch.clone(),
+            version: catalog.version,
+            leads_catalog: self.voter.role().1,
+            is_suspended: self.client.is_suspended(),
+            applicants: self.client.applicants(),
+            hints: hints.into_iter().collect(),
+        }
+    }
+
+    fn note_hint(&self, node: NodeId, address: String) {
+        let is_news = self.peers.address_of(node).is_none_or(|known| known != address);
+        let mut hints = self.hints.lock();
+        if is_news && hints.len() < MOST_HINTS && hints.insert((node, address)) {
+            self.hinted.notify_one();
+        }
+    }
+
+    /// Keeps what a node has said about where it and others are.
+    pub fn note(&self, answer: &Introduction) {
+        self.found.lock().insert(answer.member.node, answer.address.clone());
+        answer.hints.iter().for_each(|(node, address)| self.note_hint(*node, address.clone()));
+    }
+
+    pub fn seeds(&self) -> impl Iterator<Item = String> {
+        self.seeds.clone().into_iter()
+    }
+
+    /// The addresses, other than the catalog's, at which these nodes may be.
+    pub fn take_hints(&self, is_sought: impl Fn(NodeId) -> bool) -> Vec<String> {
+        let hints = std::mem::take(&mut *self.hints.lock());
+        let all = hints.into_iter().chain(self.found.lock().clone());
+        all.filter(|&(node, _)| is_sought(node)).map(|(_, address)| address).collect()
+    }
+
+    /// Introduces this node at each address, and yields the answers with where each came from.
+    pub fn ask(
+        &self,
+        addresses: impl Iterator<Item = String>,
+    ) -> impl Stream<Item = (String, Introduction)> {
+        let addresses: BTreeSet<String> =
+            addresses.filter(|address| !address.is_empty() && *address != self.address).collect();
+        let ask = |address: String| async move {
+            let call = Introduce { node: self.peers.me.node, address: self.address.clone() };
+            let answer = self.peers.call_at(&address, &call).await.ok()?;
+            (answer.address != self.address).then_some((address, answer))
+        };
+        FuturesUnordered::from_iter(addresses.into_iter().map(ask)).filter_map(std::future::ready)
+    }
+
+    /// Looks for every node when it starts, and later for the silent ones. Fails once the cluster
+    /// turns out to have been recovered without this node.
+    pub async fn keep_looking(&self) -> Error {
+        let (mut pause, mut sought) = (SHORTEST_PAUSE, None);
+        let mut rivals = BTreeSet::new();
+        loop {
+            let catalog = self.client.copy.get();
+            let mut silent = match sought {
+                None => catalog.nodes.keys().copied().collect(),
+                Some(_) => self.peers.suspects(),
+            };
+            silent.sort_by_key(|&node| (!is_voter(&catalog, node), node));
+            silent.truncate(MOST_SOUGHT);
+            if let Err(superseded) = self.look_for(&silent, &catalog, &mut rivals).await {
+                return superseded;
+            }
+            let longest = if silent.is_empty() { IDLE_PAUSE } else { LONGEST_PAUSE };
+            let is_as_before = sought.as_ref() == Some(&silent);
+            pause = if is_as_before { (pause * 2).min(longest) } else { SHORTEST_PAUSE };
+            sought = Some(silent);
+            tokio::time::sleep(least_pause(&catalog)).await;
+            let _ = tokio::time::timeout(pause - SHORTEST_PAUSE, self.hinted.notified()).await;
+        }
+    }
+
+    async fn look_for(
+        &self,
+        nodes: &[NodeId],
+        catalog: &Catalog,
+        rivals: &mut BTreeSet<u64>,
+    ) -> Result<()> {
+        let hinted = self.take_hints(|node| nodes.contains(&node));
+        let entries = nodes.iter().filter_map(|node| catalog.nodes.get(node));
+        let mut expected: Vec<_> = entries.map(|entry| entry.addresses.peer.clone()).collect();
+        if nodes.iter().any(|&node| is_voter(catalog, node)) {
+            expected.extend(self.seeds());
+        }
+        let mut answers = self.ask(expected.iter().cloned().chain(hinted));
+        while let Some((address, answer)) = answers.next().await {
+            let Introduction { member: MemberId { node, .. }, epoch, .. } = &answer;
+            if *epoch == catalog.epoch {
+                // A copy of a node's disk may have been started elsewhere, and must not replace it.
+                if !answer.is_suspended {
+                    self.note(&answer);
+                    if self.peers.is_suspect(*node) {
+                        self.peers.relocate(answer.member, &answer.address);
+                    }
+                }
+            } else if epoch.follows(&catalog.epoch) {
+                // Nor may a cluster that was restored from such copies end the one that they are of.
+                if expected.contains(&address) {
+                    return Err(superseded_by(&answer));
+                }
+            } else if !catalog.epoch.follows(epoch) && rivals.insert(epoch.id()) {
+                tracing::error!("{}", describe_rival(&answer, &catalog.epoch));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn least_pause(catalog: &Catalog) -> Duration {
+    SHORTEST_PAUSE.max(PAUSE_PER_NODE * catalog.nodes.len() as u32)
+}
+
+fn is_voter(catalog: &Catalog, node: NodeId) -> bool {
+    catalog.voters.iter().chain(&catalog.leaving_voters).any(|voter| voter.node == node)
+}
+
+pub(crate) fn superseded_by(Introduction { member, epoch, .. }: &Introduction) -> Error {
+    let node = member.node;
+    ErrorKind::StaleDisk.error(format!(
+        "the cluster has been recovered without this disk: node {node} is in {epoch}"
+    ))
+}
+
+/// Both sides may have acknowledged writes, so neither gives way to the other by itself.
+fn describe_rival(Introduction { member, epoch, .. }: &Introduction, own: &Epoch) -> String {
+    format!(
+        "node {} is in {epoch} and this node in {own}, which come from separate recoveries and \
+         stay apart; empty the disks on the side that is to be given up",
+        member.node
+    )
+}

@@ -1,0 +1,313 @@
+//! Forced recovery: carrying on from whatever disks are left, at an operator's word.
+//!
+//! The word is either `trefoil recover --trust-disk`, for a disk that was restored from a copy, or
+//! `trefoil recover --lost`, for nodes that will never return. If the catalog still has a leader and
+//! only some [partitions] are stuck, those are revived while the cluster runs. In every other case the
+//! catalog itself may have gone back, and the cluster enters a new [`Epoch`](trefoil_catalog::Epoch):
+//!
+//! 1. The nodes that answer form a [party]. It must have every node that holds anything, except
+//!    those that the operator has named and a minority whose disks are empty.
+//! 2. Its coordinator has each node suspend its log and [survey] what it holds.
+//! 3. From these it makes one [plan], and saves it. That is the moment at which the recovery happens.
+//! 4. Each node saves the plan, restarts, and [adopts](adopt) it before it does anything else.
+//!
+//! A suspended node stays so through restarts, and [keeps trying](waiting) to get there. So a recovery
+//! that is cut short is taken up again. Restarting leaves no cache, connection or request from before.
+
+mod adopt;
+mod partitions;
+mod party;
+mod plan;
+mod survey;
+mod waiting;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+use trefoil_catalog::{Applicant, Catalog};
+use trefoil_log::Log;
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
+
+pub(crate) use self::adopt::prepare;
+use self::party::Party;
+use self::plan::Plan;
+use self::survey::Holdings;
+use crate::catalog::client::CatalogClient;
+use crate::catalog::voter::Voter;
+use crate::discovery::{Discovery, Introduction};
+use crate::disk::Disk;
+use crate::net::call::{Call, Handlers};
+use crate::replica::host::Host;
+use crate::threads::{blocking, finish};
+
+/// The small files of a recovery. The plan stays, for members of the party that have yet to fetch it.
+pub(crate) const FILES: [&str; 2] = [SUSPENSION, PLAN];
+const SUSPENSION: &str = "suspended";
+const PLAN: &str = "recovery";
+/// Lets the plan reach the other nodes, and the answer reach the operator.
+const RESTART_AFTER: Duration = Duration::from_millis(500);
+
+/// Present on a disk that takes part in no group until a recovery has happened.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Suspension {
+    /// Drawn at random, so that a plan applies only to the very disk that was surveyed for it, and
+    /// not to another copy of it.
+    ticket: u64,
+    /// Whether some plan may be counting on this disk.
+    is_surveyed: bool,
+}
+
+impl Suspension {
+    /// What the node's clients are told until it knows more.
+    pub fn refusal(self) -> Error {
+        waiting::refusal("it is looking for the other nodes")
+    }
+}
+
+/// Has the node wait for a recovery when it next starts.
+pub(crate) fn suspend(disk: &Disk) -> Result<()> {
+    disk.save(SUSPENSION, &Suspension { ticket: rand::random(), is_surveyed: false })
+}
+
+/// Whom a call by address is meant for. One that arrives late must not begin a second recovery.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Addressee {
+    member: MemberId,
+    epoch: u64,
+}
+
+impl From<&Introduction> for Addressee {
+    fn from(node: &Introduction) -> Self {
+        Self { member: node.member, epoch: node.epoch.id() }
+    }
+}
+
+/// Has a party's coordinator carry out a recovery.
+#[derive(Serialize, Deserialize)]
+struct Coordinate(Addressee, Party);
+
+impl Call for Coordinate {
+    /// What it did, in words.
+    type Reply = Result<Vec<String>>;
+    const NAME: &'static str = "coordinate-recovery";
+    const TIMEOUT: Duration = Duration::from_secs(600);
+}
+
+/// Suspends a node, and asks what it holds.
+#[derive(Serialize, Deserialize)]
+struct Survey(Addressee);
+
+impl Call for Survey {
+    type Reply = Result<Holdings>;
+    const NAME: &'static str = "survey-disk";
+    const TIMEOUT: Duration = Duration::from_secs(300);
+}
+
+/// Gives a node the plan.
+#[derive(Serialize, Deserialize)]
+struct Adopt(Arc<Plan>);
+
+impl Call for Adopt {
+    type Reply = Result<()>;
+    const NAME: &'static str = "adopt-plan";
+}
+
+/// Asks for the last plan that a node saved, if this ticket is in it.
+#[derive(Serialize, Deserialize)]
+struct FetchPlan(u64);
+
+impl Call for FetchPlan {
+    type Reply = Result<Option<Arc<Plan>>>;
+    const NAME: &'static str = "fetch-plan";
+}
+
+#[derive(Serialize, Deserialize)]
+struct FetchCatalog;
+
+impl Call for FetchCatalog {
+    type Reply = Arc<Catalog>;
+    const NAME: &'static str = "fetch-catalog";
+}
+
+/// The parts of a node that a recovery works with.
+pub(crate) struct Parts {
+    pub disk: Arc<Disk>,
+    pub log: Arc<Log>,
+    pub client: Arc<CatalogClient>,
+    pub voter: Arc<Voter>,
+    pub host: Arc<Host>,
+    pub discovery: Arc<Discovery>,
+    /// What this node tells the catalog about itself.
+    pub applicant: Applicant,
+}
+
+/// This node's side of forced recoveries.
+pub(crate) struct Recovery {
+    parts: Parts,
+    stage: watch::Sender<Stage>,
+    /// Held while the stage changes, which takes an fsync.
+    changing: Mutex<()>,
+    /// Held while this node coordinates.
+    coordinating: Mutex<()>,
+}
+
+#[derive(Clone)]
+enum Stage {
+    Running,
+    Suspended(Suspension),
+    /// Nothing more happens in this process. With the plan, unless the node goes on without one.
+    Restarting(Option<Arc<Plan>>),
+}
+
+impl Recovery {
+    /// `suspension` is what [`prepare`] returned.
+    pub fn serve(
+        parts: Parts,
+        suspension: Option<Suspension>,
+        handlers: &mut Handlers,
+    ) -> Arc<Self> {
+        partitions::serve(&parts.host, handlers);
+        let stage = watch::Sender::new(suspension.map_or(Stage::Running, Stage::Suspended));
+        let (changing, coordinating) = Default::default();
+        let recovery = Arc::new(Self { parts, stage, changing, coordinating });
+        // Those that change the disk run to their end, even if the caller goes away.
+        handlers.serve(&recovery, |it, Coordinate(to, party)| {
+            finish(tokio::spawn(it.coordinate(to, party)))
+        });
+        handlers.serve(&recovery, |it, Survey(to)| finish(tokio::spawn(it.survey(to))));
+        handlers.serve(&recovery, |it, Adopt(plan)| finish(tokio::spawn(it.accept(plan))));
+        handlers.serve(&recovery, |it, FetchCatalog| async move { it.parts.client.copy.get() });
+        handlers.serve(&recovery, |it, FetchPlan(ticket)| async move {
+            let plan: Option<Plan> = blocking(move || it.parts.disk.load(PLAN)).await?;
+            Ok(plan.filter(|plan| plan.tickets.contains(&ticket)).map(Arc::new))
+        });
+        recovery
+    }
+
+    /// Ends only with the reason for the node to start over.
+    pub async fn run(self: Arc<Self>) -> Result<()> {
+        let mut stage = self.stage.subscribe();
+        tokio::select! {
+            biased;
+            _ = stage.wait_for(|now| !matches!(now, Stage::Running)) => {}
+            superseded = self.parts.discovery.keep_looking() => return Err(superseded),
+        }
+        tokio::select! {
+            biased;
+            _ = stage.wait_for(|now| matches!(now, Stage::Restarting(_))) => {}
+            superseded = self.keep_trying() => return Err(superseded),
+        }
+        tokio::time::sleep(RESTART_AFTER).await;
+        Err(ErrorKind::Restart.error(match &*stage.borrow() {
+            Stage::Restarting(Some(plan)) => format!("entering {}", plan.catalog.epoch),
+            _ => "the other nodes have all that this disk may have forgotten".into(),
+        }))
+    }
+
+    /// `trefoil recover --lost`. Returns what it did, in words.
+    pub async fn without(self: &Arc<Self>, lost: &[NodeId]) -> Result<Vec<String>> {
+        let Parts { client, discovery, .. } = &self.parts;
+        let mut search = waiting::Search::new(client.copy.get());
+        // The first round may only tell of more nodes, or of their new addresses.
+        self.gather(&mut search).await?;
+        let party = self.gather(&mut search).await?.without(lost, &search.catalog)?;
+        if !party.nodes.iter().any(|node| node.is_suspended) && client.stamp().await.is_ok() {
+            let done = partitions::recover(client, &discovery.peers, lost).await?;
+            if let Some(done) = done {
+                return Ok(done);
+            }
+        }
+        self.carry_out(party, &search.catalog).await
+    }
+
+    async fn carry_out(&self, party: Party, catalog: &Catalog) -> Result<Vec<String>> {
+        party.check_is_enough_for(catalog)?;
+        let coordinator = party.coordinator(catalog).clone();
+        self.ask(&coordinator, &Coordinate((&coordinator).into(), party)).await?
+    }
+
+    async fn ask<C: Call>(&self, node: &Introduction, call: &C) -> Result<C::Reply> {
+        let peers = &self.parts.discovery.peers;
+        Ok(match node.address == self.parts.applicant.addresses.peer {
+            true => peers.call(peers.me.node, call).await?,
+            false => peers.call_at(&node.address, call).await?,
+        })
+    }
+
+    fn check_is_for_me(&self, to: Addressee) -> Result<()> {
+        let member = self.parts.discovery.peers.me;
+        if to == (Addressee { member, epoch: self.parts.client.copy.get().epoch.id() }) {
+            return Ok(());
+        }
+        Err(ErrorKind::Unavailable.error(format!("node {} has changed meanwhile", to.member.node)))
+    }
+
+    async fn coordinate(self: Arc<Self>, to: Addressee, party: Party) -> Result<Vec<String>> {
+        self.check_is_for_me(to)?;
+        let _turn = self.coordinating.lock().await;
+        if let Stage::Restarting(Some(plan)) = &*self.stage.borrow() {
+            return Ok(plan.summary.clone());
+        }
+        let survey = async |node: &Introduction| self.ask(node, &Survey(node.into())).await?;
+        let holdings = try_join_all(party.nodes.iter().map(survey)).await?;
+        party.check_is_enough_for(plan::latest_catalog(&holdings))?;
+        let id = rand::random();
+        let plan = Arc::new(blocking(move || Plan::make(&holdings, id)).await);
+        self.clone().accept(plan.clone()).await?;
+        plan.summary.iter().for_each(|line| tracing::warn!("forced recovery: {line}"));
+
+        // Whoever misses this fetches the plan later.
+        let (recovery, adopt) = (self.clone(), Adopt(plan.clone()));
+        tokio::spawn(async move {
+            join_all(party.nodes.iter().map(|node| recovery.ask(node, &adopt))).await;
+        });
+        Ok(plan.summary.clone())
+    }
+
+    async fn survey(self: Arc<Self>, to: Addressee) -> Result<Holdings> {
+        self.check_is_for_me(to)?;
+        let _turn = self.changing.lock().await;
+        let stage = self.stage.borrow().clone();
+        let ticket = match stage {
+            Stage::Running => rand::random(),
+            Stage::Suspended(suspension) => suspension.ticket,
+            Stage::Restarting(_) => {
+                let restarting = format!("node {} is about to restart", to.member.node);
+                return Err(ErrorKind::Unavailable.error(restarting));
+            }
+        };
+        let (disk, suspension) =
+            (self.parts.disk.clone(), Suspension { ticket, is_surveyed: true });
+        blocking(move || disk.save(SUSPENSION, &suspension)).await?;
+        self.parts.client.suspend(waiting::refusal("it is under way"));
+        self.stage.send_replace(Stage::Suspended(suspension));
+        survey::take(&self.parts, ticket).await
+    }
+
+    /// Saves a plan that this disk was surveyed for, and has the node restart.
+    async fn accept(self: Arc<Self>, plan: Arc<Plan>) -> Result<()> {
+        let _turn = self.changing.lock().await;
+        let stage = self.stage.borrow().clone();
+        if !matches!(stage, Stage::Suspended(own) if plan.tickets.contains(&own.ticket)) {
+            return Err(ErrorKind::Unavailable.error("another recovery has come in between"));
+        }
+        let (disk, saved) = (self.parts.disk.clone(), plan.clone());
+        blocking(move || disk.save(PLAN, &saved)).await?;
+        self.stage.send_replace(Stage::Restarting(Some(plan)));
+        Ok(())
+    }
+
+    /// Has a restored node start as it does after a reboot, unless a plan may be counting on it.
+    async fn resume(&self) -> Result<()> {
+        let _turn = self.changing.lock().await;
+        if matches!(*self.stage.borrow(), Stage::Suspended(own) if !own.is_surveyed) {
+            let disk = self.parts.disk.clone();
+            blocking(move || disk.forget(SUSPENSION)).await?;
+            self.stage.send_replace(Stage::Restarting(None));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! Carrying on without nodes that are gone for good, while the catalog still has its majority.
+//!
+//! A group that has lost its majority waits, because a saved write may be only on the disks that are
+//! away. Only an operator can know that they will never return. Each group that is stuck is then cut
+//! down to its most advanced survivor, and grows back to three by the usual repairs. Every step can be
+//! repeated. The catalog forgets nothing, so the epoch stays the same and no node need restart: the
+//! catalog writes the lost disks off, and no longer lets snapshots from before be read.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::{Action, Catalog, Change, Partition, Step};
+use trefoil_log::Group;
+use trefoil_model::{ErrorKind, LogPosition, MemberId, NodeId, PartitionId, Result};
+
+use crate::catalog::client::CatalogClient;
+use crate::net::call::{Call, Handlers};
+use crate::net::peers::Peers;
+use crate::replica::host::Host;
+
+/// Time for a woken leader to miss its majority, and for a woken majority to replace its leader.
+const WAKING_UP: Duration = Duration::from_secs(3);
+
+/// Asks where each of a node's members stands.
+#[derive(Serialize, Deserialize)]
+struct Survey;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Standing {
+    leading: bool,
+    last: LogPosition,
+}
+
+impl Call for Survey {
+    type Reply = HashMap<PartitionId, Standing>;
+    const NAME: &'static str = "survey";
+}
+
+/// Makes a node's member the only voter of its group.
+#[derive(Serialize, Deserialize)]
+struct Force {
+    group: PartitionId,
+    revision: u64,
+}
+
+impl Call for Force {
+    type Reply = Result<()>;
+    const NAME: &'static str = "force";
+}
+
+pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    handlers.serve(host, |host, Survey| async move {
+        let groups = host.groups().into_iter().map(|(_, group)| group);
+        let sleeping = groups.filter(|it| it.status().borrow().asleep);
+        if sleeping.inspect(Group::wake).count() > 0 {
+            tokio::time::sleep(WAKING_UP).await;
+        }
+        let standing = |(id, group): (PartitionId, Group)| {
+            let status = group.status().borrow().clone();
+            (id, Standing { leading: status.leading, last: status.last })
+        };
+        host.groups().into_iter().map(standing).collect()
+    });
+    handlers.serve(host, |host, Force { group, revision }| async move {
+        let stopped = || ErrorKind::Unavailable.error(format!("group {group} is not running"));
+        let found = host.groups().into_iter().find(|&(id, _)| id == group);
+        found.ok_or_else(stopped)?.1.force_alone(revision).await
+    });
+}
+
+/// Returns what it did, a line for each group. If some partition has no replica left it does nothing,
+/// since only a new epoch can begin a group anew.
+pub(super) async fn recover(
+    client: &CatalogClient,
+    peers: &Arc<Peers>,
+    lost: &[NodeId],
+) -> Result<Option<Vec<String>>> {
+    let catalog = client.copy.get();
+    let ask = async |&node: &NodeId| Some((node, peers.call(node, &Survey).await.ok()?));
+    let standings = join_all(catalog.nodes.keys().map(ask)).await.into_iter().flatten().collect();
+    let survivors = Survivors { catalog: &catalog, lost, standings };
+
+    let (mut forced, mut steps) = (Vec::new(), Vec::new());
+    for partition in catalog.partitions() {
+        match survivors.verdict(partition)? {
+            Verdict::Unharmed => {}
+            Verdict::Force(node, last) => forced.push((partition, node, last)),
+            Verdict::NothingLeft => return Ok(None),
+        }
+        let members = partition.replicas.iter().map(|replica| replica.member);
+        let gone: Vec<_> = members.filter(|&member| survivors.is_gone(member)).collect();
+        if !gone.is_empty() && gone.len() < partition.replicas.len() {
+            steps.push(partition.step(Action::WriteOff(gone)));
+        }
+    }
+    if !forced.is_empty() {
+        client.change(Change::Recover).await?;
+    }
+    let mut done = Vec::new();
+    for (partition, node, last) in forced {
+        let (group, revision) = (partition.id, partition.revision);
+        peers.call(node, &Force { group, revision }).await??;
+        done.push(format!(
+            "partition {group} carries on from node {node}, at entry {}",
+            last.index
+        ));
+    }
+    steps.extend(lost.iter().map(|node| Step::WriteOff(catalog.nodes[node].member)));
+    client.change(Change::Repair(steps)).await?;
+    Ok(Some(done))
+}
+
+struct Survivors<'a> {
+    catalog: &'a Catalog,
+    lost: &'a [NodeId],
+    /// What each node that answered said.
+    standings: HashMap<NodeId, HashMap<PartitionId, Standing>>,
+}
+
+enum Verdict {
+    /// It has a leader, or lacks one for some other reason.
+    Unharmed,
+    /// It must carry on from this node, whose log ends here.
+    Force(NodeId, LogPosition),
+    NothingLeft,
+}
+
+impl Survivors<'_> {
+    fn is_gone(&self, member: MemberId) -> bool {
+        self.lost.contains(&member.node) || !self.catalog.is_current(member)
+    }
+
+    fn verdict(&self, partition: &Partition) -> Result<Verdict> {
+        let members = partition.replicas.iter().chain(&partition.leaving).map(|old| old.member);
+        let (gone, left): (Vec<_>, Vec<_>) = members.partition(|&member| self.is_gone(member));
+        let standing = |node| self.standings.get(&node).map(|all| all.get(&partition.id).copied());
+        let left: Vec<_> = left.iter().map(|member| (member.node, standing(member.node))).collect();
+        if gone.is_empty() || left.iter().any(|(_, it)| it.flatten().is_some_and(|it| it.leading)) {
+            return Ok(Verdict::Unharmed);
+        }
+        if let Some((silent, _)) = left.iter().find(|(_, standing)| standing.is_none()) {
+            let name = partition.id.describe();
+            return Err(ErrorKind::Unavailable
+                .error(format!("node {silent} does not answer, and may have the most of {name}"))
+                .with_hint("Start it, or name it too if it is gone for good."));
+        }
+        let logs = left.into_iter().filter_map(|(node, it)| Some((node, it.flatten()?.last)));
+        let longest = logs.max_by_key(|(_, last)| (last.term, last.index));
+        Ok(longest.map_or(Verdict::NothingLeft, |(node, last)| Verdict::Force(node, last)))
+    }
+}

@@ -1,0 +1,116 @@
+//! Taking stock of what a suspended node holds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::{Applicant, Catalog};
+use trefoil_log::{Log, Outline};
+use trefoil_model::{LogIndex, MemberId, PartitionId, Result, Stamp, Term};
+
+use super::Parts;
+use crate::catalog::voter::State;
+use crate::replica::holding::{Stored, stamp_of};
+use crate::threads::blocking;
+
+/// All that a node could contribute to a recovery.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Holdings {
+    pub member: MemberId,
+    pub applicant: Applicant,
+    pub ticket: u64,
+    /// The latest catalog that it knows to have been committed.
+    pub catalog: Arc<Catalog>,
+    /// A later one, if the end of its log has a change that may have been committed too.
+    pub tentative: Option<Arc<Catalog>>,
+    /// Its term in the catalog's group.
+    pub catalog_term: Term,
+    /// The highest stamp that it knows may have been issued.
+    pub ceiling: Stamp,
+    /// What its wall clock says.
+    pub clock: i64,
+    pub replicas: BTreeMap<PartitionId, Holding>,
+}
+
+/// What a node holds of one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Holding {
+    pub log: Outline,
+    /// Whether its store is undamaged and reaches its log, so that the others could copy it.
+    pub is_whole: bool,
+}
+
+pub(super) async fn take(parts: &Parts, ticket: u64) -> Result<Holdings> {
+    let Parts { log, client, voter, host, .. } = parts;
+    log.suspend().await?;
+    let stores = host.stores().await?;
+    // Starting a replica may have brought its log in line with its store.
+    log.suspend().await?;
+
+    let (state, copy) = (voter.state.borrow().clone(), client.copy.get());
+    let mut holdings = Holdings {
+        member: parts.discovery.peers.me,
+        applicant: parts.applicant.clone(),
+        ticket,
+        ceiling: copy.changed,
+        catalog: copy,
+        tentative: None,
+        catalog_term: Term::default(),
+        clock: voter.times().0,
+        replicas: BTreeMap::new(),
+    };
+    let log = log.clone();
+    blocking(move || {
+        holdings.add_catalog(&log, state)?;
+        stores.into_iter().try_for_each(|(id, store)| holdings.add_replica(&log, id, store))?;
+        Ok(holdings)
+    })
+    .await
+}
+
+impl Holdings {
+    /// Applies the rest of the catalog's log to a voter's `state`.
+    fn add_catalog(&mut self, log: &Log, mut state: State) -> Result<()> {
+        let outline = log.outline(PartitionId::CATALOG)?.unwrap_or_default();
+        self.catalog_term = outline.term.max(state.applied.term);
+        if outline.at(state.applied.index) == Some(state.applied) {
+            for index in (state.applied.index.0 + 1..=outline.last().index.0).map(LogIndex) {
+                state.apply(&log.saved_entry(PartitionId::CATALOG, index)?)?;
+                if state.catalog.version <= self.catalog.version {
+                    continue;
+                }
+                match index <= outline.committed {
+                    true => self.catalog = state.catalog.clone(),
+                    false => self.tentative = Some(state.catalog.clone()),
+                }
+            }
+        }
+        self.ceiling = self.ceiling.max(state.ceiling);
+        Ok(())
+    }
+
+    /// A replica has no `store` here if the node's copy of the catalog does not name it.
+    fn add_replica(&mut self, log: &Log, id: PartitionId, store: Option<Stored>) -> Result<()> {
+        let Some(mut outline) = log.outline(id)? else { return Ok(()) };
+        let (base, last) = (outline.base.index, outline.last().index);
+        let is_whole = match store {
+            Some(Stored { applied, committed, stamp, is_sound }) => {
+                outline.committed = outline.committed.max(committed).max(applied);
+                self.ceiling = self.ceiling.max(stamp);
+                is_sound && applied >= base
+            }
+            None => {
+                outline.committed = last;
+                base == LogIndex::default()
+            }
+        };
+        for index in (base.0 + 1..=last.0).rev().map(LogIndex) {
+            if let Some(stamp) = stamp_of(&log.saved_entry(id, index)?) {
+                self.ceiling = self.ceiling.max(stamp);
+                break;
+            }
+        }
+        self.replicas.insert(id, Holding { log: outline, is_whole });
+        Ok(())
+    }
+}

@@ -1,0 +1,123 @@
+//! What a suspended node does until it can go on: it looks for the others, again and again.
+//!
+//! There are four ways out. A plan has been made with this disk, and it fetches that. The cluster has
+//! been recovered without it, and it starts afresh. The cluster has a majority of every group without
+//! it, and it simply catches up. Or enough nodes answer, and it has them recover.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use trefoil_catalog::Catalog;
+use trefoil_model::{Error, ErrorKind, Result};
+
+use super::party::Party;
+use super::{FetchCatalog, FetchPlan, Recovery, Stage, Suspension};
+use crate::discovery::{Introduction, least_pause, superseded_by};
+
+/// How long nodes that are not suspended are given to elect leaders, before they are stopped too.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What a node has learnt while looking for the others.
+pub(super) struct Search {
+    /// The latest that anyone has.
+    pub catalog: Arc<Catalog>,
+    /// Whether the node that this disk is a copy of is still running. The cluster around that one is
+    /// then left alone, and only the join list says where to look.
+    has_original: bool,
+}
+
+impl Search {
+    pub fn new(catalog: Arc<Catalog>) -> Self {
+        Self { catalog, has_original: false }
+    }
+}
+
+/// What a suspended node's clients are told.
+pub(super) fn refusal(why: impl std::fmt::Display) -> Error {
+    ErrorKind::Unavailable.error(format!("this node is waiting for a forced recovery: {why}"))
+}
+
+impl Recovery {
+    /// Ends only if the cluster has gone on without this disk.
+    pub(super) async fn keep_trying(self: &Arc<Self>) -> Error {
+        let mut search = Search::new(self.parts.client.copy.get());
+        let (mut complete_since, mut said) = (None, None);
+        loop {
+            let Stage::Suspended(own) = self.stage.borrow().clone() else {
+                return std::future::pending().await;
+            };
+            match self.try_once(own, &mut search, &mut complete_since).await {
+                Ok(Some(superseded)) => return superseded,
+                Ok(None) => {}
+                Err(obstacle) if said.as_ref() != Some(&obstacle) => {
+                    let refusal = Error { hint: obstacle.hint.clone(), ..refusal(&obstacle) };
+                    tracing::warn!("{refusal}. {}", refusal.hint.as_deref().unwrap_or_default());
+                    self.parts.client.suspend(refusal);
+                    said = Some(obstacle);
+                }
+                Err(_) => {}
+            }
+            tokio::time::sleep(least_pause(&search.catalog)).await;
+        }
+    }
+
+    /// Returns the reason to start afresh, if there is one, and fails with what it is waiting for.
+    async fn try_once(
+        self: &Arc<Self>,
+        own: Suspension,
+        search: &mut Search,
+        complete_since: &mut Option<Instant>,
+    ) -> Result<Option<Error>> {
+        let was_complete_since = complete_since.take();
+        let party = self.gather(search).await?;
+        let epoch = self.parts.client.copy.get().epoch.clone();
+        let later = || party.nodes.iter().filter(|node| node.epoch.follows(&epoch));
+        for node in later().filter(|_| own.is_surveyed) {
+            if let Some(plan) = self.ask(node, &FetchPlan(own.ticket)).await?? {
+                return self.clone().accept(plan).await.map(|()| None);
+            }
+        }
+        if let Some(leader) = later().find(|node| node.leads_catalog) {
+            return Ok(Some(superseded_by(leader)));
+        }
+        if !own.is_surveyed && party.can_spare(self.parts.discovery.peers.me, &search.catalog) {
+            return self.resume().await.map(|()| None);
+        }
+
+        party.check_is_enough_for(&search.catalog)?;
+        let since = *complete_since.insert(was_complete_since.unwrap_or_else(Instant::now));
+        if party.nodes.iter().all(|node| node.is_suspended) || since.elapsed() > ELECTION_PATIENCE {
+            self.carry_out(party, &search.catalog).await?;
+        }
+        Ok(None)
+    }
+
+    /// Finds the nodes that could take part in a recovery, and the latest catalog among them.
+    pub(super) async fn gather(&self, search: &mut Search) -> Result<Party> {
+        let discovery = &self.parts.discovery;
+        let listed = search.catalog.nodes.values().map(|entry| entry.addresses.peer.clone());
+        let mut addresses: Vec<String> = listed.filter(|_| !search.has_original).collect();
+        addresses.extend(discovery.seeds().chain(discovery.take_hints(|_| true)));
+        let answers = discovery.ask(addresses.into_iter()).map(|(_, answer)| answer);
+        let mut answers: Vec<Introduction> = answers.collect().await;
+
+        let me = discovery.introduction();
+        let is_me = |other: &Introduction| other.member.node == me.member.node;
+        let original = answers.iter().find(|other| is_me(other) && !other.is_suspended);
+        if let Some(Introduction { address, epoch, .. }) = original.cloned() {
+            if !std::mem::replace(&mut search.has_original, true) {
+                tracing::warn!("the node that this disk is a copy of is running at {address}");
+            }
+            answers.retain(|other| other.is_suspended || other.epoch != epoch);
+        }
+        let party = Party::of(me, answers);
+        party.nodes.iter().for_each(|node| discovery.note(node));
+
+        let foremost = party.foremost();
+        if (&foremost.epoch, foremost.version) != (&search.catalog.epoch, search.catalog.version) {
+            search.catalog = self.ask(foremost, &FetchCatalog).await?;
+        }
+        Ok(party)
+    }
+}
