@@ -9,6 +9,7 @@ mod http;
 mod login;
 mod postgres;
 mod probes;
+mod standalone;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;

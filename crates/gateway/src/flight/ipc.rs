@@ -64,8 +64,8 @@ impl Decoder {
         let batch =
             message.header_as_record_batch().ok_or_else(|| malformed("expected a batch"))?;
         let bytes = size(batch, &body)?;
-        // Every row has a time, so it takes at least a byte.
-        if !usize::try_from(batch.length()).is_ok_and(|rows| rows <= bytes) {
+        // A row takes at least a byte, unless it is one of parameters that are all null.
+        if !usize::try_from(batch.length()).is_ok_and(|rows| rows <= bytes.max(1)) {
             return Err(malformed("a batch has more rows than bytes"));
         }
         let read =

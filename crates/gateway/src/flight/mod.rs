@@ -1,45 +1,38 @@
-//! The Flight SQL door: bulk ingest, and statements without parameters.
+//! The Flight SQL server: statements, bulk ingest and metadata.
 //!
-//! Each call is a connection of its own, with default settings.
+//! Each call is a connection of its own, whose settings come as its headers.
 
 mod auth;
 mod ipc;
+mod metadata;
 mod meter;
+mod results;
+mod service;
+mod statement;
 mod upload;
 
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
-use std::time::Instant;
 
-use arrow_flight::encode::FlightDataEncoderBuilder;
-use arrow_flight::error::FlightError;
+use arrow_flight::FlightData;
 use arrow_flight::flight_service_server::FlightServiceServer;
-use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
-use arrow_flight::sql::{
-    CommandStatementIngest, CommandStatementQuery, CommandStatementUpdate, ProstMessageExt,
-    SqlInfo, TableExistsOption, TicketStatementQuery,
-};
-use arrow_flight::{
-    FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, HandshakeRequest, HandshakeResponse,
-    Ticket,
-};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use prost::Message;
+use futures::{FutureExt, Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::metadata::MetadataValue;
+use tonic::metadata::{KeyAndValueRef, MetadataValue};
 use tonic::transport::Server;
-use tonic::{Code, Request, Response, Status};
+use tonic::{Code, Request, Status};
 use tower::ServiceExt;
-use trefoil_model::{Client, Error, ErrorKind, Protocol, Result};
+use trefoil_model::{Error, ErrorKind, Protocol, Result};
 use trefoil_query::Session;
-use trefoil_query::session::{Outcome, Statement, literal};
+use trefoil_query::session::literal;
 
 use crate::{MAX_MESSAGE_BYTES, Shared, accept, stopped, supervise};
 
+/// Besides those that begin with `trefoil.`, the headers that are taken as settings.
+const SETTINGS: [&str; 3] = ["timezone", "statement_timeout", "application_name"];
 const MAX_CALLS_PER_CONNECTION: u32 = 256;
 /// What a call may send before it is read.
 const CALL_WINDOW: u32 = 512 << 10;
@@ -79,18 +72,42 @@ pub(crate) async fn serve(
         .map_err(|error| ErrorKind::Io.error(format!("cannot serve Flight SQL: {error}")))
 }
 
-async fn call<T>(
-    shared: &Shared,
-    client: Arc<Client>,
-    work: impl AsyncFnOnce(&mut Session) -> Result<T>,
-) -> Result<T, Status> {
-    let mut session = shared.session(client);
-    let time_out = session.time_out();
-    let outcome = supervise(work(&mut session), time_out).await;
-    outcome.map_err(|error| status(&session.fail(error)))
+/// The session of one call, and the settings that it is to begin with.
+struct Caller {
+    session: Session,
+    settings: Vec<(String, String)>,
+}
+
+impl Caller {
+    async fn call<T>(
+        mut self,
+        work: impl AsyncFnOnce(&mut Session) -> Result<T>,
+    ) -> Result<T, Status> {
+        let configured = async {
+            for (name, value) in &self.settings {
+                self.session.configure(name, value).await?;
+            }
+            work(&mut self.session).await
+        };
+        let outcome = supervise(configured, std::future::pending()).await;
+        outcome.map_err(|error| status(&self.session.fail(error)))
+    }
 }
 
 impl Door {
+    fn caller<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
+        let mut settings = Vec::new();
+        for header in request.metadata().iter() {
+            if let KeyAndValueRef::Ascii(name, value) = header
+                && (name.as_str().starts_with("trefoil.") || SETTINGS.contains(&name.as_str()))
+            {
+                let value = literal::text(value.as_bytes()).map_err(|error| status(&error))?;
+                settings.push((name.to_string(), value.to_owned()));
+            }
+        }
+        Ok(Caller { session: self.shared.session(auth::client(request)?), settings })
+    }
+
     async fn on_query_threads<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T, Status>> + Send + 'static,
@@ -116,152 +133,6 @@ impl Door {
         stream::poll_fn(move |context| receiver.poll_recv(context))
             .chain(end.flatten_stream())
             .boxed()
-    }
-}
-
-#[tonic::async_trait]
-impl FlightSqlService for Door {
-    type FlightService = Self;
-
-    /// The password has been checked, as for any call, and the answer's headers will hold a token.
-    async fn do_handshake(
-        &self,
-        _: Request<tonic::Streaming<HandshakeRequest>>,
-    ) -> Result<Response<BoxStream<'static, Result<HandshakeResponse, Status>>>, Status> {
-        Ok(Response::new(stream::iter([Ok(HandshakeResponse::default())]).boxed()))
-    }
-
-    async fn do_put_statement_ingest(
-        &self,
-        command: CommandStatementIngest,
-        request: Request<PeekableFlightDataStream>,
-    ) -> Result<i64, Status> {
-        let client = auth::client(&request)?;
-        let mut messages = request.into_inner().fuse();
-        let ingest = async |session: &mut Session| {
-            check_appends(&command)?;
-            upload::save(session, &command.table, &mut messages).await
-        };
-        let rows = call(&self.shared, client, ingest).await;
-        if rows.is_err() {
-            // A client that is cut off while it sends may report only that, and not our error.
-            let rest = async { while let Some(Ok(_)) = messages.next().await {} };
-            let _ = tokio::time::timeout(DRAIN_TIME, rest).await;
-        }
-        rows.map(|rows| rows as i64)
-    }
-
-    async fn do_put_statement_update(
-        &self,
-        command: CommandStatementUpdate,
-        request: Request<PeekableFlightDataStream>,
-    ) -> Result<i64, Status> {
-        let (shared, client) = (self.shared.clone(), auth::client(&request)?);
-        let update =
-            async move |session: &mut Session| update(session, &parse(&command.query)?).await;
-        self.on_query_threads(async move { call(&shared, client, update).await }).await
-    }
-
-    /// A query's ticket is its text, so the node keeps nothing. Any other statement runs at once.
-    async fn get_flight_info_statement(
-        &self,
-        command: CommandStatementQuery,
-        request: Request<FlightDescriptor>,
-    ) -> Result<Response<FlightInfo>, Status> {
-        let client = auth::client(&request)?;
-        let info = FlightInfo::new().with_descriptor(request.into_inner());
-        let describe = async move |session: &mut Session| {
-            let statement = parse(&command.query)?;
-            let (info, schema) = match session.prepare(&statement, &[]).await?.schema {
-                Some(schema) => {
-                    let ticket = TicketStatementQuery { statement_handle: command.query.into() };
-                    let ticket = Ticket::new(ticket.as_any().encode_to_vec());
-                    (info.with_endpoint(FlightEndpoint::new().with_ticket(ticket)), schema)
-                }
-                None => {
-                    update(session, &statement).await?;
-                    (info, Arc::new(arrow::datatypes::Schema::empty()))
-                }
-            };
-            info.try_with_schema(&schema)
-                .map_err(|error| ErrorKind::Internal.error(error.to_string()))
-        };
-        let shared = self.shared.clone();
-        self.on_query_threads(async move { call(&shared, client, describe).await })
-            .await
-            .map(Response::new)
-    }
-
-    async fn do_get_statement(
-        &self,
-        ticket: TicketStatementQuery,
-        request: Request<Ticket>,
-    ) -> Result<Response<Pin<Box<dyn Stream<Item = Result<FlightData, Status>> + Send>>>, Status>
-    {
-        let client = auth::client(&request)?;
-        let start = async move |session: &mut Session| {
-            let time_out = session.time_out();
-            let statement = parse(literal::text(&ticket.statement_handle)?)?;
-            if statement.is_query()
-                && let Outcome::Rows(answer) =
-                    session.execute(&statement, &[], &[], Instant::now()).await?
-            {
-                return Ok(answer.until(time_out));
-            }
-            Err(ErrorKind::Protocol.error("the ticket is not that of a query"))
-        };
-        let shared = self.shared.clone();
-        let answer =
-            self.on_query_threads(async move { call(&shared, client, start).await }).await?;
-        let batches = answer.batches.map_err(|error| FlightError::from(status(&error)));
-        let messages = FlightDataEncoderBuilder::new().with_schema(answer.schema).build(batches);
-        Ok(Response::new(self.relay(messages.map_err(Status::from))))
-    }
-
-    async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
-}
-
-/// A table needs a primary key, which Arrow cannot express, so an ingest never creates one.
-fn check_appends(command: &CommandStatementIngest) -> Result<()> {
-    let if_exists = command.table_definition_options.unwrap_or_default().if_exists();
-    if command.temporary
-        || matches!(if_exists, TableExistsOption::Fail | TableExistsOption::Replace)
-    {
-        return Err(ErrorKind::Unsupported
-            .error("an ingest cannot create or replace a table")
-            .with_hint("Use CREATE TABLE, and ingest with the mode \"append\"."));
-    }
-    let differs =
-        |given: &Option<String>, ours| ![None, Some(""), Some(ours)].contains(&given.as_deref());
-    if differs(&command.schema, "public") || differs(&command.catalog, "trefoil") {
-        return Err(ErrorKind::UndefinedObject.error("all tables are in the schema trefoil.public"));
-    }
-    Ok(())
-}
-
-fn parse(sql: &str) -> Result<Statement> {
-    match <[_; 1]>::try_from(Statement::parse_all(sql)?) {
-        Ok([statement]) => Ok(statement),
-        Err(_) => Err(ErrorKind::Syntax.error("a call must hold exactly one statement")),
-    }
-}
-
-/// Runs a statement for its effect, and returns the number of rows that it wrote.
-async fn update(session: &mut Session, statement: &Statement) -> Result<i64> {
-    let unsupported = |message| Err(ErrorKind::Unsupported.error(message));
-    if statement.is_about_the_connection() {
-        return unsupported("a Flight SQL call has no settings and no transaction");
-    }
-    match session.execute(statement, &[], &[], Instant::now()).await? {
-        Outcome::Inserted(rows) => Ok(rows as i64),
-        Outcome::Done(_) | Outcome::Named(_) => Ok(0),
-        Outcome::Batched(_) => unreachable!("this session saves each INSERT by itself"),
-        Outcome::Rows(_) | Outcome::Declared(..) => {
-            unsupported("a query cannot be sent as an update")
-        }
-        Outcome::CopyIn(_) | Outcome::CopyOut(..) => {
-            unsupported("COPY needs the PostgreSQL protocol")
-        }
     }
 }
 

@@ -88,7 +88,7 @@ async fn save_at(
 }
 
 /// The error that ended an upload. Those of the [meter](super::meter) come back to us by way of tonic.
-fn broken(status: Status) -> Error {
+pub(super) fn broken(status: Status) -> Error {
     let ours = std::error::Error::source(&status).and_then(|source| source.downcast_ref::<Error>());
     let theirs =
         || ErrorKind::Protocol.error(format!("the upload broke off: {}", status.message()));

@@ -5,19 +5,19 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use trefoil_model::{Error, ErrorKind, Protocol};
 
+use super::Failure;
 use crate::accept::Origin;
 use crate::login::Logins;
 
 /// What load balancers ask, without a password. A route that is not listed here needs one.
-pub(super) const OPEN_PATHS: [&str; 2] = ["/health", "/ready"];
+pub(super) const OPEN_PATHS: [&str; 4] = ["/live", "/health", "/ready", "/ping"];
 
 pub(super) async fn authenticate(
     State(logins): State<Arc<Logins>>,
@@ -29,7 +29,7 @@ pub(super) async fn authenticate(
         return next.run(request).await;
     }
     if is_from_another_site(request.headers()) {
-        return refusal(&ErrorKind::Forbidden.error("requests from other web sites are refused"));
+        return refusal(ErrorKind::Forbidden.error("requests from other web sites are refused"));
     }
     let authorization = request.headers_mut().remove(header::AUTHORIZATION);
     match logins.by_header(&origin.0, Protocol::Http, authorization.as_ref()).await {
@@ -39,13 +39,13 @@ pub(super) async fn authenticate(
                 && !logins.security.insecure
                 && !names_loopback(request.headers()) =>
         {
-            refusal(&ErrorKind::Forbidden.error("without a password, the host must be localhost"))
+            refusal(ErrorKind::Forbidden.error("without a password, the host must be localhost"))
         }
         Ok(login) => {
             request.extensions_mut().insert(login.client);
             next.run(request).await
         }
-        Err(error) => refusal(&error),
+        Err(error) => refusal(error),
     }
 }
 
@@ -65,24 +65,6 @@ fn host(headers: &HeaderMap) -> &str {
     headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or_default()
 }
 
-/// The body has the fields that InfluxDB's clients look for.
-fn refusal(error: &Error) -> Response {
-    let (status, code) = match error.kind {
-        ErrorKind::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
-        ErrorKind::TooManyLogins => (StatusCode::TOO_MANY_REQUESTS, "too many requests"),
-        ErrorKind::TooManyConnections => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-        _ => (StatusCode::UNAUTHORIZED, "unauthorized"),
-    };
-    let body = [
-        ("code", code),
-        ("sqlstate", error.kind.sqlstate()),
-        ("message", &error.message),
-        ("hint", error.advice()),
-    ];
-    let mut response = (status, Json(std::collections::BTreeMap::from(body))).into_response();
-    if status == StatusCode::UNAUTHORIZED {
-        let challenge = HeaderValue::from_static("Basic realm=\"Trefoil\", charset=\"UTF-8\"");
-        response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
-    }
-    response
+fn refusal(error: Error) -> Response {
+    Failure(error).into_response()
 }

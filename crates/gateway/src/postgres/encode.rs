@@ -35,7 +35,7 @@ macro_rules! put {
 }
 
 /// One column of a batch, ready to be written in one format.
-pub(super) struct Column {
+pub(crate) struct Column {
     nulls: Option<NullBuffer>,
     write: Writer,
 }

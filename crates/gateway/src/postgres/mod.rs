@@ -8,18 +8,18 @@
 mod batch;
 mod cancel;
 mod connection;
-mod encode;
+pub(crate) mod encode;
 mod inbox;
 mod login;
 mod named;
 mod numeric;
 mod outbox;
-mod parameter;
+pub(crate) mod parameter;
 mod portal;
 mod request;
-mod results;
+pub(crate) mod results;
 mod startup;
-mod types;
+pub(crate) mod types;
 
 use std::convert::Infallible;
 use std::sync::Arc;

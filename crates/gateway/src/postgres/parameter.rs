@@ -14,7 +14,7 @@ use super::{numeric, types};
 const MAX_ELEMENTS: usize = 1 << 20;
 
 /// A `numeric`, or a type that Arrow lacks, stays text until it is known what it is needed as.
-pub(super) fn decode(
+pub(crate) fn decode(
     ty: &Type,
     bytes: Option<&[u8]>,
     binary: bool,

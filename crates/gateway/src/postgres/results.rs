@@ -224,7 +224,7 @@ fn line(
 }
 
 /// Writes text so that reading it back gives the same text, and never null or the end mark.
-fn delimited_field(text: &[u8], format: &Delimited, out: &mut BytesMut) {
+pub(crate) fn delimited_field(text: &[u8], format: &Delimited, out: &mut BytesMut) {
     let Some(quoting) = &format.quoting else {
         for &byte in text {
             match byte {

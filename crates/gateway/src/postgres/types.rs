@@ -24,7 +24,7 @@ const ARRAYS: &[(Type, Type)] = &[
 ];
 
 /// The type that a client sees. What PostgreSQL has no type for is shown as text.
-pub(super) fn postgres(ty: &DataType) -> Type {
+pub(crate) fn postgres(ty: &DataType) -> Type {
     use DataType::*;
     match ty {
         Boolean => Type::BOOL,
@@ -54,7 +54,7 @@ pub(super) fn postgres(ty: &DataType) -> Type {
 }
 
 /// The type of a parameter that the client has declared, if Arrow has one for it.
-pub(super) fn arrow(ty: &Type) -> Option<DataType> {
+pub(crate) fn arrow(ty: &Type) -> Option<DataType> {
     Some(match *ty {
         Type::BOOL => DataType::Boolean,
         Type::INT2 => DataType::Int16,

@@ -23,16 +23,18 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use trefoil_catalog::Change;
-use trefoil_model::{Client, Error, ErrorKind, Result};
+use trefoil_model::{Client, Error, ErrorKind, Result, Table};
 
 use rights::Access;
 use sql::Command;
-pub use sql::{CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement};
+pub use sql::{
+    CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement, number_placeholders,
+};
 pub(crate) use sql::{Lexer, Token, parse_query};
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use variables::Variables;
-pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Reservation};
+pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Reservation};
 use write::{Batch, Load, Progress, insert};
 
 use crate::{Answer, CutLease, Engine, Query, Snapshot};
@@ -436,6 +438,14 @@ impl Session {
     ) -> Result<Ingest> {
         let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
         Ingest::new(self.load_at(snapshot, table).await?, &names, names.len())
+    }
+
+    /// The tables that a query would see, for the protocols that list them without SQL.
+    pub async fn tables(&self) -> Result<Vec<Arc<Table>>> {
+        let Snapshot { stamp, catalog } =
+            self.engine.cluster().snapshot(self.variables.settings.snapshot).await?;
+        self.require(Access::Read, || "list the tables".into())?;
+        Ok(catalog.tables_at(stamp).map(|entry| entry.table.clone()).collect())
     }
 
     /// See [`Cluster::recent_snapshot`](crate::Cluster::recent_snapshot).

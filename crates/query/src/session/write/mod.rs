@@ -16,7 +16,9 @@ mod copy;
 mod delimited;
 mod ingest;
 pub(super) mod insert;
+mod line_protocol;
 mod memory;
+mod points;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -29,6 +31,7 @@ use trefoil_model::{Error, ErrorKind, Result, Rows, Table, TableId};
 pub(super) use batch::Batch;
 pub use copy::CopyIn;
 pub use ingest::Ingest;
+pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
 
 use super::sql::Target;

@@ -1,0 +1,211 @@
+//! What Flight SQL's metadata calls answer: the server, its tables, their keys and the column types.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, Int32Array, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Schema};
+use arrow_flight::error::FlightError;
+use arrow_flight::sql::metadata::{
+    SqlInfoData, SqlInfoDataBuilder, XdbcTypeInfo, XdbcTypeInfoDataBuilder,
+};
+use arrow_flight::sql::{
+    Command, CommandGetPrimaryKeys, Nullable, Searchable, SqlInfo, SqlSupportedTransaction,
+    XdbcDataType,
+};
+use trefoil_model::{ColumnType, ErrorKind, Result, Table};
+use trefoil_query::Session;
+
+use super::results::portable_field;
+
+pub(super) const CATALOG: &str = "trefoil";
+pub(super) const SCHEMA: &str = "public";
+const TABLE_TYPE: &str = "TABLE";
+
+static SERVER: LazyLock<SqlInfoData> = LazyLock::new(|| {
+    use SqlInfo::*;
+    let mut info = SqlInfoDataBuilder::new();
+    info.append(FlightSqlServerName, "Trefoil");
+    info.append(FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+    // That of the format, which is what Schema.fbs states.
+    info.append(FlightSqlServerArrowVersion, "1.3");
+    info.append(FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    info.append(SqlIdentifierQuoteChar, "\"");
+    info.append(SqlSearchStringEscape, "\\");
+    info.append(SqlCatalogTerm, "database");
+    info.append(SqlSchemaTerm, "schema");
+    info.append(SqlProcedureTerm, "function");
+    info.append(SqlExtraNameCharacters, "");
+    // The numbers of the specification's enumerations: lower case, no change of case, and nulls last.
+    info.append(SqlIdentifierCase, 3);
+    info.append(SqlQuotedIdentifierCase, 0);
+    info.append(SqlNullOrdering, 0);
+    for list in [
+        SqlKeywords,
+        SqlNumericFunctions,
+        SqlStringFunctions,
+        SqlSystemFunctions,
+        SqlDatetimeFunctions,
+    ] {
+        info.append(list, &[] as &[&str]);
+    }
+    for yes in [
+        FlightSqlServerSql,
+        FlightSqlServerBulkIngestion,
+        SqlDdlTable,
+        SqlAllTablesAreSelectable,
+        SqlSupportsColumnAliasing,
+        SqlNullPlusNullIsNull,
+        SqlSupportsTableCorrelationNames,
+        SqlSupportsExpressionsInOrderBy,
+        SqlSupportsOrderByUnrelated,
+        SqlSupportsLikeEscapeClause,
+        SqlCatalogAtStart,
+        SqlCorrelatedSubqueriesSupported,
+        SqlBatchUpdatesSupported,
+    ] {
+        info.append(yes, true);
+    }
+    for no in [
+        FlightSqlServerReadOnly,
+        FlightSqlServerSubstrait,
+        FlightSqlServerCancel,
+        FlightSqlServerIngestTransactionsSupported,
+        SqlDdlCatalog,
+        SqlDdlSchema,
+        SqlTransactionsSupported,
+        SqlSavepointsSupported,
+        SqlNamedParametersSupported,
+        SqlStoredProceduresSupported,
+        SqlSelectForUpdateSupported,
+        SqlSupportsDifferentTableCorrelationNames,
+    ] {
+        info.append(no, false);
+    }
+    info.build().expect("every value has a type that the format allows")
+});
+
+/// The whole answer to a metadata command.
+pub(super) async fn answer(session: &Session, command: Command) -> Result<RecordBatch> {
+    let batch = match command {
+        Command::CommandGetSqlInfo(command) => command.into_builder(&SERVER).build(),
+        Command::CommandGetXdbcTypeInfo(command) => column_types(command.data_type),
+        Command::CommandGetCatalogs(command) => {
+            let mut builder = command.into_builder();
+            builder.append(CATALOG);
+            builder.build()
+        }
+        Command::CommandGetDbSchemas(command) => {
+            let mut builder = command.into_builder();
+            builder.append(CATALOG, SCHEMA);
+            builder.build()
+        }
+        Command::CommandGetTableTypes(command) => {
+            let mut builder = command.into_builder();
+            builder.append(TABLE_TYPE);
+            builder.build()
+        }
+        Command::CommandGetTables(command) => {
+            let mut builder = command.into_builder();
+            let mut append = |table: &Arc<Table>| {
+                builder.append(CATALOG, SCHEMA, &table.name, TABLE_TYPE, &described(table))
+            };
+            session.tables().await?.iter().try_for_each(&mut append).and_then(|()| builder.build())
+        }
+        Command::CommandGetPrimaryKeys(command) => primary_key(&command, &session.tables().await?),
+        Command::CommandGetImportedKeys(_)
+        | Command::CommandGetExportedKeys(_)
+        | Command::CommandGetCrossReference(_) => Ok(no_foreign_keys()),
+        other => {
+            return Err(
+                ErrorKind::Unsupported.error(format!("{} is not supported", other.type_url()))
+            );
+        }
+    };
+    batch.map_err(|error| ErrorKind::InvalidParameter.error(error.to_string()))
+}
+
+/// Whether a catalog and a schema that a client has given, or left out, are ours.
+pub(super) fn is_ours(catalog: &Option<String>, schema: &Option<String>) -> bool {
+    let fits =
+        |given: &Option<String>, ours| [None, Some(""), Some(ours)].contains(&given.as_deref());
+    fits(catalog, CATALOG) && fits(schema, SCHEMA)
+}
+
+/// A table's columns, each with the name of its SQL type where drivers look for that.
+fn described(table: &Table) -> Schema {
+    let schema = table.arrow_schema();
+    let fields = schema.fields().iter().zip(&table.columns).map(|(field, column)| {
+        let name = ("ARROW:FLIGHT:SQL:TYPE_NAME".into(), column.ty.sql_name().into());
+        portable_field(field).with_metadata([name].into())
+    });
+    Schema::new(Vec::from_iter(fields))
+}
+
+fn primary_key(
+    command: &CommandGetPrimaryKeys,
+    tables: &[Arc<Table>],
+) -> Result<RecordBatch, FlightError> {
+    let is_named = |table: &&Arc<Table>| {
+        table.name == command.table && is_ours(&command.catalog, &command.db_schema)
+    };
+    let columns = tables.iter().filter(is_named).flat_map(|table| {
+        [&table.time].into_iter().chain(&table.tags).map(|&column| &table.columns[column].name)
+    });
+    let columns = StringArray::from_iter_values(Vec::from_iter(columns));
+    let count = arrow::array::Array::len(&columns);
+    let repeated = |text: &str| Arc::new(StringArray::from(vec![text; count])) as ArrayRef;
+    Ok(RecordBatch::try_from_iter_with_nullable([
+        ("catalog_name", repeated(CATALOG), true),
+        ("db_schema_name", repeated(SCHEMA), true),
+        ("table_name", repeated(&command.table), false),
+        ("column_name", Arc::new(columns), false),
+        ("key_sequence", Arc::new(Int32Array::from_iter_values(1..=count as i32)), false),
+        ("key_name", repeated(&format!("{}_pkey", command.table)), true),
+    ])?)
+}
+
+fn no_foreign_keys() -> RecordBatch {
+    let mut fields = Vec::new();
+    for side in ["pk", "fk"] {
+        for (name, is_nullable) in
+            [("catalog", true), ("db_schema", true), ("table", false), ("column", false)]
+        {
+            fields.push(Field::new(format!("{side}_{name}_name"), DataType::Utf8, is_nullable));
+        }
+    }
+    fields.push(Field::new("key_sequence", DataType::Int32, false));
+    fields
+        .extend(["fk_key_name", "pk_key_name"].map(|name| Field::new(name, DataType::Utf8, true)));
+    fields.extend(
+        ["update_rule", "delete_rule"].map(|name| Field::new(name, DataType::UInt8, false)),
+    );
+    RecordBatch::new_empty(Arc::new(Schema::new(fields)))
+}
+
+fn column_types(only: Option<i32>) -> Result<RecordBatch, FlightError> {
+    let mut types = XdbcTypeInfoDataBuilder::new();
+    for (ty, data_type) in [
+        (ColumnType::Boolean, XdbcDataType::XdbcBit),
+        (ColumnType::Int16, XdbcDataType::XdbcSmallint),
+        (ColumnType::Int32, XdbcDataType::XdbcInteger),
+        (ColumnType::Int64, XdbcDataType::XdbcBigint),
+        (ColumnType::Float32, XdbcDataType::XdbcReal),
+        (ColumnType::Float64, XdbcDataType::XdbcDouble),
+        (ColumnType::Text, XdbcDataType::XdbcVarchar),
+        (ColumnType::Timestamp, XdbcDataType::XdbcTimestamp),
+    ] {
+        let quote = matches!(ty, ColumnType::Text | ColumnType::Timestamp).then(|| "'".to_owned());
+        types.append(XdbcTypeInfo {
+            type_name: ty.sql_name().into(),
+            data_type,
+            sql_data_type: data_type,
+            literal_prefix: quote.clone(),
+            literal_suffix: quote,
+            nullable: Nullable::NullabilityNullable,
+            case_sensitive: ty == ColumnType::Text,
+            searchable: Searchable::Full,
+            ..XdbcTypeInfo::default()
+        });
+    }
+    types.build()?.record_batch(only)
+}

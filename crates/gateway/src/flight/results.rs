@@ -1,0 +1,62 @@
+//! Turns an answer into Flight's messages.
+//!
+//! The engine keeps text as views into shared buffers. Arrow's IPC would send those buffers whole with every
+//! slice of a batch, and the JDBC driver cannot read the type at all. So text goes out as plain strings.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::error::ArrowError;
+use arrow_flight::FlightData;
+use arrow_flight::encode::FlightDataEncoderBuilder;
+use arrow_flight::error::FlightError;
+use futures::{Stream, StreamExt, TryStreamExt};
+use tonic::Status;
+use trefoil_query::Answer;
+
+use super::status;
+
+/// The schema of a statement's answer. Clients insist that it is the same when the statement is described and when it
+/// is run, and the planner may know only then that a column has no nulls.
+pub(super) fn answer_schema(schema: &Schema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|field| portable_field(field).with_nullable(true));
+    Arc::new(Schema::new(Vec::from_iter(fields)))
+}
+
+/// The same column, in a type that every client reads.
+pub(super) fn portable_field(field: &Field) -> Field {
+    Field::new(field.name(), portable_type(field.data_type()), field.is_nullable())
+}
+
+pub(super) fn portable_type(ty: &DataType) -> DataType {
+    match ty {
+        DataType::Utf8View => DataType::Utf8,
+        DataType::BinaryView => DataType::Binary,
+        DataType::Dictionary(_, values) => portable_type(values),
+        DataType::List(item) => DataType::List(portable_field(item).into()),
+        other => other.clone(),
+    }
+}
+
+/// Each batch is cast to the answer's schema.
+pub(super) fn messages(answer: Answer) -> impl Stream<Item = Result<FlightData, Status>> + Send {
+    let schema = answer.schema;
+    let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
+    let batches = answer.batches.map(move |batch| match batch {
+        Ok(batch) => portable(&batch, &schema).map_err(FlightError::from),
+        Err(error) => Err(status(&error).into()),
+    });
+    encoder.build(batches).map_err(Status::from)
+}
+
+fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
+    let columns = batch
+        .columns()
+        .iter()
+        .zip(schema.fields())
+        .map(|(array, field)| cast(array, field.data_type()));
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)
+}

@@ -1,0 +1,157 @@
+//! Statements, prepared or not, and their parameters.
+//!
+//! The node keeps nothing between calls. A statement's handle, which is also its ticket, holds its text and any
+//! parameters that were bound, and binding gives the client a new handle. So a client that goes away leaves nothing
+//! behind, and each call may go to another node.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow_flight::FlightData;
+use bytes::Bytes;
+use datafusion::common::ScalarValue;
+use futures::{Stream, TryStreamExt, stream};
+use prost::Message;
+use trefoil_model::{ErrorKind, Result};
+use trefoil_query::session::{Statement, number_placeholders};
+use trefoil_query::{Answer, Session};
+
+use super::ipc::{Decoded, Decoder};
+use super::results::{answer_schema, portable_type};
+use crate::standalone::{self, Effect, Repeated};
+use crate::{supervise, unless_silent};
+
+/// A handle comes back twice in one reply, and clients take 4 MiB by default.
+const MAX_BOUND_BYTES: usize = 1 << 20;
+
+#[derive(Message)]
+pub(super) struct Handle {
+    #[prost(string, tag = "1")]
+    sql: String,
+    /// The Arrow stream of the parameters, as the client sent it.
+    #[prost(message, repeated, tag = "2")]
+    parameters: Vec<FlightData>,
+}
+
+impl Handle {
+    pub fn new(sql: String) -> Self {
+        Self { sql, parameters: Vec::new() }
+    }
+
+    pub fn from_bytes(bytes: Bytes) -> Result<Self> {
+        Self::decode(bytes)
+            .map_err(|_| ErrorKind::Protocol.error("the statement's handle is not one of ours"))
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        self.encode_to_vec().into()
+    }
+
+    /// JDBC's callers write `?`, and its Flight SQL driver passes that on.
+    fn statement(&self) -> Result<Statement> {
+        standalone::parse(&number_placeholders(&self.sql)?)
+    }
+
+    /// The same statement, with these parameters in place of any that it had.
+    pub async fn bind(self, messages: impl Stream<Item = Result<FlightData>>) -> Result<Self> {
+        let (mut messages, mut parameters, mut bytes) = (pin!(messages), Vec::new(), 0);
+        while let Some(message) = unless_silent(messages.try_next()).await?? {
+            let message = FlightData { flight_descriptor: None, ..message };
+            bytes += size_of::<FlightData>() + message.encoded_len();
+            if bytes > MAX_BOUND_BYTES {
+                let error = ErrorKind::TooLarge.error("a query's parameters take over 1 MiB");
+                return Err(error.with_hint("Send many rows as an update, or by bulk ingest."));
+            }
+            parameters.push(message);
+        }
+        Ok(Self { parameters, ..self })
+    }
+
+    /// The schemas of its parameters, and of its answer if it has one.
+    pub async fn describe(&self, session: &Session) -> Result<(Schema, Option<SchemaRef>)> {
+        let (statement, rows) = (self.statement()?, self.bound_rows()?);
+        let declared = rows.first().map(|row| standalone::declared(row)).unwrap_or_default();
+        let signature =
+            supervise(session.prepare(&statement, &declared), session.time_out()).await?;
+        let field = |(n, ty)| Field::new(format!("${n}"), portable_type(ty), true);
+        let parameters = Schema::new(Vec::from_iter((1..).zip(&signature.parameters).map(field)));
+        Ok((parameters, signature.schema.map(|schema| answer_schema(&schema))))
+    }
+
+    /// Starts a statement that has an answer.
+    pub async fn query(&self, session: &mut Session) -> Result<Answer> {
+        let mut rows = self.bound_rows()?;
+        if rows.len() > 1 {
+            let error = ErrorKind::Unsupported.error("a query takes one row of parameters");
+            return Err(error.with_hint("Run it once for each row, or pass an array to = ANY($1)."));
+        }
+        let statement = self.statement()?;
+        if statement.is_query()
+            && let Effect::Rows(answer) =
+                standalone::run(session, &statement, rows.pop().unwrap_or_default()).await?
+        {
+            return Ok(Answer { schema: answer_schema(&answer.schema), ..answer });
+        }
+        Err(ErrorKind::Protocol.error("the ticket is not that of a query"))
+    }
+
+    /// Runs a statement for its effect, with the parameters that are bound. Returns the number of rows written.
+    pub async fn update(&self, session: &mut Session) -> Result<usize> {
+        self.update_with(session, stream::iter(self.parameters.clone().into_iter().map(Ok))).await
+    }
+
+    /// The same for each row of these parameters, or once if they have no columns.
+    pub async fn update_with(
+        &self,
+        session: &mut Session,
+        messages: impl Stream<Item = Result<FlightData>>,
+    ) -> Result<usize> {
+        let (statement, time_out) = (self.statement()?, session.time_out());
+        let mut repeated = Repeated::new(session, &statement)?;
+        let push_all = async {
+            let (mut messages, mut decoder) = (pin!(messages), Decoder::default());
+            let mut schema = Arc::new(Schema::empty());
+            while let Some(message) = unless_silent(messages.try_next()).await?? {
+                match decoder.decode(message)? {
+                    Decoded::Schema(sent) => schema = sent,
+                    Decoded::Batch(batch, _) if batch.num_columns() > 0 => {
+                        for row in 0..batch.num_rows() {
+                            repeated.push(values(&batch, row)?).await?;
+                            tokio::task::coop::consume_budget().await;
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            if schema.fields().is_empty() { repeated.push(Vec::new()).await } else { Ok(()) }
+        };
+        let failure = supervise(push_all, time_out).await.err();
+        repeated.finish(failure).await
+    }
+
+    /// The first two rows of parameters at most, which is enough to tell whether there is just one.
+    fn bound_rows(&self) -> Result<Vec<Vec<ScalarValue>>> {
+        let (mut decoder, mut rows) = (Decoder::default(), Vec::new());
+        for message in &self.parameters {
+            if let Decoded::Batch(batch, _) = decoder.decode(message.clone())? {
+                for row in 0..batch.num_rows().min(2 - rows.len()) {
+                    rows.push(values(&batch, row)?);
+                }
+            }
+        }
+        Ok(rows)
+    }
+}
+
+fn values(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
+    let value = |(at, array)| {
+        let unsupported = |_| {
+            ErrorKind::Unsupported
+                .error(format!("parameter ${} is of a type that SQL lacks", at + 1))
+        };
+        ScalarValue::try_from_array(array, row).map_err(unsupported)
+    };
+    batch.columns().iter().map(|array| &**array).enumerate().map(value).collect()
+}

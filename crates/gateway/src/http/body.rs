@@ -1,0 +1,56 @@
+//! Reads a request's body, within the node's memory for messages.
+
+use std::io::Read;
+
+use axum::body::Body;
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_ENCODING;
+use flate2::read::MultiGzDecoder;
+use futures::TryStreamExt;
+use trefoil_model::{ErrorKind, Result};
+use trefoil_query::session::{Reservation, off_the_reactor};
+
+use crate::{MAX_MESSAGE_BYTES, message_too_large, unless_silent};
+
+/// How much is inflated at a time, before memory is reserved for more.
+const INFLATE_BYTES: usize = 256 << 10;
+
+/// The whole body, inflated if it came with gzip. `memory` grows to cover it.
+pub(super) async fn read(
+    headers: &HeaderMap,
+    body: Body,
+    memory: &mut Reservation,
+) -> Result<Vec<u8>> {
+    let is_gzip = match headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
+        None | Some(b"identity") => false,
+        Some(b"gzip") => true,
+        Some(_) => return Err(ErrorKind::Unsupported.error("the only content encoding is gzip")),
+    };
+    let (mut chunks, mut sent) = (body.into_data_stream(), Vec::new());
+    let broken = |error| ErrorKind::Protocol.error(format!("the request broke off: {error}"));
+    while let Some(chunk) = unless_silent(chunks.try_next()).await?.map_err(broken)? {
+        sent.extend_from_slice(&chunk);
+        if sent.len() > MAX_MESSAGE_BYTES {
+            return Err(message_too_large());
+        }
+        memory.grow_to(sent.len()).await?;
+    }
+    if !is_gzip {
+        return Ok(sent);
+    }
+
+    let (mut decoder, mut inflated) = (MultiGzDecoder::new(&sent[..]), Vec::new());
+    loop {
+        let more = || (&mut decoder).take(INFLATE_BYTES as u64).read_to_end(&mut inflated);
+        let bytes = off_the_reactor(sent.len(), more).map_err(|error| {
+            ErrorKind::InvalidBinary.error(format!("the body is not valid gzip: {error}"))
+        })?;
+        if inflated.len() > MAX_MESSAGE_BYTES {
+            return Err(message_too_large().context("once it is inflated"));
+        }
+        memory.grow_to(sent.len() + inflated.len()).await?;
+        if bytes == 0 {
+            return Ok(inflated);
+        }
+    }
+}

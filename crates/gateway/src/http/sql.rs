@@ -1,0 +1,121 @@
+//! `POST /sql`, which runs one statement and answers in JSON or CSV.
+//!
+//! The body is the statement, or a JSON object with it and its parameters. Each request is a connection
+//! of its own, whose settings are in the URL's query.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Query, Request, State};
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::{HeaderMap, HeaderName};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use datafusion::common::ScalarValue;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use trefoil_model::{Client, ErrorKind, Result};
+use trefoil_query::Session;
+use trefoil_query::session::literal;
+
+use super::results::{self, Format};
+use super::{Failure, body};
+use crate::standalone::{self, Effect};
+use crate::{Shared, supervise};
+
+/// An answer is held back up to this length, so that an error within it can still set the status.
+const HELD_BYTES: usize = 256 << 10;
+/// JSON takes many times its length once it is parsed. Rows have better ways in.
+const MAX_JSON_BYTES: usize = 1 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonRequest {
+    query: String,
+    #[serde(default)]
+    parameters: Vec<Value>,
+}
+
+pub(super) async fn run(
+    State(shared): State<Shared>,
+    Extension(client): Extension<Arc<Client>>,
+    Query(options): Query<Vec<(String, String)>>,
+    request: Request,
+) -> Result<Response, Failure> {
+    let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
+    let body = body::read(&head.headers, body, &mut memory).await?;
+    let mut session = shared.session(client);
+    let mut format =
+        if names(&head.headers, ACCEPT, "text/csv") { Format::Csv } else { Format::Json };
+    for (name, value) in &options {
+        match &**name {
+            "format" => format = value.parse()?,
+            _ => session.configure(name, value).await?,
+        }
+    }
+
+    let is_json = names(&head.headers, CONTENT_TYPE, "application/json");
+    let outcome =
+        supervise(respond(&mut session, &body, is_json, format), std::future::pending()).await;
+    Ok(outcome.map_err(|error| session.fail(error))?)
+}
+
+fn names(headers: &HeaderMap, header: HeaderName, media_type: &str) -> bool {
+    headers.get(header).is_some_and(|value| value.as_bytes().starts_with(media_type.as_bytes()))
+}
+
+async fn respond(
+    session: &mut Session,
+    body: &[u8],
+    is_json: bool,
+    format: Format,
+) -> Result<Response> {
+    let request = match is_json {
+        true => parse_json(body)?,
+        false => JsonRequest { query: literal::text(body)?.into(), parameters: Vec::new() },
+    };
+    let statement = standalone::parse(&request.query)?;
+    let parameters = request.parameters.iter().map(parameter).collect::<Result<Vec<_>>>()?;
+    let answer = match standalone::run(session, &statement, parameters).await? {
+        Effect::Rows(answer) => answer,
+        Effect::Done { command, rows } => {
+            return Ok(Json(json!({"command": command, "rows": rows})).into_response());
+        }
+    };
+
+    let (mut chunks, mut held) =
+        (results::encode(answer, format, session.zone()).fuse(), Vec::new());
+    while held.len() < HELD_BYTES {
+        let Some(chunk) = chunks.try_next().await? else {
+            return Ok(([(CONTENT_TYPE, format.media_type())], held).into_response());
+        };
+        held.extend_from_slice(&chunk);
+    }
+    // A later error breaks the connection before the last chunk, which every client reports.
+    let body = Body::from_stream(stream::iter([Ok(held.into())]).chain(chunks));
+    Ok(([(CONTENT_TYPE, format.media_type())], body).into_response())
+}
+
+fn parse_json(body: &[u8]) -> Result<JsonRequest> {
+    if body.len() > MAX_JSON_BYTES {
+        return Err(ErrorKind::TooLarge.error("a request in JSON is longer than 1 MiB"));
+    }
+    serde_json::from_slice(body).map_err(|error| {
+        ErrorKind::InvalidText.error(format!("the request is not as expected: {error}")).with_hint(
+            r#"Send {"query": "SELECT $1", "parameters": [1]}, or the statement as plain text."#,
+        )
+    })
+}
+
+/// Parameters are text, as PostgreSQL's are, and take the types that the statement implies.
+fn parameter(value: &Value) -> Result<ScalarValue> {
+    match value {
+        Value::Null => Ok(ScalarValue::Null),
+        Value::String(text) => Ok(text.as_str().into()),
+        Value::Bool(_) | Value::Number(_) => Ok(value.to_string().into()),
+        Value::Array(_) | Value::Object(_) => Err(ErrorKind::InvalidParameter
+            .error("a parameter is not a string, a number, a boolean or null")
+            .with_hint("Write an array as a string, such as \"{T1,T2}\".")),
+    }
+}

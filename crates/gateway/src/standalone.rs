@@ -1,0 +1,159 @@
+//! Runs a statement that comes without a connection, as those of Flight SQL and HTTP do.
+//!
+//! Each has a session to itself, so statements that only change a connection's state are refused.
+
+use std::time::Instant;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_query::session::{Outcome, Statement};
+use trefoil_query::{Answer, Session};
+
+use crate::postgres::{parameter, types};
+use crate::supervise;
+
+/// What a statement did, or has begun to do.
+pub(crate) enum Effect {
+    /// It is a query, which ends in an error if it outlasts `statement_timeout`.
+    Rows(Answer),
+    /// It is done, and has written this many rows.
+    Done { command: &'static str, rows: usize },
+}
+
+pub(crate) fn parse(sql: &str) -> Result<Statement> {
+    match <[_; 1]>::try_from(Statement::parse_all(sql)?) {
+        Ok([statement]) if statement.is_about_the_connection() => Err(needs_a_connection()),
+        Ok([statement]) => Ok(statement),
+        Err(_) => Err(ErrorKind::Syntax.error("a request must hold exactly one statement")),
+    }
+}
+
+fn needs_a_connection() -> Error {
+    ErrorKind::Unsupported
+        .error("this statement needs a connection, and each request here stands alone")
+        .with_hint("Send settings with each request, or use the PostgreSQL protocol.")
+}
+
+/// The types to declare for these values. Text is left open, so that it takes the type that the statement implies.
+pub(crate) fn declared(parameters: &[ScalarValue]) -> Vec<Option<DataType>> {
+    parameters
+        .iter()
+        .map(|value| {
+            types::arrow(&types::postgres(&value.data_type())).filter(|ty| !ty.is_string())
+        })
+        .collect()
+}
+
+/// Runs a statement once.
+pub(crate) async fn run(
+    session: &mut Session,
+    statement: &Statement,
+    parameters: Vec<ScalarValue>,
+) -> Result<Effect> {
+    let (time_out, for_rows) = (session.time_out(), session.time_out());
+    let work = async {
+        let types = types_for(session, statement, &parameters).await?;
+        execute(session, statement, parameters, &types).await
+    };
+    Ok(match supervise(work, time_out).await? {
+        Outcome::Rows(answer) => Effect::Rows(answer.until(for_rows)),
+        Outcome::Inserted(rows) => Effect::Done { command: "INSERT", rows },
+        Outcome::Done(command) => Effect::Done { command, rows: 0 },
+        _ => return Err(needs_a_connection()),
+    })
+}
+
+/// Runs a statement for its effect, once for each row of parameters. Rows of `INSERT ... VALUES` are saved together.
+pub(crate) struct Repeated<'a> {
+    session: &'a mut Session,
+    statement: &'a Statement,
+    /// Those of the first row. Arrow's columns have one type each.
+    types: Option<Vec<DataType>>,
+    saved: usize,
+}
+
+impl<'a> Repeated<'a> {
+    pub fn new(session: &'a mut Session, statement: &'a Statement) -> Result<Self> {
+        if statement.is_query() {
+            return Err(ErrorKind::Unsupported.error("a query cannot be sent as an update"));
+        }
+        session.batch_inserts();
+        Ok(Self { session, statement, types: None, saved: 0 })
+    }
+
+    pub async fn push(&mut self, parameters: Vec<ScalarValue>) -> Result<()> {
+        if !self.session.joins_batch(self.statement) {
+            self.saved += self.session.save_batch().await?;
+        }
+        let types = match &self.types {
+            Some(types) => types,
+            None => self.types.insert(types_for(self.session, self.statement, &parameters).await?),
+        };
+        match execute(self.session, self.statement, parameters, types).await? {
+            Outcome::Inserted(rows) => self.saved += rows,
+            Outcome::Batched(_) | Outcome::Done(_) => {}
+            Outcome::Rows(_) => {
+                return Err(ErrorKind::Unsupported.error("a query cannot be sent as an update"));
+            }
+            _ => return Err(needs_a_connection()),
+        }
+        Ok(())
+    }
+
+    /// Saves what is left unless there was a `failure`, and returns the number of rows written in all.
+    pub async fn finish(self, failure: Option<Error>) -> Result<usize> {
+        let outcome = match failure {
+            None => self.session.save_batch().await,
+            Some(error) => Err(error),
+        };
+        match (outcome, self.saved) {
+            (Ok(rows), saved) => Ok(saved + rows),
+            (Err(error), 0) => Err(error),
+            (Err(error), saved) => {
+                let error = self.session.fail(error);
+                Err(ErrorKind::OutcomeUnknown
+                    .error(format!("the first {saved} rows were saved, and then: {error}")))
+            }
+        }
+    }
+}
+
+async fn types_for(
+    session: &Session,
+    statement: &Statement,
+    parameters: &[ScalarValue],
+) -> Result<Vec<DataType>> {
+    if parameters.is_empty() {
+        return Ok(Vec::new());
+    }
+    let types = session.prepare(statement, &declared(parameters)).await?.parameters;
+    if types.len() != parameters.len() {
+        let (given, needed) = (parameters.len(), types.len());
+        return Err(ErrorKind::Protocol
+            .error(format!("there are {given} parameters, and the statement needs {needed}")));
+    }
+    Ok(types)
+}
+
+async fn execute(
+    session: &mut Session,
+    statement: &Statement,
+    mut parameters: Vec<ScalarValue>,
+    types: &[DataType],
+) -> Result<Outcome> {
+    for (at, (value, ty)) in parameters.iter_mut().zip(types).enumerate() {
+        // An INSERT reads text as its column's type by itself.
+        if let Some(Some(text)) = value.try_as_str().filter(|_| !statement.inserts_values()) {
+            let parsed = parameter::decode(
+                &types::postgres(ty),
+                Some(text.as_bytes()),
+                false,
+                session.zone(),
+            );
+            *value =
+                parsed.map_err(|error| error.context(format_args!("parameter ${}", at + 1)))?;
+        }
+    }
+    session.execute(statement, &parameters, types, Instant::now()).await
+}
