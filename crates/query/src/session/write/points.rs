@@ -90,7 +90,7 @@ impl Target {
 
     fn push(&mut self, point: &Point, precision: Precision, line: usize) -> Result<()> {
         let time =
-            point.timestamp.map_or(self.load.snapshot.stamp.0, |ticks| precision.micros(ticks));
+            point.timestamp.map_or(self.load.snapshot.now(), |ticks| precision.micros(ticks));
         self.load.check_times(&[time], line - 1)?;
         self.push_fields(point, time).map_err(|error| self.load.numbering.locate(error, line - 1))
     }
