@@ -82,7 +82,7 @@ impl CatalogCopy {
         Ok(Self::new(disk.load(FILE)?.ok_or_else(missing)?))
     }
 
-    fn new(catalog: Catalog) -> Arc<Self> {
+    pub(super) fn new(catalog: Catalog) -> Arc<Self> {
         let (recent, settled, last_sent) = Default::default();
         Arc::new(Self { current: watch::Sender::new(catalog.into()), recent, settled, last_sent })
     }

@@ -388,3 +388,6 @@ async fn wait_for(voter: &Voter, condition: impl FnMut(&State) -> bool) -> State
     let mut state = voter.state.subscribe();
     state.wait_for(condition).await.expect("the voter holds the sender").clone()
 }
+
+#[cfg(test)]
+mod tests;

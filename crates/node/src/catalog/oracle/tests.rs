@@ -1,0 +1,110 @@
+//! The rules for stamps whose absence the simulation cannot tell, since each needs a rare coincidence.
+//!
+//! A real group of one voter elects this node. Nothing applies its log, so a test decides what the
+//! leader has applied, and when.
+
+use futures::FutureExt;
+use tokio::runtime::Handle;
+use trefoil_log::{GroupSpec, Log};
+use trefoil_model::{LogIndex, LogPosition, MemberId, NodeId, Threshold};
+
+use super::*;
+use crate::catalog::copy::CatalogCopy;
+use crate::clock::Running;
+use crate::disk::Disk;
+use crate::net::lane::ClusterId;
+use crate::net::packets::Outbox;
+use crate::net::peers::Peers;
+
+/// Far behind the wall clock, which the leader therefore leaves alone.
+const CEILING: Stamp = Stamp(1_000_000_000);
+
+struct Elected {
+    voter: Arc<Voter>,
+    group: Group,
+    term: Term,
+    _log: Log,
+    _dir: tempfile::TempDir,
+}
+
+impl Elected {
+    async fn new() -> Self {
+        let (dir, me) =
+            (tempfile::tempdir().unwrap(), MemberId { node: NodeId(1), incarnation: 0 });
+        let disk = Arc::new(Disk::open(dir.path()).unwrap());
+        let copy = CatalogCopy::new(Catalog::default());
+        let peers = Peers::new(me, ClusterId(0), copy.watch(), Handle::current());
+        peers.running_clock.set(Running { stamp: Stamp(0), has_gap: false });
+        let options = trefoil_log::Options { new_disk: true, ..Default::default() };
+        let log = Log::open(&disk.log(), me, options, Outbox::new(peers.clone())).unwrap();
+        let spec = GroupSpec {
+            id: PartitionId::CATALOG,
+            founders: vec![me],
+            newcomer: false,
+            preferred_leader: None,
+            applied: LogPosition::default(),
+        };
+        let group = log.start(spec).await.unwrap();
+        let term = group.status().wait_for(|status| status.leading).await.unwrap().term;
+        let voter = Voter::new(disk, copy, peers, &mut Handlers::default()).unwrap();
+        Self { voter, group, term, _log: log, _dir: dir }
+    }
+
+    /// Has the voter apply an entry of `term`, with the ceiling now here.
+    fn apply(&self, term: Term, ceiling: Stamp) {
+        self.voter.state.send_modify(|state| {
+            state.applied = LogPosition { index: LogIndex(state.applied.index.0 + 1), term };
+            state.ceiling = ceiling;
+        });
+    }
+
+    /// A term that has begun above [`CEILING`], and has room for a second of stamps.
+    async fn reign(&self) -> Reign {
+        self.apply(self.term, CEILING);
+        let reign = Reign::begin(&self.voter, &self.group, self.term).await.ok().unwrap();
+        self.apply(self.term, CEILING.plus(Duration::from_secs(1)));
+        reign
+    }
+}
+
+#[tokio::test]
+async fn a_new_leader_starts_above_ceilings_that_it_had_yet_to_apply() {
+    let node = Elected::new().await;
+    node.apply(Term(node.term.0 - 1), Stamp(1));
+    let mut beginning = std::pin::pin!(Reign::begin(&node.voter, &node.group, node.term).fuse());
+    let too_early = beginning.as_mut().now_or_never();
+    node.apply(node.term, CEILING);
+    let mut reign = match too_early {
+        Some(reign) => reign,
+        None => beginning.await,
+    }
+    .ok()
+    .unwrap();
+
+    node.apply(node.term, CEILING.plus(Duration::from_secs(1)));
+    assert!(reign.issue(1, Stamp(0)).await.ok().unwrap() > CEILING);
+}
+
+#[tokio::test]
+async fn a_deposed_leader_issues_nothing_under_its_successors_ceiling() {
+    let node = Elected::new().await;
+    let mut reign = node.reign().await;
+    assert!(reign.issue(1, CEILING).await.is_ok());
+
+    // The successor is issuing these very stamps.
+    node.apply(Term(node.term.0 + 1), CEILING.plus(Duration::from_secs(3)));
+    assert!(reign.issue(1, CEILING.plus(Duration::from_secs(2))).await.is_err());
+}
+
+#[tokio::test]
+async fn a_query_is_told_to_wait_for_the_last_write_of_a_batch() {
+    let (node, partition) = (Elected::new().await, PartitionId(7));
+    let mut reign = node.reign().await;
+    let writes = Wish::Writes(vec![(None, 2), (Some(partition), 3)]);
+    let first = reign.grant(writes, CEILING).await.ok().unwrap().stamp;
+    let read = reign.grant(Wish::Reads { count: 1, known: Stamp(0) }, CEILING).await.ok().unwrap();
+
+    let mut ledger = Ledger::default();
+    ledger.absorb(read.writes);
+    assert_eq!(ledger.threshold(partition, read.stamp), Threshold::Write(Stamp(first.0 + 4)));
+}
