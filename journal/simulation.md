@@ -102,6 +102,8 @@ that CI runs. Where that was none, 500 were run.
 So it catches 32 of 38, and CI's seeds alone catch 27: run thousands after changing any of these rules. Of the
 six that it misses, an uncommitted fence costs only availability, which is not checked during a storm. The other
 five need a coincidence that these storms do not arrange, such as two nodes reopening one partition at once.
+Each of the five now has a directed test instead (in `catalog/oracle/tests.rs`, `witness.rs`, `ledger.rs` and `seal.rs`). With all five rules
+dropped, each of those tests failed. The three about the leader's term run its real code on a real log of one voter, and decide by hand what it has applied.
 The horizon was not tried, since no run is long enough to reach it but by a wild clock.
 
 The first storms, of crashes, pauses and cuts, missed many more. What each addition bought:

@@ -1,7 +1,7 @@
 //! Turns an answer into Flight's messages.
 //!
-//! The engine keeps text as views into shared buffers. Arrow's IPC would send those buffers whole with every
-//! slice of a batch, and the JDBC driver cannot read the type at all. So text goes out as plain strings.
+//! The engine keeps text as Arrow's string views, which take 16 bytes however short the text, and which
+//! older clients cannot read. So text goes out as plain strings.
 
 use std::sync::Arc;
 
