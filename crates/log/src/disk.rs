@@ -7,6 +7,7 @@ use trefoil_model::{LogPosition, PartitionId, Result};
 use crate::cache::weight;
 use crate::doubt::Reboots;
 use crate::membership::Membership;
+use crate::receipt::Receipt;
 
 /// What a write may take besides its data: whole blocks, a new file, the file system's own records.
 const SLACK_BYTES: u64 = 128 << 10;
@@ -55,6 +56,8 @@ pub(crate) struct Batch {
     pub updates: Vec<Update>,
     pub removals: Vec<PartitionId>,
     pub reboots: Option<Reboots>,
+    /// Saves a receipt, or erases it.
+    pub receipt: Option<Option<Receipt>>,
 }
 
 impl Batch {

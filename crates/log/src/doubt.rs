@@ -43,18 +43,25 @@ const PATIENCE_TICKS: usize = 10 * ELECTION_TICKS;
 pub(crate) struct Reboots {
     /// How many starts could not show that the disk was current.
     pub count: u64,
+    /// The count at the last of them that no [receipt](crate::receipt) has excused since.
+    pub doubted: u64,
     /// Groups above this were created after the last of them.
     pub bound: Option<PartitionId>,
 }
 
 impl Reboots {
     pub fn one_more(self) -> Self {
-        Self { count: self.count + 1, bound: None }
+        Self { count: self.count + 1, doubted: self.count + 1, bound: None }
+    }
+
+    /// Doubts only what was doubted `then`. The count stays, since groups may have been cleared at it.
+    pub fn excused_since(self, then: Self) -> Self {
+        Self { count: self.count, doubted: then.doubted, bound: then.bound.or(self.bound) }
     }
 
     /// Whether a group is in doubt, given the count at which it was last cleared.
     pub fn doubts(&self, group: PartitionId, cleared: u64) -> bool {
-        cleared < self.count && self.bound.is_none_or(|bound| group <= bound)
+        cleared < self.doubted && self.bound.is_none_or(|bound| group <= bound)
     }
 }
 

@@ -4,6 +4,8 @@
 //! touched. It yields one packet for each peer and lane, and, if the disk is free, one batch with
 //! the changes of every group. The same seed and inputs give the same outputs.
 
+mod receipts;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -22,7 +24,8 @@ use crate::health::Health;
 use crate::lead::Request;
 use crate::member::{APPEND_BYTES, Context, Member};
 use crate::membership::raft_id;
-use crate::packet::{Outbox, Packet};
+use crate::packet::{Message, Note, Outbox, Packet};
+use crate::receipt::{Receipt, Receipts};
 use crate::storage::Storage;
 use crate::{Failure, GroupSpec, Options, Roster, Status};
 
@@ -44,6 +47,8 @@ pub(crate) enum Input {
     Emptied(MemberId),
     Gone(MemberId),
     Abdicate(oneshot::Sender<()>),
+    RevokeReceipts(Vec<MemberId>),
+    LeaveReceipt(Vec<MemberId>, oneshot::Sender<Result<()>>),
     /// Whether the disk is full.
     Full(bool),
     Release(PartitionId, LogIndex),
@@ -101,6 +106,7 @@ pub(crate) struct Driver {
     awaiting_next: Vec<oneshot::Sender<Result<()>>>,
     awaiting_current: Vec<oneshot::Sender<Result<()>>>,
     awaiting_abdication: Vec<oneshot::Sender<()>>,
+    awaiting_receipt: Vec<oneshot::Sender<Result<()>>>,
     /// The groups that tick.
     awake: BTreeSet<PartitionId>,
     touched: BTreeSet<PartitionId>,
@@ -110,6 +116,11 @@ pub(crate) struct Driver {
     unsaved_reboots: Option<Reboots>,
     unsaved_refoundings: Vec<Update>,
     is_suspended: bool,
+    unsaved_receipt: Option<Option<Receipt>>,
+    /// The doubts that were open when the receipt that this process found was saved.
+    reboots_at_stop: Reboots,
+    /// What is to be said about receipts. It leaves even while the groups are mute.
+    receipt_messages: Vec<(MemberId, crate::receipt::Message)>,
     /// Why the disk can no longer be trusted.
     failure: Option<Error>,
     reads: Vec<Read>,
@@ -123,9 +134,17 @@ fn removed() -> Error {
 }
 
 impl Driver {
-    pub fn new(me: MemberId, options: Options, reboots: Reboots, seed: u64) -> Self {
+    pub fn new(
+        me: MemberId,
+        options: Options,
+        reboots: Reboots,
+        receipt: Option<Receipt>,
+        seed: u64,
+    ) -> Self {
+        let reboots_at_stop = receipt.as_ref().map_or(reboots, |receipt| receipt.reboots);
+        let receipts = Receipts::new(seed, receipt.map(|receipt| receipt.serials));
         let (rng, outbox) = (SmallRng::seed_from_u64(seed), Outbox::default());
-        Self {
+        let mut driver = Self {
             context: Context {
                 me,
                 options,
@@ -133,6 +152,7 @@ impl Driver {
                 outbox,
                 reboots,
                 emptied: BTreeSet::new(),
+                receipts,
                 health: Health::default(),
                 ticks: 0,
             },
@@ -143,6 +163,7 @@ impl Driver {
             awaiting_next: Vec::new(),
             awaiting_current: Vec::new(),
             awaiting_abdication: Vec::new(),
+            awaiting_receipt: Vec::new(),
             awake: BTreeSet::new(),
             touched: BTreeSet::new(),
             unsaved: BTreeSet::new(),
@@ -150,17 +171,26 @@ impl Driver {
             unsaved_reboots: None,
             unsaved_refoundings: Vec::new(),
             is_suspended: false,
+            unsaved_receipt: None,
+            reboots_at_stop,
+            receipt_messages: Vec::new(),
             failure: None,
             reads: Vec::new(),
             cached: VecDeque::new(),
             cached_bytes: 0,
-        }
+        };
+        driver.with_receipts(|receipts| receipts.advance(true));
+        driver
     }
 
     pub fn handle(&mut self, input: Input) {
         match input {
             Input::Tick | Input::Packet(_) | Input::Steer(..) if self.is_suspended => {}
-            Input::Remove(_, reply) | Input::ForceAlone(.., reply) if self.is_suspended => {
+            Input::Remove(_, reply)
+            | Input::ForceAlone(.., reply)
+            | Input::LeaveReceipt(_, reply)
+                if self.is_suspended =>
+            {
                 let _ = reply.send(Err(ErrorKind::Unavailable.error("the log is suspended")));
             }
             Input::Suspend(reply) => self.suspend(reply),
@@ -168,6 +198,7 @@ impl Driver {
             Input::Tick => {
                 self.context.health.tick();
                 self.context.ticks += 1;
+                self.with_receipts(Receipts::tick);
                 for group in std::mem::take(&mut self.awake) {
                     self.with(group, Member::tick);
                 }
@@ -186,7 +217,10 @@ impl Driver {
                 Err(error) => _ = reply.send(Err(error)),
             },
             Input::BoundDoubt(last) => self.bound_doubt(last),
-            Input::Emptied(member) => _ = self.context.emptied.insert(member),
+            Input::Emptied(member) => {
+                self.context.emptied.insert(member);
+                self.with_receipts(|receipts| receipts.note_emptied(member));
+            }
             Input::Gone(peer) => {
                 for (group, member) in self.members.iter_mut().filter(|(_, it)| !it.is_asleep()) {
                     member.give_up_on(raft_id(peer));
@@ -197,6 +231,15 @@ impl Driver {
                 self.context.health.is_abdicating = true;
                 self.touched.extend(&self.awake);
                 self.awaiting_abdication.push(reply);
+            }
+            Input::RevokeReceipts(voters) => {
+                let me = self.context.me;
+                self.with_receipts(|receipts| receipts.revoke(me, &voters));
+            }
+            Input::LeaveReceipt(voters, reply) => {
+                let me = self.context.me;
+                self.awaiting_receipt.push(reply);
+                self.with_receipts(|receipts| receipts.stop(me, &voters));
             }
             Input::Full(is_full) => {
                 tracing::warn!(
@@ -222,7 +265,7 @@ impl Driver {
     /// Whether a tick would do anything.
     pub fn needs_ticks(&self) -> bool {
         let Health { writing, full, .. } = self.context.health;
-        !self.awake.is_empty() || writing.or(full).is_some()
+        !self.awake.is_empty() || writing.or(full).is_some() || self.context.receipts.needs_ticks()
     }
 
     /// Acts on a group's member, if it runs.
@@ -245,7 +288,11 @@ impl Driver {
             return;
         }
         for (group, message) in packet.messages {
-            if self.admit(message.payload())
+            if let Message::Note(Note::Receipt(message)) = message {
+                let is_stopping = self.context.health.is_abdicating;
+                self.with_receipts(|receipts| receipts.receive(packet.from, message, is_stopping));
+            } else if !self.context.receipts.is_mute()
+                && self.admit(message.payload())
                 && let Some(member) = self.members.get_mut(&group)
             {
                 self.touched.insert(group);
@@ -263,7 +310,7 @@ impl Driver {
             return request.refuse(Failure::Overloaded);
         }
         self.touched.insert(group);
-        match self.members.get_mut(&group) {
+        match self.members.get_mut(&group).filter(|_| !self.context.receipts.is_mute()) {
             Some(member) => member.request(term, request, &mut self.context),
             None => request.refuse(Failure::NotLeader),
         }
@@ -310,6 +357,7 @@ impl Driver {
     }
 
     fn force_alone(&mut self, group: PartitionId, revision: u64) -> Result<()> {
+        self.with_receipts(Receipts::waive);
         let member = self.members.get_mut(&group).ok_or_else(removed)?;
         tracing::warn!(%group, "forced to carry on alone");
         member.force_alone(revision, &self.context)?;
@@ -332,6 +380,7 @@ impl Driver {
         reply: oneshot::Sender<Result<()>>,
     ) {
         assert!(self.members.is_empty(), "groups are refounded before any is started");
+        self.with_receipts(Receipts::waive);
         self.unsaved_refoundings = updates;
         self.removals.extend(removals.into_iter().map(|group| (group, oneshot::channel().0)));
         self.context.reboots = self.context.reboots.one_more();
@@ -429,6 +478,7 @@ impl Driver {
         if !self.awaiting_abdication.is_empty() && !self.awake.iter().any(has_heir) {
             self.awaiting_abdication.drain(..).for_each(|reply| _ = reply.send(()));
         }
+        self.post_receipt_messages();
         let packets = self.context.outbox.take_packets(self.context.me);
         Ok(Output {
             packets: if self.is_suspended { Vec::new() } else { packets },
@@ -445,13 +495,13 @@ impl Driver {
             .collect();
         let removals: Vec<_> = self.removals.iter().map(|(group, _)| *group).collect();
         self.unsaved_bytes = 0;
-        let reboots = self.unsaved_reboots.take();
-        if updates.is_empty() && removals.is_empty() && reboots.is_none() {
+        let (reboots, receipt) = (self.unsaved_reboots.take(), self.unsaved_receipt.take());
+        if updates.is_empty() && removals.is_empty() && reboots.is_none() && receipt.is_none() {
             return None;
         }
         self.context.health.writing = Some(0);
         self.awaiting_current = std::mem::take(&mut self.awaiting_next);
-        Some(Batch { updates, removals, reboots })
+        Some(Batch { updates, removals, reboots, receipt })
     }
 
     /// Stops every group, and answers everyone who waits.

@@ -27,6 +27,7 @@
 //! | `membership`, `steering` | who votes, and the next step towards who should |
 //! | `mark`, `doubt` | whether a disk has gone back in time, and what to do if nobody can tell |
 //! | `refound` | how groups are described and rewritten in a forced recovery |
+//! | `receipt` | how a node that was stopped cleanly proves that its disk has not |
 //! | `health`, `reserve` | what goes on when a disk is full or hangs |
 //! | `truncation` | which entries to drop |
 //! | `storage`, `cache`, `disk`, `wal`, `memory` | where the entries are |
@@ -51,6 +52,7 @@ mod membership;
 mod memory;
 mod options;
 mod packet;
+mod receipt;
 mod refound;
 mod reserve;
 #[cfg(test)]

@@ -127,6 +127,20 @@ impl Log {
         done.map(drop).boxed()
     }
 
+    /// The last thing that a node does as it stops. It leaves a receipt with the catalog's other
+    /// `voters`, by which it can prove that its disk is current if it starts without its mark. If that
+    /// succeeds, its groups send and hear nothing more. Resolves within three election timeouts and
+    /// an fsync.
+    pub async fn leave_receipt(&self, voters: Vec<MemberId>) -> Result<()> {
+        self.ask(|reply| Input::LeaveReceipt(voters, reply)).await
+    }
+
+    /// Names the catalog's voters, as the node starts and whenever they change. They are told to
+    /// honour no receipt that another copy of this node's disk may have.
+    pub fn revoke_receipts(&self, voters: Vec<MemberId>) {
+        self.threads.inbox.send(Input::RevokeReceipts(voters), None);
+    }
+
     /// Whether [`abdicate`](Self::abdicate) has been called, which means that the node is about to stop.
     pub fn is_abdicating(&self) -> bool {
         self.is_abdicating.load(Relaxed)

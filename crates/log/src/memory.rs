@@ -7,11 +7,13 @@ use trefoil_model::{PartitionId, Result};
 
 use crate::disk::{Batch, Disk, Record};
 use crate::doubt::Reboots;
+use crate::receipt::Receipt;
 
 #[derive(Clone, Default)]
 pub(crate) struct MemoryDisk {
     pub groups: BTreeMap<PartitionId, (Record, BTreeMap<u64, Entry>)>,
     pub reboots: Reboots,
+    pub receipt: Option<Receipt>,
     pub batches: u64,
 }
 
@@ -19,6 +21,7 @@ impl MemoryDisk {
     pub fn write(&mut self, batch: &Batch) {
         self.batches += 1;
         self.reboots = batch.reboots.unwrap_or(self.reboots);
+        self.receipt = batch.receipt.clone().unwrap_or(self.receipt.take());
         for update in &batch.updates {
             let (record, entries) = self.groups.entry(update.group).or_default();
             let kept = update.record.base.index.0 + 1

@@ -16,6 +16,7 @@ use trefoil_model::{LogPosition, MemberId, PartitionId};
 use crate::Lane;
 use crate::doubt::Report;
 use crate::membership::{Membership, member_id, raft_id};
+use crate::receipt;
 
 const VERSION: u8 = 2;
 const RAFT: u8 = 0;
@@ -60,6 +61,8 @@ pub(crate) enum Note {
     Wake,
     /// The sender has given up the lead of this term, since it hears from no majority.
     Resigned(u64),
+    /// This is from one node to another, whichever group it is filed under.
+    Receipt(receipt::Message),
 }
 
 impl Message {

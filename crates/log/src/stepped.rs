@@ -66,7 +66,9 @@ impl SteppedLog {
     ) -> (Log, Self) {
         let (threads, events, _) = Threads::none();
         let (log, tick_every) = (Log::new(threads, disk.clone(), &options), options.tick());
-        let driver = Driver::new(me, options, disk.0.lock().reboots, seed);
+        let saved = disk.0.lock();
+        let driver = Driver::new(me, options, saved.reboots, saved.receipt.clone(), seed);
+        drop(saved);
         (log, Self { driver, events, disk, transport, unsynced: None, tick_every })
     }
 

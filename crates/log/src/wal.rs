@@ -22,11 +22,13 @@ use crate::Options;
 use crate::disk::{Batch, Disk, Record};
 use crate::doubt::Reboots;
 use crate::mark::Mark;
+use crate::receipt::Receipt;
 use crate::reserve::Reserve;
 
 const RECORD: &[u8] = b"record";
 const SEQUENCE: &[u8] = b"sequence";
 const REBOOTS: &[u8] = b"reboots";
+const RECEIPT: &[u8] = b"receipt";
 /// raft-engine files every key under a group.
 const NO_GROUP: u64 = u64::MAX;
 const FILES: u64 = 16;
@@ -144,6 +146,10 @@ impl Wal {
         Ok(get(&self.engine, NO_GROUP, REBOOTS)?.unwrap_or_default())
     }
 
+    pub fn receipt(&self) -> Result<Option<Receipt>> {
+        Ok(get(&self.engine, NO_GROUP, RECEIPT)?.flatten())
+    }
+
     /// Returns once the batch is durable. After an error nothing more may be written, unless it is
     /// a full disk: raft-engine takes such a write back before any fsync.
     pub fn write(&self, batch: &Batch) -> Result<()> {
@@ -165,6 +171,7 @@ impl Wal {
         batch.removals.iter().for_each(|group| out.add_command(group.0, Command::Clean));
 
         batch.reboots.iter().try_for_each(|reboots| put(&mut out, NO_GROUP, REBOOTS, reboots))?;
+        batch.receipt.iter().try_for_each(|receipt| put(&mut out, NO_GROUP, RECEIPT, receipt))?;
 
         let mark = Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1 };
         put(&mut out, NO_GROUP, SEQUENCE, &mark.batch)?;

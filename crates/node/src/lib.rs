@@ -79,7 +79,10 @@ const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 const DEFAULT_SEAL_AFTER: Duration = Duration::from_secs(300);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
 
-/// A running node. It has nothing to save when it stops: its process just ends.
+/// The log gives up on its peers well before this, so only a disk that hangs takes so long.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A running node. It has no data to save when it stops: its process can just end.
 ///
 /// If starting or running fails with `StaleDisk` or `Restart`, the process should start over.
 pub struct Node {
@@ -127,9 +130,12 @@ impl Node {
         renew::retire_if_at_fault(&self.disk, self.vitals.failed().await)
     }
 
-    /// Hands every lead to another node, if they will take them, so that stopping stalls nobody.
+    /// Hands every lead to another node, if they will take them, so that stopping stalls nobody. Then
+    /// leaves a receipt with its peers, by which it can prove its disk current after a reboot.
     pub async fn step_down(&self) {
         let _ = tokio::time::timeout(HANDOVER_PATIENCE, self.log.abdicate()).await;
+        let voters = self.engine.cluster().catalog().voters.clone();
+        let _ = tokio::time::timeout(RECEIPT_TIMEOUT, self.log.leave_receipt(voters)).await;
     }
 }
 
@@ -262,6 +268,7 @@ async fn take_part(
     // An operator may restore a disk that the catalog on it has written off.
     if suspension.is_none() {
         vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone(), me));
+        vitals.spawn("the disk", renew::keep_revoking_receipts(copy.clone(), log.clone()));
         vitals.spawn("the disk", renew::keep_disowning(copy.clone(), peers.clone()));
     }
     vitals.spawn("the disk", renew::discard_former(disk.clone(), copy, me));

@@ -136,6 +136,16 @@ pub(crate) async fn watch_successions(
     }
 }
 
+/// Has the catalog's voters, whoever they come to be, revoke the receipts of this node's earlier stops.
+pub(crate) async fn keep_revoking_receipts(copy: Arc<CatalogCopy>, log: Arc<Log>) -> Result<()> {
+    let mut changes = copy.watch();
+    loop {
+        let voters = changes.borrow_and_update().voters.clone();
+        log.revoke_receipts(voters.clone());
+        drop(changes.wait_for(|catalog| catalog.voters != voters).await);
+    }
+}
+
 /// Deletes what earlier incarnations left, as the cluster ceases to count on it.
 ///
 /// Each old replica goes as soon as it has been replaced. If all waited for the last, a disk that was

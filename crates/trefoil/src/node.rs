@@ -5,7 +5,7 @@
 //!
 //! Stopping saves nothing, because everything acknowledged is already durable. Every restart
 //! therefore takes the path that a restart after a crash takes, and that path is never rusty. A node
-//! that is asked to stop only hands its leads to others first.
+//! that is asked to stop only hands its leads to others first, and leaves them a receipt for its disk.
 
 use std::fs::File;
 use std::io::IsTerminal;

@@ -140,7 +140,14 @@ impl Member {
         (record.cleared, record.is_newcomer) = (context.reboots.count, false);
     }
 
-    /// Drops a doubt about a group that turns out to be younger than the last reboot.
+    /// Says again what it said as it started, since the node was mute then.
+    pub fn speak_up(&mut self, context: &mut Context) {
+        self.wake();
+        self.survey(true, context);
+        self.is_eager = self.doubt.is_none() && self.is_first_in_line(context);
+    }
+
+    /// Drops a doubt if the group turns out to be younger than the last reboot, or that is excused.
     pub fn reconsider(&mut self, context: &Context) {
         let cleared = self.raft.store().record().cleared;
         if self.doubt.is_some()

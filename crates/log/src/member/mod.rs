@@ -37,6 +37,7 @@ use crate::health::{Condition, Health};
 use crate::lead::{Lead, Request};
 use crate::membership::raft_id;
 use crate::packet::{Note, Outbox};
+use crate::receipt::Receipts;
 use crate::storage::Storage;
 use crate::truncation::{self, Marks};
 use crate::{Failure, GroupSpec, Options, Status, trace};
@@ -55,6 +56,7 @@ pub(crate) struct Context {
     pub reboots: Reboots,
     /// Members whose disks are known to be gone.
     pub emptied: BTreeSet<MemberId>,
+    pub receipts: Receipts,
     pub health: Health,
     pub ticks: usize,
 }
@@ -208,6 +210,7 @@ impl Member {
             && self.released >= store.base()
             && self.is_saved()
             && context.health.may_lead()
+            && !context.receipts.is_mute()
     }
 
     fn stand(&mut self, context: &mut Context) {

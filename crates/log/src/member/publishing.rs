@@ -15,6 +15,7 @@ impl Member {
         log.store.cache.set_readable(base, log.applied);
         let is_newcomer = log.store.record().is_newcomer;
         let doubt = self.doubt.as_ref().map(|doubt| doubt.describe(context.me, is_newcomer));
+        let doubt = context.receipts.describe().or(doubt);
         let wants_release = self.unreleased_bytes() > context.options.unreleased_bytes / 2;
         self.status.send_if_modified(|status| {
             (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());

@@ -29,6 +29,9 @@ pub struct Tally {
     pub checkpoints: u64,
     pub old_disks: u64,
     pub wipes: u64,
+    /// How many receipts were left, and how many old disks came back with one.
+    pub receipts: u64,
+    pub old_receipts: u64,
     /// How often a node was told of an emptied disk while one of its members was in doubt.
     pub losses_told: u64,
     pub removals: u64,
@@ -50,6 +53,8 @@ impl Tally {
             checkpoints: self.checkpoints + other.checkpoints,
             old_disks: self.old_disks + other.old_disks,
             wipes: self.wipes + other.wipes,
+            receipts: self.receipts + other.receipts,
+            old_receipts: self.old_receipts + other.old_receipts,
             losses_told: self.losses_told + other.losses_told,
             removals: self.removals + other.removals,
             forced: self.forced + other.forced,

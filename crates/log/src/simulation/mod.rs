@@ -6,13 +6,15 @@
 //! processes pause, and nodes lose power with whatever they had not synced. Then the faults end, and
 //! every member must catch up. The `checker` sees only what callers see.
 //!
-//! A second kind of storm adds `upheaval`s: reboots, old and lost disks, moves and sleep.
+//! A second kind of storm adds `upheaval`s: reboots, old and lost disks, moves and sleep. A third adds
+//! `clean_stops` to those.
 //!
 //! Not simulated: the threads, raft-engine, and the files behind the marks and the reserve.
 //!
 //! `TREFOIL_SEEDS=17..18 cargo test -p trefoil-log promises` replays seed 17.
 
 mod checker;
+mod clean_stops;
 mod client;
 mod node;
 mod stories;

@@ -183,7 +183,7 @@ impl Node {
         let reboots = (!is_current).then_some(self.disk.reboots.one_more());
         let mut removals = Vec::from_iter(self.disk.groups.keys().copied());
         removals.retain(|group| !self.replicas.contains_key(group));
-        self.sync(&Batch { updates: Vec::new(), removals, reboots });
+        self.sync(&Batch { updates: Vec::new(), removals, reboots, receipt: None });
         Ok(self.disk.reboots)
     }
 

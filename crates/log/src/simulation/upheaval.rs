@@ -70,6 +70,9 @@ impl World {
     }
 
     pub fn upheaval(&mut self) {
+        if self.weather.stops_cleanly && self.rng.random() {
+            return self.stop_cleanly();
+        }
         let (outage, group) =
             (self.up_to(self.weather.outage), *GROUPS.choose(&mut self.rng).unwrap());
         let leader = self.leader(group).filter(|_| self.rng.random());
@@ -146,6 +149,7 @@ impl World {
         self.nodes[victim].go_back();
         self.steward().bad_disk = Some(victim);
         self.checker.tally.old_disks += 1;
+        self.checker.tally.old_receipts += u64::from(self.nodes[victim].disk.receipt.is_some());
     }
 
     /// The node comes back as a new member, which takes the old one's place in every roster.

@@ -16,6 +16,7 @@ pub enum Sabotage {
     FenceWithoutMajority,
     CallUnknownRefused,
     TrustAnyDisk,
+    HonourAnyReceipt,
 }
 
 /// Every duration is the longest of a uniform draw.
@@ -40,6 +41,8 @@ pub struct Weather {
     pub upheaval_gap: Option<Duration>,
     /// Whether the nodes are told of disks that have been emptied.
     pub tells_of_losses: bool,
+    /// Whether half of the upheavals are clean stops.
+    pub stops_cleanly: bool,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -60,6 +63,7 @@ impl Weather {
             has_steward: false,
             upheaval_gap: None,
             tells_of_losses: false,
+            stops_cleanly: false,
             sabotage: None,
         }
     }
@@ -90,6 +94,7 @@ impl Weather {
             has_steward: false,
             upheaval_gap: None,
             tells_of_losses: false,
+            stops_cleanly: false,
             sabotage: None,
         }
     }

@@ -16,9 +16,9 @@ use super::node::{NODES, Node, node_of};
 use super::upheaval::Steward;
 use super::weather::{Sabotage, Weather};
 use super::{GROUPS, SECOND, THREE, ms};
-use crate::Status;
 use crate::driver::{Driver, Input, Read};
 use crate::packet::{Message, Note, Packet};
+use crate::{Status, receipt};
 
 enum Event {
     Client,
@@ -33,6 +33,7 @@ enum Event {
 pub enum Local {
     Boot,
     Restart,
+    Exit,
     Tick,
     Round,
     Synced,
@@ -241,6 +242,7 @@ impl World {
         match local {
             Local::Boot => return self.boot(me),
             Local::Restart => self.crash(me, ms(100)),
+            Local::Exit => self.exit(me),
             Local::Tick => {
                 let next = Event::Local(me, node.life, Local::Tick);
                 self.after(self.weather.options.tick(), next);
@@ -285,7 +287,8 @@ impl World {
         let trusts = matches!(self.weather.sabotage, Some(AcknowledgeBeforeFsync | TrustAnyDisk));
         let (node, options) = (&mut self.nodes[me], self.weather.options.clone());
         let reboots = node.open(trusts)?;
-        node.driver = Some(Driver::new(node.me, options, reboots, self.rng.random()));
+        let receipt = node.disk.receipt.clone();
+        node.driver = Some(Driver::new(node.me, options, reboots, receipt, self.rng.random()));
         GROUPS.into_iter().for_each(|group| self.start(me, group));
         self.within(self.weather.options.tick(), me, Local::Tick);
         Ok(())
@@ -323,7 +326,14 @@ impl World {
         Ok(())
     }
 
-    fn send(&mut self, from: usize, packet: Packet) {
+    fn send(&mut self, from: usize, mut packet: Packet) {
+        for (_, message) in &mut packet.messages {
+            if let Message::Note(Note::Receipt(receipt::Message::Spent { is_honoured, .. })) =
+                message
+            {
+                *is_honoured |= self.weather.sabotage == Some(Sabotage::HonourAnyReceipt);
+            }
+        }
         if self.weather.sabotage == Some(Sabotage::FenceWithoutMajority) {
             for (group, message) in &packet.messages {
                 if let Message::Note(Note::Confirm { term, round }) = *message {
