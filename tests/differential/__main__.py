@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 
-from . import panels, trial
+from . import beside, panels, trial
 
 #: A dropped table's partitions stay until the horizon passes, so a cluster is not used for ever.
 TRIALS_IN_A_CLUSTER = 4
@@ -25,10 +25,17 @@ def main():
     )
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 2), help="clusters at once")
     parser.add_argument("--only-panels", action="store_true", help="only dashboards over dense series")
+    parser.add_argument("--only-structures", action="store_true", help="only those beside PostgreSQL")
     options = parser.parse_args()
 
-    kinds = [panels.PanelTrial] + [trial.Trial] * (not options.only_panels)
-    each = panels.QUERIES_IN_A_TRIAL + trial.QUERIES_IN_A_TRIAL * (not options.only_panels)
+    sizes = {
+        panels.PanelTrial: panels.QUERIES_IN_A_TRIAL,
+        trial.Trial: trial.QUERIES_IN_A_TRIAL,
+        beside.StructureTrial: beside.StructureTrial.QUERIES,
+    }
+    only = [panels.PanelTrial] * options.only_panels + [beside.StructureTrial] * options.only_structures
+    kinds = only or list(sizes)
+    each = sum(sizes[kind] for kind in kinds)
     seeds = range(options.seed, options.seed + math.ceil(options.queries / each))
     print(f"seeds {seeds[0]} to {seeds[-1]}; `--seed N` replays one", flush=True)
     share = min(TRIALS_IN_A_CLUSTER, math.ceil(len(seeds) / options.jobs))

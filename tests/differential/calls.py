@@ -85,9 +85,10 @@ class Calls(Scalars):
             name = "avg"
         function = "exact_of_doubles" if x.is_float else "exact_of_integers"
         ours = f"{self.one_of(name, ALIASES.get(name, name))}({distinct}{x}){tail}"
-        return Expr(
-            either(ours, f"{function}('{name}', list({distinct}{x}){tail})"), "double", _floats(x)
-        )
+        theirs = f"{function}('{name}', list({distinct}{x}){tail})"
+        if name == "sum" and x.type == "real":
+            return Expr(either(ours, f"nearest_real({theirs})"), "real", _floats(x))
+        return Expr(either(ours, theirs), "double", _floats(x))
 
     def _in_order(self, x, columns, distinct, tail, outermost):
         keys = self.some([f"{x}{self.direction()}"], 0, 1) if distinct else self.sort_keys(columns, 0)

@@ -35,6 +35,9 @@ _FUNCTIONS = {
 
 #: DuckDB shows a group by any of its members, and Trefoil as 0 or as a plain NaN.
 _CANONICAL = "CREATE MACRO canonical(x) AS CASE WHEN x = 0 OR isnan(x) THEN abs(x) ELSE x END"
+#: DuckDB will not cast a double that is too large for a real.
+_NEAREST_REAL = """CREATE MACRO nearest_real(x) AS
+    coalesce(try_cast(x AS real), (x * 'Infinity'::double)::real)"""
 
 
 class Oracle:
@@ -43,6 +46,7 @@ class Oracle:
         self._db.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
         self._db.execute("SET integer_division = true; SET enable_progress_bar = false")
         self._db.execute(_CANONICAL)
+        self._db.execute(_NEAREST_REAL)
         for name, (function, types) in _FUNCTIONS.items():
             self._define(name, function, types)
 

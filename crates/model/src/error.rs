@@ -85,6 +85,14 @@ pub enum ErrorKind {
     Syntax,
     /// SQL that parses but cannot be planned.
     InvalidQuery,
+    /// A name that could mean several columns.
+    AmbiguousColumn,
+    /// A column that is neither grouped nor aggregated, or an aggregate in the wrong place.
+    Grouping,
+    /// A window or a frame that is not well formed.
+    Windowing,
+    /// A subquery gave several rows where one was wanted.
+    Cardinality,
     /// No such table.
     UndefinedTable,
     /// No such column.
@@ -189,6 +197,10 @@ impl ErrorKind {
             Self::TooLarge => "54000",
             Self::Syntax => "42601",
             Self::InvalidQuery => "42000",
+            Self::AmbiguousColumn => "42702",
+            Self::Grouping => "42803",
+            Self::Windowing => "42P20",
+            Self::Cardinality => "21000",
             Self::UndefinedTable => "42P01",
             Self::UndefinedColumn => "42703",
             Self::UndefinedFunction => "42883",

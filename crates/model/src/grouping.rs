@@ -1,9 +1,13 @@
 //! The part of a `GROUP BY` that a replica can answer by itself: tags, a grid of time, and plain
 //! aggregates of values.
 
+use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
 use crate::TimeRange;
+
+/// The type of a sum of `bigint`s, which no number of rows can overflow.
+pub const WHOLE_NUMBER: DataType = DataType::Decimal128(38, 0);
 
 /// Groups rows by some of their tags and perhaps by time, and measures each group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ mod user;
 
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Band, Filter, TagRange, TagSet, TimeRange};
-pub use grouping::{Grid, Grouping, Measure};
+pub use grouping::{Grid, Grouping, Measure, WHOLE_NUMBER};
 pub use id::{
     Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold, WriteId,
 };

@@ -24,12 +24,12 @@ use crate::explain::{self, Analysis};
 use crate::failure::{contain, from_datafusion};
 use crate::leaf::{FEW_GROUPS, Purpose, Route, TotalsExec};
 use crate::operators::with_stand_ins;
+use crate::plan::bind::names;
 use crate::plan::edge::Edge;
 use crate::plan::logical::Planner;
 use crate::plan::size::{self, Size};
 use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
-use crate::plan::syntax::names;
 use crate::plan::{native, subqueries, table};
 use crate::system::Running;
 use crate::{Answer, Distribute, Engine, Settings, Snapshot, bulk};
@@ -267,7 +267,7 @@ impl Cursor {
             }
             Some(_) => {
                 let message = "a subquery that is used as a value returned more than one row";
-                return Err(ErrorKind::BadData.error(message));
+                return Err(ErrorKind::Cardinality.error(message));
             }
         };
         value.map_err(from_datafusion)

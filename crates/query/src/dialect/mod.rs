@@ -9,7 +9,6 @@
 mod aggregate;
 mod rewrite;
 mod scalar;
-mod series;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -19,10 +18,12 @@ use datafusion::execution::SessionStateBuilder;
 
 pub(crate) use aggregate::MAX;
 pub(crate) use aggregate::{Framed, keep_the_same};
-pub(crate) use rewrite::{standalone, times};
+pub(crate) use rewrite::{COUNTERS, ORDERED, RANKS, standalone, times};
 pub(crate) use scalar::bucket::Bucket;
 pub(crate) use scalar::epoch;
-pub(crate) use scalar::float::CANONICAL;
+pub(crate) use scalar::float::{CANONICAL, RANK};
+pub(crate) use scalar::nested::BYTES;
+pub(crate) use scalar::rows::{POSITIONS, SAMPLE, SERIES, SINGLE};
 pub(crate) use scalar::to_timestamp::micros_of;
 
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
@@ -37,7 +38,8 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     scalars.retain(|function| !["file_row_index", "input_file_name"].contains(&function.name()));
     *scalars = scalars.drain(..).map(scalar::growing::bounded).collect();
     scalars.extend(scalar::all());
-    series::accept_any_time(builder.table_functions().get_or_insert_default());
+    // The binder has the other series, and gives this one only integers.
+    builder.table_functions().get_or_insert_default().retain(|name, _| name == "generate_series");
 
     builder.expr_planners().get_or_insert_default().push(Arc::new(rewrite::SignedDifference));
     builder.analyzer().get_or_insert_default().rules.push(Arc::new(rewrite::OneAnswer));

@@ -6,13 +6,13 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::datatypes::{DataType, SchemaRef};
 use chrono::{DateTime, Utc};
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::alias::AliasGenerator;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{DFSchema, DataFusionError, Result, TableReference};
+use datafusion::common::{DFSchema, DataFusionError, Result, TableReference, internal_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::planner::{
@@ -25,13 +25,13 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_model::ErrorKind;
 
+use super::bind;
+use super::clock;
 use super::states::ZoneStates;
 use super::table::UserTable;
-use super::{clock, syntax};
 use crate::failure::into_datafusion;
 use crate::system::System;
 use crate::{Snapshot, dialect};
@@ -69,12 +69,10 @@ impl<'a> Planner<'a> {
 
     /// The plan as written, with parameters of these types still unbound.
     pub fn plan(&self, query: &Statement, types: &[Option<DataType>]) -> Result<LogicalPlan> {
-        let field = |ty: &Option<DataType>| Some(Arc::new(Field::new("", ty.clone()?, true)));
-        let mut context =
-            PlannerContext::new().with_prepare_param_data_types(types.iter().map(field).collect());
-        let options = ParserOptions::from(&self.states.narrow.config_options().sql_parser);
-        SqlToRel::new_with_options(self, options)
-            .sql_statement_to_plan_with_context(syntax::respell(query.clone())?, &mut context)
+        let Statement::Query(query) = query else {
+            return internal_err!("only a query is planned");
+        };
+        bind::bind(self, query, types)
     }
 
     /// Settles the plan's types.
@@ -103,7 +101,8 @@ impl<'a> Planner<'a> {
         Some(Arc::new(UserTable::new(entry, snapshot.stamp, self.states.zone.clone())))
     }
 
-    fn constant(&self, argument: Expr) -> Result<Expr> {
+    /// An expression without columns, worked out as far as it can be.
+    pub(super) fn constant(&self, argument: Expr) -> Result<Expr> {
         let context = SimplifyContext::builder()
             .with_config_options(self.states.narrow.config_options().clone())
             .with_query_execution_start_time(self.query_execution_start_time())

@@ -1,7 +1,7 @@
 //! From a statement to a physical plan.
 //!
 //! 1. [`statement`] lets only read-only queries of bounded depth through.
-//! 2. [`logical`] respells [`syntax`], resolves names, binds [`parameters`] and [`subqueries`], and
+//! 2. [`logical`] has the query [bound](bind), fills in [`parameters`] and [`subqueries`], and
 //!    optimises.
 //! 3. Each scan of a [`table`] turns its predicates into a [`filter`], and is routed. One that is
 //!    wanted only for its [`edge`] in time is cut short.
@@ -11,6 +11,7 @@
 //! A [template](crate::template) keeps what steps 1 and 2 give, and for a panel all the rest.
 
 mod band;
+pub(crate) mod bind;
 mod clock;
 pub(crate) mod edge;
 pub(crate) mod filter;
@@ -24,6 +25,5 @@ pub mod size;
 pub(crate) mod statement;
 pub(crate) mod states;
 pub(crate) mod subqueries;
-pub(crate) mod syntax;
 pub(crate) mod table;
 mod tag_set;

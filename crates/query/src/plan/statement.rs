@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use trefoil_model::{Error, ErrorKind, Result};
 
-use super::syntax::names;
+use super::bind::names;
 use crate::explain;
 
 /// The stack that a thread needs to plan and run the deepest query that is let through.

@@ -4,6 +4,7 @@
 //! values of its own type, for which there is no coercion to imitate, and times are read and shifted
 //! by the same functions of Arrow's. Anything else is declined, and left to the planner.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
@@ -12,11 +13,12 @@ use arrow::compute::kernels::cast_utils::{
 };
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
+use datafusion::sql::sqlparser::ast;
 use trefoil_model::{ColumnType, Table, TimeRange};
 
 use super::condition::{Condition, Name, Test, Value, Word};
 use crate::dialect;
-use crate::plan::syntax;
+use crate::plan::bind;
 use crate::session::parse_query;
 
 /// The planner holds some times in nanoseconds, and so knows no others than these.
@@ -210,7 +212,13 @@ fn is_plain(name: &str) -> bool {
     let tests = ["= 1", "in (1)", "not in (1)", "between 1 and 1", "like 'a'"];
     let tests = tests.map(|test| format!("{name} {test} and ({name} {test})"));
     let query = parse_query(&format!("select 1 where {}", tests.join(" or ")));
-    query.is_ok_and(|query| syntax::columns_named(*query, name) == 2 * tests.len())
+    let mut columns = 0;
+    let _ = ast::visit_expressions(&query.ok(), |expr| {
+        let is_ours = |found: &ast::Ident| found.value == name && bind::is_column(found);
+        columns += usize::from(matches!(expr, ast::Expr::Identifier(found) if is_ours(found)));
+        ControlFlow::<()>::Continue(())
+    });
+    columns == 2 * tests.len()
 }
 
 #[cfg(test)]

@@ -38,16 +38,10 @@ async fn a_column_shared_by_using_comes_from_the_side_that_has_a_row() {
         ("SELECT x FROM a FULL JOIN b USING (x) WHERE x IN (SELECT x FROM c)", "3"),
         ("SELECT x, r FROM a FULL JOIN b USING (x) JOIN c USING (x)", "3|e"),
         ("SELECT sum(x), count(*) FROM a FULL JOIN b USING (x) FULL JOIN c USING (x)", "10|4"),
+        ("SELECT x FROM a NATURAL FULL JOIN b ORDER BY x", "1 2 3"),
+        ("SELECT x FROM (a FULL JOIN b USING (x)) ORDER BY x", "1 2 3"),
     ] {
         check(&cluster, &[(&format!("{with} {sql}"), want)]).await;
-    }
-    for from in [
-        "a NATURAL FULL JOIN b",
-        "(a FULL JOIN b USING (x))",
-        "a JOIN b ON p = q RIGHT JOIN c USING (x)",
-    ] {
-        let error = cluster.error(&format!("{with} SELECT x FROM {from}")).await;
-        assert_eq!(error.kind, ErrorKind::Unsupported, "{from}: {error}");
     }
 }
 
@@ -147,12 +141,11 @@ async fn short_times_and_standard_clauses_are_understood() {
             "61",
         ),
         (&format!("{turbines} FETCH FIRST 2 ROWS ONLY"), "0 1"),
+        (&format!("{turbines} FETCH FIRST 2 ROWS WITH TIES"), "0 1"),
         (&format!("{turbines} OFFSET 5 ROWS FETCH NEXT ROW ONLY"), "5"),
         ("SELECT current_schema", "public"),
     ];
     check(&cluster, &cases).await;
-    let ties = cluster.error(&format!("{turbines} FETCH FIRST 2 ROWS WITH TIES")).await;
-    assert_eq!(ties.kind, ErrorKind::Unsupported);
 
     let in_india = Settings { time_zone: "Asia/Kolkata".into(), ..Settings::default() };
     let hour = cluster.try_rows("SELECT extract(hour from localtimestamp)", &in_india).await;

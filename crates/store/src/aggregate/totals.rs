@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, Float64Array, Int64Array, RecordBatch, RecordBatchOptions, StringViewBuilder,
-    TimestampMicrosecondArray,
+    ArrayRef, Decimal128Array, Float64Array, Int64Array, RecordBatch, RecordBatchOptions,
+    StringViewBuilder, TimestampMicrosecondArray,
 };
 use arrow::compute::cast;
 use arrow::datatypes::{Field, Schema};
@@ -176,6 +176,10 @@ fn finish(
             floats(&|at| quotient(sums[at], counts[at]))
         }
         (_, Some(Column::Sums(sums))) => floats(&|at| sums[at].value()),
+        (_, Some(Column::IntegerSums(sums))) if ty == ColumnType::Int64 => {
+            let sums = present.map(|cell| cell.map(|at| sums[at]));
+            Arc::new(sums.collect::<Decimal128Array>().with_data_type(trefoil_model::WHOLE_NUMBER))
+        }
         (_, Some(Column::IntegerSums(sums))) => {
             let sums = present.map(|cell| cell.map(|at| i64::try_from(sums[at])).transpose());
             Arc::new(sums.collect::<Result<Int64Array, _>>().map_err(|_| {

@@ -264,6 +264,7 @@ fn measure(table: &Table, measure: Measure, rows: &[Row]) -> Option<Cell> {
         (Mean(_), Some(_)) => Cell::double(sum.mean(count)),
         (Mean(_), None) => Cell::double(quotient(whole, count)),
         (_, Some(_)) => Cell::double(sum.value()),
+        (_, None) if ty == ColumnType::Int64 => Cell::Text(whole.to_string()),
         (_, None) => Cell::Integer(whole.try_into().ok()?),
     })
 }

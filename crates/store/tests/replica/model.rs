@@ -223,6 +223,9 @@ pub fn cell(array: &ArrayRef, row: usize) -> Cell {
     Cell::Integer(match array.data_type() {
         _ if array.is_null(row) => return Cell::Null,
         DataType::Utf8View => return Cell::Text(array.as_string_view().value(row).into()),
+        DataType::Decimal128(..) => {
+            return Cell::Text(array.as_primitive::<Decimal128Type>().value(row).to_string());
+        }
         DataType::Boolean => array.as_boolean().value(row).into(),
         DataType::Int16 => array.as_primitive::<Int16Type>().value(row).into(),
         DataType::Int32 => array.as_primitive::<Int32Type>().value(row).into(),

@@ -50,6 +50,7 @@ pub fn all() -> Vec<Arc<AggregateUDF>> {
         Arc::clone(&LAST),
         Arc::clone(&IN_ORDER),
         function(&["array_agg"], Ordered::Array),
+        function(&["mode"], Ordered::Mode),
         function(&["string_agg"], Ordered::Text),
         Arc::clone(&NTH),
         function(&["var_samp", "var", "var_sample", "variance"], Spread::Variance(Sample)),

@@ -1,4 +1,4 @@
-//! Aggregates that keep their values in an order: `array_agg`, `string_agg` and `nth_value`.
+//! Aggregates that keep their values in an order: `array_agg`, `string_agg`, `nth_value` and `mode`.
 //!
 //! Each keeps its values with their sort keys, and sorts them at the end. So they need no sorted
 //! input, and two of them in one query can ask for different orders, which DataFusion's cannot.
@@ -28,6 +28,8 @@ pub enum Ordered {
     Text,
     /// `nth_value(value, n ORDER BY ...)`. A negative `n` counts from the end.
     Nth,
+    /// `mode(value ORDER BY value)`: the first of the most frequent values.
+    Mode,
     /// `trefoil_in_order(value, limit, position)`: the first values by position, as an array.
     /// It is for windows, where an aggregate cannot have an `ORDER BY` of its own.
     ByPosition,
@@ -36,7 +38,7 @@ pub enum Ordered {
 impl Definition for Ordered {
     fn takes(&self) -> &'static str {
         match self {
-            Self::Array => "one value",
+            Self::Array | Self::Mode => "one value",
             Self::Text => "a value and a delimiter",
             Self::Nth => "a value and a number",
             Self::ByPosition => "a value, a limit and a position",
@@ -46,7 +48,7 @@ impl Definition for Ordered {
     fn coerce(&self, types: &[DataType]) -> Option<Vec<DataType>> {
         use DataType::{Int64, LargeUtf8, Utf8};
         match (self, types) {
-            (Self::Array, [value]) => Some(vec![value.clone()]),
+            (Self::Array | Self::Mode, [value]) => Some(vec![value.clone()]),
             (Self::Text, [_, _]) => Some(vec![LargeUtf8, Utf8]),
             (Self::Nth, [value, _]) => Some(vec![value.clone(), Int64]),
             (Self::ByPosition, [value, _, _]) => Some(vec![value.clone(), Int64, Int64]),
@@ -57,7 +59,7 @@ impl Definition for Ordered {
     fn returns(&self, types: &[DataType]) -> DataType {
         match self {
             Self::Array | Self::ByPosition => DataType::new_list(types[0].clone(), true),
-            Self::Text | Self::Nth => types[0].clone(),
+            Self::Text | Self::Nth | Self::Mode => types[0].clone(),
         }
     }
 
@@ -67,8 +69,9 @@ impl Definition for Ordered {
 
     fn fold(&self, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
         let (mut limit, mut from_end, mut delimiter) = (usize::MAX, false, String::new());
-        match (self, (*self != Self::Array).then(|| constant(args, 1)).transpose()?) {
-            (Self::Array, _) => {}
+        let is_unary = matches!(self, Self::Array | Self::Mode);
+        match (self, (!is_unary).then(|| constant(args, 1)).transpose()?) {
+            (Self::Array | Self::Mode, _) => {}
             (Self::Text, Some(ScalarValue::Utf8(text))) => delimiter = text.unwrap_or_default(),
             (_, Some(ScalarValue::Int64(Some(n)))) if n != 0 => {
                 (limit, from_end) = (n.unsigned_abs() as usize, n < 0);
@@ -84,10 +87,10 @@ impl Definition for Ordered {
         }
         Ok(Arc::new(Collect {
             kind: *self,
-            first_key: if *self == Self::Array { 1 } else { 2 },
+            first_key: if is_unary { 1 } else { 2 },
             keys: (!keys.is_empty()).then(|| RowConverter::new(keys)).transpose()?,
             values: Bytes::new(args.expr_fields[0].data_type().clone())?,
-            skips_nulls: args.ignore_nulls || *self == Self::Text,
+            skips_nulls: args.ignore_nulls || matches!(self, Self::Text | Self::Mode),
             distinct: args.is_distinct,
             limit,
             from_end,
@@ -180,6 +183,13 @@ impl Fold for Collect {
         if self.kind == Ordered::Nth {
             let nth = states.iter().map(|state| Some(&state.entries.get(self.limit - 1)?.1));
             return self.values.values(nth);
+        }
+        if self.kind == Ordered::Mode {
+            let modes = states.iter().map(|state| {
+                let runs = state.entries.chunk_by(|a, b| a.0 == b.0);
+                Some(&runs.rev().max_by_key(|run| run.len())?[0].1)
+            });
+            return self.values.values(modes);
         }
         let entries = states.iter().flat_map(|state| &state.entries);
         let values = self.values.values(entries.map(|(_, value)| Some(value)))?;

@@ -8,7 +8,8 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, PrimitiveArray};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{
     ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type,
-    DurationMicrosecondType, Float64Type, Int64Type, TimeUnit, UInt64Type, i256,
+    DurationMicrosecondType, Float64Type, Int64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, IntervalUnit, TimeUnit, UInt64Type, i256,
 };
 use arrow::error::ArrowError;
 use datafusion::common::Result;
@@ -42,7 +43,8 @@ impl Definition for Total {
             [Decimal32(_, s) | Decimal64(_, s) | Decimal128(_, s) | Decimal256(_, s)] => {
                 Decimal128(DECIMAL128_MAX_PRECISION, *s)
             }
-            [Duration(_) | Interval(_)] => Duration(TimeUnit::Microsecond),
+            [Duration(_)] => Duration(TimeUnit::Microsecond),
+            [Interval(_)] => Interval(IntervalUnit::MonthDayNano),
             _ => return None,
         }])
     }
@@ -64,6 +66,7 @@ impl Definition for Total {
             DataType::Int64 => Integers::<Int64Type>::shared(total, input, output),
             DataType::UInt64 => Integers::<UInt64Type>::shared(total, input, output),
             DataType::Decimal128(..) => Integers::<Decimal128Type>::shared(total, input, output),
+            DataType::Interval(_) => Arc::new(Intervals(total)),
             _ => Integers::<DurationMicrosecondType>::shared(total, input, output),
         })
     }
@@ -108,6 +111,58 @@ impl Fold for Doubles {
     #[inline]
     fn heap_bytes((_, sum): &Self::State) -> usize {
         sum.heap_bytes()
+    }
+}
+
+/// Intervals, whose months, days and times are added apart.
+#[derive(Debug)]
+struct Intervals(Total);
+
+impl Intervals {
+    /// What is left of a division passes from months to days, at 30 each, and from days to the time.
+    fn result(
+        &self,
+        count: u64,
+        [months, days, micros]: [i128; 3],
+    ) -> Option<IntervalMonthDayNano> {
+        const DAY: i128 = 86_400_000_000;
+        let count = if self.0 == Total::Mean { i128::from(count) } else { 1 };
+        let more_days = months % count * 30;
+        let rest = (days % count + more_days % count) * DAY;
+        let whole_days = days / count + more_days / count + rest / count / DAY;
+        let time = micros + rest % (count * DAY);
+        // A half goes to the even microsecond.
+        let (below, excess) = (time.div_euclid(count), 2 * time.rem_euclid(count) - count);
+        let micros = below + i128::from(excess > 0 || excess == 0 && below % 2 != 0);
+        let (months, days) = ((months / count).try_into().ok()?, whole_days.try_into().ok()?);
+        Some(IntervalMonthDayNano::new(months, days, (micros * 1000).try_into().ok()?))
+    }
+}
+
+impl Fold for Intervals {
+    type State = (u64, [i128; 3]);
+    type Rows = ScalarBuffer<IntervalMonthDayNano>;
+
+    fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
+        Ok(args[0].as_primitive::<IntervalMonthDayNanoType>().values().clone())
+    }
+
+    fn add(&self, state: &mut Self::State, rows: &Self::Rows, row: usize) {
+        let IntervalMonthDayNano { months, days, nanoseconds } = rows[row];
+        self.merge(state, &(1, [months.into(), days.into(), (nanoseconds / 1000).into()]));
+    }
+
+    fn merge(&self, (count, sums): &mut Self::State, other: &Self::State) {
+        *count += other.0;
+        sums.iter_mut().zip(other.1).for_each(|(sum, part)| *sum += part);
+    }
+
+    fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef> {
+        let overflow = || ArrowError::ArithmeticOverflow("interval out of range".into());
+        let results = states.iter().map(|&(count, sums)| {
+            (count > 0).then(|| self.result(count, sums).ok_or_else(overflow)).transpose()
+        });
+        Ok(Arc::new(results.collect::<Result<PrimitiveArray<IntervalMonthDayNanoType>, _>>()?))
     }
 }
 

@@ -40,7 +40,6 @@ use super::scalar::joined;
 pub use guards::guard;
 pub use integers::SignedDifference;
 pub use repeated_keys::DropRepeatedKeys;
-#[cfg(test)]
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::RANKS};
 
 #[derive(Debug)]

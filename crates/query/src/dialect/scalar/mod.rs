@@ -7,6 +7,7 @@ pub mod growing;
 pub mod integer;
 pub mod joined;
 pub mod nested;
+pub mod rows;
 pub mod to_timestamp;
 
 use std::sync::Arc;
@@ -30,6 +31,10 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&integer::MULTIPLY),
         Arc::clone(&joined::JOINED),
         Arc::clone(&nested::BYTES),
+        Arc::clone(&rows::POSITIONS),
+        Arc::clone(&rows::SAMPLE),
+        Arc::clone(&rows::SERIES),
+        Arc::clone(&rows::SINGLE),
     ]
 }
 

@@ -1,4 +1,4 @@
-//! `trefoil_bytes(x)`: bytes that sort as an array or a struct does.
+//! `trefoil_bytes(x, ...)`: bytes that sort as an array, a struct or a row of values does.
 //!
 //! DataFusion sorts these in one way and compares them in another, as to where an inner null goes,
 //! and a sort with a limit does both. Bytes have only one order.
@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 };
 
 pub static BYTES: LazyLock<Arc<ScalarUDF>> =
-    LazyLock::new(|| Arc::new(SortBytes(Signature::any(1, Volatility::Immutable)).into()));
+    LazyLock::new(|| Arc::new(SortBytes(Signature::variadic_any(Volatility::Immutable)).into()));
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct SortBytes(Signature);
@@ -34,12 +34,15 @@ impl ScalarUDFImpl for SortBytes {
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        super::map(&args.args[0], |array| {
-            let order = SortOptions::default().nulls_last();
-            let field = SortField::new_with_options(array.data_type().clone(), order);
-            let rows = RowConverter::new(vec![field])?.convert_columns(&[Arc::clone(array)])?;
-            let bytes = (0..array.len()).map(|i| array.is_valid(i).then(|| rows.row(i).data()));
-            Ok(Arc::new(bytes.collect::<LargeBinaryArray>()))
-        })
+        let arrays = args.args.iter().map(|argument| argument.to_array(args.number_rows));
+        let arrays: Vec<_> = arrays.collect::<Result<_>>()?;
+        let order = SortOptions::default().nulls_last();
+        let fields =
+            arrays.iter().map(|it| SortField::new_with_options(it.data_type().clone(), order));
+        let rows = RowConverter::new(fields.collect())?.convert_columns(&arrays)?;
+        // The result is null where the first argument is.
+        let bytes =
+            (0..args.number_rows).map(|i| arrays[0].is_valid(i).then(|| rows.row(i).data()));
+        Ok(ColumnarValue::Array(Arc::new(bytes.collect::<LargeBinaryArray>())))
     }
 }

@@ -12,7 +12,7 @@ use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{BinaryExpr, Case, Cast, Expr, Operator};
-use trefoil_model::{ColumnRole, Measure};
+use trefoil_model::{ColumnRole, Measure, WHOLE_NUMBER};
 
 use super::Request;
 use crate::dialect::MAX;
@@ -147,7 +147,12 @@ fn measure(request: &Request, call: &AggregateFunction, arguments: &[Expr]) -> O
     let widened = |expr: &Expr| match expr {
         Expr::Cast(Cast { expr, field }) => number(request, expr).filter(|&column| {
             let is_float = table.columns[column].ty.arrow().is_floating();
-            *field.data_type() == if is_float { DataType::Float64 } else { DataType::Int64 }
+            *field.data_type()
+                == match table.columns[column].ty.arrow() {
+                    DataType::Int64 if call.func.name() == "sum" => WHOLE_NUMBER,
+                    _ if is_float => DataType::Float64,
+                    _ => DataType::Int64,
+                }
         }),
         other => number(request, other),
     };

@@ -22,7 +22,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, TableScan,
 };
-use trefoil_model::{Grouping, Measure, Table, TimeRange};
+use trefoil_model::{Grouping, Measure, Table, TimeRange, WHOLE_NUMBER};
 
 use super::table::{GroupedTable, UserTable};
 use grid::Time;
@@ -118,6 +118,7 @@ impl<'a> Request<'a> {
                 Measure::Rows | Measure::Count(_) => {
                     return Field::new(measure_name(at), DataType::Int64, false);
                 }
+                Measure::Sum(column) if of(column) == DataType::Int64 => WHOLE_NUMBER,
                 Measure::Sum(column) if of(column).is_integer() => DataType::Int64,
                 Measure::Sum(_) | Measure::Mean(_) => DataType::Float64,
                 Measure::Min(column) | Measure::Max(column) | Measure::Last(column) => of(column),

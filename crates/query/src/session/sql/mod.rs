@@ -1,5 +1,6 @@
 //! From a client's text to statements.
 
+mod clauses;
 mod copy;
 mod definition;
 mod lexer;

@@ -7,8 +7,10 @@
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use trefoil_model::{Error, ErrorKind, Result};
 
+use super::clauses;
 use super::lexer::{Lexer, Token};
 use crate::Query;
 
@@ -58,14 +60,18 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
     if depth(sql)? > MAX_DEPTH {
         return Err(too_deep());
     }
-    let parsed = Parser::new(&PostgreSqlDialect {})
-        .with_recursion_limit(MAX_NESTING)
-        .try_with_sql(sql)
-        .and_then(|mut parser| parser.parse_statements());
+    let tokens = || Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location();
+    let parsed = tokens().map_err(ParserError::from).and_then(|tokens| {
+        Parser::new(&PostgreSqlDialect {})
+            .with_recursion_limit(MAX_NESTING)
+            .with_tokens_with_locations(clauses::respell(tokens))
+            .parse_statements()
+    });
     let statements = parsed.map_err(|error| match error {
         ParserError::RecursionLimitExceeded => too_deep(),
         ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
-            ErrorKind::Syntax.error(format!("syntax error: {message}"))
+            let refusal = tokens().ok().and_then(|tokens| clauses::refusal(&tokens));
+            refusal.unwrap_or_else(|| ErrorKind::Syntax.error(format!("syntax error: {message}")))
         }
     })?;
     match <[_; 1]>::try_from(statements) {

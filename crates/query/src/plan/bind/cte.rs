@@ -1,0 +1,190 @@
+//! `WITH`. A CTE is bound anew wherever it is named, so that each use has columns of its own.
+
+use std::cell::{Cell, RefCell};
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::common::Result;
+use datafusion::logical_expr::planner::ContextProvider;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
+use datafusion::sql::sqlparser::ast;
+use trefoil_model::ErrorKind;
+
+use super::query::{has_no_tail, keeps_copies, values_of};
+use super::scope::{Named, Scope};
+use super::{Binder, Relation, error, folded, foreign, refusal};
+
+pub(super) struct Cte {
+    name: String,
+    alias: ast::TableAlias,
+    query: Box<ast::Query>,
+    is_recursive: bool,
+    /// How many of the binder's CTEs, and of its levels, it can see.
+    ctes: usize,
+    levels: usize,
+    is_used: Cell<bool>,
+    state: RefCell<State>,
+}
+
+#[derive(Clone)]
+enum State {
+    Idle,
+    /// It is being bound, and cannot be named here.
+    Open,
+    /// Its recursive term is being bound, where its name means the rows of the last round.
+    Recurring {
+        table: String,
+        names: Vec<String>,
+        schema: SchemaRef,
+    },
+    /// That term has named it.
+    Recurred,
+}
+
+impl Binder<'_> {
+    /// Does some work with the CTEs of a `WITH` clause in scope.
+    pub(super) fn with<T>(
+        &mut self,
+        with: Option<&ast::With>,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let Some(ast::With { with_token: _, recursive, cte_tables }) = with else {
+            return work(self);
+        };
+        let before = self.ctes.len();
+        for cte in cte_tables {
+            // `MATERIALIZED` changes no answer, as long as a CTE gives the same rows each time.
+            let ast::Cte { alias, query, from: None, materialized: _, closing_paren_token: _ } =
+                cte
+            else {
+                return Err(foreign("WITH"));
+            };
+            let name = folded(&alias.name);
+            if self.ctes[before..].iter().any(|other| other.name == name) {
+                let message = format!("WITH query name \"{name}\" is given more than once");
+                return Err(error(ErrorKind::InvalidQuery, message));
+            }
+            self.ctes.push(Rc::new(Cte {
+                is_recursive: *recursive && mentions(query, &name),
+                name,
+                alias: alias.clone(),
+                query: query.clone(),
+                ctes: if *recursive { before + cte_tables.len() } else { self.ctes.len() },
+                levels: self.levels.len(),
+                is_used: Cell::new(false),
+                state: RefCell::new(State::Idle),
+            }));
+        }
+        let outcome = work(self);
+        self.ctes.truncate(before);
+        outcome
+    }
+
+    /// The rows of the CTE with a name, if there is one.
+    pub(super) fn cte(&mut self, name: &str) -> Result<Option<Relation>> {
+        let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name).cloned() else {
+            return Ok(None);
+        };
+        match cte.state.replace(State::Open) {
+            State::Idle => {}
+            State::Recurring { table, names, schema } => {
+                cte.state.replace(State::Recurred);
+                return self.last_round(&table, names, schema).map(Some);
+            }
+            State::Open | State::Recurred => {
+                let what = format!("this recursive reference to \"{name}\"");
+                return Err(refusal(&what, "Name it once, in the FROM clause after its UNION."));
+            }
+        }
+        let (ctes, levels) = (self.ctes.split_off(cte.ctes), self.levels.split_off(cte.levels));
+        let mut relation =
+            if cte.is_recursive { self.recursive(&cte)? } else { self.query(&cte.query)? };
+        self.ctes.extend(ctes);
+        self.levels.extend(levels);
+        cte.state.replace(State::Idle);
+
+        if cte.is_used.replace(true) {
+            relation.plan = self.copy(&relation.plan)?;
+        }
+        relation.columns = Scope::aliased(None, relation.columns, Some(&cte.alias))?.columns;
+        Ok(Some(relation))
+    }
+
+    fn recursive(&mut self, cte: &Cte) -> Result<Relation> {
+        let mut query = &*cte.query;
+        while let (ast::SetExpr::Query(inner), true) = (&*query.body, super::query::is_bare(query))
+        {
+            query = inner;
+        }
+        let (
+            ast::SetExpr::SetOperation {
+                left,
+                op: op @ ast::SetOperator::Union,
+                set_quantifier,
+                right,
+            },
+            true,
+        ) = (&*query.body, has_no_tail(query))
+        else {
+            return self.query(query);
+        };
+        let keeps_copies = keeps_copies(*set_quantifier)?;
+        self.with(query.with.as_ref(), |this| {
+            let first = this.body(left, &[])?;
+            let types: Vec<_> = values_of(&first)
+                .iter()
+                .map(|it| this.common_type(&[it]))
+                .collect::<Result<_>>()?;
+            let first = this.conform(first, &types)?;
+
+            let table = this.new_qualifier(&cte.name).table().to_owned();
+            let names = Scope::aliased(None, first.columns.clone(), Some(&cte.alias))?.columns;
+            let names = names.into_iter().map(|column| column.name).collect();
+            let fields = first.plan.schema().fields().iter();
+            let fields =
+                fields.map(|field| Field::new(field.name(), field.data_type().clone(), true));
+            let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+            cte.state.replace(State::Recurring { table: table.clone(), names, schema });
+            let next = this.body(right, &[])?;
+            let has_recurred = matches!(cte.state.replace(State::Open), State::Recurred);
+            if !has_recurred || next.columns.len() != types.len() {
+                return this.set_operation(*op, keeps_copies, [first, next]);
+            }
+            let (start, step) = (Arc::new(first.plan), Arc::new(this.conform(next, &types)?.plan));
+            let plan = LogicalPlan::RecursiveQuery(RecursiveQuery::try_new(
+                table,
+                start,
+                step,
+                !keeps_copies,
+            )?);
+            Ok(Relation { plan, ..first })
+        })
+    }
+
+    /// The rows that the last round of a recursive CTE gave.
+    fn last_round(
+        &mut self,
+        table: &str,
+        names: Vec<String>,
+        schema: SchemaRef,
+    ) -> Result<Relation> {
+        let source = self.planner.create_cte_work_table(table, schema)?;
+        let table = datafusion::common::TableReference::bare(table);
+        let plan = LogicalPlanBuilder::scan(table, source, None)?.build()?;
+        let columns = self.declare_all(&plan).into_iter().zip(names);
+        let columns = columns.map(|(column, name)| Named { name, ..column }).collect();
+        Ok(Relation { plan, columns, order: Vec::new() })
+    }
+}
+
+fn mentions(query: &ast::Query, name: &str) -> bool {
+    let found = ast::visit_relations(query, |table| match &table.0[..] {
+        [part] if part.as_ident().is_some_and(|part| folded(part) == name) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}

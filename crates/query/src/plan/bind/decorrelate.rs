@@ -1,0 +1,512 @@
+//! Turns a subquery that depends on the rows around it into a join.
+//!
+//! The method is that of Neumann and Kemper, "Unnesting Arbitrary Queries" (2015). The *domain* is the
+//! set of distinct values that the subquery takes from outside. The subquery is computed for all of them
+//! at once, with those values as further columns, its *keys*: aggregates group by them, windows partition
+//! by them, and a `LIMIT` counts within them. The result is then joined to the outer rows by the keys.
+//!
+//! Finding the domain reads the outer rows a second time. The usual subqueries are spared that. A
+//! condition at the top becomes the join's own, and `inner.x = outer.x` makes `inner.x` the key.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, JoinType, Result};
+use datafusion::functions_window::row_number::row_number_udwf;
+use datafusion::logical_expr::builder::unnest_with_options;
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Case, Distinct, Expr, Join, Limit, LogicalPlan, Operator, SortExpr,
+    SubqueryAlias, Window, WindowFrame, binary_expr, cast, lit,
+};
+
+use super::query::union;
+use super::{
+    Binder, columns_of, contains, extend, filter, has_column, join, named, project, refusal,
+    replace,
+};
+
+/// The columns of the queries around it that a plan uses.
+pub(super) fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
+    let mut columns = Vec::new();
+    plan.apply(|node| node.apply_expressions(|expr| note_outer_columns(expr, &mut columns)))?;
+    Ok(columns)
+}
+
+pub(super) fn note_outer_columns(
+    expr: &Expr,
+    columns: &mut Vec<Column>,
+) -> Result<TreeNodeRecursion> {
+    expr.apply(|expr| {
+        if let Expr::OuterReferenceColumn(_, column) = expr
+            && !columns.contains(column)
+        {
+            columns.push(column.clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })
+}
+
+/// The columns of `outer` that `plan` uses.
+pub(super) fn correlation(plan: &LogicalPlan, outer: &LogicalPlan) -> Result<Vec<Column>> {
+    Ok(outer_columns(plan)?.into_iter().filter(|column| has_column(outer, column)).collect())
+}
+
+/// `value`, unless that is null.
+pub(super) fn or_else(value: Expr, otherwise: Expr) -> Expr {
+    let cases = vec![(Box::new(value.clone().is_null()), Box::new(otherwise))];
+    Expr::Case(Case::new(None, cases, Some(Box::new(value))))
+}
+
+/// The values that a subquery takes from outside.
+struct Domain<'a> {
+    columns: Vec<Column>,
+    /// The rows that have them.
+    rows: &'a LogicalPlan,
+}
+
+impl<'a> Domain<'a> {
+    fn of(plan: &LogicalPlan, rows: &'a LogicalPlan) -> Result<Self> {
+        Ok(Self { columns: correlation(plan, rows)?, rows })
+    }
+
+    fn is_in(&self, expr: &Expr) -> bool {
+        contains(
+            expr,
+            |it| matches!(it, Expr::OuterReferenceColumn(_, column) if self.columns.contains(column)),
+        )
+    }
+
+    fn reaches(&self, plan: &LogicalPlan) -> Result<bool> {
+        Ok(outer_columns(plan)?.iter().any(|column| self.columns.contains(column)))
+    }
+
+    /// An expression with `keys` in place of the outer columns.
+    fn restate(&self, expr: &Expr, keys: &[Column]) -> Result<Expr> {
+        replace(expr.clone(), |expr| {
+            let Expr::OuterReferenceColumn(_, column) = expr else { return None };
+            Some(keys[self.columns.iter().position(|it| it == column)?].clone().into())
+        })
+    }
+
+    fn restate_all(&self, exprs: &[Expr], keys: &[Column]) -> Result<Vec<Expr>> {
+        exprs.iter().map(|expr| self.restate(expr, keys)).collect()
+    }
+
+    fn restate_order(&self, order: &[SortExpr], keys: &[Column]) -> Result<Vec<SortExpr>> {
+        order.iter().map(|key| Ok(key.with_expr(self.restate(&key.expr, keys)?))).collect()
+    }
+
+    /// The conditions for two rows to be for the same outer values, of which null is one.
+    fn pair(&self, left: &[Column], right: &[Column]) -> Vec<Expr> {
+        let schema = self.rows.schema();
+        let can_be_null =
+            |column| schema.qualified_field_from_column(column).is_ok_and(|it| it.1.is_nullable());
+        let op = if self.columns.iter().any(can_be_null) {
+            Operator::IsNotDistinctFrom
+        } else {
+            Operator::Eq
+        };
+        left.iter()
+            .zip(right)
+            .map(|(a, b)| binary_expr(a.clone().into(), op, b.clone().into()))
+            .collect()
+    }
+}
+
+/// A plan that is computed for a whole domain, and the columns that say for which values each row is.
+struct Keyed {
+    plan: LogicalPlan,
+    keys: Vec<Column>,
+}
+
+fn exprs(columns: &[Column]) -> Vec<Expr> {
+    columns.iter().cloned().map(Expr::Column).collect()
+}
+
+impl Binder<'_> {
+    /// A join whose right side may use the columns of its left.
+    pub(super) fn dependent_join(
+        &mut self,
+        left: LogicalPlan,
+        right: LogicalPlan,
+        kind: JoinType,
+        on: Vec<Expr>,
+    ) -> Result<LogicalPlan> {
+        let domain = Domain::of(&right, &left)?;
+        if domain.columns.is_empty() {
+            return join(left, right, kind, on);
+        }
+        if matches!(kind, JoinType::Right | JoinType::Full) {
+            return Err(refusal(
+                "a LATERAL reference across a RIGHT or FULL JOIN",
+                "Use a LEFT JOIN.",
+            ));
+        }
+        if kind == JoinType::Inner
+            && let Some(plan) = graft(&right, &domain)?
+        {
+            return filter(plan, on);
+        }
+        let (right, on) = self.independent(&left, right, on)?;
+        join(left, right, kind, on)
+    }
+
+    /// A plan that uses no column of `outer`, and the conditions on which to join it in place of `plan`.
+    pub(super) fn independent(
+        &mut self,
+        outer: &LogicalPlan,
+        plan: LogicalPlan,
+        mut on: Vec<Expr>,
+    ) -> Result<(LogicalPlan, Vec<Expr>)> {
+        let domain = Domain::of(&plan, outer)?;
+        if let Some((plan, conditions)) = lift_conditions(&plan, &domain)? {
+            on.extend(domain.restate_all(&conditions, &domain.columns)?);
+            return Ok((plan, on));
+        }
+        let Keyed { plan, keys } = self.keyed(&plan, &domain)?;
+        on.extend(domain.pair(&domain.columns, &keys));
+        Ok((plan, on))
+    }
+
+    /// Adds a column to `outer`: the value of an expression over the one row of an aggregate without keys.
+    pub(super) fn join_total(
+        &mut self,
+        outer: LogicalPlan,
+        total: LogicalPlan,
+        value: Expr,
+    ) -> Result<LogicalPlan> {
+        let (domain, mut columns) = (Domain::of(&total, &outer)?, columns_of(&outer));
+        let mut value = replace(value, |expr| match expr {
+            Expr::OuterReferenceColumn(_, column) if has_column(&outer, column) => {
+                Some(column.clone().into())
+            }
+            _ => None,
+        })?;
+        let joined = match &total {
+            LogicalPlan::Aggregate(aggregate) if !domain.columns.is_empty() => {
+                let Keyed { plan, keys } = self.keyed_groups(aggregate, &domain)?;
+                let results = results_or_defaults(aggregate, &plan)?;
+                value = replace(value, |expr| {
+                    results
+                        .iter()
+                        .find(|it| expr.try_as_col() == Some(&it.0))
+                        .map(|it| it.1.clone())
+                })?;
+                join(outer.clone(), plan, JoinType::Left, domain.pair(&domain.columns, &keys))?
+            }
+            _ => self.dependent_join(outer.clone(), total, JoinType::Inner, Vec::new())?,
+        };
+        columns.push(value);
+        project(joined, columns)
+    }
+
+    /// The domain itself. It may have more values than are needed.
+    fn domain(&mut self, domain: &Domain) -> Result<Keyed> {
+        let mut rows = domain.rows;
+        // Earlier subqueries have only added columns or removed rows, and need not be run again.
+        loop {
+            use JoinType::{Left, LeftAnti, LeftMark, LeftSemi};
+            let below = match rows {
+                LogicalPlan::Join(Join {
+                    left,
+                    join_type: Left | LeftSemi | LeftAnti | LeftMark,
+                    ..
+                }) => left,
+                LogicalPlan::Projection(projection) => &projection.input,
+                _ => break,
+            };
+            if !domain.columns.iter().all(|column| has_column(below, column)) {
+                break;
+            }
+            rows = below;
+        }
+        let (rows, (keys, columns)) = (self.copy(rows)?, self.new_keys(exprs(&domain.columns))?);
+        Ok(Keyed {
+            plan: LogicalPlan::Distinct(Distinct::All(Arc::new(project(rows, columns)?))),
+            keys,
+        })
+    }
+
+    fn new_keys(&mut self, values: Vec<Expr>) -> Result<(Vec<Column>, Vec<Expr>)> {
+        values.into_iter().map(|value| self.define("outer", value)).collect()
+    }
+
+    fn keyed(&mut self, plan: &LogicalPlan, domain: &Domain) -> Result<Keyed> {
+        if !domain.reaches(plan)? {
+            let Keyed { plan: values, keys } = self.domain(domain)?;
+            return Ok(Keyed {
+                plan: join(values, plan.clone(), JoinType::Inner, Vec::new())?,
+                keys,
+            });
+        }
+        match plan {
+            LogicalPlan::Filter(node) if !domain.reaches(&node.input)? => {
+                if let Some(values) = self.equated(&node.predicate, domain)? {
+                    let (keys, columns) = self.new_keys(values)?;
+                    let plan = extend((*node.input).clone(), columns)?;
+                    return Ok(Keyed {
+                        plan: filter(plan, [domain.restate(&node.predicate, &keys)?])?,
+                        keys,
+                    });
+                }
+            }
+            LogicalPlan::Aggregate(aggregate) => return self.keyed_aggregate(aggregate, domain),
+            LogicalPlan::Join(join) => return self.keyed_join(join, domain),
+            LogicalPlan::Limit(limit) => return self.keyed_limit(limit, domain),
+            LogicalPlan::Union(node) => {
+                let (keys, _) = self.new_keys(exprs(&domain.columns))?;
+                let mut branches = Vec::new();
+                for input in &node.inputs {
+                    let branch = self.keyed(input, domain)?;
+                    let own_keys =
+                        branch.keys.into_iter().zip(&keys).map(|(own, to)| named(own.into(), to));
+                    branches.push(project(
+                        branch.plan,
+                        columns_of(input).into_iter().chain(own_keys).collect(),
+                    )?);
+                }
+                return Ok(Keyed { plan: union(branches)?, keys });
+            }
+            _ => {}
+        }
+
+        let unsupported = || {
+            refusal(
+                "a recursive CTE that uses the columns of a query around it",
+                "Move it to the outermost WITH.",
+            )
+        };
+        let [input] = plan.inputs()[..] else { return Err(unsupported()) };
+        let Keyed { plan: input, mut keys } = self.keyed(input, domain)?;
+        let with_keys = |list: &[Expr]| {
+            Result::<_>::Ok([domain.restate_all(list, &keys)?, exprs(&keys)].concat())
+        };
+        let plan = match plan {
+            LogicalPlan::Filter(node) => filter(input, [domain.restate(&node.predicate, &keys)?])?,
+            LogicalPlan::Projection(node) => project(input, with_keys(&node.expr)?)?,
+            LogicalPlan::Distinct(Distinct::All(_)) => {
+                LogicalPlan::Distinct(Distinct::All(Arc::new(input)))
+            }
+            LogicalPlan::Window(node) => {
+                let mut calls = domain.restate_all(&node.window_expr, &keys)?;
+                for call in &mut calls {
+                    if let Expr::Alias(alias) = call
+                        && let Expr::WindowFunction(call) = &mut *alias.expr
+                    {
+                        call.params.partition_by.splice(..0, exprs(&keys));
+                    }
+                }
+                LogicalPlan::Window(Window::try_new(calls, Arc::new(input))?)
+            }
+            LogicalPlan::Unnest(node) => {
+                unnest_with_options(input, node.exec_columns.clone(), node.options.clone())?
+            }
+            LogicalPlan::SubqueryAlias(node) => {
+                for key in &mut keys {
+                    let ty = self.type_of(&key.clone().into())?;
+                    *key = self.declare(Column::new(Some(node.alias.clone()), &key.name), ty);
+                }
+                LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(
+                    Arc::new(input),
+                    node.alias.clone(),
+                )?)
+            }
+            _ => return Err(unsupported()),
+        };
+        Ok(Keyed { plan, keys })
+    }
+
+    /// For each column of the domain, an expression of the subquery's own that a condition equates with it.
+    fn equated(&self, condition: &Expr, domain: &Domain) -> Result<Option<Vec<Expr>>> {
+        let mut values = Vec::new();
+        for column in &domain.columns {
+            let ty = self.type_of(&column.clone().into())?;
+            let equals = |outer: &Expr, inner: &Expr| {
+                matches!(outer, Expr::OuterReferenceColumn(_, it) if it == column)
+                    && !domain.is_in(inner)
+                    && !inner.is_volatile()
+                    && self.type_of(inner).is_ok_and(|it| it == ty)
+            };
+            let found = split_conjunction(condition).into_iter().find_map(|part| {
+                let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = part else {
+                    return None;
+                };
+                [(left, right), (right, left)]
+                    .into_iter()
+                    .find(|(a, b)| equals(a, b))
+                    .map(|it| (**it.1).clone())
+            });
+            let Some(value) = found else { return Ok(None) };
+            values.push(value);
+        }
+        Ok(Some(values))
+    }
+
+    /// An aggregate that is also grouped by the keys. It has no row for values that have no input.
+    fn keyed_groups(&mut self, aggregate: &Aggregate, domain: &Domain) -> Result<Keyed> {
+        let Keyed { plan, keys } = self.keyed(&aggregate.input, domain)?;
+        let groups = [domain.restate_all(&aggregate.group_expr, &keys)?, exprs(&keys)].concat();
+        let calls = domain.restate_all(&aggregate.aggr_expr, &keys)?;
+        Ok(Keyed {
+            plan: LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(plan), groups, calls)?),
+            keys,
+        })
+    }
+
+    fn keyed_aggregate(&mut self, aggregate: &Aggregate, domain: &Domain) -> Result<Keyed> {
+        let groups = self.keyed_groups(aggregate, domain)?;
+        if !aggregate.group_expr.is_empty() {
+            return Ok(groups);
+        }
+        let Keyed { plan: values, keys } = self.domain(domain)?;
+        let results = results_or_defaults(aggregate, &groups.plan)?;
+        let columns = results.into_iter().map(|(column, result)| named(result, &column));
+        let columns = columns.chain(exprs(&keys)).collect();
+        let plan = join(values, groups.plan, JoinType::Left, domain.pair(&keys, &groups.keys))?;
+        Ok(Keyed { plan: project(plan, columns)?, keys })
+    }
+
+    fn keyed_join(&mut self, node: &Join, domain: &Domain) -> Result<Keyed> {
+        let kind = node.join_type;
+        // A side needs keys if it uses the domain, or if its rows are kept without a match.
+        let on_right =
+            domain.reaches(&node.right)? || matches!(kind, JoinType::Right | JoinType::Full);
+        let on_left = domain.reaches(&node.left)?
+            || !on_right
+            || !matches!(kind, JoinType::Inner | JoinType::Right);
+        let mut side = |plan: &LogicalPlan, is_keyed| match is_keyed {
+            true => self.keyed(plan, domain),
+            false => Ok(Keyed { plan: plan.clone(), keys: Vec::new() }),
+        };
+        let (left, right) = (side(&node.left, on_left)?, side(&node.right, on_right)?);
+        let keys =
+            if on_left && kind != JoinType::Right { &left.keys } else { &right.keys }.clone();
+        let mut conditions = domain.pair(&left.keys, &right.keys);
+        conditions.extend(domain.restate_all(node.filter.as_slice(), &keys)?);
+        let plan = LogicalPlan::Join(Join::try_new(
+            Arc::new(left.plan),
+            Arc::new(right.plan),
+            node.on.clone(),
+            conditions.into_iter().reduce(Expr::and),
+            kind,
+            node.join_constraint,
+            node.null_equality,
+            false,
+        )?);
+        if kind != JoinType::Full {
+            return Ok(Keyed { plan, keys });
+        }
+        let either =
+            exprs(&left.keys).into_iter().zip(exprs(&right.keys)).map(|(a, b)| or_else(a, b));
+        let (keys, columns) = self.new_keys(either.collect())?;
+        Ok(Keyed { plan: extend(plan, columns)?, keys })
+    }
+
+    /// Numbers the rows for each outer value, and keeps those that are within the limit.
+    fn keyed_limit(&mut self, limit: &Limit, domain: &Domain) -> Result<Keyed> {
+        let (input, order) = match &*limit.input {
+            LogicalPlan::Sort(sort) => (&*sort.input, &sort.expr[..]),
+            other => (other, &[][..]),
+        };
+        let Keyed { plan, keys } = self.keyed(input, domain)?;
+        let mut call = WindowFunction::new(row_number_udwf(), Vec::new());
+        call.params.partition_by = exprs(&keys);
+        call.params.order_by = domain.restate_order(order, &keys)?;
+        call.params.window_frame = WindowFrame::new(Some(true));
+        let (number, call) = self.define("row_number", call.into())?;
+        let plan = LogicalPlan::Window(Window::try_new(vec![call], Arc::new(plan))?);
+
+        let number = cast(number.into(), DataType::Int64);
+        let restate =
+            |it: &Option<Box<Expr>>| it.as_ref().map(|it| domain.restate(it, &keys)).transpose();
+        let conditions = match (restate(&limit.skip)?, restate(&limit.fetch)?) {
+            // In this form the store can find the latest rows by itself.
+            (None, Some(count)) if self.value_of(&count)? == Some(1i64.into()) => {
+                vec![number.eq(lit(1i64))]
+            }
+            (skip, count) => {
+                let place = number - or_else(skip.unwrap_or(lit(0i64)), lit(0i64));
+                let within = count.map(|count| place.clone().lt_eq(count).is_not_false());
+                within.into_iter().chain([place.gt(lit(0i64))]).collect()
+            }
+        };
+        Ok(Keyed { plan: filter(plan, conditions)?, keys })
+    }
+}
+
+/// Each call's column in `groups`, with its result for no rows wherever an outer join has left it null.
+fn results_or_defaults(aggregate: &Aggregate, groups: &LogicalPlan) -> Result<Vec<(Column, Expr)>> {
+    let columns =
+        groups.schema().iter().skip(groups.schema().fields().len() - aggregate.aggr_expr.len());
+    let result = |((table, field), call): ((_, &arrow::datatypes::FieldRef), &Expr)| {
+        let column = Column::from((table, field));
+        let mut result = Expr::Column(column.clone());
+        if let Expr::AggregateFunction(call) = call.clone().unalias() {
+            let default = call.func.default_value(field.data_type())?;
+            if !default.is_null() {
+                result = or_else(result, lit(default));
+            }
+        }
+        Ok((column, result))
+    };
+    columns.zip(&aggregate.aggr_expr).map(result).collect()
+}
+
+/// The plan without its conditions on the domain, and those, if it uses the domain for nothing else.
+fn lift_conditions(
+    plan: &LogicalPlan,
+    domain: &Domain,
+) -> Result<Option<(LogicalPlan, Vec<Expr>)>> {
+    if !domain.reaches(plan)? {
+        return Ok(Some((plan.clone(), Vec::new())));
+    }
+    let (LogicalPlan::Filter(_) | LogicalPlan::Projection(_)) = plan else { return Ok(None) };
+    let Some((input, mut lifted)) = lift_conditions(plan.inputs()[0], domain)? else {
+        return Ok(None);
+    };
+    let plan = match plan {
+        LogicalPlan::Filter(node) => {
+            let (outer, own): (Vec<_>, Vec<_>) = split_conjunction(&node.predicate)
+                .into_iter()
+                .cloned()
+                .partition(|it| domain.is_in(it));
+            lifted.extend(outer);
+            filter(input, own)?
+        }
+        LogicalPlan::Projection(node) if !node.expr.iter().any(|expr| domain.is_in(expr)) => {
+            let is_needed = |column: &Column| {
+                !has_column(plan, column)
+                    && lifted.iter().any(|it| it.column_refs().contains(column))
+            };
+            let needed: Vec<_> = input.schema().columns().into_iter().filter(is_needed).collect();
+            project(input, [node.expr.clone(), exprs(&needed)].concat())?
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some((plan, lifted)))
+}
+
+/// The subquery computed directly on the outer rows, if it has no `FROM` of its own but arrays.
+fn graft(plan: &LogicalPlan, domain: &Domain) -> Result<Option<LogicalPlan>> {
+    let input = match plan {
+        LogicalPlan::EmptyRelation(it) if it.produce_one_row => {
+            return Ok(Some(domain.rows.clone()));
+        }
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Unnest(_) => {
+            graft(plan.inputs()[0], domain)?
+        }
+        _ => None,
+    };
+    let Some(input) = input else { return Ok(None) };
+    let restated = domain.restate_all(&plan.expressions(), &domain.columns)?;
+    Ok(Some(match plan {
+        LogicalPlan::Unnest(node) => {
+            unnest_with_options(input, node.exec_columns.clone(), node.options.clone())?
+        }
+        LogicalPlan::Filter(_) => filter(input, restated)?,
+        _ => project(input, [columns_of(domain.rows), restated].concat())?,
+    }))
+}

@@ -1,0 +1,350 @@
+//! Whole queries: set operations, `VALUES`, and the `ORDER BY` and `LIMIT` that follow any of them.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::{
+    Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result, ScalarValue,
+};
+use datafusion::functions_window::rank::rank_udwf;
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{
+    Distinct, Expr, Join, Limit, LogicalPlan, SortExpr, Union, Values, Window, WindowFrame, cast,
+    lit,
+};
+use datafusion::sql::sqlparser::ast;
+use trefoil_model::ErrorKind;
+
+use super::scope::{Named, Scope};
+use super::{
+    Binder, Relation, columns_of, contains, error, filter, foreign, named, one_row, project,
+    refusal,
+};
+use crate::dialect::RANK;
+
+impl Binder<'_> {
+    /// A query within another.
+    pub(super) fn query(&mut self, query: &ast::Query) -> Result<Relation> {
+        let mut relation = self.outermost(query)?;
+        // Its order is to reach the query around it, and with that the way in which it breaks ties.
+        if query.order_by.is_some() {
+            self.break_ties(&mut relation.order, &relation.columns)?;
+        }
+        Ok(relation)
+    }
+
+    /// Adds keys to an order, so that rows tie in it only if they are the same in these columns.
+    pub(super) fn break_ties(&self, order: &mut Vec<SortExpr>, columns: &[Named]) -> Result<()> {
+        for Named { expr, .. } in columns {
+            let is_float = self.type_of(expr)?.is_floating();
+            let key = if is_float { RANK.call(vec![expr.clone()]) } else { expr.clone() };
+            if order.iter().all(|known| known.expr != key) {
+                order.push(key.sort(true, false));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn outermost(&mut self, query: &ast::Query) -> Result<Relation> {
+        let ast::Query {
+            with,
+            body,
+            order_by,
+            limit_clause,
+            fetch,
+            locks,
+            for_clause: None,
+            settings: None,
+            format_clause: None,
+            pipe_operators,
+        } = query
+        else {
+            return Err(foreign("query"));
+        };
+        if !pipe_operators.is_empty() {
+            return Err(foreign("query"));
+        }
+        if !locks.is_empty() {
+            return Err(refusal(
+                "locking rows",
+                "Leave out FOR UPDATE: a query reads one snapshot.",
+            ));
+        }
+        let order = match order_by {
+            None => &[][..],
+            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None }) => {
+                keys
+            }
+            Some(_) => return Err(foreign("ORDER BY")),
+        };
+        let (offset, count) = match limit_clause {
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by })
+                if limit_by.is_empty() =>
+            {
+                (offset.as_ref().map(|ast::Offset { value, rows: _ }| value), limit.as_ref())
+            }
+            Some(_) => return Err(foreign("LIMIT")),
+        };
+        let one = ast::Expr::value(ast::Value::Number("1".into(), false));
+        let (count, with_ties) = match fetch {
+            None => (count, false),
+            Some(ast::Fetch { with_ties, percent: false, quantity }) if count.is_none() => {
+                (Some(quantity.as_ref().unwrap_or(&one)), *with_ties)
+            }
+            Some(_) => return Err(foreign("FETCH")),
+        };
+        if with_ties && order.is_empty() {
+            return Err(error(ErrorKind::Syntax, "WITH TIES needs an ORDER BY"));
+        }
+        self.with(with.as_ref(), |this| {
+            let relation = this.body(body, order)?;
+            let (offset, count) = (this.row_count(offset)?, this.row_count(count)?);
+            match (offset, count) {
+                (None, None) => Ok(relation),
+                (offset, Some(count)) if with_ties => this.with_ties(relation, offset, count),
+                (offset, count) => Ok(limit(relation, offset, count)),
+            }
+        })
+    }
+
+    pub(super) fn body(
+        &mut self,
+        body: &ast::SetExpr,
+        order: &[ast::OrderByExpr],
+    ) -> Result<Relation> {
+        use ast::SetExpr as S;
+        let relation = match body {
+            S::Select(select) => return self.select(select, order),
+            S::Query(query) if order.is_empty() => return self.outermost(query),
+            S::Query(query) if is_bare(query) => return self.body(&query.body, order),
+            S::Query(query) => self.query(query)?,
+            S::SetOperation { left, op, set_quantifier, right } => {
+                let sides = [self.body(left, &[])?, self.body(right, &[])?];
+                self.set_operation(*op, keeps_copies(*set_quantifier)?, sides)?
+            }
+            S::Values(ast::Values { explicit_row: false, value_keyword: false, rows }) => {
+                self.within(Scope::default(), |this| this.values(rows))?
+            }
+            S::Values(_) => return Err(foreign("VALUES")),
+            S::Table(_) => return Err(foreign("TABLE")),
+            S::Insert(_) | S::Update(_) | S::Delete(_) | S::Merge(_) => {
+                return Err(refusal(
+                    "a write inside a query",
+                    "Send it as a statement of its own.",
+                ));
+            }
+        };
+        if order.is_empty() {
+            return Ok(relation);
+        }
+        self.within(Scope::of(None, relation.columns.clone()), |this| {
+            this.level().outputs.clone_from(&relation.columns);
+            let order = this.output_keys(order)?;
+            this.output(relation.plan, relation.columns, order)
+        })
+    }
+
+    /// The number in a `LIMIT` or an `OFFSET`.
+    fn row_count(&mut self, syntax: Option<&ast::Expr>) -> Result<Option<Expr>> {
+        let Some(syntax) = syntax else { return Ok(None) };
+        let count = self.within(Scope::default(), |this| this.expression(syntax))?;
+        if count.is_volatile() || count.any_column_refs() {
+            return Err(refusal(
+                "this expression in LIMIT or OFFSET",
+                "Use a constant or a column.",
+            ));
+        }
+        self.convert(count, &DataType::Int64).map(Some)
+    }
+
+    /// `FETCH ... WITH TIES`: the rows whose rank is within the count.
+    fn with_ties(
+        &mut self,
+        mut relation: Relation,
+        offset: Option<Expr>,
+        count: Expr,
+    ) -> Result<Relation> {
+        let mut rank = WindowFunction::new(rank_udwf(), Vec::new());
+        rank.params.order_by.clone_from(&relation.order);
+        rank.params.window_frame = WindowFrame::new(Some(true));
+        let (column, rank) = self.define("rank", rank.into())?;
+        let ranked = LogicalPlan::Window(Window::try_new(vec![rank], Arc::new(relation.plan))?);
+        let last = offset.iter().cloned().fold(count.clone(), |count, offset| count + offset);
+        let is_within = cast(column.into(), DataType::Int64).lt_eq(last);
+        relation.plan = filter(ranked, [is_within, count.gt(lit(0i64))])?;
+        Ok(if offset.is_some() { limit(relation, offset, None) } else { relation })
+    }
+
+    pub(super) fn set_operation(
+        &mut self,
+        op: ast::SetOperator,
+        keeps_copies: bool,
+        sides: [Relation; 2],
+    ) -> Result<Relation> {
+        let [left, right] = sides;
+        if left.columns.len() != right.columns.len() {
+            let message = format!("each {op} query must have the same number of columns");
+            return Err(error(ErrorKind::Syntax, message));
+        }
+        let pairs = values_of(&left).into_iter().zip(values_of(&right));
+        let types: Vec<_> =
+            pairs.map(|(a, b)| self.common_type(&[&a, &b])).collect::<Result<_>>()?;
+        let (left, right) = (self.conform(left, &types)?, self.conform(right, &types)?);
+        let distinct = |plan| {
+            if keeps_copies { plan } else { LogicalPlan::Distinct(Distinct::All(Arc::new(plan))) }
+        };
+        if types.is_empty() && !(keeps_copies && op == ast::SetOperator::Union) {
+            return Err(refusal(&format!("{op} of rows without columns"), "Select a constant."));
+        }
+        let kind = match op {
+            ast::SetOperator::Union => {
+                let plan = distinct(union(vec![left.plan, right.plan])?);
+                return Ok(Relation { plan, ..left });
+            }
+            ast::SetOperator::Intersect => JoinType::LeftSemi,
+            ast::SetOperator::Except => JoinType::LeftAnti,
+            ast::SetOperator::Minus => return Err(foreign("EXCEPT")),
+        };
+        // The dialect recognises such a join, and counts the copies of each row if they are kept.
+        let on =
+            left.columns.iter().zip(right.columns).map(|(a, b)| (a.expr.clone(), b.expr)).collect();
+        let (rows, others) = (Arc::new(distinct(left.plan)), Arc::new(right.plan));
+        let nulls = NullEquality::NullEqualsNull;
+        let join = Join::try_new(rows, others, on, None, kind, JoinConstraint::On, nulls, false)?;
+        Ok(Relation { plan: LogicalPlan::Join(join), ..left })
+    }
+
+    /// A relation with only the columns that it shows, as new columns of these types.
+    pub(super) fn conform(&mut self, relation: Relation, types: &[DataType]) -> Result<Relation> {
+        let (mut columns, mut exprs) = (Vec::new(), Vec::new());
+        for ((value, Named { name, .. }), ty) in
+            values_of(&relation).into_iter().zip(relation.columns).zip(types)
+        {
+            let column = self.new_column(&name, ty.clone());
+            exprs.push(named(self.convert(value, ty)?, &column));
+            columns.push(Named { name, expr: column.into() });
+        }
+        Ok(Relation { plan: project(relation.plan, exprs)?, columns, order: Vec::new() })
+    }
+
+    fn values(&mut self, syntax: &[ast::Parens<Vec<ast::Expr>>]) -> Result<Relation> {
+        let rows = syntax.iter().map(|row| self.expressions(row.iter().collect()));
+        let mut rows: Vec<Vec<Expr>> = rows.collect::<Result<_>>()?;
+        let width = rows.first().map_or(0, Vec::len);
+        if width == 0 || rows.iter().any(|row| row.len() != width) {
+            return Err(error(ErrorKind::Syntax, "VALUES lists must all be the same length"));
+        }
+        let (mut shown, mut columns) = (Vec::new(), Vec::new());
+        for at in 0..width {
+            let ty = self.common_type(&Vec::from_iter(rows.iter().map(|row| &row[at])))?;
+            for row in &mut rows {
+                row[at] = self.convert(std::mem::take(&mut row[at]), &ty)?;
+            }
+            let name = format!("column{}", at + 1);
+            columns.push((self.new_column(&name, ty.clone()), ty));
+            shown.push(Named { name, expr: columns[at].0.clone().into() });
+        }
+        let position = self.new_column("position", DataType::Int64);
+        columns.push((position.clone(), DataType::Int64));
+        rows.iter_mut().zip(1i64..).for_each(|(row, number)| row.push(lit(number)));
+
+        let needs_a_plan = |expr: &Expr| {
+            matches!(
+                expr,
+                Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)
+            )
+        };
+        let plan = if rows.iter().flatten().any(|expr| contains(expr, needs_a_plan)) {
+            let mut plans = Vec::new();
+            for row in rows {
+                self.grow(1)?;
+                let plan = self.provide(one_row()?, &row)?;
+                plans.push(project(
+                    plan,
+                    row.into_iter().zip(&columns).map(|(it, (to, _))| named(it, to)).collect(),
+                )?);
+            }
+            union(plans)?
+        } else {
+            // DataFusion may rebuild this node, and then calls its columns `column1` and so on.
+            let fields = columns
+                .iter()
+                .zip(1..)
+                .map(|((_, ty), at)| Field::new(format!("column{at}"), ty.clone(), true));
+            let schema = DFSchema::from_unqualified_fields(fields.collect(), Default::default())?;
+            let plan = LogicalPlan::Values(Values { schema: Arc::new(schema), values: rows });
+            let renamed =
+                columns_of(&plan).into_iter().zip(&columns).map(|(it, (to, _))| named(it, to));
+            project(plan, renamed.collect())?
+        };
+        Ok(Relation { plan, columns: shown, order: vec![Expr::from(position).sort(true, false)] })
+    }
+}
+
+/// Whether a query is its body and no more.
+pub(super) fn is_bare(query: &ast::Query) -> bool {
+    query.with.is_none() && has_no_tail(query)
+}
+
+/// Whether nothing follows a query's body.
+pub(super) fn has_no_tail(query: &ast::Query) -> bool {
+    let ast::Query {
+        with: _,
+        body: _,
+        order_by,
+        limit_clause,
+        fetch,
+        locks,
+        for_clause,
+        settings,
+        format_clause,
+        pipe_operators,
+    } = query;
+    (order_by, limit_clause, fetch) == (&None, &None, &None)
+        && (for_clause, settings, format_clause) == (&None, &None, &None)
+        && locks.is_empty()
+        && pipe_operators.is_empty()
+}
+
+pub(super) fn keeps_copies(quantifier: ast::SetQuantifier) -> Result<bool> {
+    match quantifier {
+        ast::SetQuantifier::All => Ok(true),
+        ast::SetQuantifier::Distinct | ast::SetQuantifier::None => Ok(false),
+        _ => Err(foreign("set operation")),
+    }
+}
+
+/// The rows of all the plans, under the first one's names.
+pub(super) fn union(mut plans: Vec<LogicalPlan>) -> Result<LogicalPlan> {
+    if plans.len() == 1 {
+        return Ok(plans.remove(0));
+    }
+    Union::try_new_with_loose_types(plans.into_iter().map(Arc::new).collect())
+        .map(LogicalPlan::Union)
+}
+
+fn limit(mut relation: Relation, offset: Option<Expr>, count: Option<Expr>) -> Relation {
+    let (columns, order) = (std::mem::take(&mut relation.columns), relation.order.clone());
+    let input = Arc::new(relation.sorted());
+    let limit = Limit { skip: offset.map(Box::new), fetch: count.map(Box::new), input };
+    Relation { plan: LogicalPlan::Limit(limit), columns, order }
+}
+
+/// A relation's columns. One that is a quoted literal, a null or a parameter is given as that, since
+/// its type is still open.
+pub(super) fn values_of(relation: &Relation) -> Vec<Expr> {
+    let literal = |column: &Column| {
+        let LogicalPlan::Projection(projection) = &relation.plan else { return None };
+        let expr =
+            projection.expr[projection.schema.maybe_index_of_column(column)?].clone().unalias();
+        matches!(
+            expr,
+            Expr::Literal(ScalarValue::Utf8(_) | ScalarValue::Null, _) | Expr::Placeholder(_)
+        )
+        .then_some(expr)
+    };
+    let value =
+        |it: &Named| it.expr.try_as_col().and_then(literal).unwrap_or_else(|| it.expr.clone());
+    relation.columns.iter().map(value).collect()
+}

@@ -1,0 +1,191 @@
+//! The names that an expression can use, and what each `SELECT` has gathered while it is being bound.
+
+use datafusion::common::{Column, ExprSchema, Result};
+use datafusion::logical_expr::{Expr, SortExpr};
+use datafusion::sql::sqlparser::ast;
+use trefoil_model::ErrorKind;
+
+use super::subquery::Subquery;
+use super::{Binder, error, folded, foreign, replace};
+
+/// A column as a query knows it.
+#[derive(Clone)]
+pub(super) struct Named {
+    pub name: String,
+    pub expr: Expr,
+}
+
+/// Something in `FROM` that has a name.
+#[derive(Clone)]
+pub(super) struct Table {
+    pub name: String,
+    pub columns: Vec<Named>,
+    /// A column that is null only where an outer join has found no row of this table.
+    pub presence: Option<Column>,
+    /// Its primary key, if it has one.
+    pub key: Vec<Column>,
+}
+
+/// What a `FROM` clause, or a part of one, lets a query name.
+#[derive(Clone, Default)]
+pub(super) struct Scope {
+    pub tables: Vec<Table>,
+    /// What `*` stands for, and what a name without a table can mean.
+    pub columns: Vec<Named>,
+}
+
+impl Scope {
+    /// The scope of one table.
+    pub fn of(name: Option<String>, columns: Vec<Named>) -> Self {
+        let table =
+            |name| Table { name, columns: columns.clone(), presence: None, key: Vec::new() };
+        Self { tables: name.map(table).into_iter().collect(), columns }
+    }
+
+    /// The same, under an alias such as `AS t(a, b)`, if there is one.
+    pub fn aliased(
+        name: Option<String>,
+        mut columns: Vec<Named>,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<Self> {
+        let Some(ast::TableAlias { explicit: _, name, columns: names, at: None }) = alias else {
+            return if alias.is_some() {
+                Err(foreign("alias"))
+            } else {
+                Ok(Self::of(name, columns))
+            };
+        };
+        let (name, has, given) = (folded(name), columns.len(), names.len());
+        if given > has {
+            let message = format!("table \"{name}\" has {has} columns, but {given} are named");
+            return Err(error(ErrorKind::InvalidQuery, message));
+        }
+        for (column, ast::TableAliasColumnDef { name, data_type }) in columns.iter_mut().zip(names)
+        {
+            if data_type.is_some() {
+                return Err(foreign("alias"));
+            }
+            column.name = folded(name);
+        }
+        Ok(Self::of(Some(name), columns))
+    }
+
+    /// Both scopes side by side.
+    pub fn beside(mut self, other: Self) -> Result<Self> {
+        if let Some(twice) = other.tables.iter().find(|it| self.table(&it.name).is_some()) {
+            let message = format!("table name \"{}\" is given more than once", twice.name);
+            return Err(error(ErrorKind::InvalidQuery, message));
+        }
+        self.tables.extend(other.tables);
+        self.columns.extend(other.columns);
+        Ok(self)
+    }
+
+    fn table(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name == name)
+    }
+}
+
+/// The one of `columns` that has a name, if any has.
+pub(super) fn find<'a>(columns: &'a [Named], name: &str) -> Result<Option<&'a Named>> {
+    let mut found = columns.iter().filter(|column| column.name == name);
+    let first = found.next();
+    if found.any(|other| first.is_some_and(|first| first.expr != other.expr)) {
+        let message = format!("column reference \"{name}\" is ambiguous");
+        return Err(error(ErrorKind::AmbiguousColumn, message));
+    }
+    Ok(first)
+}
+
+/// One `SELECT`, while its expressions are being bound.
+///
+/// A call of an aggregate, a window function or a set-returning function, or a subquery, is bound to a
+/// column that does not exist yet. What will compute that column is noted here.
+#[derive(Default)]
+pub(super) struct Level {
+    pub scope: Scope,
+    /// The select list. Later clauses may use its names where no column has them.
+    pub outputs: Vec<Named>,
+    pub named_windows: Vec<(String, ast::WindowSpec)>,
+    /// The order in which the rows of its `FROM` come.
+    pub order: Vec<SortExpr>,
+    pub aggregates: Vec<(Column, Expr)>,
+    /// The arguments of each `grouping(...)`.
+    pub groupings: Vec<(Column, Vec<Expr>)>,
+    pub windows: Vec<(Column, Expr)>,
+    /// The array whose elements each set-returning function gives.
+    pub sets: Vec<(Column, Expr)>,
+    pub subqueries: Vec<Subquery>,
+    /// The subqueries that have been bound, and their names, so that one written twice is the same.
+    pub known: Vec<(ast::Expr, Expr, String)>,
+}
+
+impl Binder<'_> {
+    pub(super) fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("expressions are bound within a level")
+    }
+
+    /// Does some work with a scope as the innermost.
+    pub(super) fn within<T>(
+        &mut self,
+        scope: Scope,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.levels.push(Level { scope, ..Level::default() });
+        let outcome = work(self);
+        self.levels.pop();
+        outcome
+    }
+
+    /// The column that a name without a table means, if it means one.
+    pub(super) fn column(&self, name: &str) -> Result<Option<Expr>> {
+        for (depth, level) in self.levels.iter().rev().enumerate() {
+            if let Some(column) = find(&level.scope.columns, name)? {
+                return self.seen_from(depth, column.expr.clone()).map(Some);
+            }
+        }
+        let outputs = self.levels.last().map_or(&[][..], |level| &level.outputs);
+        Ok(find(outputs, name)?.map(|column| column.expr.clone()))
+    }
+
+    /// The table with a name, as the innermost level sees it, and its [`Table::presence`].
+    pub(super) fn table_named(&self, name: &str) -> Result<Option<(Vec<Named>, Option<Expr>)>> {
+        let mut levels = self.levels.iter().rev().enumerate();
+        let Some((depth, table)) =
+            levels.find_map(|(depth, it)| Some((depth, it.scope.table(name)?)))
+        else {
+            return Ok(None);
+        };
+        let see = |it: &Named| {
+            Ok(Named { name: it.name.clone(), expr: self.seen_from(depth, it.expr.clone())? })
+        };
+        let presence = table.presence.clone().map(|column| self.seen_from(depth, column.into()));
+        Ok(Some((table.columns.iter().map(see).collect::<Result<_>>()?, presence.transpose()?)))
+    }
+
+    /// The columns of the table that the last part of a name gives. A schema may come before it.
+    pub(super) fn columns_of_table(&self, name: &[String]) -> Result<Vec<Named>> {
+        let name = name.last().map_or("", String::as_str);
+        let missing = || {
+            error(
+                ErrorKind::UndefinedTable,
+                format!("missing FROM-clause entry for table \"{name}\""),
+            )
+        };
+        Ok(self.table_named(name)?.ok_or_else(missing)?.0)
+    }
+
+    /// An expression of the level that is `depth` further out.
+    fn seen_from(&self, depth: usize, expr: Expr) -> Result<Expr> {
+        if depth == 0 { Ok(expr) } else { self.as_outer(expr, |_| true) }
+    }
+
+    /// An expression with some of its columns taken from the query around it.
+    pub(super) fn as_outer(&self, expr: Expr, is_outer: impl Fn(&Column) -> bool) -> Result<Expr> {
+        replace(expr, |expr| {
+            let column = expr.try_as_col().filter(|column| is_outer(column))?;
+            let field = self.types.field_from_column(column).ok()?;
+            Some(Expr::OuterReferenceColumn(field.clone(), column.clone()))
+        })
+    }
+}

@@ -1,0 +1,292 @@
+//! One `SELECT`: its clauses are bound, and then planned in the order in which SQL applies them.
+
+use std::sync::Arc;
+
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, SortExpr};
+use datafusion::sql::sqlparser::ast;
+use trefoil_model::ErrorKind;
+
+use super::expression::without_brackets;
+use super::from::Source;
+use super::scope::{Named, find};
+use super::{
+    Binder, Relation, columns_of, error, folded, folded_parts, foreign, is_constant, names,
+    project, refusal,
+};
+
+/// The expressions that are worked out after the rows have been grouped.
+pub(super) struct Clauses {
+    pub outputs: Vec<Named>,
+    pub having: Option<Expr>,
+    pub qualify: Option<Expr>,
+    pub distinct_on: Vec<Expr>,
+    pub order: Vec<SortExpr>,
+}
+
+impl Clauses {
+    pub fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let Self { outputs, having, qualify, distinct_on, order } = self;
+        let outputs = outputs.iter_mut().map(|output| &mut output.expr);
+        outputs
+            .chain(having)
+            .chain(qualify)
+            .chain(distinct_on)
+            .chain(order.iter_mut().map(|key| &mut key.expr))
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn select(
+        &mut self,
+        select: &ast::Select,
+        order: &[ast::OrderByExpr],
+    ) -> Result<Relation> {
+        let ast::Select {
+            select_token: _,
+            // To PostgreSQL, these are comments.
+            optimizer_hints: _,
+            distinct,
+            select_modifiers: None,
+            top: None,
+            top_before_distinct: _,
+            projection,
+            exclude: None,
+            into: None,
+            from,
+            lateral_views,
+            prewhere: None,
+            selection,
+            connect_by,
+            group_by,
+            cluster_by,
+            distribute_by,
+            sort_by,
+            having,
+            named_window,
+            qualify,
+            window_before_qualify: _,
+            value_table_mode: None,
+            flavor: ast::SelectFlavor::Standard,
+        } = select
+        else {
+            return Err(foreign("SELECT"));
+        };
+        if lateral_views.len()
+            + connect_by.len()
+            + cluster_by.len()
+            + distribute_by.len()
+            + sort_by.len()
+            > 0
+        {
+            return Err(foreign("SELECT"));
+        }
+
+        let Source { mut plan, scope, order: source_order } = self.from(from)?;
+        self.within(scope, |this| {
+            this.level().order = source_order;
+            this.name_windows(named_window)?;
+            if let Some(condition) = selection {
+                let condition = this.condition(condition)?;
+                plan = this.keep(plan, condition)?;
+            }
+            let outputs = this.select_list(projection)?;
+            this.level().outputs.clone_from(&outputs);
+            let sets = this.grouping_sets(group_by)?;
+            let mut clauses = Clauses {
+                outputs,
+                having: having.as_ref().map(|it| this.condition(it)).transpose()?,
+                qualify: qualify.as_ref().map(|it| this.condition(it)).transpose()?,
+                distinct_on: match distinct {
+                    Some(ast::Distinct::On(keys)) => {
+                        keys.iter().map(|it| this.output_key(it)).collect::<Result<_>>()?
+                    }
+                    Some(ast::Distinct::All | ast::Distinct::Distinct) | None => Vec::new(),
+                },
+                order: this.output_keys(order)?,
+            };
+
+            let level = this.level();
+            if sets.is_some() || having.is_some() || !level.aggregates.is_empty() {
+                plan = this.group(plan, sets.unwrap_or_else(|| vec![Vec::new()]), &mut clauses)?;
+            }
+            let Clauses { outputs, having, qualify, distinct_on, order } = clauses;
+            if let Some(condition) = having {
+                plan = this.keep(plan, condition)?;
+            }
+            plan = this.compute_windows(plan)?;
+            if let Some(condition) = qualify {
+                plan = this.keep(plan, condition)?;
+            }
+            plan = this.expand_sets(plan, from.is_empty())?.0;
+            match distinct {
+                Some(ast::Distinct::Distinct) => this.distinct(plan, outputs, order),
+                Some(ast::Distinct::On(_)) => this.distinct_on(plan, outputs, distinct_on, order),
+                _ if order.is_empty() => {
+                    let order = std::mem::take(&mut this.level().order);
+                    this.output(plan, outputs, order)
+                }
+                _ => this.output(plan, outputs, order),
+            }
+        })
+    }
+
+    fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<Vec<Named>> {
+        let mut outputs = Vec::new();
+        for item in items {
+            match item {
+                ast::SelectItem::UnnamedExpr(syntax) => {
+                    let expr = self.expression(syntax)?;
+                    outputs.push(Named { name: names::of(syntax, &self.subquery_name), expr });
+                }
+                ast::SelectItem::ExprWithAlias { expr, alias } => {
+                    outputs.push(Named { name: folded(alias), expr: self.expression(expr)? });
+                }
+                ast::SelectItem::Wildcard(options) if is_plain(options) => {
+                    outputs.extend(self.level().scope.columns.iter().cloned());
+                }
+                ast::SelectItem::QualifiedWildcard(
+                    ast::SelectItemQualifiedWildcardKind::ObjectName(name),
+                    options,
+                ) if is_plain(options) => {
+                    outputs.extend(self.columns_of_table(&folded_parts(name)?)?);
+                }
+                _ => return Err(foreign("select list")),
+            }
+        }
+        Ok(outputs)
+    }
+
+    /// The output column that an expression means, if it is a number.
+    pub(super) fn by_position(&mut self, syntax: &ast::Expr) -> Result<Option<Expr>> {
+        let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) =
+            without_brackets(syntax)
+        else {
+            return Ok(None);
+        };
+        let output = number
+            .parse::<usize>()
+            .ok()
+            .and_then(|at| self.level().outputs.get(at.wrapping_sub(1)).cloned());
+        let missing = || {
+            error(ErrorKind::InvalidQuery, format!("position {number} is not in the select list"))
+        };
+        Ok(Some(output.ok_or_else(missing)?.expr))
+    }
+
+    /// A key of `ORDER BY` or `DISTINCT ON`, where a bare name means an output column before any other.
+    fn output_key(&mut self, syntax: &ast::Expr) -> Result<Expr> {
+        if let ast::Expr::Identifier(name) = without_brackets(syntax)
+            && let Some(output) = find(&self.level().outputs, &folded(name))?
+        {
+            return Ok(output.expr.clone());
+        }
+        self.by_position(syntax)?.map_or_else(|| self.expression(syntax), Ok)
+    }
+
+    pub(super) fn output_keys(&mut self, keys: &[ast::OrderByExpr]) -> Result<Vec<SortExpr>> {
+        keys.iter().map(|key| self.sort_key(key, Self::output_key)).collect()
+    }
+
+    /// Works out the columns to show, and beside them any sort keys that are not among them.
+    pub(super) fn output(
+        &mut self,
+        plan: LogicalPlan,
+        mut outputs: Vec<Named>,
+        order: Vec<SortExpr>,
+    ) -> Result<Relation> {
+        let (mut exprs, mut made) = (Vec::new(), Vec::<(Expr, Expr)>::new());
+        let mut add = |this: &mut Self, made: &mut Vec<(Expr, Expr)>, hint: &str, expr: Expr| {
+            let (column, named) = match &expr {
+                Expr::Column(column) if !exprs.contains(&expr) => (column.clone(), expr.clone()),
+                _ => this.define(hint, expr.clone())?,
+            };
+            exprs.push(named);
+            made.push((expr, column.clone().into()));
+            Result::<Expr>::Ok(column.into())
+        };
+        for output in &mut outputs {
+            output.expr = add(self, &mut made, &output.name, std::mem::take(&mut output.expr))?;
+        }
+        let mut keys: Vec<SortExpr> = Vec::new();
+        for key in order {
+            let column = match made.iter().find(|(expr, _)| *expr == key.expr) {
+                Some((_, column)) => column.clone(),
+                None => add(self, &mut made, "key", key.expr.clone())?,
+            };
+            if keys.iter().all(|known| known.expr != column) {
+                keys.push(key.with_expr(column));
+            }
+        }
+        let plan = self.provide(plan, &exprs)?;
+        Ok(Relation { plan: project(plan, exprs)?, columns: outputs, order: keys })
+    }
+
+    fn distinct(
+        &mut self,
+        plan: LogicalPlan,
+        outputs: Vec<Named>,
+        order: Vec<SortExpr>,
+    ) -> Result<Relation> {
+        let relation = self.output(plan, outputs, order)?;
+        if relation.columns.is_empty() {
+            return Err(refusal("DISTINCT without columns", "Select a constant."));
+        }
+        if columns_of(&relation.plan).len() > relation.columns.len() {
+            let message =
+                "for SELECT DISTINCT, ORDER BY expressions must appear in the select list";
+            return Err(error(ErrorKind::InvalidQuery, message));
+        }
+        Ok(Relation {
+            plan: LogicalPlan::Distinct(Distinct::All(Arc::new(relation.plan))),
+            ..relation
+        })
+    }
+
+    /// The leading keys of the order are among `on`, and sort the result. The rest choose each row.
+    fn distinct_on(
+        &mut self,
+        plan: LogicalPlan,
+        mut outputs: Vec<Named>,
+        on: Vec<Expr>,
+        mut order: Vec<SortExpr>,
+    ) -> Result<Relation> {
+        let leading = order.iter().take_while(|key| on.contains(&key.expr)).count();
+        let mut choice = order.split_off(leading);
+        if !choice.is_empty() && !on.iter().all(|on| order.iter().any(|key| key.expr == *on)) {
+            let message =
+                "SELECT DISTINCT ON expressions must match the first ORDER BY expressions";
+            return Err(error(ErrorKind::InvalidQuery, message));
+        }
+        if choice.is_empty() {
+            choice = std::mem::take(&mut self.level().order);
+        }
+        // Every column comes from the first row by one order, in which only identical rows tie.
+        self.break_ties(&mut choice, &outputs)?;
+        choice.retain(|key| !on.contains(&key.expr) && !is_constant(&key.expr));
+        let (mut keys, mut calls) = (Vec::<(Column, Expr)>::new(), Vec::new());
+        for key in on {
+            if keys.iter().all(|known| known.1 != key) {
+                keys.push((self.define("key", key.clone())?.0, key));
+            }
+        }
+        for output in &mut outputs {
+            let call = self.plain_aggregate("first_value", output.expr.clone(), choice.clone())?;
+            let column = self.new_column(&output.name, self.type_of(&output.expr)?);
+            output.expr = column.clone().into();
+            calls.push((column, call));
+        }
+        for key in &mut order {
+            let column = keys.iter().find(|known| known.1 == key.expr).map(|it| it.0.clone());
+            key.expr = column.map_or_else(|| key.expr.clone(), Expr::Column);
+        }
+        let needed: Vec<_> = keys.iter().chain(&calls).map(|it| it.1.clone()).collect();
+        let plan = self.provide(plan, &needed)?;
+        let plan = self.aggregate(plan, &keys, &calls)?;
+        self.output(plan, outputs, order)
+    }
+}
+
+fn is_plain(options: &ast::WildcardAdditionalOptions) -> bool {
+    *options == ast::WildcardAdditionalOptions::default()
+}

@@ -1,0 +1,460 @@
+//! Subqueries in expressions.
+//!
+//! There are two primitives: a subquery's one value, and whether it has a row that meets a condition.
+//! `IN`, `ANY`, `ALL` and `ARRAY` are made of those. Each becomes a column, which a join adds to the plan
+//! when an expression first needs it. But a value that depends on no row is left as a subquery, which is
+//! [run beforehand](crate::plan::subqueries).
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::{Column, JoinType, Result, ScalarValue};
+use datafusion::logical_expr::{
+    self, BinaryExpr, Expr, Limit, LogicalPlan, Operator, SubqueryAlias, lit,
+};
+use datafusion::sql::sqlparser::ast;
+use trefoil_model::ErrorKind;
+
+use super::decorrelate::{correlation, outer_columns};
+use super::expression::{binary, without_brackets};
+use super::{
+    Binder, Relation, columns_of, error, filter, foreign, has_column, named, project, refusal,
+    replace,
+};
+use crate::dialect::SINGLE;
+
+/// A subquery that has yet to be joined to the rows that it is asked about.
+#[derive(Clone)]
+pub(super) struct Subquery {
+    /// The column that will hold the outcome.
+    column: Column,
+    plan: LogicalPlan,
+    question: Question,
+}
+
+#[derive(Clone)]
+enum Question {
+    /// The value of an expression, over the one row of a plan that is an aggregate without keys.
+    Value(Expr),
+    /// Whether a row meets a condition, if there is one. That can use the columns of both queries.
+    Exists(Option<Expr>),
+}
+
+impl Subquery {
+    pub fn condition_mut(&mut self) -> Option<&mut Expr> {
+        match &mut self.question {
+            Question::Exists(condition) => condition.as_mut(),
+            Question::Value(_) => None,
+        }
+    }
+
+    /// The columns of the queries around it that it uses, and those of its condition that are not its own.
+    fn needs(&self) -> Result<(Vec<Column>, Vec<Column>)> {
+        let mut outer = outer_columns(&self.plan)?;
+        let (Question::Value(expr) | Question::Exists(Some(expr))) = &self.question else {
+            return Ok((outer, Vec::new()));
+        };
+        super::decorrelate::note_outer_columns(expr, &mut outer)?;
+        let mut own: Vec<_> = expr
+            .column_refs()
+            .into_iter()
+            .filter(|it| !has_column(&self.plan, it))
+            .cloned()
+            .collect();
+        own.sort();
+        Ok((outer, own))
+    }
+}
+
+impl Binder<'_> {
+    /// What an expression means, if it is a subquery or a test of one.
+    pub(super) fn subquery(&mut self, syntax: &ast::Expr) -> Result<Option<Expr>> {
+        use ast::BinaryOperator::{Eq, NotEq};
+        use ast::Expr as E;
+        let query_of = |syntax| match without_brackets(syntax) {
+            E::Subquery(query) => Some(&**query),
+            _ => None,
+        };
+        let is_subquery = match syntax {
+            E::Subquery(_) | E::Exists { .. } | E::InSubquery { .. } | E::Function(_) => true,
+            E::AnyOp { right, .. } | E::AllOp { right, .. } => query_of(right).is_some(),
+            E::InList { list, .. } => matches!(&list[..], [only] if query_of(only).is_some()),
+            E::Like { any: true, pattern, .. } | E::ILike { any: true, pattern, .. }
+                if query_of(pattern).is_some() =>
+            {
+                return Err(refusal("LIKE ANY with a subquery", "Use EXISTS."));
+            }
+            _ => false,
+        };
+        if !is_subquery {
+            return Ok(None);
+        }
+        if let Some((_, expr, name)) =
+            self.level().known.iter().find(|known| known.0 == *syntax).cloned()
+        {
+            self.subquery_name = name;
+            return Ok(Some(expr));
+        }
+        let query_of = |syntax| query_of(syntax).ok_or_else(|| foreign("subquery"));
+        let (expr, is_negated) = match syntax {
+            E::Subquery(query) => (self.only_value(query)?, false),
+            E::Exists { subquery, negated } => (self.exists(subquery)?, *negated),
+            E::InSubquery { expr, subquery, negated } => {
+                (self.any(expr, &Eq, false, subquery)?, *negated)
+            }
+            E::InList { expr, list, negated } => {
+                (self.any(expr, &Eq, false, query_of(&list[0])?)?, *negated)
+            }
+            E::AnyOp { left, compare_op, right, is_some: _ } => {
+                (self.any(left, compare_op, false, query_of(right)?)?, false)
+            }
+            E::AllOp { left, compare_op: NotEq, right } => {
+                (self.any(left, &Eq, false, query_of(right)?)?, true)
+            }
+            E::AllOp { left, compare_op, right } => {
+                (self.any(left, compare_op, true, query_of(right)?)?, true)
+            }
+            E::Function(ast::Function {
+                name,
+                uses_odbc_syntax: false,
+                parameters: ast::FunctionArguments::None,
+                args: ast::FunctionArguments::Subquery(query),
+                filter: None,
+                null_treatment: None,
+                over: None,
+                within_group,
+            }) if name.to_string().eq_ignore_ascii_case("array") && within_group.is_empty() => {
+                (self.array(query)?, false)
+            }
+            _ => return Err(foreign("subquery")),
+        };
+        let (expr, name) = (if is_negated { !expr } else { expr }, self.subquery_name.clone());
+        self.level().known.push((syntax.clone(), expr.clone(), name));
+        Ok(Some(expr))
+    }
+
+    fn one_column(&mut self, query: &ast::Query) -> Result<(Relation, Expr)> {
+        let relation = self.query(query)?;
+        let [column] = &relation.columns[..] else {
+            return Err(refusal("a subquery of several columns as a value", "Select one column."));
+        };
+        let value = column.expr.clone();
+        self.subquery_name.clone_from(&column.name);
+        Ok((relation, value))
+    }
+
+    fn only_value(&mut self, query: &ast::Query) -> Result<Expr> {
+        let (Relation { plan, .. }, value) = self.one_column(query)?;
+        if outer_columns(&plan)?.is_empty() {
+            return constant(plan, value);
+        }
+        if let LogicalPlan::Projection(projection) = &plan
+            && matches!(&*projection.input, LogicalPlan::Aggregate(it) if it.group_expr.is_empty())
+            && let Some(at) =
+                value.try_as_col().and_then(|it| projection.schema.maybe_index_of_column(it))
+        {
+            return self.value((*projection.input).clone(), projection.expr[at].clone().unalias());
+        }
+        let calls = [
+            self.plain_aggregate("any_value", value, Vec::new())?,
+            self.plain_aggregate("count", lit(1i64), Vec::new())?,
+        ];
+        self.total(plan, calls, |[value, count]| SINGLE.call(vec![value, count]))
+    }
+
+    /// The value of an expression over aggregates of all a plan's rows.
+    fn total<const N: usize>(
+        &mut self,
+        plan: LogicalPlan,
+        calls: [Expr; N],
+        value: impl FnOnce([Expr; N]) -> Expr,
+    ) -> Result<Expr> {
+        let calls = calls
+            .into_iter()
+            .map(|call| Ok((self.new_column("total", self.type_of(&call)?), call)));
+        let calls: Vec<_> = calls.collect::<Result<_>>()?;
+        let plan = self.aggregate(plan, &[], &calls)?;
+        let value = value(std::array::from_fn(|at| calls[at].0.clone().into()));
+        if outer_columns(&plan)?.is_empty() {
+            constant(plan, value)
+        } else {
+            self.value(plan, value)
+        }
+    }
+
+    fn value(&mut self, plan: LogicalPlan, value: Expr) -> Result<Expr> {
+        let column = self.new_column("subquery", self.type_of(&value)?);
+        self.level().subqueries.push(Subquery {
+            column: column.clone(),
+            plan,
+            question: Question::Value(value),
+        });
+        Ok(column.into())
+    }
+
+    fn array(&mut self, query: &ast::Query) -> Result<Expr> {
+        let (Relation { plan, order, .. }, value) = self.one_column(query)?;
+        let empty =
+            lit(ScalarValue::List(ScalarValue::new_list_nullable(&[], &self.type_of(&value)?)));
+        let call = self.plain_aggregate("array_agg", value, order)?;
+        self.total(plan, [call], |[list]| super::decorrelate::or_else(list, empty))
+    }
+
+    fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
+        let plan = self.query(query)?.plan;
+        if !outer_columns(&plan)?.is_empty() {
+            return Ok(self.test(plan, None));
+        }
+        let (column, found) = self.define("found", lit(true))?;
+        let input = Arc::new(project(plan, vec![found])?);
+        let first =
+            LogicalPlan::Limit(Limit { skip: None, fetch: Some(Box::new(lit(1i64))), input });
+        Ok(constant(first, column.into())?.is_not_null())
+    }
+
+    fn test(&mut self, plan: LogicalPlan, condition: Option<Expr>) -> Expr {
+        let column = self.new_column("exists", DataType::Boolean);
+        self.level().subqueries.push(Subquery {
+            column: column.clone(),
+            plan,
+            question: Question::Exists(condition),
+        });
+        column.into()
+    }
+
+    /// Whether a comparison is true (or false, if `is_inverted`) for any of a query's rows. If it is for
+    /// none, but is null for some, the outcome is null.
+    fn any(
+        &mut self,
+        left: &ast::Expr,
+        op: &ast::BinaryOperator,
+        is_inverted: bool,
+        query: &ast::Query,
+    ) -> Result<Expr> {
+        let left = self.resolved(without_brackets(left))?;
+        let Relation { plan, columns, .. } = self.query(query)?;
+        let right: Vec<_> = columns.iter().map(|column| self.embed(column.expr.clone())).collect();
+        let comparison = match (&left, &right[..]) {
+            (ast::Expr::Tuple(row), _)
+                if row.len() == right.len() && *op == ast::BinaryOperator::Eq =>
+            {
+                let pairs = row
+                    .iter()
+                    .zip(right)
+                    .map(|(a, b)| self.scalar(binary(a.clone(), op.clone(), b)));
+                pairs
+                    .collect::<Result<Vec<_>>>()?
+                    .into_iter()
+                    .reduce(Expr::and)
+                    .unwrap_or(lit(true))
+            }
+            (ast::Expr::Tuple(row), _) if row.len() == right.len() => {
+                self.scalar(binary(left.clone(), op.clone(), ast::Expr::Tuple(right)))?
+            }
+            (_, [only]) => self.scalar(binary(left.clone(), op.clone(), only.clone()))?,
+            _ => {
+                return Err(error(
+                    ErrorKind::Syntax,
+                    "the subquery has another number of columns than it is compared with",
+                ));
+            }
+        };
+        if comparison.is_volatile() {
+            return Err(refusal(
+                "comparing a volatile value with a subquery",
+                "Work it out in a subquery in FROM.",
+            ));
+        }
+        let again = self.copy(&plan)?;
+        let is_unknown = match &columns[..] {
+            // One pass over the subquery shows whether it has a null, and whether it has any row.
+            [column] => {
+                let call =
+                    self.plain_aggregate("max", column.expr.clone().is_null(), Vec::new())?;
+                let has_null = self.total(again, [call], |[has_null]| has_null)?;
+                let is_null = self.scalar(left)?.is_null();
+                has_null.clone().is_true().or(is_null.and(has_null.is_not_null()))
+            }
+            _ => self.test(again, Some(comparison.clone().is_null())),
+        };
+        let is_found = self.test(plan, Some(if is_inverted { !comparison } else { comparison }));
+        Ok(is_found.or(is_unknown.and(lit(ScalarValue::Boolean(None)))))
+    }
+
+    fn pending(&self, column: &Column) -> Option<Subquery> {
+        self.levels.last()?.subqueries.iter().find(|it| it.column == *column).cloned()
+    }
+
+    /// Whether a column that is yet to be joined needs any column of a plan.
+    pub(super) fn needs_columns_of(&self, column: &Column, plan: &LogicalPlan) -> bool {
+        let Some(Ok((outer, own))) = self.pending(column).map(|it| it.needs()) else {
+            return false;
+        };
+        outer.iter().chain(&own).any(|it| has_column(plan, it) || self.needs_columns_of(it, plan))
+    }
+
+    /// The rows of a plan that meet a condition.
+    pub(super) fn keep(&mut self, plan: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+        let mut conditions = Vec::new();
+        split(condition, &mut conditions);
+        let (plain, rest): (Vec<_>, Vec<_>) = conditions
+            .into_iter()
+            .partition(|it| it.column_refs().iter().all(|it| has_column(&plan, it)));
+        let (mut plan, mut later) = (filter(plan, plain)?, Vec::new());
+        for condition in rest {
+            let (tested, kind) = match &condition {
+                Expr::Not(inner) => (&**inner, JoinType::LeftAnti),
+                other => (other, JoinType::LeftSemi),
+            };
+            match tested.try_as_col().and_then(|column| self.pending(column)) {
+                Some(subquery @ Subquery { question: Question::Exists(_), .. }) => {
+                    plan = self.attach(plan, subquery, kind)?
+                }
+                _ => later.push(condition),
+            }
+        }
+        filter(self.provide(plan, &later)?, later)
+    }
+
+    /// Joins to a plan the subqueries that some expressions need, and checks that it has all else.
+    pub(super) fn provide(&mut self, mut plan: LogicalPlan, exprs: &[Expr]) -> Result<LogicalPlan> {
+        for expr in exprs {
+            let mut columns: Vec<_> = expr.column_refs().into_iter().collect();
+            columns.sort();
+            for column in columns {
+                if !has_column(&plan, column) {
+                    let subquery = self.pending(column).ok_or_else(|| self.misplaced(column))?;
+                    plan = self.attach(plan, subquery, JoinType::LeftMark)?;
+                }
+            }
+        }
+        Ok(plan)
+    }
+
+    /// The error for a column that the rows do not have at the place where a query uses it.
+    fn misplaced(&self, column: &Column) -> datafusion::common::DataFusionError {
+        let mut names = self.levels.last().into_iter().flat_map(|level| &level.scope.columns);
+        let message = match names.find(|it| it.expr.column_refs().contains(column)) {
+            Some(it) => format!(
+                "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                it.name
+            ),
+            None if self
+                .levels
+                .last()
+                .is_some_and(|level| level.sets.iter().any(|set| set.0 == *column)) =>
+            {
+                return refusal("a set-returning function here", "Call it in FROM.");
+            }
+            None => "an aggregate or a window function cannot be called here".into(),
+        };
+        error(ErrorKind::Grouping, message)
+    }
+
+    /// Joins a subquery to a plan. A test either adds its column or filters the rows, as `kind` says.
+    fn attach(
+        &mut self,
+        plan: LogicalPlan,
+        subquery: Subquery,
+        kind: JoinType,
+    ) -> Result<LogicalPlan> {
+        let (outer, own) = subquery.needs()?;
+        let plan = self.provide(plan, &Vec::from_iter(own.into_iter().map(Expr::Column)))?;
+        let level = self.level();
+        let is_ours = |column: &&Column| {
+            level
+                .scope
+                .columns
+                .iter()
+                .chain(level.scope.tables.iter().flat_map(|it| &it.columns))
+                .any(|it| it.expr.column_refs().contains(column))
+        };
+        if let Some(lost) = outer.iter().filter(is_ours).find(|column| !has_column(&plan, column)) {
+            return Err(self.misplaced(lost));
+        }
+        let Subquery { column, plan: rows, question } = subquery;
+        match question {
+            Question::Value(value) => self.join_total(plan, rows, named(value, &column)),
+            Question::Exists(condition) if kind != JoinType::LeftMark => {
+                self.dependent_join(plan, rows, kind, condition.into_iter().collect())
+            }
+            Question::Exists(condition) => {
+                let (rows, conditions) =
+                    self.independent(&plan, rows, condition.into_iter().collect())?;
+                self.mark(plan, rows, conditions, &column)
+            }
+        }
+    }
+
+    /// Adds a column that says whether any of `rows` meets the conditions.
+    fn mark(
+        &mut self,
+        plan: LogicalPlan,
+        rows: LogicalPlan,
+        conditions: Vec<Expr>,
+        column: &Column,
+    ) -> Result<LogicalPlan> {
+        debug_assert!(correlation(&rows, &plan)?.is_empty());
+        // DataFusion names that column after the right side's table, so this must have just one.
+        let table = self.new_qualifier("subquery");
+        let (mut exprs, mut renamed) = (vec![self.define("found", lit(true))?.1], Vec::new());
+        for old in rows.schema().columns() {
+            if conditions.iter().any(|condition| condition.column_refs().contains(&old)) {
+                let (new, expr) = self.define(&old.name, old.clone().into())?;
+                exprs.push(expr);
+                renamed.push((
+                    Expr::Column(old),
+                    Expr::Column(Column::new(Some(table.clone()), new.name)),
+                ));
+            }
+        }
+        let rows = LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(
+            Arc::new(project(rows, exprs)?),
+            table,
+        )?);
+        let rename = |expr: &Expr| renamed.iter().find(|it| it.0 == *expr).map(|it| it.1.clone());
+        let conditions =
+            conditions.into_iter().map(|it| replace(it, rename)).collect::<Result<_>>()?;
+        let marked = super::join(plan, rows, JoinType::LeftMark, conditions)?;
+        let mut columns = columns_of(&marked);
+        let mark = columns.pop().map(|mark| named(mark, column));
+        project(marked, columns.into_iter().chain(mark).collect())
+    }
+}
+
+/// A subquery that depends on no row.
+fn constant(plan: LogicalPlan, value: Expr) -> Result<Expr> {
+    let subquery = Arc::new(project(plan, vec![value.alias("value")])?);
+    Ok(Expr::ScalarSubquery(logical_expr::Subquery {
+        subquery,
+        outer_ref_columns: Vec::new(),
+        spans: Default::default(),
+    }))
+}
+
+/// Splits a condition into parts that must all be true. There, null is as good as false, which leaves
+/// of an `IN` only its test for a row.
+fn split(condition: Expr, parts: &mut Vec<Expr>) {
+    let outcomes = |expr: &Expr| match expr {
+        Expr::BinaryExpr(BinaryExpr { left: found, op: Operator::Or, right }) => match &**right {
+            Expr::BinaryExpr(BinaryExpr { left: unknown, op: Operator::And, right })
+                if right.as_literal() == Some(&ScalarValue::Boolean(None)) =>
+            {
+                Some(((**found).clone(), (**unknown).clone()))
+            }
+            _ => None,
+        },
+        _ => None,
+    };
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            split(*left, parts);
+            split(*right, parts);
+        }
+        Expr::Not(inner) => match outcomes(&inner) {
+            Some((found, unknown)) => parts.extend([!found, !unknown]),
+            None => parts.push(Expr::Not(inner)),
+        },
+        other => parts.push(outcomes(&other).map_or(other, |(found, _)| found)),
+    }
+}

@@ -1,0 +1,131 @@
+//! PostgreSQL's clauses that the parser lacks. Some are respelled before it sees them. For the rest, its
+//! syntax error is replaced by one that says what to write.
+
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use trefoil_model::{Error, ErrorKind};
+
+/// Runs of tokens, what they are, and what to write instead.
+const UNSUPPORTED: &[(&str, &str, &str)] = &[
+    ("exclude current", "EXCLUDE in a frame", "Use two frames, before and after the row."),
+    ("exclude group", "EXCLUDE in a frame", "Use two frames, before and after the row."),
+    ("exclude ties", "EXCLUDE in a frame", "Use two frames, before and after the row."),
+    (
+        "rows from (",
+        "ROWS FROM",
+        "Join the functions WITH ORDINALITY, or give unnest several arrays.",
+    ),
+    ("group by distinct", "GROUP BY DISTINCT", "List each grouping set once."),
+    ("sets ( grouping sets", "GROUPING SETS within another", "List the sets in one."),
+    (", grouping sets", "GROUPING SETS within another", "List the sets in one."),
+    (") search", "SEARCH", "Keep the depth or the path in a column of the CTE."),
+    (") cycle", "CYCLE", "Keep the path in an array, and stop where it repeats."),
+    ("for no key", "locking rows", "Leave out FOR UPDATE: a query reads one snapshot."),
+    ("for key share", "locking rows", "Leave out FOR KEY SHARE: a query reads one snapshot."),
+    ("select )|union|intersect|except", "SELECT without columns or FROM", "Select a constant."),
+    ("variadic", "VARIADIC", "List the arguments."),
+    ("fetch first (", "an expression in FETCH", "Use LIMIT."),
+    (") . *", "expanding a value with .*", "Name the columns."),
+];
+
+/// A query's tokens, without white space, each with its place among all.
+struct Words<'a>(Vec<(usize, &'a Token)>);
+
+impl<'a> Words<'a> {
+    fn of(tokens: &'a [TokenWithSpan]) -> Self {
+        let tokens = tokens.iter().map(|it| &it.token).enumerate();
+        Self(tokens.filter(|(_, token)| !matches!(token, Token::Whitespace(_))).collect())
+    }
+
+    /// Whether the tokens from `at` on are those of a pattern, in which `|` divides alternatives.
+    fn are(&self, at: usize, pattern: &str) -> bool {
+        pattern.split(' ').enumerate().all(|(step, choices)| {
+            let Some((_, token)) = self.0.get(at.wrapping_add(step)) else { return false };
+            let text = match token {
+                Token::Word(word) if word.quote_style.is_none() => word.value.as_str(),
+                Token::LParen => "(",
+                Token::RParen => ")",
+                Token::Comma => ",",
+                Token::Period => ".",
+                Token::Mul => "*",
+                Token::Lt => "<",
+                Token::Gt => ">",
+                _ => return false,
+            };
+            choices.split('|').any(|choice| choice.eq_ignore_ascii_case(text))
+        })
+    }
+
+    /// The place after the bracket that closes the one at `at`.
+    fn after_brackets(&self, at: usize) -> usize {
+        let mut depth = 0;
+        let is_last = |(_, token): &(usize, &Token)| {
+            depth += i32::from(**token == Token::LParen) - i32::from(**token == Token::RParen);
+            depth == 0
+        };
+        self.0[at..].iter().position(is_last).map_or(self.0.len(), |length| at + length + 1)
+    }
+
+    /// How many tokens at a place to replace, and the words to put there.
+    fn respelling(&self, at: usize) -> Option<(usize, &'static str)> {
+        let before = at.wrapping_sub(1);
+        // The parser knows that brackets hold a query only if it starts with SELECT or WITH.
+        let starts_query = || {
+            self.are(at, "values (")
+                || self.are(at, "(")
+                    && self.are(self.after_brackets(at), "union|intersect|except|limit|offset")
+        };
+        let starts_body = || at == 0 || self.are(before, "(|)|union|intersect|except|all|distinct");
+        Some(match () {
+            () if self.are(before, "(") && starts_query() => (0, "with \0 as ( select null )"),
+            () if self.are(at, "table") && starts_body() => (1, "select * from"),
+            () if self.are(before, "from|join|table|, only") => (1, ""),
+            () if self.are(at, "using <") => (2, "asc"),
+            () if self.are(at, "using >") => (2, "desc"),
+            () if self.are(at, "exclude no others") => (3, ""),
+            () => return None,
+        })
+    }
+}
+
+/// The same query, in tokens that the parser can read.
+pub(super) fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let words = Words::of(&tokens);
+    let (mut respelled, mut copied) = (Vec::new(), 0);
+    for at in 0..words.0.len() {
+        let place = words.0[at].0;
+        let Some((count, text)) = words.respelling(at).filter(|_| place >= copied) else {
+            continue;
+        };
+        respelled.extend_from_slice(&tokens[copied..place]);
+        respelled.extend(text.split_whitespace().map(|word| {
+            let token = match word {
+                "(" => Token::LParen,
+                ")" => Token::RParen,
+                "*" => Token::Mul,
+                word => Token::make_word(word, None),
+            };
+            TokenWithSpan::new(token, tokens[place].span)
+        }));
+        copied = if count == 0 { place } else { words.0[at + count - 1].0 + 1 };
+    }
+    if respelled.is_empty() {
+        return tokens;
+    }
+    respelled.extend_from_slice(&tokens[copied..]);
+    respelled
+}
+
+/// The error for a query that could not be parsed, if it has a clause that the parser is known to lack.
+pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
+    let words = Words::of(tokens);
+    let (what, instead) = (0..words.0.len()).find_map(|at| {
+        if words.are(at, "using (") && words.are(words.after_brackets(at + 1), "as") {
+            return Some(("an alias for USING", "Name the columns without a table."));
+        }
+        if words.are(at, "using") && !words.are(at + 1, "(|<|>") {
+            return Some(("ORDER BY ... USING this operator", "Write ASC or DESC."));
+        }
+        UNSUPPORTED.iter().find(|(pattern, ..)| words.are(at, pattern)).map(|it| (it.1, it.2))
+    })?;
+    Some(ErrorKind::Unsupported.error(format!("{what} is not supported")).with_hint(instead))
+}
