@@ -40,6 +40,7 @@ mod driver;
 mod election;
 mod fences;
 mod followers;
+mod format;
 mod gate;
 mod group;
 mod handover;
@@ -67,6 +68,7 @@ mod transport;
 mod truncation;
 mod wal;
 
+pub use format::check_format;
 pub use group::{Entry, Failure, Group, GroupSpec};
 pub use log::Log;
 pub use options::Options;

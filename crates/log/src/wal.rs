@@ -21,6 +21,7 @@ use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result};
 use crate::Options;
 use crate::disk::{Batch, Disk, Record};
 use crate::doubt::Reboots;
+use crate::format::note_format;
 use crate::mark::Mark;
 use crate::receipt::Receipt;
 use crate::reserve::Reserve;
@@ -101,6 +102,7 @@ impl Wal {
         let not_text =
             || ErrorKind::InvalidParameter.error(format!("{} is not valid UTF-8", dir.display()));
         std::fs::create_dir_all(dir)?;
+        note_format(dir);
         // raft-engine syncs the directory, but not its name.
         File::open(dir.join(".."))?.sync_all()?;
         let file_bytes = (options.wal_bytes as u64 / FILES).max(4096);

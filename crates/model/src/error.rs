@@ -149,6 +149,8 @@ pub enum ErrorKind {
     Mismatch,
     /// A node's disk has gone back in time, or the cluster has written it off.
     StaleDisk,
+    /// A file was written by a version of Trefoil whose format this one does not know.
+    UnknownFormat,
     /// A node's process must start over, as it does to enter a new epoch.
     Restart,
     /// The operating system failed a read or a write.
@@ -226,7 +228,7 @@ impl ErrorKind {
             Self::Cancelled => "57014",
             Self::Protocol => "08P01",
             Self::Corrupt | Self::Mismatch | Self::StaleDisk => "XX001",
-            Self::Io => "58030",
+            Self::Io | Self::UnknownFormat => "58030",
             Self::Internal => "XX000",
         }
     }

@@ -4,6 +4,7 @@
 
 mod error;
 mod filter;
+pub mod format;
 mod grouping;
 mod id;
 mod problem;

@@ -17,15 +17,17 @@
 //! ```
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use trefoil_model::format::{HEADER, check_version, unknown_version};
 use trefoil_model::{Error, ErrorKind, PartitionId, Result};
 
-/// The last byte is the version of the small files' contents.
-const MAGIC: &[u8; 8] = b"trefoil\x01";
+/// How many of the replicas' files, beside their manifests, are checked for their version at a start.
+/// Any others are checked before they are replaced as damaged.
+const HEADERS_READ: usize = 20_000;
 
 /// A data directory that no other process is using.
 pub(crate) struct Disk {
@@ -34,7 +36,9 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
+    /// Fails before it changes anything if the directory has a file of another version.
     pub fn open(root: &Path) -> Result<Self> {
+        check_formats(root)?;
         let at_root = |error: io::Error| Error::from(error).context(root.display());
         fs::create_dir_all(root).map_err(at_root)?;
         let lock = File::create(root.join("lock")).map_err(at_root)?;
@@ -80,7 +84,7 @@ impl Disk {
         let (path, draft) = (self.root.join(name), self.root.join(format!("{name}.new")));
         let write = || {
             let mut file = File::create(&draft)?;
-            let content = [&MAGIC[..], &body].concat();
+            let content = [&HEADER[..], &body].concat();
             file.write_all(&[&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat())?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;
@@ -104,18 +108,44 @@ impl Disk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             outcome => outcome.map_err(|error| Error::from(error).context(path.display()))?,
         };
-        let damaged = || ErrorKind::Corrupt.error(format!("{} is damaged", path.display()));
-        let (checksum, content) = bytes.split_first_chunk().ok_or_else(damaged)?;
-        if content.is_empty() || crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
-            return Err(damaged());
-        }
-        let value = content.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
-        value.map(Some).ok_or_else(|| {
-            ErrorKind::Unsupported
-                .error(format!("{} is from another version of Trefoil", path.display()))
-                .with_hint("Run the version that wrote it.")
+        postcard::from_bytes(body_of(&path, &bytes)?).map(Some).map_err(|_| {
+            let path = path.display();
+            ErrorKind::UnknownFormat.error(format!(
+                "{path} is from another version of Trefoil; run the one that wrote it"
+            ))
         })
     }
+}
+
+/// A small file is a checksum of the rest, the header, and its body.
+fn body_of<'a>(path: &Path, bytes: &'a [u8]) -> Result<&'a [u8]> {
+    let damaged = || ErrorKind::Corrupt.error(format!("{} is damaged", path.display()));
+    let (checksum, content) = bytes.split_first_chunk().ok_or_else(damaged)?;
+    check_version(path.display(), content)?;
+    let is_intact = crc32fast::hash(content) == u32::from_le_bytes(*checksum);
+    match content.split_first_chunk().filter(|_| is_intact).ok_or_else(damaged)? {
+        (&HEADER, body) => Ok(body),
+        (&[.., version], _) => Err(unknown_version(path.display(), version)),
+    }
+}
+
+fn check_formats(root: &Path) -> Result<()> {
+    let entries =
+        |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    for path in entries(root).filter(|path| path.is_file() && path.extension().is_none()) {
+        let mut bytes = Vec::new();
+        let mut read = |most| File::open(&path)?.take(most).read_to_end(&mut bytes);
+        // Anything else may have been left here, and may be large.
+        if read(12).is_ok() && bytes.get(4..11) == Some(&HEADER[..7]) && !bytes.ends_with(&HEADER) {
+            match body_of(&path, &fs::read(&path).unwrap_or_default()) {
+                Err(error) if error.kind == ErrorKind::UnknownFormat => return Err(error),
+                _ => {}
+            }
+        }
+    }
+    trefoil_log::check_format(&root.join("log"))?;
+    let check = |left: usize, dir: PathBuf| Ok(left - trefoil_store::check_format(&dir, left)?);
+    entries(&root.join("replicas")).try_fold(HEADERS_READ, check).map(drop)
 }
 
 pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {

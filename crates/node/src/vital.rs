@@ -19,14 +19,19 @@ impl Vitals {
         name: &'static str,
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) {
-        let failure = self.0.clone();
+        let vitals = self.clone();
         tokio::spawn(async move {
             let outcome = AssertUnwindSafe(task).catch_unwind().await;
             if let Err(error) = outcome.unwrap_or_else(|_| Err(ErrorKind::Internal.error("panic")))
             {
-                failure.send_modify(|first| _ = first.get_or_insert(error.context(name)));
+                vitals.fail(error.context(name));
             }
         });
+    }
+
+    /// Ends the node.
+    pub fn fail(&self, error: Error) {
+        self.0.send_modify(|first| _ = first.get_or_insert(error));
     }
 
     pub async fn failed(&self) -> Error {

@@ -11,12 +11,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use trefoil_model::format::{HEADER, check_version};
 use trefoil_model::{Error, ErrorKind, Result};
 
 use crate::wire::{Cursor, put_compressed};
 
-/// What every file begins with. The last byte is the version of the format.
-pub const MAGIC: [u8; 8] = *b"trefoil\x03";
 pub const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.next";
 /// Present while the manifest is one whose name failed to sync. It need not outlive the page cache.
@@ -51,7 +50,7 @@ impl Kind {
     }
 
     /// The number in `name`, if it is the name of a file of any kind.
-    fn number_in(name: &str) -> Option<u64> {
+    pub fn number_in(name: &str) -> Option<u64> {
         let number = name.split_once('.')?.0.parse().ok()?;
         let kinds = [Self::Segment, Self::Rollup, Self::Series, Self::Checkpoint];
         kinds.iter().any(|kind| kind.name(number) == name).then_some(number)
@@ -218,16 +217,18 @@ pub fn corrupt(path: &Path, fault: &str) -> Error {
     ErrorKind::Corrupt.error(format!("{} {fault}", path.display()))
 }
 
-pub fn check_magic(path: &Path, bytes: &[u8]) -> Result<()> {
-    if bytes.starts_with(&MAGIC) {
+pub fn check_header(path: &Path, bytes: &[u8]) -> Result<()> {
+    if bytes.starts_with(&HEADER) {
         return Ok(());
     }
-    Err(corrupt(path, "is damaged, or in a format that this version does not know"))
+    // Either way the file cannot be read. The node looks again before it replaces one.
+    check_version(path.display(), bytes).map_err(|it| Error { kind: ErrorKind::Corrupt, ..it })?;
+    Err(corrupt(path, "has a damaged header"))
 }
 
-/// The bytes of a small file that holds `value`: the magic, the value compressed, and a checksum.
+/// The bytes of a small file that holds `value`: the header, the value compressed, and a checksum.
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = MAGIC.to_vec();
+    let mut bytes = HEADER.to_vec();
     put_compressed(&mut bytes, &postcard::to_stdvec(value).expect("plain data serialises"));
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
@@ -236,12 +237,12 @@ pub fn seal(value: &impl Serialize) -> Vec<u8> {
 /// Reads what [`seal`] made.
 pub fn unseal<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = fs::read(path).map_err(unreadable(path))?;
-    check_magic(path, &bytes)?;
+    check_header(path, &bytes)?;
     let decode = || {
         let (body, checksum) = bytes.split_last_chunk()?;
         (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then_some(())?;
         let mut scratch = Vec::new();
-        let value = Cursor(body.get(MAGIC.len()..)?).compressed()?.expand(&mut scratch)?;
+        let value = Cursor(body.get(HEADER.len()..)?).compressed()?.expand(&mut scratch)?;
         postcard::from_bytes(value.0).ok()
     };
     decode().ok_or_else(|| corrupt(path, "fails its checksum"))

@@ -15,6 +15,7 @@ use super::salvage::Salvager;
 use super::{Command, Replica};
 use crate::crew::in_place;
 use crate::net::leaders::why_stopped;
+use crate::threads::blocking;
 
 const READ_BYTES: usize = 4 << 20;
 /// A marked view pins files, so one that nobody comes for is let go.
@@ -40,6 +41,9 @@ impl Replica {
                 self.progress.send_modify(|_| {});
             }
             let outcome = if self.is_condemned() {
+                // What looks like damage may be a file of another version, which must be left alone.
+                let dir = self.store.dir().to_owned();
+                blocking(move || trefoil_store::check_format(&dir, usize::MAX)).await?;
                 self.save_finding().await;
                 let at_least = now.committed.max(now.needs_checkpoint.unwrap_or_default());
                 match self.copy_checkpoint(at_least, workshop).await {

@@ -393,7 +393,11 @@ impl Host {
                 replica.keep_flushing(&self.workshop),
                 replica.keep_merging(&self.workshop),
             );
-            outcome.unwrap_or_else(|error| (replica.fail(&error), (), ()))
+            let Err(error) = outcome else { return };
+            replica.fail(&error);
+            if error.kind == ErrorKind::UnknownFormat {
+                self.vitals.fail(error);
+            }
         };
         tokio::join!(store, replica.keep_readmitting());
     }

@@ -1,7 +1,7 @@
 //! Segments: immutable files of rows in one layout's order.
 //!
 //! ```text
-//! magic | block ... | tier ... | stamps | list of blocks | contents | index
+//! header | block ... | tier ... | stamps | list of blocks | contents | index
 //!
 //! block = spans' keys | spans' stamps | one section for each value column
 //! tier  = roster ... | page ...
@@ -42,9 +42,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
+use trefoil_model::format::HEADER;
 use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
 
-use crate::directory::{MAGIC, StoredFile, check_magic, corrupt, unreadable};
+use crate::directory::{StoredFile, check_header, corrupt, unreadable};
 use blocks::Blocks;
 use bounds::Bounds;
 use lazy::Lazy;
@@ -189,9 +190,9 @@ fn read_index(path: &Path, extent: Extent) -> Result<Index> {
     if file.metadata().map_err(unreadable(path))?.len() != extent.end() {
         return Err(corrupt(path, "is not as long as it was written"));
     }
-    let mut magic = [0; MAGIC.len()];
-    file.read_exact_at(&mut magic, 0).map_err(unreadable(path))?;
-    check_magic(path, &magic)?;
+    let mut header = [0; HEADER.len()];
+    file.read_exact_at(&mut header, 0).map_err(unreadable(path))?;
+    check_header(path, &header)?;
     postcard::from_bytes(&extent.read(&file, path)?)
         .map_err(|_| corrupt(path, "has an index that does not decode"))
 }

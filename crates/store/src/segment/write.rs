@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use foldhash::HashMap;
 use serde::Serialize;
 use trefoil_exact::Digest;
+use trefoil_model::format::HEADER;
 use trefoil_model::{Layout, Result, Stamp, TimeRange};
 
 use super::blocks::{Block, Blocks, STRIPE_BLOCKS};
@@ -23,7 +24,7 @@ use super::spans::{self, Span};
 use super::tiers::{Muster, Places, Tier};
 use super::{Bounds, Contents, Extent, Index, Periods, Reader, Segment, column};
 use crate::cells::Cells;
-use crate::directory::{Directory, Kind, MAGIC, StoredFile, failed};
+use crate::directory::{Directory, Kind, StoredFile, failed};
 use crate::rowset::{Life, RowSet, range_of};
 use crate::series::Dictionary;
 use crate::wire::{put_section, put_signed};
@@ -273,8 +274,8 @@ pub(super) struct Output {
 impl Output {
     pub fn create(path: &Path) -> Result<Self> {
         let mut file = BufWriter::with_capacity(1 << 18, File::create(path).map_err(failed(path))?);
-        file.write_all(&MAGIC).map_err(failed(path))?;
-        Ok(Self { path: path.into(), file, offset: MAGIC.len() as u64, scratch: Vec::new() })
+        file.write_all(&HEADER).map_err(failed(path))?;
+        Ok(Self { path: path.into(), file, offset: HEADER.len() as u64, scratch: Vec::new() })
     }
 
     /// Appends the bytes that `encode` makes.

@@ -1,0 +1,43 @@
+//! Which version of Trefoil wrote a write-ahead log.
+//!
+//! Its files are raft-engine's, and say nothing of what our records and entries in them mean. So a
+//! file beside them has our header. Opening a log changes it, which is why this is checked first.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::Path;
+
+use trefoil_model::Result;
+use trefoil_model::format::{HEADER, check_version, unknown_version};
+
+const FILE: &str = "format";
+/// raft-engine's files begin with this and their version, as eight bytes with the lowest last.
+const ENGINE_NAME: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
+const ENGINE_VERSION: u8 = 2;
+
+/// Fails if the log in `dir` is of another version, and changes nothing. Damage is left for opening to find.
+pub fn check_format(dir: &Path) -> Result<()> {
+    let ours = dir.join(FILE);
+    check_version(ours.display(), &fs::read(&ours).unwrap_or_default())?;
+    for path in fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        let mut header = [0; ENGINE_NAME.len() + 8];
+        let read = File::open(&path).and_then(|mut file| file.read_exact(&mut header));
+        if let (Ok(()), Some(&[0, 0, 0, 0, 0, 0, 0, found])) =
+            (read, header.strip_prefix(ENGINE_NAME))
+        {
+            // raft-engine counts its versions in ones, so the next is only one bit away.
+            if found == ENGINE_VERSION + 1 || (found ^ ENGINE_VERSION).count_ones() > 1 {
+                return Err(unknown_version(path.display(), found));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Writes the header if it is missing or damaged. Without room for it, the next start does.
+pub(crate) fn note_format(dir: &Path) {
+    let path = dir.join(FILE);
+    if fs::read(&path).ok().is_none_or(|found| found != HEADER) {
+        let _ = fs::write(path, HEADER);
+    }
+}
