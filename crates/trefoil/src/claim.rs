@@ -7,7 +7,10 @@
 use std::fs::{File, TryLockError};
 use std::io;
 use std::net::TcpListener;
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -27,16 +30,32 @@ const PROBES: u32 = 4;
 
 /// A directory that no other Trefoil process can claim until this is dropped.
 pub struct Directory {
-    _locked: File,
+    locked: File,
+}
+
+impl Directory {
+    /// Keeps the claim while `command` replaces this process, so that the node never seems to have
+    /// stopped. It travels as standard output, which a node does not use.
+    pub fn hand_over(&self, command: &mut Command) -> io::Result<()> {
+        command.stdout(self.locked.try_clone()?);
+        Ok(())
+    }
+}
+
+/// The directory as it was [handed over](Directory::hand_over), or else newly opened.
+fn open(path: &Path) -> io::Result<File> {
+    let (opened, inherited) = (File::open(path)?, io::stdout().as_fd().try_clone_to_owned());
+    let inode = |file: &File| file.metadata().ok().map(|it| (it.dev(), it.ino()));
+    Ok(inherited.ok().map(File::from).filter(|it| inode(it) == inode(&opened)).unwrap_or(opened))
 }
 
 /// Creates the directory if need be and claims it, unless another process has.
 pub async fn directory(path: &Path) -> Result<Option<Directory>> {
     let attempt = || {
         std::fs::create_dir_all(path)?;
-        let directory = File::open(path)?;
+        let directory = open(path)?;
         match directory.try_lock() {
-            Ok(()) => Ok(Some(Directory { _locked: directory })),
+            Ok(()) => Ok(Some(Directory { locked: directory })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }

@@ -51,7 +51,7 @@ pub async fn run(options: Options) -> Result<()> {
     let settings = options.settings.or(from_file.unwrap_or_default());
     let (config, ports) = (settings.config()?, settings.ports()?);
 
-    let Some(_data_dir) = claim::directory(&config.data_dir).await? else {
+    let Some(data_dir) = claim::directory(&config.data_dir).await? else {
         bail!("{} is in use by a node that is still running", config.data_dir.display());
     };
     let peers = claim::port(ports, Service::Peer).await?;
@@ -93,7 +93,7 @@ pub async fn run(options: Options) -> Result<()> {
                 _ => error!("the node cannot go on: {failure:#}"),
             }
             if matches!(kind, Some(ErrorKind::StaleDisk | ErrorKind::Restart)) {
-                error!("it cannot start over either: {}", start_over());
+                error!("it cannot start over either: {}", start_over(&data_dir));
             }
             if settings.log_file.is_some() && !options.tethered {
                 eprintln!("error: {failure:#}");
@@ -132,10 +132,11 @@ async fn serve(node: &Node, clients: Listeners) -> Result<std::convert::Infallib
 }
 
 /// Replaces this process by a new run of the same command, with the same id. Returns only if it fails.
-fn start_over() -> std::io::Error {
+fn start_over(data_dir: &claim::Directory) -> std::io::Error {
     let mut arguments = std::env::args_os();
     let program = arguments.next().unwrap_or_default();
-    std::process::Command::new(program).args(arguments).exec()
+    let mut command = std::process::Command::new(program);
+    data_dir.hand_over(command.args(arguments)).err().unwrap_or_else(|| command.exec())
 }
 
 fn announce(config: &Config, ports: Ports) {
