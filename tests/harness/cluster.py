@@ -38,8 +38,17 @@ class Node:
         self.data = self.dir / "data"
         self.port = cluster.base_port + 4 * (number - 1)
         self.http_port, self.flight_port, self.peer_port = range(self.port + 1, self.port + 4)
-        self.url = f"postgres://trefoil@127.0.0.1:{self.port}/trefoil"
         self._cluster = cluster
+        #: The file that clients trust, if the cluster was started with `secure=True`.
+        self.authorities = cluster.certs / "ca.crt" if cluster.options.get("secure") else None
+
+    @property
+    def url(self):
+        """Where the first user logs in."""
+        if not self.authorities:
+            return f"postgres://trefoil@127.0.0.1:{self.port}/trefoil"
+        tls = f"sslmode=verify-full&sslrootcert={self.authorities}"
+        return f"postgres://trefoil:{self._cluster.password}@127.0.0.1:{self.port}/trefoil?{tls}"
 
     def __repr__(self):
         return f"node {self.number}"
@@ -122,12 +131,18 @@ class Cluster:
         self.dir = Path(dir)
         self.dir.mkdir(parents=True, exist_ok=True)
         self.base_port = base_port
-        self.nodes = [Node(self, number) for number in range(1, nodes + 1)]
+        self.certs = self.dir / "certs"
         self.options = {"threads": 4} | options
+        self.nodes = [Node(self, number) for number in range(1, nodes + 1)]
         #: The latest `trefoil up`.
         self.up = None
         #: Every process that was started, so that none outlives the test.
         self.processes = []
+
+    @functools.cached_property
+    def password(self):
+        """The first user's. A test that changes it assigns the new one."""
+        return (self.certs / "first-password").read_text().strip()
 
     def node(self, number):
         return self.nodes[number - 1]
@@ -139,6 +154,7 @@ class Cluster:
         """Runs `trefoil up`, which starts or resumes the cluster, until it says that it is ready."""
         options = {"nodes": len(self.nodes), "dir": self.dir, "base_port": self.base_port}
         flags = [f"--{k.replace('_', '-')}={v}" for k, v in (options | self.options).items()]
+        flags = [flag.removesuffix("=True") for flag in flags]
         earlier = len(self.output())
         self.up = spawn("up", *flags, output=self.dir / "up.log", env=env)
         self.processes.append(self.up)

@@ -4,6 +4,8 @@
 //! is in the catalog, nor what they may do, which each session checks. The cryptography is that of
 //! rustls and aws-lc-rs.
 
+mod certificates;
+mod client;
 mod listener;
 pub mod password;
 pub mod scram;
@@ -12,7 +14,9 @@ mod throttle;
 mod tls;
 pub mod token;
 
+pub use certificates::{Certificates, Rotation};
+pub use client::Login;
 pub use listener::{Limits, Listener, Slot};
 pub use stream::{ReadHalf, Stream, WriteHalf};
 pub use throttle::Throttle;
-pub use tls::Tls;
+pub use tls::{CertificateReport, Tls};

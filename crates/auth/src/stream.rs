@@ -47,6 +47,14 @@ impl Stream {
         (Box::new(reader), Box::new(writer))
     }
 
+    /// The socket beneath it.
+    pub fn socket(&self) -> &TcpStream {
+        match &self.0 {
+            Kind::Plain(socket) => socket,
+            Kind::Encrypted(stream, _) => stream.get_ref().0,
+        }
+    }
+
     /// Has the threads of another runtime wait for its socket from now on.
     pub fn move_to(&mut self, runtime: &Handle) -> io::Result<()> {
         let socket = match &mut self.0 {
@@ -64,6 +72,13 @@ impl Stream {
             Kind::Encrypted(stream, _) => Pin::new(&mut **stream),
         }
     }
+}
+
+/// Lets a gRPC server take it.
+impl tonic::transport::server::Connected for Stream {
+    type ConnectInfo = ();
+
+    fn connect_info(&self) {}
 }
 
 impl AsyncRead for Stream {

@@ -18,10 +18,11 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use trefoil_model::{ErrorKind, Protocol, Result, Verifier};
-use x509_parser::oid_registry as oid;
+use x509_parser::{oid_registry as oid, parse_x509_certificate};
 
 use crate::{Stream, password};
 
@@ -66,8 +67,18 @@ struct Loaded {
     to_peers: Arc<ClientConfig>,
     binding: Option<Arc<[u8]>>,
     first_password: Verifier,
-    /// When the first of its own certificates expires, in seconds since 1970.
-    expires: i64,
+    report: CertificateReport,
+}
+
+/// What a node says of its certificates, so that an operator can follow their renewal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CertificateReport {
+    /// When the first of its own expires, in seconds since 1970.
+    pub expires: i64,
+    /// The name of the authority that has signed it.
+    pub signed_by: String,
+    /// The names of the authorities that it trusts.
+    pub trusts: Vec<String>,
 }
 
 impl std::fmt::Debug for Tls {
@@ -94,7 +105,7 @@ impl Tls {
     pub fn keep_reloading(&self) -> ! {
         let (mut last_read, mut next_warning) = (self.loaded().files.clone(), Instant::now());
         loop {
-            let left = self.expires() - UnixTime::now().as_secs() as i64;
+            let left = self.report().expires - UnixTime::now().as_secs() as i64;
             if left < WARN_BEFORE_EXPIRY.as_secs() as i64 && Instant::now() >= next_warning {
                 next_warning = Instant::now() + WARN_EVERY;
                 let days = left.max(0) / 86_400;
@@ -127,9 +138,9 @@ impl Tls {
         self.current.read().first_password.clone()
     }
 
-    /// When its certificate expires, in seconds since 1970.
-    pub fn expires(&self) -> i64 {
-        self.current.read().expires
+    /// The certificates that are in use.
+    pub fn report(&self) -> CertificateReport {
+        self.current.read().report.clone()
     }
 
     /// Answers a client's handshake. With the stream comes the hash of the certificate that the client
@@ -251,6 +262,7 @@ impl Loaded {
             .with_client_auth_cert(own.clone(), key(KEY)?)?;
         to_peers.resumption = Resumption::disabled();
 
+        let report = report(&own[0], &public[0], &chain(AUTHORITIES)?)?;
         let first_password = password::from_text(str::from_utf8(content(FIRST_VERIFIER)?)?.trim())
             .map_err(|error| error.context(FIRST_VERIFIER))?;
         Ok(Self {
@@ -262,7 +274,7 @@ impl Loaded {
             to_peers: Arc::new(to_peers),
             binding: channel_binding(&public[0]),
             first_password,
-            expires: expiry(&own[0])?.min(expiry(&public[0])?),
+            report,
             files,
         })
     }
@@ -286,13 +298,19 @@ fn check_node(chain: &[CertificateDer], authorities: &RootCertStore) -> Result<(
     verify_server_name(&own, &node_name())
 }
 
-pub(crate) fn expiry(certificate: &[u8]) -> Result<i64, Failure> {
-    Ok(x509_parser::parse_x509_certificate(certificate)?.1.validity().not_after.timestamp())
+fn report(own: &[u8], public: &[u8], authorities: &Chain) -> Result<CertificateReport, Failure> {
+    let (own, public) = (parse_x509_certificate(own)?.1, parse_x509_certificate(public)?.1);
+    let name = |it: &CertificateDer| Some(parse_x509_certificate(it).ok()?.1.subject().to_string());
+    Ok(CertificateReport {
+        expires: own.validity().not_after.min(public.validity().not_after).timestamp(),
+        signed_by: own.issuer().to_string(),
+        trusts: authorities.iter().filter_map(name).collect(),
+    })
 }
 
 /// A certificate's hash, by the function that its signature uses (RFC 5929, section 4.1).
 fn channel_binding(certificate: &[u8]) -> Option<Arc<[u8]>> {
-    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    let (_, parsed) = parse_x509_certificate(certificate).ok()?;
     let hashes = [
         ([oid::OID_SIG_ECDSA_WITH_SHA256, oid::OID_PKCS1_SHA256WITHRSA], &digest::SHA256),
         ([oid::OID_SIG_ECDSA_WITH_SHA384, oid::OID_PKCS1_SHA384WITHRSA], &digest::SHA384),
@@ -301,4 +319,70 @@ fn channel_binding(certificate: &[u8]) -> Option<Arc<[u8]>> {
     let signature = &parsed.signature_algorithm.algorithm;
     let (_, hash) = hashes.iter().find(|(signatures, _)| signatures.contains(signature))?;
     Some(digest::digest(hash, certificate).as_ref().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+    use crate::{Certificates, Rotation};
+
+    /// The operator's folder of a new cluster, and its one node.
+    fn cluster(dir: &Path) -> (Certificates, Arc<Tls>) {
+        let certificates = Certificates::at(dir);
+        certificates.create(&[vec!["db".into()]]).unwrap();
+        let tls = Tls::open(&certificates.host_dir("db")).unwrap();
+        (certificates, tls)
+    }
+
+    async fn connect(from: &Arc<Tls>, to: &Arc<Tls>) -> io::Result<(Stream, Stream)> {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+        let socket = TcpStream::connect(listener.local_addr()?).await?;
+        let accept = to.accept(listener.accept().await?.0, Protocol::Peer);
+        tokio::try_join!(from.connect(socket), accept).map(|(from, (to, _))| (from, to))
+    }
+
+    async fn is_heard((from, to): &mut (Stream, Stream)) -> bool {
+        from.write_u8(1).await.is_ok() && from.flush().await.is_ok() && to.read_u8().await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_stranger_that_trusts_the_cluster_is_not_trusted_by_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let ((_, ours), (_, theirs)) =
+            (cluster(&dir.path().join("a")), cluster(&dir.path().join("b")));
+        let both = [&ours, &theirs].map(|it| std::fs::read(it.dir.join(AUTHORITIES)).unwrap());
+        std::fs::write(theirs.dir.join(AUTHORITIES), both.concat()).unwrap();
+        theirs.replace(read(&theirs.dir)).unwrap();
+        assert!(connect(&ours, &ours).await.is_ok());
+        assert!(connect(&theirs, &ours).await.is_err());
+        assert!(connect(&ours, &theirs).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn nodes_a_step_apart_can_talk_and_the_last_step_cuts_off_an_old_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let (certificates, node) = cluster(dir.path());
+        let mut thief = connect(&Tls::open(&node.dir).unwrap(), &node).await.unwrap();
+        for step in [Rotation::Trusted, Rotation::Signed, Rotation::Retired] {
+            assert!(is_heard(&mut thief).await);
+            let behind = Tls::open(&node.dir).unwrap();
+            assert_eq!(certificates.rotate_authority(), Ok(step));
+            node.replace(read(&node.dir)).unwrap();
+            assert!(is_heard(&mut connect(&behind, &node).await.unwrap()).await);
+            assert!(is_heard(&mut connect(&node, &behind).await.unwrap()).await);
+        }
+        assert!(!is_heard(&mut thief).await);
+    }
+
+    #[test]
+    fn a_certificate_that_has_come_without_its_key_changes_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let (certificates, node) = cluster(dir.path());
+        let old_key = std::fs::read(node.dir.join(KEY)).unwrap();
+        certificates.renew().unwrap();
+        std::fs::write(node.dir.join(KEY), old_key).unwrap();
+        assert!(node.replace(read(&node.dir)).is_err());
+    }
 }

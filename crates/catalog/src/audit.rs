@@ -2,16 +2,19 @@
 //!
 //! It is part of the catalog, so it is as durable as the changes that it records, and every node can
 //! show it without a majority. That also means that it must stay small. It keeps its newest events up to
-//! a size, and it keeps changes apart from refusals, so that no flood of failed logins can push out the
-//! record of a change.
+//! a size. What admins do, what other users do and what strangers do are kept apart, so that nobody can
+//! push out the record of someone who has more rights.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{NodeId, Protocol};
+use trefoil_model::{NodeId, Protocol, Stamp};
+
+use crate::{Catalog, NodeEntry};
 
 const CHANGES_BYTES: usize = 1 << 20;
+const PASSWORDS_BYTES: usize = 128 << 10;
 const REFUSALS_BYTES: usize = 256 << 10;
 /// About what an event takes besides its texts.
 const EVENT_BYTES: usize = 32;
@@ -20,6 +23,7 @@ const EVENT_BYTES: usize = 32;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditLog {
     changes: Arc<VecDeque<Arc<Event>>>,
+    passwords: Arc<VecDeque<Arc<Event>>>,
     refusals: Arc<VecDeque<Arc<Event>>>,
 }
 
@@ -53,6 +57,8 @@ pub struct Event {
 pub enum EventKind {
     /// A statement that changes tables, users or nodes.
     Statement,
+    /// A user has changed its own password.
+    Password,
     /// A node has joined, or has a new disk or address.
     Node,
     /// A client or a node could not show who it is.
@@ -62,10 +68,16 @@ pub enum EventKind {
 }
 
 impl EventKind {
+    /// Whether it says that someone was turned away.
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::FailedLogin | Self::Denied)
+    }
+
     /// Its name in `system.audit`.
     pub fn name(self) -> &'static str {
         match self {
             Self::Statement => "statement",
+            Self::Password => "password",
             Self::Node => "node",
             Self::FailedLogin => "failed_login",
             Self::Denied => "denied",
@@ -74,14 +86,17 @@ impl EventKind {
 }
 
 impl AuditLog {
-    /// Every event that is kept: the changes in their order, and then the refusals in theirs.
+    /// Every event that is kept.
     pub fn events(&self) -> impl Iterator<Item = &Arc<Event>> {
-        self.changes.iter().chain(self.refusals.iter())
+        [&self.changes, &self.passwords, &self.refusals]
+            .into_iter()
+            .flat_map(|events| events.iter())
     }
 
     pub(crate) fn record(&mut self, event: Arc<Event>) {
         let (events, limit) = match event.kind {
             EventKind::Statement | EventKind::Node => (&mut self.changes, CHANGES_BYTES),
+            EventKind::Password => (&mut self.passwords, PASSWORDS_BYTES),
             EventKind::FailedLogin | EventKind::Denied => (&mut self.refusals, REFUSALS_BYTES),
         };
         let events = Arc::make_mut(events);
@@ -94,6 +109,34 @@ impl AuditLog {
         while bytes > limit {
             bytes -= events.pop_front().map_or(bytes, |oldest| oldest.bytes());
         }
+    }
+}
+
+impl Catalog {
+    /// Records what a node's application has changed, given the entry that its disk had before.
+    pub(crate) fn audit_join(&mut self, stamp: Stamp, before: Option<Arc<NodeEntry>>, disk: u128) {
+        let Some(entry) = self.node_with_disk(disk).filter(|now| Some(*now) != before.as_ref())
+        else {
+            return;
+        };
+        let news = match (before, entry.member.incarnation) {
+            (Some(_), _) => "has a new address or zone",
+            (None, 0) => "joined",
+            (None, _) => "joined again with a new disk",
+        };
+        let event = Event {
+            id: stamp.0 as u64,
+            time: stamp.0,
+            node: entry.member.node,
+            kind: EventKind::Node,
+            user: None,
+            client: entry.addresses.peer.clone(),
+            protocol: Protocol::Peer,
+            action: format!("node {} {news}", entry.member.node),
+            outcome: Some("ok".into()),
+            count: 1,
+        };
+        self.audit.record(event.into());
     }
 }
 

@@ -101,7 +101,11 @@ impl Catalog {
     /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
         match change {
-            Change::Join(applicant) => self.join(applicant)?,
+            Change::Join(applicant) => {
+                let before = self.node_with_disk(applicant.disk).cloned();
+                self.join(applicant)?;
+                self.audit_join(stamp, before, applicant.disk);
+            }
             Change::CreateTable { table, request } => {
                 self.if_it_fits(|catalog| catalog.create_table(stamp, table, *request))?;
             }

@@ -14,7 +14,12 @@ use crate::traffic::Layout;
 #[derive(Clone, Debug, clap::Args)]
 pub struct BenchOptions {
     /// Any node of the cluster; the others are found through it
-    #[arg(long, env = "TREFOIL_URL", default_value = "postgres://trefoil@127.0.0.1:5432/trefoil")]
+    #[arg(
+        long,
+        env = "TREFOIL_URL",
+        hide_env_values = true,
+        default_value = "postgres://trefoil@127.0.0.1:5432/trefoil"
+    )]
     pub url: String,
     /// Print the report as JSON
     #[arg(long)]

@@ -14,7 +14,9 @@ use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
 use trefoil_model::{
     ErrorKind, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId, Threshold,
 };
-use trefoil_query::{Class, Cluster, Cut, CutLease, NodeReport, Snapshot};
+use trefoil_query::{
+    Class, Cluster, Cut, CutLease, NodeReport, QueriesRequest, QueryReport, Snapshot,
+};
 use trefoil_store::View;
 
 use crate::catalog::client::CatalogClient;
@@ -22,6 +24,7 @@ use crate::cuts::Cuts;
 use crate::fence::fence_all;
 use crate::net::lane::Lane;
 use crate::net::leaders::Leaders;
+use crate::queries::LateEngine;
 use crate::recovery::Recovery;
 use crate::replica::host::Host;
 use crate::replica::lead::Firmness;
@@ -41,6 +44,7 @@ pub(crate) struct ClusterHandle {
     pub host: Arc<Host>,
     pub writer: Arc<Writer>,
     pub cuts: Arc<Cuts>,
+    pub engine: Arc<LateEngine>,
     pub reporter: Arc<Reporter>,
     pub recovery: Arc<Recovery>,
 }
@@ -190,6 +194,14 @@ impl Cluster for ClusterHandle {
         let catalog = self.snapshot(None).await?.catalog;
         let shortcoming = own_shortcoming(&catalog, self.node(), &self.reporter.memberships());
         shortcoming.map_or(Ok(()), |why| Err(ErrorKind::Unavailable.error(why)))
+    }
+
+    async fn ask_about_queries(
+        &self,
+        node: NodeId,
+        request: &QueriesRequest,
+    ) -> Result<Vec<QueryReport>> {
+        Ok(self.leaders.peers.call(node, request).await?)
     }
 
     async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)> {

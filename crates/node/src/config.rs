@@ -1,8 +1,10 @@
 //! What a node is told when it starts.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use trefoil_auth::Tls;
 use trefoil_catalog::Addresses;
 use trefoil_model::NodeId;
 
@@ -61,4 +63,6 @@ pub struct Config {
     /// A directory off the data disk that does not outlive a reboot, for the mark by which a node
     /// knows that its disk is as it left it. `/dev/shm` by default, where there is one.
     pub mark_dir: Option<PathBuf>,
+    /// With this, it talks only to peers that show a certificate of the cluster's.
+    pub tls: Option<Arc<Tls>>,
 }

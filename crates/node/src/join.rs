@@ -9,11 +9,13 @@
 //! keeps calling on a node that it is missing, so whoever calls counts as a seed too.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use trefoil_auth::Tls;
 use trefoil_catalog::{Applicant, Catalog, REPLICAS};
 use trefoil_model::{ErrorKind, MemberId, NodeId, Result};
 
@@ -102,7 +104,8 @@ pub(crate) async fn enter(
     let first_seed = config.join.first().unwrap_or(&config.advertise.peer);
     let founding = Founding { first_seed, not_before, peers_file: file.as_deref(), door };
     let seeds = || [config.join.clone(), door.callers()].concat();
-    let (identity, catalog) = find_cluster(seeds, known, Some(founding), applicant).await?;
+    let (identity, catalog) =
+        find_cluster(seeds, known, Some(founding), applicant, config.tls.as_ref()).await?;
     identity.save(disk, &catalog)
 }
 
@@ -166,6 +169,7 @@ pub(crate) async fn find_cluster(
     known: Option<Acquaintances>,
     founding: Option<Founding<'_>>,
     applicant: &Applicant,
+    tls: Option<&Arc<Tls>>,
 ) -> Result<(Identity, Catalog)> {
     let mut quiet_since = Instant::now();
     loop {
@@ -177,7 +181,7 @@ pub(crate) async fn find_cluster(
         let own = &applicant.addresses.peer;
         seeds.retain(|(seed, _)| seed != own && !seed.is_empty());
         let ask =
-            async |(seed, only): (String, _)| (seed.clone(), which_cluster(&seed, only).await);
+            async |(seed, only): (String, _)| (seed.clone(), which_cluster(&seed, only, tls).await);
         // A seed may be this very node under another name, such as localhost.
         let (aliases, others): (Vec<Answer>, Vec<Answer>) = (join_all(seeds.into_iter().map(ask)))
             .await
@@ -199,7 +203,7 @@ pub(crate) async fn find_cluster(
         }
         for (seed, answer) in others {
             let outcome = match answer.map(|answer| answer.cluster) {
-                Ok(Some(cluster)) => apply(&seed, cluster, applicant).await,
+                Ok(Some(cluster)) => apply(&seed, cluster, applicant, tls).await,
                 Ok(None) => Err(ErrorKind::Unavailable.error("it has no cluster yet")),
                 Err(error) => Err(ErrorKind::Unavailable.error(error.to_string())),
             };
@@ -222,8 +226,12 @@ pub(crate) async fn find_cluster(
 }
 
 /// What a seed says about itself. Its cluster is left out unless it is the `only` one of interest.
-async fn which_cluster(seed: &str, only: Option<ClusterId>) -> std::io::Result<Affiliation> {
-    let ask = async { lane::hear(&mut lane::dial(seed, Greeting::WhichCluster).await?).await };
+async fn which_cluster(
+    seed: &str,
+    only: Option<ClusterId>,
+    tls: Option<&Arc<Tls>>,
+) -> std::io::Result<Affiliation> {
+    let ask = async { lane::hear(&mut lane::dial(seed, tls, Greeting::WhichCluster).await?).await };
     let answer: Affiliation = tokio::time::timeout(ASK_TIMEOUT, ask).await??;
     let cluster = answer.cluster.filter(|&cluster| only.is_none_or(|only| only == cluster));
     Ok(Affiliation { cluster, ..answer })
@@ -233,9 +241,12 @@ async fn apply(
     seed: &str,
     cluster: ClusterId,
     applicant: &Applicant,
+    tls: Option<&Arc<Tls>>,
 ) -> Result<(Identity, Catalog)> {
     let greeting = Greeting::Open { cluster, lane: Join::LANE, ends: None };
-    let caller = lane::caller(&tokio::runtime::Handle::current(), seed, move || greeting.clone());
+    let caller = lane::caller(&tokio::runtime::Handle::current(), seed, tls.cloned(), move || {
+        greeting.clone()
+    });
     let catalog = call::send(&caller, &Join(applicant.clone())).await??;
     let entry = catalog.node_with_disk(applicant.disk);
     let member = entry.ok_or_else(|| ErrorKind::Unavailable.error("it did not list us"))?.member;

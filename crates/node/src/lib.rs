@@ -19,6 +19,7 @@ mod disk;
 mod fence;
 mod join;
 mod net;
+mod queries;
 mod recovery;
 mod renew;
 mod replica;
@@ -152,7 +153,12 @@ async fn assemble(
     let new_disk = renewed || (!join::has_disk_id(&disk)? && !disk.log().exists());
     let applicant = join::applicant(&config, join::disk_id(&disk)?);
     let known = Identity::load(&disk)?;
-    let door = Door::open(listener, applicant.disk, known.map(|identity| identity.cluster))?;
+    let door = Door::open(
+        listener,
+        config.tls.clone(),
+        applicant.disk,
+        known.map(|identity| identity.cluster),
+    )?;
     let identity = match known {
         Some(identity) => identity,
         None => join::enter(&config, &disk, &door, &applicant).await?,
@@ -165,7 +171,8 @@ async fn assemble(
     if let Some(file) = join::peers_file(&config)? {
         vitals.spawn("noting peers", acquaintances::keep_noting(file, identity, copy.clone()));
     }
-    let peers = Peers::new(me, identity.cluster, copy.watch(), threads.queries.clone());
+    let peers =
+        Peers::new(me, identity.cluster, config.tls.clone(), copy.watch(), threads.queries.clone());
     let mark = renew::mark(&config, applicant.disk)?;
     let mut log_options = trefoil_log::Options { mark, new_disk, ..Default::default() };
     if let Some(bytes) = config.log_tail_bytes {
@@ -184,7 +191,7 @@ async fn assemble(
     let footing = Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone() };
     let (cluster, handlers) =
         take_part(&config, &applicant, footing, threads, cores, vitals).await?;
-    let catalog = cluster.catalog.clone();
+    let (catalog, late_engine) = (cluster.catalog.clone(), cluster.engine.clone());
     let options = EngineOptions {
         memory_bytes: config.query_memory_bytes.unwrap_or(DEFAULT_QUERY_MEMORY_BYTES),
         threads: cores,
@@ -196,6 +203,7 @@ async fn assemble(
         let _on_query_threads = threads.queries.enter();
         Engine::new(Arc::new(cluster), options)?
     };
+    late_engine.get_or_init(|| Arc::downgrade(&engine));
     door.serve(peers, log.clone(), handlers, engine.clone(), threads.queries.clone());
 
     if known.is_none() {
@@ -236,7 +244,8 @@ async fn take_part(
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
-    let reporter = report::serve(me, log.clone(), voter.clone(), host.clone(), &mut handlers);
+    let reporter =
+        report::serve(peers.clone(), log.clone(), voter.clone(), host.clone(), &mut handlers);
     let discovery =
         Discovery::serve(config, peers.clone(), catalog.clone(), voter.clone(), &mut handlers);
     let parts = Parts {
@@ -250,6 +259,7 @@ async fn take_part(
     };
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
     renew::serve(&log, &mut handlers);
+    let engine = queries::serve(&mut handlers);
     let handlers = peers.serve(handlers);
 
     let grace = config.grace.unwrap_or(DEFAULT_GRACE);
@@ -276,7 +286,10 @@ async fn take_part(
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let cuts = Arc::new(Cuts::default());
     vitals.spawn("taking cuts", cuts.clone().keep_cutting(catalog.clone(), leaders.clone()));
-    Ok((ClusterHandle { catalog, leaders, host, writer, cuts, reporter, recovery }, handlers))
+    Ok((
+        ClusterHandle { catalog, leaders, host, writer, cuts, reporter, recovery, engine },
+        handlers,
+    ))
 }
 
 /// Starts what must wait until this process has heard from the catalog's leader.

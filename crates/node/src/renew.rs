@@ -65,7 +65,8 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     );
     let seeds = || [&config.join[..], &peers].concat();
     let applicant = join::applicant(config, next_disk_id);
-    let (identity, catalog) = join::find_cluster(seeds, None, None, &applicant).await?;
+    let (identity, catalog) =
+        join::find_cluster(seeds, None, None, &applicant, config.tls.as_ref()).await?;
 
     let former = disk.root().join(format!("{FORMER}{next_disk_id:032x}"));
     fs::create_dir_all(&former)?;

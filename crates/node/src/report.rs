@@ -7,11 +7,12 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{MemberReport, Memberships};
 use trefoil_log::{Group, Log};
-use trefoil_model::{MemberId, PartitionId};
+use trefoil_model::PartitionId;
 use trefoil_query::NodeReport;
 
 use crate::catalog::voter::Voter;
 use crate::net::call::{Call, Handlers};
+use crate::net::peers::Peers;
 use crate::replica::host::Host;
 
 #[derive(Serialize, Deserialize)]
@@ -24,7 +25,7 @@ impl Call for Report {
 }
 
 pub(crate) struct Reporter {
-    me: MemberId,
+    peers: Arc<Peers>,
     log: Arc<Log>,
     voter: Arc<Voter>,
     host: Arc<Host>,
@@ -32,13 +33,13 @@ pub(crate) struct Reporter {
 }
 
 pub(crate) fn serve(
-    me: MemberId,
+    peers: Arc<Peers>,
     log: Arc<Log>,
     voter: Arc<Voter>,
     host: Arc<Host>,
     handlers: &mut Handlers,
 ) -> Arc<Reporter> {
-    let reporter = Arc::new(Reporter { me, log, voter, host, started: Instant::now() });
+    let reporter = Arc::new(Reporter { peers, log, voter, host, started: Instant::now() });
     handlers.serve(&reporter, |reporter, Report| async move { reporter.report() });
     reporter
 }
@@ -63,7 +64,7 @@ impl Reporter {
         let report =
             |(id, group)| Some((id, member_report(&group, self.host.is_out_of_service(id))?));
         let groups = self.host.groups().into_iter().chain(catalog).filter_map(report).collect();
-        let (incarnation, is_stopping) = (self.me.incarnation, self.log.is_abdicating());
+        let (incarnation, is_stopping) = (self.peers.me.incarnation, self.log.is_abdicating());
         Memberships { incarnation, is_stopping, groups }
     }
 
@@ -88,6 +89,7 @@ impl Reporter {
             peak_memory_bytes: bytes("VmHWM:").unwrap_or(0),
             replicas: self.host.reports(),
             memberships: self.memberships(),
+            certificate: self.peers.tls.as_ref().map(|tls| tls.report()),
             problems: Vec::new(),
         }
     }

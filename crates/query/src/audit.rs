@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use chrono::Utc;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use trefoil_catalog::{Change, Event, EventKind};
 use trefoil_model::{Client, Error, ErrorKind, Protocol, Result};
 
@@ -31,6 +32,8 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Audit {
     cluster: Arc<dyn Cluster>,
     queue: Mutex<Queue>,
+    /// When the next user may change its own password.
+    next_password: tokio::sync::Mutex<Instant>,
 }
 
 #[derive(Default)]
@@ -48,7 +51,7 @@ pub(crate) struct Entry {
 
 impl Audit {
     pub(crate) fn new(cluster: Arc<dyn Cluster>) -> Arc<Self> {
-        Arc::new(Self { cluster, queue: Mutex::default() })
+        Arc::new(Self { cluster, queue: Mutex::default(), next_password: Instant::now().into() })
     }
 
     /// Records that someone could not show who they are. `user` is the name that they gave, if any.
@@ -70,8 +73,19 @@ impl Audit {
     }
 
     /// Records durably that a statement is about to run. It must not run if this fails.
-    pub(crate) async fn begin(self: &Arc<Self>, client: &Client, statement: &str) -> Result<Entry> {
-        let event = self.event_of(EventKind::Statement, client, statement);
+    pub(crate) async fn begin(
+        self: &Arc<Self>,
+        kind: EventKind,
+        client: &Client,
+        statement: &str,
+    ) -> Result<Entry> {
+        if kind == EventKind::Password {
+            // Anyone may do this, so it is paced like the refusals.
+            let mut next = self.next_password.lock().await;
+            tokio::time::sleep_until(*next).await;
+            *next = Instant::now() + PAUSE;
+        }
+        let event = self.event_of(kind, client, statement);
         let entry = Entry { audit: self.clone(), event: Some(event.clone()) };
         let Err(error) = self.send(vec![event]).await else { return Ok(entry) };
         // Only the record is in doubt. The statement itself has certainly done nothing.
@@ -122,7 +136,7 @@ impl Audit {
     }
 
     fn enqueue(self: &Arc<Self>, event: Event) {
-        if event.kind == EventKind::Statement {
+        if !event.kind.is_refusal() {
             log(&event);
         }
         let mut queue = self.queue.lock();
@@ -143,7 +157,7 @@ impl Audit {
                     return;
                 }
                 drop(queue);
-                batch.iter().filter(|event| event.kind != EventKind::Statement).for_each(log);
+                batch.iter().filter(|event| event.kind.is_refusal()).for_each(log);
             }
             if self.send(batch.clone()).await.is_ok() {
                 batch.clear();
@@ -186,7 +200,7 @@ impl Drop for Entry {
 
 /// Queues an event. A refusal is counted with its like, and the fuller the queue, the less detail it keeps.
 fn add(events: &mut Vec<Event>, mut event: Event) {
-    if event.kind == EventKind::Statement {
+    if !event.kind.is_refusal() {
         // They queue only while the catalog is away, and the node's log has them in any case.
         if events.len() < 2 * MAX_EVENTS {
             events.push(event);

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
+use trefoil_auth::CertificateReport;
 use trefoil_catalog::{Catalog, Change, Memberships, Partition};
 use trefoil_model::{
     NodeId, PartitionId, Problem, ReplicaAudit, ReplicaReport, Result, Rows, Stamp, Table, TableId,
@@ -15,6 +16,8 @@ use trefoil_model::{
 };
 use trefoil_router::Class;
 use trefoil_store::View;
+
+use crate::{QueriesRequest, QueryReport};
 
 /// One consistent cut across all partitions.
 #[derive(Clone, Debug)]
@@ -63,6 +66,8 @@ pub struct NodeReport {
     pub clock: i64,
     /// The cluster's time at that moment, if it is a voter of the catalog and knows it.
     pub cluster_time: Option<i64>,
+    /// Its certificates, if it uses TLS.
+    pub certificate: Option<CertificateReport>,
     /// Its replicas.
     pub replicas: Vec<ReplicaReport>,
     /// Its members of Raft groups.
@@ -169,6 +174,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// Fails, saying why, unless this node can take a snapshot and has all the votes that it should.
     async fn check_health(&self) -> Result<()> {
         self.snapshot(None).await.map(drop)
+    }
+
+    /// Has another node's engine [answer](crate::Engine::answer_about_queries) a request.
+    async fn ask_about_queries(&self, _: NodeId, _: &QueriesRequest) -> Result<Vec<QueryReport>> {
+        Ok(Vec::new())
     }
 
     /// What each node of the catalog says about itself, or why it does not.

@@ -108,7 +108,7 @@ impl Engine {
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
         let stages = Stages::new(cluster.clone(), states.clone(), dispatcher.clone());
         let queries = Arc::new(Queries::new(cluster.node()));
-        let system = System { cluster: cluster.clone(), queries };
+        let system = System { cluster: cluster.clone(), queries, viewer: None };
         let (admission, plans) =
             (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
         let audit = Audit::new(cluster.clone());
@@ -206,7 +206,7 @@ impl Engine {
         settings: &Settings,
     ) -> Result<Answer> {
         let states = self.states.in_zone(&settings.time_zone)?;
-        let running = Arc::new(self.system.queries.begin(&query.text));
+        let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
         let answer = contain(async {
             let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
             let keyed = shape.and_then(|it| Some((it, Key::new(it, &states.zone, &parameters)?)));
@@ -233,7 +233,7 @@ impl Engine {
             // On the heap, so that a run from a template does not carry its state about.
             Box::pin(self.run_in_full(query, &parameters, keyed, execution)).await
         });
-        answer.await.inspect_err(|error| running.finish(Some(error)))
+        running.unless_cancelled(answer).await.inspect_err(|error| running.finish(Some(error)))
     }
 
     async fn run_in_full(
@@ -269,8 +269,9 @@ impl Engine {
         states: &ZoneStates,
         settings: &Settings,
     ) -> Result<(LogicalPlan, Option<Snapshot>)> {
+        let system = self.system.seen_by(settings);
         let plan_at = |snapshot: Option<&Snapshot>| {
-            let planner = Planner::new(states, &self.system, snapshot);
+            let planner = Planner::new(states, &system, snapshot);
             (planner.plan(query, types), planner.needs())
         };
         let unstamped = (!reads_table).then(|| plan_at(None));

@@ -34,4 +34,5 @@ pub use recency::Recency;
 pub use session::Session;
 pub use settings::{Distribute, Settings};
 pub use system::find_problems;
+pub use system::{QueriesRequest, QueryReport};
 pub use trefoil_router::Class;

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::Result;
 
-use crate::session::parse_query;
+use crate::session::{discreet, parse_query};
 use crate::template::Shape;
 
 /// A query, or an `EXPLAIN` of one.
@@ -23,6 +23,9 @@ impl Query {
     }
 
     pub(crate) fn tree(&self) -> Result<&ast::Statement> {
-        self.tree.get_or_init(|| parse_query(&self.text)).as_deref().map_err(Clone::clone)
+        self.tree
+            .get_or_init(|| parse_query(&self.text).map_err(|it| discreet(&self.text, it)))
+            .as_deref()
+            .map_err(Clone::clone)
     }
 }

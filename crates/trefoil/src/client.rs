@@ -5,18 +5,27 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::types::Type;
-use tokio_postgres::{NoTls, SimpleQueryMessage};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use trefoil_auth::Login;
 
 /// Covers the handshake too: the port of a paused node still accepts connections.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+const NEEDS_PASSWORD: &str = "it needs a password: set PGPASSWORD, or put it in --url";
 
 /// The flags of the commands that report on a cluster.
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// Any node of the cluster
-    #[arg(long, env = "TREFOIL_URL", default_value = "postgres://trefoil@127.0.0.1:5432/trefoil")]
+    /// Any node of the cluster, as for psql. PGPASSWORD, PGSSLMODE and PGSSLROOTCERT are read too
+    #[arg(
+        long,
+        env = "TREFOIL_URL",
+        hide_env_values = true,
+        default_value = "postgres://trefoil@127.0.0.1:5432/trefoil"
+    )]
     pub url: String,
 
     /// Print JSON instead of text
@@ -39,14 +48,11 @@ pub struct Client(tokio_postgres::Client);
 impl Client {
     /// Connects, as user `trefoil` unless the URL names another.
     pub async fn connect(url: &str) -> Result<Self> {
-        let mut config: tokio_postgres::Config =
-            url.parse().context("--url should look like postgres://trefoil@host:port/trefoil")?;
-        if config.get_user().is_none() {
-            config.user("trefoil");
-        }
+        let login = Login::from_url(url)?;
         // The URL may hold a password, so errors name only the place.
-        let place = url.rsplit('@').next().unwrap_or(url);
-        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(NoTls));
+        let place = login.address()?;
+        let tls = MakeRustlsConnect::new((*login.tls).clone());
+        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, login.postgres.connect(tls));
         let (client, connection) = connecting
             .await
             .map_err(|_| anyhow!("no answer in {CONNECT_TIMEOUT:?}"))
@@ -110,7 +116,14 @@ fn to_json(ty: &Type, text: Option<String>) -> Value {
 
 /// The driver shows the server's errors as "db error", with the message tucked away.
 fn explain(error: tokio_postgres::Error) -> anyhow::Error {
-    let Some(error) = error.as_db_error() else { return error.into() };
+    let Some(error) = error.as_db_error() else {
+        let error = anyhow::Error::from(error);
+        return match format!("{error:#}") {
+            text if text.contains("password missing") => anyhow!("{NEEDS_PASSWORD}"),
+            text if text.contains("certificate") => error.context("check sslrootcert in --url"),
+            _ => error,
+        };
+    };
     let hint = error.hint().map(|hint| format!("\n{hint}")).unwrap_or_default();
     anyhow!("{} (SQLSTATE {}){hint}", error.message(), error.code().code())
 }

@@ -4,6 +4,7 @@
 //! That file says everything about it, so starting a dead node again by hand gives the same node.
 //! The file is written once and never again: edits to it survive a resume.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -16,8 +17,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use trefoil_auth::{Certificates, Login, Stream};
 
 use crate::client::{self, Client};
 use crate::display::{self, counted};
@@ -43,6 +47,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The folder of a secure cluster's certificates, and the one host in it.
+const CERTS: &str = "certs";
+const HOST: &str = "localhost";
+
 /// The cluster that is wanted. What it leaves open is as in the directory, or else the default.
 pub struct Plan {
     /// The folder that holds the nodes' folders.
@@ -51,6 +59,8 @@ pub struct Plan {
     pub nodes: Option<NonZeroUsize>,
     /// The first node's PostgreSQL port.
     pub base_port: Option<u16>,
+    /// Whether a new cluster is to need TLS and passwords. One that is there stays as it is.
+    pub secure: bool,
     /// Settings for every node that is new.
     pub tuning: Tuning,
 }
@@ -61,6 +71,7 @@ pub struct LocalCluster {
     pub nodes: Vec<LocalNode>,
     /// Whether the directory already held a cluster.
     pub resumed: bool,
+    certificates: Certificates,
     _dir: claim::Directory,
 }
 
@@ -71,6 +82,10 @@ pub struct LocalNode {
     /// Where it listens.
     pub ports: Ports,
     folder: PathBuf,
+    /// The authorities that it is under, if it uses TLS.
+    authorities: Option<PathBuf>,
+    /// Whether it has been found to need a password, which this process does not have.
+    needs_password: Cell<bool>,
     process: Process,
 }
 
@@ -85,35 +100,53 @@ impl LocalCluster {
     /// Starts every node, and does not wait for them.
     ///
     /// Call it on the main thread: Linux ties a tethered node to the thread that started it.
-    pub async fn start(plan: Plan) -> Result<Self> {
+    pub async fn start(mut plan: Plan) -> Result<Self> {
         let Some(claimed) = claim::directory(&plan.dir).await? else {
             bail!("{} is in use by a cluster that is still running", plan.dir.display());
         };
         let folder = |number: usize| plan.dir.join(format!("node-{number}"));
         let existing = (1..).take_while(|&number| config_file(&folder(number)).exists()).count();
         let (count, base_port) = plan.reconciled_with(existing, &config_file(&folder(1)))?;
+        let certificates = Certificates::at(&std::path::absolute(plan.dir.join(CERTS))?);
+        if existing > 0 {
+            let is_secure = Settings::read(&config_file(&folder(1)))?.tls_dir.is_some();
+            ensure!(
+                is_secure || !plan.secure,
+                "the cluster in {} was made without --secure",
+                plan.dir.display()
+            );
+            plan.secure = is_secure;
+        }
 
         // Find every obstacle before leaving any file or process behind.
         let mut nodes = Vec::new();
         let mut new = Vec::new();
         for number in 1..=count {
             let folder = folder(number);
-            let (ports, process) = if number <= existing {
+            let (settings, process) = if number <= existing {
                 let settings = Settings::read(&config_file(&folder))?;
                 let running = claim::directory(settings.data_dir()).await?.is_none();
-                (settings.ports()?, if running { Process::Foreign } else { Process::Dead })
+                (settings, if running { Process::Foreign } else { Process::Dead })
             } else {
-                new.push((folder.clone(), plan.settings_for(number, count, base_port)?));
-                (ports_of(number, base_port)?, Process::Dead)
+                let settings = plan.settings_for(number, count, base_port)?;
+                new.push((folder.clone(), settings.clone()));
+                let tls_dir = plan.secure.then(|| certificates.host_dir(HOST));
+                (Settings { tls_dir, ..settings }, Process::Dead)
             };
+            let (ports, authorities) =
+                (settings.ports()?, settings.tls_dir.map(|it| it.join("ca.crt")));
             if matches!(process, Process::Dead) {
                 for service in Service::ALL {
                     claim::port(ports, service).await.with_context(|| format!("node {number}"))?;
                 }
             }
-            nodes.push(LocalNode { number, ports, folder, process });
+            let needs_password = authorities.is_some().into();
+            nodes.push(LocalNode { number, ports, folder, authorities, needs_password, process });
         }
 
+        if plan.secure && existing == 0 && !certificates.exists() {
+            certificates.create(&[vec![HOST.into()]])?;
+        }
         for (folder, settings) in new {
             write_config(&folder, &settings)
                 .with_context(|| format!("cannot write in {}", folder.display()))?;
@@ -124,7 +157,7 @@ impl LocalCluster {
                 _ => display::warn(format_args!("node {} is running already", node.number)),
             }
         }
-        Ok(Self { nodes, resumed: existing > 0, _dir: claimed })
+        Ok(Self { nodes, resumed: existing > 0, certificates, _dir: claimed })
     }
 
     /// Waits until every node has joined and serves a fresh snapshot, and the catalog has all its
@@ -184,7 +217,12 @@ impl LocalCluster {
 
     /// The URL of the first node that is not known to be dead.
     pub fn url(&self) -> String {
-        self.living().next().unwrap_or(&self.nodes[0]).ports.url()
+        self.living().next().unwrap_or(&self.nodes[0]).url()
+    }
+
+    /// Where the first password is, if the cluster was made with one.
+    pub fn password_file(&self) -> Option<PathBuf> {
+        Some(self.certificates.password_file()).filter(|file| file.exists())
     }
 
     fn living(&self) -> impl Iterator<Item = &LocalNode> {
@@ -252,6 +290,9 @@ impl Plan {
             base_port: Some(postgres.port()),
             join: (1..=count.min(SEEDS)).map(peer).collect::<Result<_>>()?,
             peers_file: Some("peers".into()),
+            tls_dir: self
+                .secure
+                .then(|| Certificates::at(&Path::new("..").join(CERTS)).host_dir(HOST)),
             pid_file: Some("pid".into()),
             log_file: Some("log".into()),
             tuning: Tuning { threads, wal_size, ..self.tuning.clone() },
@@ -264,6 +305,29 @@ impl LocalNode {
     /// The id of its process, if this process started it and it has not ended.
     pub fn pid(&self) -> Option<u32> {
         if let Process::Child(child) = &self.process { child.id() } else { None }
+    }
+
+    fn url(&self) -> String {
+        let Some(file) = &self.authorities else { return self.ports.url() };
+        let file = file.canonicalize().unwrap_or(file.clone()).display().to_string();
+        let file = file.replace('%', "%25").replace(' ', "%20").replace('&', "%26");
+        format!("{}?sslmode=verify-full&sslrootcert={file}", self.ports.url())
+    }
+
+    /// Succeeds if one of the node's HTTP probes, which need no password, says that all is well.
+    async fn ask(&self, path: &str) -> Result<()> {
+        let address = self.ports.of(Service::Http).to_string();
+        let socket = TcpStream::connect(&address).await?;
+        let mut stream: Stream = match self.authorities {
+            Some(_) => Login::from_url(&self.url())?.encrypt(socket, &address, "http/1.1").await?,
+            None => socket.into(),
+        };
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
+        stream.flush().await?;
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).await?;
+        ensure!(status.ends_with(b" 200"), "{path} says {}", String::from_utf8_lossy(&status));
+        Ok(())
     }
 
     fn log(&self) -> PathBuf {
@@ -287,7 +351,15 @@ impl LocalNode {
     /// Succeeds if this node serves a fresh snapshot and sees nothing [`missing`] from a `survey`.
     async fn probe(&self, survey: Option<(&[usize], usize)>) -> Result<()> {
         let look = async {
-            let client = Client::connect(&self.ports.url()).await?;
+            if self.needs_password.get() {
+                // Only a whole cluster of at least three can ever lose a node.
+                let can_be_ready =
+                    survey.is_some_and(|(living, count)| living.len() == count && count >= 3);
+                return self.ask(if can_be_ready { "/ready" } else { "/health" }).await;
+            }
+            let client = Client::connect(&format!("{}?sslmode=disable", self.url())).await;
+            let client =
+                client.inspect_err(|error| self.needs_password.set(client::is_lasting(error)))?;
             client.run("SELECT trefoil_snapshot()").await?;
             let Some((living, count)) = survey else { return Ok(()) };
             let seen =

@@ -7,6 +7,7 @@
 mod display;
 
 mod bench;
+mod certs;
 mod claim;
 mod client;
 mod demo;
@@ -47,6 +48,8 @@ enum Command {
     Up(up::Options),
     /// Run one node.
     Node(Box<node::Options>),
+    /// Make or renew the certificates and the first password of a cluster.
+    Certs(certs::Options),
     /// Show a cluster's nodes, tables and replicas, and whether it can lose any one node.
     Status(status::Options),
     /// Have every replica recompute its digest, and compare them. Exits 0 only if all agree, and
@@ -78,6 +81,7 @@ fn run(command: Command) -> Result<()> {
         Command::Demo(options) => on_all_cores(demo::run(options)),
         Command::Up(options) => on_this_thread(up::run(options)),
         Command::Node(options) => on_this_thread(node::run(*options)),
+        Command::Certs(options) => certs::run(options),
         Command::Status(options) => on_this_thread(status::run(options)),
         Command::Verify(options) => on_this_thread(verify::run(options)),
         Command::Drain(options) => on_this_thread(drain::run(options)),

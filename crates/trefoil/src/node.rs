@@ -16,7 +16,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use tracing::{error, info, warn};
 use tracing_subscriber::EnvFilter;
-use trefoil_gateway::Listeners;
+use trefoil_gateway::{Listeners, Security};
 use trefoil_model::{Error, ErrorKind};
 use trefoil_node::{Config, Node};
 
@@ -49,7 +49,8 @@ pub async fn run(options: Options) -> Result<()> {
     let mut stop = StopRequests::listen()?;
     let from_file = options.config.as_deref().map(Settings::read).transpose()?;
     let settings = options.settings.or(from_file.unwrap_or_default());
-    let (config, ports) = (settings.config()?, settings.ports()?);
+    let (security, ports) = (settings.security()?, settings.ports()?);
+    let config = Config { tls: security.tls.clone(), ..settings.config()? };
 
     let Some(data_dir) = claim::directory(&config.data_dir).await? else {
         bail!("{} is in use by a node that is still running", config.data_dir.display());
@@ -65,6 +66,11 @@ pub async fn run(options: Options) -> Result<()> {
     }
     start_logging(settings.log_file.as_deref())?;
     announce(&config, ports);
+    if let Some(tls) = security.tls.clone() {
+        std::thread::Builder::new()
+            .name("certificates".into())
+            .spawn(move || tls.keep_reloading())?;
+    }
 
     // The process ends from inside this function, so that the node is never dropped and the claims
     // are held for as long as any of its threads can run.
@@ -74,7 +80,7 @@ pub async fn run(options: Options) -> Result<()> {
             Err(failure) => Err(failure),
             Ok(node) => tokio::select! {
                 signal = stop.next() => Ok((signal, Some(node))),
-                Err(failure) = serve(node, clients) => Err(failure),
+                Err(failure) = serve(node, clients, security) => Err(failure),
             },
         },
     };
@@ -113,13 +119,13 @@ async fn start(config: Config, peers: std::net::TcpListener) -> Result<&'static 
 }
 
 /// Serves the node's clients until either fails.
-async fn serve(node: &Node, clients: Listeners) -> Result<std::convert::Infallible> {
-    let gateway = trefoil_gateway::serve(
-        node.engine(),
-        clients,
-        Default::default(),
-        node.intake_runtime().clone(),
-    );
+async fn serve(
+    node: &Node,
+    clients: Listeners,
+    security: Security,
+) -> Result<std::convert::Infallible> {
+    let gateway =
+        trefoil_gateway::serve(node.engine(), clients, security, node.intake_runtime().clone());
     let gateway = node.query_runtime().spawn(gateway);
     info!("serving clients");
     tokio::select! {
@@ -154,8 +160,8 @@ fn announce(config: &Config, ports: Ports) {
         warn!("until others join it, {warning}");
     }
     let ip = ports.of(Service::Peer).ip();
-    if !ip.is_loopback() {
-        warn!("listening on {ip} without authentication: keep these ports on a trusted network");
+    if !ip.is_loopback() && config.tls.is_none() {
+        warn!("listening on {ip} without TLS (--insecure): keep these ports on a trusted network");
     }
 }
 

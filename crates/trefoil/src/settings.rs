@@ -11,7 +11,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::builder::BoolishValueParser;
 use serde::{Deserialize, Serialize};
+use trefoil_auth::{Limits, Tls};
+use trefoil_gateway::Security;
 use trefoil_model::NodeId;
 use trefoil_node::{Addresses, Config};
 
@@ -65,6 +68,17 @@ pub struct Settings {
     #[arg(long, env = "TREFOIL_MARK_DIR", value_name = "DIR")]
     pub mark_dir: Option<PathBuf>,
 
+    /// This host's folder from `trefoil certs`. With it, every client needs TLS and a password, and
+    /// every peer a certificate. Changes to its files are taken up without a restart.
+    #[arg(long, env = "TREFOIL_TLS_DIR", value_name = "DIR")]
+    pub tls_dir: Option<PathBuf>,
+
+    /// Listen beyond loopback without --tls-dir. Whoever can reach the ports can then read, change
+    /// and drop everything.
+    #[arg(long, env = "TREFOIL_INSECURE", value_parser = BoolishValueParser::new())]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub insecure: bool,
+
     /// A file to write the process id to at each start
     #[arg(long, env = "TREFOIL_PID_FILE", value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
@@ -84,6 +98,14 @@ pub struct Tuning {
     /// Threads for queries [default: one for each core; under `up`, a share of them]
     #[arg(long, env = "TREFOIL_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
+
+    /// Connections that have logged in, on each of the three ports for clients [default: 5000]
+    #[arg(long, env = "TREFOIL_MAX_CONNECTIONS", value_name = "N")]
+    pub max_connections: Option<NonZeroUsize>,
+
+    /// How long a client has to log in [default: 30s]
+    #[arg(long, env = "TREFOIL_LOGIN_TIMEOUT", value_name = "TIME")]
+    pub login_timeout: Option<Span>,
 
     /// Rows in each block that it writes: the least that a scan can read [default: 4096]
     #[arg(long, env = "TREFOIL_BLOCK_ROWS", value_name = "N")]
@@ -149,6 +171,8 @@ impl Tuning {
     fn or(self, fallback: Self) -> Self {
         Self {
             threads: self.threads.or(fallback.threads),
+            max_connections: self.max_connections.or(fallback.max_connections),
+            login_timeout: self.login_timeout.or(fallback.login_timeout),
             block_rows: self.block_rows.or(fallback.block_rows),
             buffer: self.buffer.or(fallback.buffer),
             query_memory: self.query_memory.or(fallback.query_memory),
@@ -168,7 +192,7 @@ impl Tuning {
 
 impl Settings {
     /// The variables that say which node this is. They cannot be meant for several nodes at once.
-    pub const IDENTITY_VARIABLES: [&str; 9] = [
+    pub const IDENTITY_VARIABLES: [&str; 10] = [
         "TREFOIL_ID",
         "TREFOIL_DATA_DIR",
         "TREFOIL_LISTEN",
@@ -176,6 +200,7 @@ impl Settings {
         "TREFOIL_ADVERTISE",
         "TREFOIL_JOIN",
         "TREFOIL_PEERS_FILE",
+        "TREFOIL_TLS_DIR",
         "TREFOIL_PID_FILE",
         "TREFOIL_LOG_FILE",
     ];
@@ -193,6 +218,7 @@ impl Settings {
             &mut settings.data_dir,
             &mut settings.peers_file,
             &mut settings.mark_dir,
+            &mut settings.tls_dir,
             &mut settings.pid_file,
             &mut settings.log_file,
         ];
@@ -212,6 +238,8 @@ impl Settings {
             peers_file: self.peers_file.or(fallback.peers_file),
             zone: self.zone.or(fallback.zone),
             mark_dir: self.mark_dir.or(fallback.mark_dir),
+            tls_dir: self.tls_dir.or(fallback.tls_dir),
+            insecure: self.insecure || fallback.insecure,
             pid_file: self.pid_file.or(fallback.pid_file),
             log_file: self.log_file.or(fallback.log_file),
             tuning: self.tuning.or(fallback.tuning),
@@ -227,6 +255,25 @@ impl Settings {
     pub fn ports(&self) -> Result<Ports> {
         let ip = self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into());
         Ports::new(ip, self.base_port.unwrap_or(DEFAULT_BASE_PORT).into())
+    }
+
+    /// How the node lets others in. It fails if that would be anyone at all, unless told so.
+    pub fn security(&self) -> Result<Security> {
+        let ip = self.ports()?.ip;
+        ensure!(
+            ip.to_canonical().is_loopback() || self.tls_dir.is_some() || self.insecure,
+            "a node that listens on {ip} needs passwords and TLS. Run `trefoil certs create HOST...`, \
+             and give it --tls-dir certs/hosts/HOST; or give it --insecure, to let in whoever can reach it"
+        );
+        let (usual, tuning) = (Limits::default(), &self.tuning);
+        let limits = Limits {
+            connections: tuning.max_connections.map_or(usual.connections, NonZeroUsize::get),
+            login_time: tuning.login_timeout.map_or(usual.login_time, |span| span.0),
+            ..usual
+        };
+        ensure!(!limits.login_time.is_zero(), "--login-timeout must be longer than nothing");
+        let tls = self.tls_dir.as_deref().map(Tls::open).transpose()?;
+        Ok(Security { insecure: self.insecure && tls.is_none(), tls, limits })
     }
 
     /// What the node itself needs to know, checked.
@@ -277,6 +324,7 @@ impl Settings {
             max_replicas: tuning.max_replicas.map(u64::from),
             keep_free: tuning.keep_free.map(|size| size.0),
             mark_dir: self.mark_dir.clone(),
+            tls: None,
         })
     }
 }

@@ -25,15 +25,19 @@ pub struct Options {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
 
+    /// Require TLS and passwords. The certificates and the first password are made in DIR/certs.
+    #[arg(long)]
+    secure: bool,
+
     #[command(flatten, next_help_heading = "Written into each new node's config.toml")]
     tuning: Tuning,
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let Options { nodes, dir, base_port, tuning } = options;
+    let Options { nodes, dir, base_port, secure, tuning } = options;
     let mut stop = StopRequests::listen()?;
     let mut cluster =
-        LocalCluster::start(Plan { dir: dir.clone(), nodes, base_port, tuning }).await?;
+        LocalCluster::start(Plan { dir: dir.clone(), nodes, base_port, secure, tuning }).await?;
 
     let outcome = tokio::select! {
         // Ctrl-C reaches the nodes too. Their end is then no news.
@@ -56,7 +60,13 @@ async fn supervise(cluster: &mut LocalCluster, dir: &Path) -> Result<()> {
     if let Some(warning) = display::redundancy_warning(cluster.nodes.len()) {
         display::warn(warning);
     }
-    say!("ready: psql {}", cluster.url());
+    match cluster.password_file() {
+        Some(file) => {
+            say!("The first password of the user trefoil is in {}.", file.display());
+            say!("ready: psql '{}'", cluster.url());
+        }
+        None => say!("ready: psql {}", cluster.url()),
+    }
     match cluster.watch().await {}
 }
 

@@ -12,8 +12,10 @@ use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_postgres::NoTls;
+use tokio_postgres::config::SslMode;
 use tokio_postgres::types::Type;
-use tokio_postgres::{Config, NoTls};
+use trefoil_auth::{Login, Stream};
 
 use super::reply::{self, POSTGRES_EPOCH};
 use super::{CONNECT_TIMEOUT, Failure, Reply};
@@ -40,21 +42,41 @@ pub enum Request<'a> {
 
 /// Dropping it hangs up, which stops any statement that it is running.
 pub struct Connection {
-    socket: TcpStream,
+    socket: Stream,
+    pub is_encrypted: bool,
 }
 
 impl Connection {
-    pub async fn open(address: &str, login: &Config) -> Result<Self, Failure> {
+    pub async fn open(address: &str, login: &Login) -> Result<Self, Failure> {
         let connecting = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
         let mut socket = connecting.map_err(std::io::Error::from)??;
         socket.set_nodelay(true)?;
-        drop(login.connect_raw(&mut socket, NoTls).await?);
-        Ok(Self { socket })
+        let mode = login.postgres.get_ssl_mode();
+        let is_encrypted = mode != SslMode::Disable && {
+            let mut request = BytesMut::new();
+            frontend::ssl_request(&mut request);
+            socket.write_all(&request).await?;
+            socket.read_u8().await? == b'S'
+        };
+        let mut socket = match (is_encrypted, mode) {
+            (true, _) => login.encrypt(socket, address, "postgresql").await?,
+            (false, SslMode::Require) => {
+                return Err(std::io::Error::other("the node has no TLS").into());
+            }
+            (false, _) => socket.into(),
+        };
+        // TLS is settled by now, so the library is to ask for none.
+        let mut config = login.postgres.clone();
+        drop(config.ssl_mode(SslMode::Disable).connect_raw(&mut socket, NoTls).await?);
+        Ok(Self { socket, is_encrypted })
     }
 
     /// False once the server has hung up, or has spoken unasked, which it does only before that.
     pub fn is_open(&self) -> bool {
-        self.socket.try_read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        self.socket
+            .socket()
+            .try_read(&mut [0])
+            .is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     }
 
     pub async fn send(&mut self, request: Request<'_>) -> Result<Reply, Failure> {
@@ -90,6 +112,7 @@ impl Connection {
 
     /// Reads until the server waits for us.
     async fn receive(&mut self) -> Result<Reply, Failure> {
+        self.socket.flush().await?;
         let (mut bytes, mut seen, mut failure) = (Vec::with_capacity(READ_BYTES), 0, None);
         loop {
             bytes.reserve(READ_BYTES / 4);
@@ -142,7 +165,7 @@ mod tests {
                 tokio::task::yield_now().await;
             }
         };
-        let mut connection = Connection { socket };
+        let mut connection = Connection { socket: socket.into(), is_encrypted: false };
         tokio::join!(connection.receive(), speaking).0
     }
 

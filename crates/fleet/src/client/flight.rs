@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use arrow::array::{
     ArrayRef, DictionaryArray, Float64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
     UInt16Array,
@@ -16,17 +16,50 @@ use arrow_flight::sql::{
     TableNotExistOption,
 };
 use arrow_flight::{FlightData, FlightDescriptor};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use futures::{TryStreamExt, stream};
+use hyper_util::rt::TokioIo;
 use prost::Message;
-use tonic::Status;
+use tokio::net::TcpStream;
+use tokio_postgres::config::SslMode;
+use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, Endpoint};
+use tonic::{Request, Status};
+use trefoil_auth::Login;
 
 use super::CONNECT_TIMEOUT;
 use crate::data::{Fleet, MODELS, REGIONS, Rows};
 
-pub fn endpoint(address: &str) -> Result<Endpoint> {
-    let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
-    Ok(endpoint.connect_timeout(CONNECT_TIMEOUT).tcp_nodelay(true))
+/// The header that each call logs in with, if there is a password.
+pub fn authorization(login: &Login) -> Result<Option<AsciiMetadataValue>> {
+    let (user, Some(password)) = (login.postgres.get_user(), login.postgres.get_password()) else {
+        return Ok(None);
+    };
+    ensure!(
+        login.is_verified || login.postgres.get_ssl_mode() == SslMode::Disable,
+        "Flight SQL sends the password itself, so --url needs sslrootcert=ca.crt"
+    );
+    let pair = [user.unwrap_or_default().as_bytes(), b":", password].concat();
+    Ok(Some(format!("Basic {}", STANDARD.encode(pair)).parse()?))
+}
+
+/// Connects when it is first used, and again whenever its connection breaks.
+pub fn channel(address: &str, login: &Login) -> Channel {
+    let (address, login) = (address.to_owned(), login.clone());
+    let connector = tower::service_fn(move |_| {
+        let (address, login) = (address.clone(), login.clone());
+        async move {
+            let socket = TcpStream::connect(&address).await?;
+            socket.set_nodelay(true)?;
+            Ok::<_, std::io::Error>(TokioIo::new(match login.postgres.get_ssl_mode() {
+                SslMode::Disable => socket.into(),
+                _ => login.encrypt(socket, &address, "h2").await?,
+            }))
+        }
+    });
+    let endpoint = Endpoint::from_static("http://node").connect_timeout(CONNECT_TIMEOUT);
+    endpoint.connect_with_connector_lazy(connector)
 }
 
 pub fn encode(fleet: &Fleet, site: usize, rows: Rows) -> Result<Vec<FlightData>> {
@@ -69,9 +102,17 @@ fn tag(keys: UInt16Array, names: impl IntoIterator<Item: AsRef<str>>) -> Result<
     Ok(Arc::new(DictionaryArray::try_new(keys, names)?))
 }
 
-pub async fn send(channel: Channel, messages: &[FlightData]) -> Result<(), Status> {
+pub async fn send(
+    channel: Channel,
+    authorization: Option<AsciiMetadataValue>,
+    messages: &[FlightData],
+) -> Result<(), Status> {
     let mut client = FlightServiceClient::new(channel);
-    let mut results = client.do_put(stream::iter(messages.to_owned())).await?.into_inner();
+    let mut request = Request::new(stream::iter(messages.to_owned()));
+    if let Some(authorization) = authorization {
+        request.metadata_mut().insert("authorization", authorization);
+    }
+    let mut results = client.do_put(request).await?.into_inner();
     results.message().await?.ok_or_else(|| Status::unknown("the ingest ended with no result"))?;
     // Hanging up before the trailers would reset the stream, which servers count against a client.
     results.trailers().await.map(drop)

@@ -8,7 +8,8 @@ use arrow_flight::FlightData;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use tonic::transport::{Channel, Endpoint};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::Channel;
 
 use super::{Cluster, Failure, Pool, Request, Trip, copy, flight};
 use crate::check::Span;
@@ -26,7 +27,7 @@ pub struct Ingester {
     cluster: Arc<Cluster>,
     fleet: Arc<Fleet>,
     protocol: Ingest,
-    endpoints: Vec<Endpoint>,
+    authorization: Option<AsciiMetadataValue>,
     /// By site and node. On a shared connection, sites would wait for one another's bytes.
     channels: Mutex<HashMap<(usize, usize), Channel>>,
     pool: Pool,
@@ -51,10 +52,9 @@ enum Payload {
 
 impl Ingester {
     pub fn new(cluster: Arc<Cluster>, fleet: Arc<Fleet>, protocol: Ingest) -> Result<Self> {
-        let endpoints = cluster.nodes.iter().map(|node| flight::endpoint(&node.flight));
-        let endpoints = endpoints.collect::<Result<_>>()?;
+        let authorization = flight::authorization(&cluster.login)?;
         let pool = Pool::new(cluster.clone(), COPY_CONNECTIONS);
-        Ok(Self { cluster, fleet, protocol, endpoints, channels: Mutex::default(), pool })
+        Ok(Self { cluster, fleet, protocol, authorization, channels: Mutex::default(), pool })
     }
 
     pub fn nodes(&self) -> usize {
@@ -105,17 +105,18 @@ impl Ingester {
         tokio::task::spawn_blocking(encode).await?
     }
 
-    /// Connects when it is first used, and again whenever its connection breaks.
     fn channel(&self, site: usize, node: usize) -> Channel {
         let mut channels = self.channels.lock();
-        channels.entry((site, node)).or_insert_with(|| self.endpoints[node].connect_lazy()).clone()
+        let open = || flight::channel(&self.cluster.nodes[node].flight, &self.cluster.login);
+        channels.entry((site, node)).or_insert_with(open).clone()
     }
 
     async fn attempt(&self, site: usize, node: usize, payload: &Payload) -> Result<(), Failure> {
         let attempt = async {
             match payload {
                 Payload::Flight(messages) => {
-                    flight::send(self.channel(site, node), messages).await?
+                    flight::send(self.channel(site, node), self.authorization.clone(), messages)
+                        .await?
                 }
                 Payload::Copy(data) => {
                     let request = Request::Copy(copy::STATEMENT, data);

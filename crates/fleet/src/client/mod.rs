@@ -13,10 +13,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::runtime::Handle;
-use tokio_postgres::Config;
-use tokio_postgres::config::Host;
+use tokio_postgres::config::SslMode;
+use trefoil_auth::Login;
 
 use self::connection::Connection;
 pub use self::connection::Request;
@@ -35,7 +35,7 @@ const TRY_AGAIN: Duration = Duration::from_secs(1);
 pub struct Cluster {
     nodes: Vec<Node>,
     /// The user, password and database, which are the same at every node.
-    login: Config,
+    login: Login,
     runtime: Handle,
 }
 
@@ -49,17 +49,12 @@ struct Node {
 impl Cluster {
     /// Asks the node at `url` for all the others.
     pub async fn discover(url: &str) -> Result<Arc<Self>> {
-        const FORM: &str = "the URL is not of the form postgres://host:port";
-        let mut login: Config = url.parse().context(FORM)?;
-        if login.get_user().is_none() {
-            login.user("trefoil");
-        }
-        let port = login.get_ports().first().copied().unwrap_or(5432);
-        let given = match login.get_hosts() {
-            [Host::Tcp(host), ..] if host.contains(':') => format!("[{host}]:{port}"),
-            [Host::Tcp(host), ..] => format!("{host}:{port}"),
-            _ => bail!(FORM),
-        };
+        let mut login = Login::from_url(url)?;
+        let given = login.address()?;
+        // What the first node does about TLS is then asked of every node, on both of its ports.
+        let connection = Connection::open(&given, &login).await.context("finding the nodes")?;
+        let mode = if connection.is_encrypted { SslMode::Require } else { SslMode::Disable };
+        login.postgres.ssl_mode(mode);
         let first = Self::of(vec![Node::new(given, String::new())], login.clone());
         let sql = "SELECT postgres_address, flight_address FROM system.nodes ORDER BY node";
         let reply = Pool::new(first, 1).ask(sql).await.context("finding the nodes")?;
@@ -70,7 +65,7 @@ impl Cluster {
         Ok(Self::of(nodes, login))
     }
 
-    fn of(nodes: Vec<Node>, login: Config) -> Arc<Self> {
+    fn of(nodes: Vec<Node>, login: Login) -> Arc<Self> {
         Arc::new(Self { nodes, login, runtime: Handle::current() })
     }
 
@@ -123,7 +118,7 @@ mod tests {
     #[tokio::test]
     async fn a_client_keeps_to_its_own_node_unless_that_has_just_failed() {
         let nodes = (0..3).map(|_| Node::new(String::new(), String::new())).collect();
-        let cluster = Cluster::of(nodes, Config::new());
+        let cluster = Cluster::of(nodes, Login::from_url("postgres://db").unwrap());
         let routes = || [0, 1, 2, 5].map(|client| cluster.route(client));
         assert_eq!(routes(), [0, 1, 2, 2]);
         cluster.shun(2);

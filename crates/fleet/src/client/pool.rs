@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_postgres::Config;
+use trefoil_auth::Login;
 
 use super::connection::Connection;
 use super::{Cluster, Failure, Reply, Request};
@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 pub struct Pool {
     cluster: Arc<Cluster>,
     nodes: Vec<NodePool>,
-    login: Config,
+    login: Login,
 }
 
 struct NodePool {
@@ -53,7 +53,7 @@ impl Pool {
         let option = |setting: &String| format!("-c {}", setting.replace(' ', "\\ "));
         let options: Vec<String> = settings.iter().map(option).collect();
         if !options.is_empty() {
-            self.login.options(options.join(" "));
+            self.login.postgres.options(options.join(" "));
         }
         self
     }

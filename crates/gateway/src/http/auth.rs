@@ -25,8 +25,14 @@ pub(super) async fn authenticate(
     mut request: Request,
     next: Next,
 ) -> Response {
-    if OPEN_PATHS.contains(&request.uri().path()) {
-        return next.run(request).await;
+    let is_anonymous = !request.headers().contains_key(header::AUTHORIZATION);
+    if is_anonymous && OPEN_PATHS.contains(&request.uri().path()) {
+        let response = next.run(request).await;
+        // The reasons name nodes and tables, which are no stranger's business.
+        if response.status().is_success() || logins.needs_no_password(&origin.0) {
+            return response;
+        }
+        return (response.status(), "not ok; ask with a password to be told why\n").into_response();
     }
     if is_from_another_site(request.headers()) {
         return refusal(ErrorKind::Forbidden.error("requests from other web sites are refused"));

@@ -1,20 +1,23 @@
-//! The peer port: hears each connection's greeting, and hands it to whoever serves its lane.
+//! The peer port: checks each connection's certificate, hears its greeting, and hands it to whoever serves its lane.
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::transport::Server;
+use trefoil_auth::{Limits, Listener, Slot, Stream, Tls};
 use trefoil_log::Log;
+use trefoil_model::Protocol;
 use trefoil_query::Engine;
 use trefoil_wire::Service;
 
@@ -31,6 +34,7 @@ const BACKLOG: usize = 256;
 /// have none. Lanes wait until the node is ready for them.
 #[derive(Default)]
 pub(crate) struct Door {
+    tls: Option<Arc<Tls>>,
     cluster: OnceLock<ClusterId>,
     disk: u128,
     /// Whether this node is about to found a cluster.
@@ -47,22 +51,22 @@ struct Lanes {
     packets: Arc<Inbox>,
     engine: Arc<Engine>,
     panel_threads: Handle,
-    stages: mpsc::Sender<std::net::TcpStream>,
+    stages: mpsc::Sender<Stream>,
 }
 
 impl Door {
     /// Starts answering on `listener`, for a node that already belongs to `cluster` or to none.
     pub fn open(
         listener: std::net::TcpListener,
+        tls: Option<Arc<Tls>>,
         disk: u128,
         cluster: Option<ClusterId>,
     ) -> io::Result<Arc<Self>> {
-        listener.set_nonblocking(true)?;
-        let door = Arc::new(Self { disk, ..Self::default() });
+        let door = Arc::new(Self { tls, disk, ..Self::default() });
         if let Some(cluster) = cluster {
             door.belong_to(cluster);
         }
-        tokio::spawn(door.clone().keep_accepting(TcpListener::from_std(listener)?));
+        tokio::spawn(door.clone().keep_accepting(Listener::new(listener, Limits::default())?));
         Ok(door)
     }
 
@@ -90,32 +94,42 @@ impl Door {
         self.lanes.send_replace(Some(Arc::new(lanes)));
     }
 
-    async fn keep_accepting(self: Arc<Self>, listener: TcpListener) {
+    async fn keep_accepting(self: Arc<Self>, listener: Listener) {
         loop {
-            match listener.accept().await {
-                Ok((stream, caller)) => {
-                    let greeted =
-                        tokio::time::timeout(GREETING_TIMEOUT, self.clone().greet(stream));
-                    tokio::spawn(async move {
-                        match greeted.await {
-                            Ok(Err(error)) if error.kind() == io::ErrorKind::Other => {
-                                tracing::warn!("turned {caller} away from the peer port: {error}");
-                            }
-                            _ => {}
-                        }
-                    });
+            let (socket, slot) = listener.accept().await;
+            let (door, caller) = (self.clone(), slot.address);
+            tokio::spawn(async move {
+                let greeted =
+                    tokio::time::timeout(GREETING_TIMEOUT, door.greet(socket, slot)).await;
+                // Other errors only mean that the caller has gone, as one does that probes the port.
+                if let Ok(Err(error)) = greeted
+                    && matches!(error.kind(), io::ErrorKind::Other | io::ErrorKind::InvalidData)
+                {
+                    door.note_refusal(caller, &error);
                 }
-                Err(error) => {
-                    tracing::warn!("cannot accept a peer's connection: {error}");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-            }
+            });
         }
     }
 
-    async fn greet(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
-        stream.set_nodelay(true)?;
-        let Greeting::Open { cluster, lane, ends } = lane::hear(&mut stream).await? else {
+    fn note_refusal(&self, caller: SocketAddr, error: &io::Error) {
+        match &*self.lanes.borrow() {
+            Some(lanes) => {
+                let why = format!("turned away from the peer port: {error}");
+                lanes.engine.audit().failed_login(None, caller, Protocol::Peer, &why);
+            }
+            None => tracing::warn!("turned {caller} away from the peer port: {error}"),
+        }
+    }
+
+    async fn greet(&self, socket: TcpStream, slot: Slot) -> io::Result<()> {
+        let mut stream = match &self.tls {
+            Some(tls) => tls.accept(socket, Protocol::Peer).await?.0,
+            None => socket.into(),
+        };
+        let greeting = lane::hear(&mut stream).await?;
+        // Only strangers are limited.
+        drop(slot);
+        let Greeting::Open { cluster, lane, ends } = greeting else {
             let (cluster, is_founding) =
                 (self.cluster.get().copied(), self.is_founding.load(SeqCst));
             let affiliation = Affiliation { cluster, disk: self.disk, is_founding };
@@ -141,7 +155,7 @@ impl Door {
             }
             lanes.peers.heard_from(from.node);
         }
-        let (stream, control) = (stream.into_std()?, Handle::current());
+        let control = Handle::current();
         let (runtime, service): (_, Arc<dyn Service>) = match lane {
             Lane::Control | Lane::Stamps | Lane::Bulk => (&control, lanes.calls.clone()),
             Lane::Heartbeats | Lane::Entries => {
@@ -149,13 +163,18 @@ impl Door {
             }
             Lane::Panels => (&lanes.panel_threads, lanes.engine.leaf_service()),
             Lane::Analysts => (lanes.engine.analysts_runtime(), lanes.engine.leaf_service()),
-            Lane::Stages => return lanes.stages.send(stream).await.map_err(io::Error::other),
+            Lane::Stages => {
+                stream.move_to(lanes.engine.analysts_runtime())?;
+                return lanes
+                    .stages
+                    .send(stream)
+                    .await
+                    .map_err(|_| io::ErrorKind::BrokenPipe.into());
+            }
         };
+        stream.move_to(runtime)?;
         runtime.clone().spawn(async move {
-            let end = match TcpStream::from_std(stream) {
-                Ok(stream) => trefoil_wire::serve(stream.into_split().into(), service).await,
-                Err(error) => error,
-            };
+            let end = trefoil_wire::serve(stream.split().into(), service).await;
             tracing::debug!("a peer's connection for {lane:?} has ended: {end}");
             // A process that dies closes its connections, and that is far sooner known than its silence.
             if let (Lane::Heartbeats, Some(Ends { from: peer, .. })) = (lane, ends)
@@ -170,9 +189,9 @@ impl Door {
 }
 
 /// Serves `routes` on `runtime`, to the connections sent to the returned channel.
-fn serve_on(runtime: &Handle, routes: Routes) -> mpsc::Sender<std::net::TcpStream> {
+fn serve_on(runtime: &Handle, routes: Routes) -> mpsc::Sender<Stream> {
     let (sender, connections) = mpsc::channel(BACKLOG);
-    let incoming = ReceiverStream::new(connections).map(TcpStream::from_std);
+    let incoming = ReceiverStream::new(connections).map(Ok::<_, io::Error>);
     let server = Server::builder()
         .initial_stream_window_size(lane::STREAM_WINDOW)
         .initial_connection_window_size(lane::CONNECTION_WINDOW)

@@ -1,6 +1,7 @@
 //! Opening a connection to a peer.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
@@ -9,12 +10,15 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tonic::transport::{Channel, Endpoint};
+use trefoil_auth::{Stream, Tls};
 use trefoil_model::MemberId;
 use trefoil_wire::Caller;
 
 /// The last byte is the version of everything that nodes send each other.
 const MAGIC: [u8; 8] = *b"trefoil\x03";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A paused process still accepts connections, but answers no handshake.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_AFTER: Duration = Duration::from_secs(1);
 
 /// HTTP/2 windows: large enough that a batch of results needs no round trip for credit.
@@ -85,10 +89,21 @@ pub(crate) struct Affiliation {
     pub is_founding: bool,
 }
 
-/// Connects to a peer and greets it.
-pub(crate) async fn dial(address: &str, greeting: Greeting) -> io::Result<TcpStream> {
-    let mut stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-    stream.set_nodelay(true)?;
+/// Connects to a peer and greets it. With `tls`, each first proves to the other that it is a node.
+pub(crate) async fn dial(
+    address: &str,
+    tls: Option<&Arc<Tls>>,
+    greeting: Greeting,
+) -> io::Result<Stream> {
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    socket.set_nodelay(true)?;
+    let mut stream = match tls {
+        None => socket.into(),
+        Some(tls) => {
+            let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.connect(socket)).await?;
+            stream.map_err(|error| io::Error::new(error.kind(), format!("TLS failed: {error}")))?
+        }
+    };
     say(&mut stream, &greeting).await?;
     Ok(stream)
 }
@@ -97,21 +112,26 @@ pub(crate) async fn dial(address: &str, greeting: Greeting) -> io::Result<TcpStr
 pub(crate) fn caller(
     runtime: &Handle,
     address: &str,
+    tls: Option<Arc<Tls>>,
     greeting: impl Fn() -> Greeting + Send + Sync + 'static,
 ) -> Caller {
     let address = address.to_owned();
     Caller::new(runtime.clone(), PROBE_AFTER, move || {
-        let (address, greeting) = (address.clone(), greeting());
-        async move { dial(&address, greeting).await.map(|stream| stream.into_split().into()) }
+        let (address, tls, greeting) = (address.clone(), tls.clone(), greeting());
+        async move { dial(&address, tls.as_ref(), greeting).await.map(|stream| stream.split().into()) }
     })
 }
 
 /// The same for HTTP/2.
-pub(crate) fn channel(address: &str, greeting: impl Fn() -> Greeting + Send + 'static) -> Channel {
+pub(crate) fn channel(
+    address: &str,
+    tls: Option<Arc<Tls>>,
+    greeting: impl Fn() -> Greeting + Send + 'static,
+) -> Channel {
     let address = address.to_owned();
     let connector = tower::service_fn(move |_| {
-        let (address, greeting) = (address.clone(), greeting());
-        async move { dial(&address, greeting).await.map(TokioIo::new) }
+        let (address, tls, greeting) = (address.clone(), tls.clone(), greeting());
+        async move { dial(&address, tls.as_ref(), greeting).await.map(TokioIo::new) }
     });
     Endpoint::from_static("http://peer")
         .initial_stream_window_size(STREAM_WINDOW)
@@ -123,19 +143,20 @@ pub(crate) fn channel(address: &str, greeting: impl Fn() -> Greeting + Send + 's
 }
 
 /// Sends one short message, outside any lane.
-pub(crate) async fn say(stream: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
+pub(crate) async fn say(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
     let length = u16::try_from(body.len()).map_err(io::Error::other)?;
-    stream.write_all(&[&MAGIC[..], &length.to_be_bytes(), &body].concat()).await
+    stream.write_all(&[&MAGIC[..], &length.to_be_bytes(), &body].concat()).await?;
+    stream.flush().await
 }
 
 /// Receives what [`say`] sent, and not a byte more.
-pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut TcpStream) -> io::Result<T> {
+pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     if magic != MAGIC {
         return Err(io::Error::other(
-            "the other end is not a peer port of this version of Trefoil",
+            "the other end is not a peer port of this version of Trefoil, or only one end uses TLS",
         ));
     }
     let mut body = vec![0; stream.read_u16().await?.into()];

@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::transport::Channel;
+use trefoil_auth::Tls;
 use trefoil_catalog::{Catalog, NodeEntry};
 use trefoil_model::{MemberId, NodeId};
 use trefoil_wire::Caller;
@@ -60,6 +61,7 @@ pub(crate) struct Peers {
     pub me: MemberId,
     pub running_clock: RunningClock,
     cluster: ClusterId,
+    pub tls: Option<Arc<Tls>>,
     catalog: watch::Receiver<Arc<Catalog>>,
     in_use: Mutex<HashMap<NodeId, Arc<Peer>>>,
     /// Where nodes have been found instead, for as long as the catalog has the same entry for them.
@@ -76,6 +78,7 @@ impl Peers {
     pub fn new(
         me: MemberId,
         cluster: ClusterId,
+        tls: Option<Arc<Tls>>,
         catalog: watch::Receiver<Arc<Catalog>>,
         queries: Handle,
     ) -> Arc<Self> {
@@ -85,6 +88,7 @@ impl Peers {
             me,
             running_clock: RunningClock::default(),
             cluster,
+            tls,
             catalog,
             in_use,
             moved,
@@ -146,7 +150,8 @@ impl Peers {
             return machine.call_at(address, name, call).await;
         }
         let greeting = Greeting::Open { cluster: self.cluster, lane: Lane::Control, ends: None };
-        let caller = lane::caller(&self.control, address, move || greeting.clone());
+        let caller =
+            lane::caller(&self.control, address, self.tls.clone(), move || greeting.clone());
         call::send_encoded(&caller, name, call).await
     }
 
@@ -226,7 +231,7 @@ impl Peers {
         let open = || {
             // A channel does its I/O on the runtime that created it.
             let _runtime = self.runtime(Lane::Stages).enter();
-            lane::channel(&peer.address, self.greeter(&peer, Lane::Stages))
+            lane::channel(&peer.address, self.tls.clone(), self.greeter(&peer, Lane::Stages))
         };
         Ok(peer.stages.lock().get_or_insert_with(open).clone())
     }
@@ -312,7 +317,14 @@ impl Peers {
     }
 
     pub(super) fn caller<'a>(&self, peer: &'a Peer, lane: Lane) -> &'a Caller {
-        let create = || lane::caller(self.runtime(lane), &peer.address, self.greeter(peer, lane));
+        let create = || {
+            lane::caller(
+                self.runtime(lane),
+                &peer.address,
+                self.tls.clone(),
+                self.greeter(peer, lane),
+            )
+        };
         peer.caller(lane, create)
     }
 

@@ -231,7 +231,7 @@ impl Machine {
         vitals.spawn("the log", self.drive(driver));
 
         let (log, copy, runtime) = (Arc::new(log), CatalogCopy::load(&disk)?, Handle::current());
-        let peers = Peers::new(me, CLUSTER, copy.watch(), runtime.clone());
+        let peers = Peers::new(me, CLUSTER, None, copy.watch(), runtime.clone());
         let footing = Footing { disk, copy, peers, log: log.clone() };
         let applicant = join::as_founder_if_first(applicant, &config, &footing.copy.get());
         let threads = Threads::only(&runtime);

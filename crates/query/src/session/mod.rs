@@ -22,15 +22,16 @@ use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
-use trefoil_catalog::Change;
+use trefoil_catalog::{Change, EventKind};
 use trefoil_model::{Client, Error, ErrorKind, Result, Table};
 
 use rights::Access;
+pub(crate) use rights::require;
 use sql::Command;
 pub use sql::{
     CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement, number_placeholders,
 };
-pub(crate) use sql::{Lexer, Token, parse_query};
+pub(crate) use sql::{Lexer, Token, discreet, parse_query, redact};
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use variables::Variables;
@@ -268,7 +269,12 @@ impl Session {
             Access::Anyone | Access::Read | Access::Write => {
                 return self.command(&statement.0, parameters, types).await;
             }
-            Access::Admin | Access::Own => audit.begin(&self.client, &statement.summary()).await?,
+            Access::Admin => {
+                audit.begin(EventKind::Statement, &self.client, &statement.summary()).await?
+            }
+            Access::Own => {
+                audit.begin(EventKind::Password, &self.client, &statement.summary()).await?
+            }
             Access::Rescue => audit.begin_unrecorded(&self.client, &statement.summary()),
         };
         // Recording has brought the catalog up to date too.
@@ -371,6 +377,10 @@ impl Session {
             Command::Recover { lost } => {
                 self.check_writable()?;
                 Outcome::Rows(recovered(&engine.cluster().recover(lost).await?))
+            }
+            Command::CancelQuery(id) => {
+                engine.cancel_query(*id).await?;
+                Outcome::Done("CANCEL QUERY")
             }
             Command::Users(statement) => {
                 let (change, request) = (statement.change(&self.client)?, rand::random());

@@ -20,9 +20,9 @@ pub(super) enum Access {
     Write,
     /// It changes tables, users or nodes. It is recorded before it runs.
     Admin,
-    /// The same, but it mends a catalog that cannot record anything. It is recorded afterwards.
+    /// It is for admins too, but must work when the catalog has no majority. It is recorded afterwards.
     Rescue,
-    /// It changes only what is the user's own, and is recorded like an admin's.
+    /// It changes the user's own password. It is recorded before it runs.
     Own,
 }
 
@@ -41,7 +41,7 @@ impl Access {
             Users(statement) if statement.sets_own_password(client) => Self::Own,
             CreateTable { .. } | AlterTable { .. } | DropTables { .. } | Users(_) => Self::Admin,
             Checkpoint | Drain { .. } | AcceptClocks | Trash(_) => Self::Admin,
-            Recover { .. } => Self::Rescue,
+            Recover { .. } | CancelQuery(_) => Self::Rescue,
         }
     }
 

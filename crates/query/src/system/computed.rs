@@ -13,6 +13,9 @@ use datafusion::catalog::streaming::StreamingTable;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
+use trefoil_model::Result;
+
+use crate::failure::into_datafusion;
 
 /// Turns rows into columns. The same code, given no rows, gives the table's schema.
 pub(super) struct Columns<'a, Row> {
@@ -67,11 +70,23 @@ pub(super) fn computed<Row: 'static, Rows>(
 where
     Rows: Future<Output = Vec<Row>> + Send + 'static,
 {
+    guarded(describe, || Ok(()), compute)
+}
+
+/// The same, but reading it fails if `check` does.
+pub(super) fn guarded<Row: 'static, Rows>(
+    describe: Describe<Row>,
+    check: impl Fn() -> Result<()> + Send + Sync + 'static,
+    compute: impl Fn() -> Rows + Send + Sync + 'static,
+) -> Arc<dyn TableProvider>
+where
+    Rows: Future<Output = Vec<Row>> + Send + 'static,
+{
     let schema = batch(describe, &[]).schema();
     let stream_schema = schema.clone();
     let start = move || -> SendableRecordBatchStream {
-        let rows = compute();
-        let batches = futures::stream::once(async move { Ok(batch(describe, &rows.await)) });
+        let rows = check().map(|()| compute()).map_err(into_datafusion);
+        let batches = futures::stream::once(async move { Ok(batch(describe, &rows?.await)) });
         Box::pin(RecordBatchStreamAdapter::new(stream_schema.clone(), batches))
     };
     let source = Arc::new(Computed { schema: schema.clone(), start: Box::new(start) });

@@ -2,12 +2,14 @@
 //!
 //! They are computed when scanned, and need no majority, since that is when they are wanted most.
 
+mod cancel;
 mod clocks;
 mod computed;
 mod problems;
 mod queries;
 mod replicas;
 mod trash;
+mod users;
 mod verify;
 
 use std::sync::Arc;
@@ -15,19 +17,35 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use trefoil_catalog::{Catalog, TableEntry};
-use trefoil_model::{ErrorKind, Result, Stamp};
+use trefoil_model::{Client, ErrorKind, Result, Role, Stamp};
 
-use self::computed::computed;
+use self::computed::{computed, guarded};
 pub use self::problems::find_problems;
 pub(crate) use self::queries::{Queries, Running};
-use crate::{Cluster, Snapshot};
+pub use self::queries::{QueriesRequest, QueryReport};
+use crate::session::require;
+use crate::{Cluster, Settings, Snapshot};
 
 pub(crate) struct System {
     pub cluster: Arc<dyn Cluster>,
     pub queries: Arc<Queries>,
+    /// Who is reading. Only admins see the audit log and the queries of others.
+    pub viewer: Option<Arc<Client>>,
 }
 
 impl System {
+    /// The tables as the client of these settings may see them.
+    pub fn seen_by(&self, settings: &Settings) -> Self {
+        let (cluster, queries) = (self.cluster.clone(), self.queries.clone());
+        Self { cluster, queries, viewer: settings.client.clone() }
+    }
+
+    /// A check that the viewer is an admin at the moment when it is made.
+    fn admins_only(&self) -> impl Fn() -> Result<()> + Send + Sync + use<> {
+        let (cluster, viewer) = (self.cluster.clone(), self.viewer.clone());
+        move || viewer.iter().try_for_each(|it| require(&cluster.catalog(), it, Some(Role::Admin)))
+    }
+
     /// The table `system.name`.
     pub fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>> {
         let (cluster, queries) = (self.cluster.clone(), self.queries.clone());
@@ -50,7 +68,19 @@ impl System {
                 async move { find_problems(&*cluster).await }
             }),
             "clocks" => computed(clocks::columns, move || clocks::clocks(cluster.clone())),
-            "queries" => computed(queries::columns, move || std::future::ready(queries.list())),
+            "queries" => {
+                let (is_admin, viewer) = (self.admins_only(), self.viewer.clone());
+                computed(queries::columns, move || {
+                    let only = viewer.as_ref().filter(|_| is_admin().is_err()).map(|it| it.user_id);
+                    queries::list(queries.clone(), cluster.clone(), only)
+                })
+            }
+            "users" => computed(users::user_columns, move || {
+                std::future::ready(users::users(&cluster.catalog()))
+            }),
+            "audit" => guarded(users::event_columns, self.admins_only(), move || {
+                std::future::ready(users::events(&cluster.catalog()))
+            }),
             _ => return None,
         })
     }
@@ -76,7 +106,10 @@ impl System {
             }
         }
         let cluster = self.cluster.clone();
-        Ok(computed(verify::columns, move || verify::verify(cluster.clone(), tables.clone())))
+        // It has every replica read all its files.
+        Ok(guarded(verify::columns, self.admins_only(), move || {
+            verify::verify(cluster.clone(), tables.clone())
+        }))
     }
 
     fn catalog(&self, snapshot: Option<&Snapshot>) -> (Arc<Catalog>, Vec<Arc<TableEntry>>) {

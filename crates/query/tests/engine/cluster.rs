@@ -254,6 +254,7 @@ impl Cluster for Node {
                 progress: None,
             });
             Ok(NodeReport {
+                certificate: None,
                 catalog_voter: true,
                 catalog_leader: node == NodeId(1),
                 uptime_seconds: 1.0,

@@ -21,7 +21,7 @@ pub(crate) use lexer::{Lexer, Token};
 pub use named::{Declaration, Direction, Named};
 pub use placeholders::number_placeholders;
 pub(crate) use query::parse as parse_query;
-use secrets::discreet;
+pub(crate) use secrets::{discreet, redact};
 pub(super) use values::{Cell, Plain, Values};
 
 pub(super) use self::trash::TrashCommand;
@@ -88,6 +88,7 @@ pub(super) enum Command {
     Users(users::UserStatement),
     AcceptClocks,
     Trash(TrashCommand),
+    CancelQuery(u64),
 }
 
 /// Where rows are written.
@@ -228,6 +229,11 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "create" if lexer.keywords("role") => users::create(lexer, false)?,
         "alter" if lexer.any_of(&["user", "role"]).is_some() => users::alter(lexer)?,
         "drop" if lexer.any_of(&["user", "role"]).is_some() => users::drop(lexer)?,
+        "cancel" if lexer.keywords("query") => {
+            let start = *lexer;
+            let id = lexer.value()?.parse();
+            Command::CancelQuery(id.map_err(|_| start.expected("an id from system.queries"))?)
+        }
         "grant" => users::grant(lexer)?,
         "revoke" => users::revoke(lexer)?,
         "set" => set(lexer)?,

@@ -4,7 +4,6 @@
 //! password: it may lack its quotes, or follow a misspelt keyword. So the rule is coarse. From the first
 //! sign that a text is about users or holds a password, the rest of it is never shown.
 
-#[cfg(test)]
 use std::borrow::Cow;
 
 use trefoil_model::Error;
@@ -14,7 +13,6 @@ use super::lexer::{Lexer, Token};
 const HIDDEN: &str = "[hidden]";
 
 /// A text that may not parse, up to the first sign of a secret.
-#[cfg(test)]
 pub(crate) fn redact(sql: &str) -> Cow<'_, str> {
     match first_sign(sql) {
         Some(end) => format!("{} {HIDDEN}", &sql[..end]).into(),
