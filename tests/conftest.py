@@ -57,6 +57,13 @@ def shared_cluster(tmp_path_factory):
         yield cluster.start()
 
 
+@pytest.fixture(scope="module")
+def shared_secure_cluster(tmp_path_factory):
+    """The same, with TLS and passwords."""
+    with _cluster(tmp_path_factory.mktemp("secure"), 3, secure=True) as cluster:
+        yield cluster.start()
+
+
 @pytest.fixture(scope="session")
 def postgres():
     """A real PostgreSQL, which tests share. Each should drop the tables that it makes."""

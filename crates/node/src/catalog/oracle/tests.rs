@@ -33,7 +33,7 @@ impl Elected {
             (tempfile::tempdir().unwrap(), MemberId { node: NodeId(1), incarnation: 0 });
         let disk = Arc::new(Disk::open(dir.path()).unwrap());
         let copy = CatalogCopy::new(Catalog::default());
-        let peers = Peers::new(me, ClusterId(0), copy.watch(), Handle::current());
+        let peers = Peers::new(me, ClusterId(0), None, copy.watch(), Handle::current());
         peers.running_clock.set(Running { stamp: Stamp(0), has_gap: false });
         let options = trefoil_log::Options { new_disk: true, ..Default::default() };
         let log = Log::open(&disk.log(), me, options, Outbox::new(peers.clone())).unwrap();
