@@ -80,6 +80,8 @@ pub enum Change {
     SetCapacity(NodeId, u64),
     /// Notes that some partitions are about to carry on without writes that they may have had.
     Recover,
+    /// Takes back a disk that an empty one had replaced.
+    Reinstate(Applicant),
 }
 
 /// A node that asks to be in the cluster.
@@ -135,7 +137,11 @@ impl Catalog {
             }
             Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
             Change::Expire => self.expire(stamp),
-            Change::Recover => self.recovered = stamp,
+            Change::Recover => {
+                self.recovered = stamp;
+                self.forget_former_disks();
+            }
+            Change::Reinstate(applicant) => self.reinstate(applicant)?,
             Change::OpenWindow { table, time, shards } => {
                 self.open_window(stamp, *table, *time, shards)?;
             }
@@ -178,12 +184,14 @@ impl Catalog {
 
     /// Makes an applicant the node of this member, whichever disk that node had.
     pub fn reseat(&mut self, member: MemberId, applicant: &Applicant) {
+        let old = self.nodes.get(&member.node);
         let entry = NodeEntry {
             member,
             disk: applicant.disk,
             addresses: applicant.addresses.clone(),
             zone: applicant.zone.clone(),
             draining: self.node_with_disk(applicant.disk).is_some_and(|known| known.draining),
+            disks: old.map(|old| old.history_with(applicant.disk)).unwrap_or_default(),
         };
         self.vacate(&applicant.addresses.peer);
         self.nodes.insert(member.node, entry.into());
@@ -219,7 +227,7 @@ impl Catalog {
             return Ok(known.member);
         }
         if let Some(old) = self.predecessor_of(applicant) {
-            return Ok(MemberId { incarnation: old.incarnation + 1, ..old });
+            return Ok(self.nodes[&old.node].next_incarnation());
         }
         let unused = NodeId(self.nodes.keys().next_back().map_or(1, |last| last.0 + 1));
         let node = applicant.node.unwrap_or(unused);

@@ -63,6 +63,7 @@ impl Catalog {
         let ceiling = highest.max(Stamp(now - self.time.offset()).plus(LEASE));
         self.time.skip(highest, ceiling);
         self.epoch = self.epoch.next(id);
+        self.forget_former_disks();
         self.last_id = (self.last_id / ID_GAP + 2) * ID_GAP;
         (self.recovered, self.changed) = (ceiling, ceiling);
         self.version += 1;

@@ -59,6 +59,8 @@ pub struct NodeEntry {
     pub zone: Option<String>,
     /// Whether everything is to be moved off it.
     pub draining: bool,
+    /// The other disks that it has had.
+    pub disks: crate::DiskHistory,
 }
 
 /// Where a node is reached, each as `host:port`.
@@ -229,6 +231,7 @@ impl NodeEntry {
             addresses: Addresses { peer: format!("host{node}"), ..Addresses::default() },
             zone: zone.map(Into::into),
             draining: false,
+            disks: Default::default(),
         }
     }
 }

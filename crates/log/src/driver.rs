@@ -45,6 +45,7 @@ pub(crate) enum Input {
     Refound(Vec<Update>, Vec<PartitionId>, oneshot::Sender<Result<()>>),
     BoundDoubt(PartitionId),
     Emptied(MemberId),
+    Returned(MemberId),
     Gone(MemberId),
     Abdicate(oneshot::Sender<()>),
     RevokeReceipts(Vec<MemberId>),
@@ -221,6 +222,7 @@ impl Driver {
                 self.context.emptied.insert(member);
                 self.with_receipts(|receipts| receipts.note_emptied(member));
             }
+            Input::Returned(member) => _ = self.context.emptied.remove(&member),
             Input::Gone(peer) => {
                 for (group, member) in self.members.iter_mut().filter(|(_, it)| !it.is_asleep()) {
                     member.give_up_on(raft_id(peer));

@@ -112,6 +112,11 @@ impl Log {
         self.threads.inbox.send(Input::Emptied(member), None);
     }
 
+    /// Takes that back, since the disk has returned.
+    pub fn note_returned(&self, member: MemberId) {
+        self.threads.inbox.send(Input::Returned(member), None);
+    }
+
     /// Says that a peer's process seems to have ended, so that the groups which it led need not wait
     /// out their timeouts. A mistake costs at most an election.
     pub fn note_gone(&self, peer: MemberId) {

@@ -21,6 +21,7 @@ mod join;
 mod net;
 mod queries;
 mod recovery;
+mod reinstate;
 mod renew;
 mod replica;
 mod report;
@@ -260,6 +261,7 @@ async fn take_part(
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
     renew::serve(&log, &mut handlers);
     let engine = queries::serve(&mut handlers);
+    reinstate::serve(copy.clone(), log.clone(), &mut handlers);
     let handlers = peers.serve(handlers);
 
     let grace = config.grace.unwrap_or(DEFAULT_GRACE);
@@ -277,7 +279,11 @@ async fn take_part(
     vitals.spawn("recovery", recovery.clone().run());
     // An operator may restore a disk that the catalog on it has written off.
     if suspension.is_none() {
-        vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone(), me));
+        vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone()));
+        vitals.spawn(
+            "the disk",
+            reinstate::keep_place(catalog.clone(), peers.clone(), applicant.clone()),
+        );
         vitals.spawn("the disk", renew::keep_revoking_receipts(copy.clone(), log.clone()));
         vitals.spawn("the disk", renew::keep_disowning(copy.clone(), peers.clone()));
     }

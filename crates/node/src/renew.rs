@@ -9,7 +9,7 @@
 //! node has admitted the new incarnation, and each replica's beside it until that is rebuilt. And such a
 //! node never founds a cluster: if all nodes go back in time together, they all wait for an operator.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use std::{fs, io};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::Partition;
+use trefoil_catalog::{FORMER_DISKS, Partition};
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
@@ -103,8 +103,9 @@ pub(crate) async fn keep_disowning(copy: Arc<CatalogCopy>, peers: Arc<Peers>) ->
     loop {
         let catalog = copy.get();
         let voters = || catalog.voters.iter().chain(&catalog.leaving_voters);
-        let is_former =
-            |old: &&MemberId| old.node == peers.me.node && old.incarnation < peers.me.incarnation;
+        let is_former = |old: &&MemberId| {
+            old.node == peers.me.node && **old != peers.me && !catalog.is_current(**old)
+        };
         let news: Vec<_> = voters().filter(is_former).map(|&old| Emptied(old)).collect();
         if news.is_empty() {
             return Ok(());
@@ -116,23 +117,15 @@ pub(crate) async fn keep_disowning(copy: Arc<CatalogCopy>, peers: Arc<Peers>) ->
     }
 }
 
-/// Tells the log of each member whose name the catalog has given to a later disk, and fails once
-/// that happens to this one.
-pub(crate) async fn watch_successions(
-    copy: Arc<CatalogCopy>,
-    log: Arc<Log>,
-    me: MemberId,
-) -> Result<()> {
-    let (mut changes, mut told) = (copy.watch(), HashSet::new());
+/// Tells the log of each member whose node the catalog has given to another disk, or given back.
+pub(crate) async fn watch_successions(copy: Arc<CatalogCopy>, log: Arc<Log>) -> Result<()> {
+    let (mut changes, mut told) = (copy.watch(), BTreeSet::new());
     loop {
         let catalog = changes.borrow_and_update().clone();
-        for MemberId { node, incarnation } in catalog.nodes.values().map(|entry| entry.member) {
-            let earlier = (0..incarnation).map(|incarnation| MemberId { node, incarnation });
-            earlier.filter(|&old| told.insert(old)).for_each(|old| log.note_emptied(old));
-        }
-        if told.contains(&me) {
-            return Err(ErrorKind::StaleDisk.error("the cluster has written this disk off"));
-        }
+        let gone: BTreeSet<_> = catalog.nodes.values().flat_map(|it| it.gone_members()).collect();
+        gone.difference(&told).for_each(|&member| log.note_emptied(member));
+        told.difference(&gone).for_each(|&member| log.note_returned(member));
+        told = gone;
         changes.changed().await.expect("the copy is held here");
     }
 }
@@ -201,13 +194,15 @@ fn discard_all_but(former: &Path, kept: &HashSet<String>) -> io::Result<()> {
 /// Where the log keeps the mark by which it knows this disk, if there is a place for one.
 ///
 /// The name depends on the directory's path too, so that a copy which is run elsewhere is not taken
-/// for the original gone back in time. Marks of the directory's earlier ids are removed.
+/// for the original gone back in time. The marks of the last few disks that were at this path are kept,
+/// since one of them may be [put back](crate::reinstate).
 pub(crate) fn mark(config: &Config, disk_id: u128) -> Result<Option<PathBuf>> {
     let Some((dir, prefix)) = marks(config)? else { return Ok(None) };
     let mark = dir.join(format!("{prefix}{disk_id:032x}"));
-    for earlier in entries_named(&dir, &prefix).iter().filter(|&other| *other != mark) {
-        fs::remove_file(earlier)?;
-    }
+    let mut earlier = entries_named(&dir, &prefix);
+    earlier.retain(|other| *other != mark);
+    earlier.sort_by_cached_key(|other| fs::metadata(other).and_then(|it| it.modified()).ok());
+    earlier.iter().rev().skip(FORMER_DISKS).try_for_each(fs::remove_file)?;
     Ok(Some(mark))
 }
 

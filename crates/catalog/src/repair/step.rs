@@ -58,7 +58,7 @@ impl Partition {
         Step::Partition { key: self.key(), revision: self.revision, action }
     }
 
-    fn act(&mut self, action: &Action) {
+    pub(crate) fn act(&mut self, action: &Action) {
         match action {
             Action::Begin(incoming) => _ = self.incoming.get_or_insert(*incoming),
             Action::Finish => {
@@ -116,7 +116,8 @@ impl Catalog {
                     && entry.member == *member
                 {
                     let entry = std::sync::Arc::make_mut(entry);
-                    entry.member.incarnation += 1;
+                    entry.member = entry.next_incarnation();
+                    entry.forget_former_disks();
                     entry.disk = 0;
                 }
             }
