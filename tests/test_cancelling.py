@@ -8,11 +8,11 @@ import pytest
 
 from harness import readings, wait_until
 
-# Over a minute of processor time on the replicas. A scan can stop only between batches of rows.
-SLOW = "levenshtein(repeat(turbine, 80), repeat(site, 80) || value)"
+# About as much as replicas will do for a row, and a minute of their processors in all.
+SLOW = ", ".join(f"max({'sin(' * 16}value + {n}{')' * 16})" for n in range(46))
 QUERIES = {
-    "off": f"SELECT sum({SLOW}) FROM readings",
-    "on": f"SELECT turbine, max({SLOW}) FROM readings GROUP BY 1",
+    "off": f"SELECT {SLOW} FROM readings",
+    "on": f"SELECT turbine, {SLOW} FROM readings GROUP BY 1",
 }
 
 
@@ -37,7 +37,7 @@ def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up):
         INSERT INTO readings
         SELECT '{readings.START}'::timestamptz + (n / 1000 || ' seconds')::interval,
                'r', 's' || n % 50, 'm', 't' || n % 1000, 'x', n
-        FROM generate_series(1, 2000000) AS numbers(n)""")
+        FROM generate_series(1, 4000000) AS numbers(n)""")
     cluster.sql("CHECKPOINT")
 
     for distribute, ending in [("off", "cancel"), ("on", "hang up"), ("off", "time out")]:

@@ -75,6 +75,10 @@ class Node:
     def pid(self):
         return int((self.dir / "pid").read_text())
 
+    def workers(self):
+        """The ids of its worker processes."""
+        return [pid for pid, parent in processes() if parent == self.pid]
+
     def log(self):
         return text_of(self.dir / "log")
 
@@ -264,6 +268,15 @@ class Cluster:
         """What `trefoil inspect` says of each of a replica's segments."""
         done = trefoil("inspect", self.folder_of(replica), "--json", "--rows", rows)
         return json.loads(done.stdout)
+
+
+def processes():
+    """The id of each living process on the host, with that of its parent."""
+    for file in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError, IndexError):
+            state, parent = file.read_text().rpartition(") ")[2].split()[:2]
+            if state != "Z":
+                yield int(file.parent.name), int(parent)
 
 
 def text_of(file):

@@ -166,6 +166,17 @@ pub struct Placement {
 }
 
 impl Catalog {
+    /// All that planning a query needs. That leaves out the tables' windows and the audit log,
+    /// which are most of a catalog and most of what changes in it.
+    pub fn outline(&self) -> Self {
+        let mut outline = Self { version: 0, audit: AuditLog::default(), ..self.clone() };
+        for entry in outline.tables.values_mut().map(Arc::make_mut) {
+            entry.windows.clear();
+            entry.trash.windows.clear();
+        }
+        outline
+    }
+
     /// The tables that a snapshot at `stamp` sees.
     pub fn tables_at(&self, stamp: Stamp) -> impl Iterator<Item = &Arc<TableEntry>> {
         self.tables.values().filter(move |entry| entry.name_at(stamp).is_some())

@@ -43,7 +43,8 @@ pub use trefoil_catalog::Addresses;
 use trefoil_catalog::Applicant;
 use trefoil_log::Log;
 use trefoil_model::{Error, PartitionId, Result};
-use trefoil_query::{Engine, EngineOptions};
+pub use trefoil_query::run_worker;
+use trefoil_query::{Engine, EngineOptions, WorkerCommand};
 
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
@@ -99,7 +100,8 @@ impl Node {
     /// Opens the data directory, joins the cluster if need be, and starts serving peers.
     ///
     /// Blocks, so it must be called outside any runtime. A node that has joined before does not
-    /// wait for any other.
+    /// wait for any other. The program must call [`run_worker`] when it is started with the one
+    /// argument `worker`.
     pub fn start(config: Config, peers: TcpListener) -> Result<Self> {
         let all_cores = || std::thread::available_parallelism().map_or(1, usize::from);
         let cores = config.threads.unwrap_or_else(all_cores).max(1);
@@ -199,6 +201,8 @@ async fn assemble(
         spill_dir: disk.scratch(),
         estimate_grace: ESTIMATE_GRACE,
         tolerated_wait: config.tolerated_wait.unwrap_or(DEFAULT_TOLERATED_WAIT),
+        worker_command: WorkerCommand::this_program(&["worker"])?,
+        workers: cluster.reporter.workers.clone(),
     };
     let engine = {
         let _on_query_threads = threads.queries.enter();

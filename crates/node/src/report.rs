@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_catalog::{MemberReport, Memberships};
 use trefoil_log::{Group, Log};
 use trefoil_model::PartitionId;
-use trefoil_query::NodeReport;
+use trefoil_query::{NodeReport, WorkerProcesses};
 
 use crate::catalog::voter::Voter;
 use crate::net::call::{Call, Handlers};
@@ -29,6 +29,7 @@ pub(crate) struct Reporter {
     log: Arc<Log>,
     voter: Arc<Voter>,
     host: Arc<Host>,
+    pub workers: WorkerProcesses,
     started: Instant,
 }
 
@@ -39,7 +40,8 @@ pub(crate) fn serve(
     host: Arc<Host>,
     handlers: &mut Handlers,
 ) -> Arc<Reporter> {
-    let reporter = Arc::new(Reporter { peers, log, voter, host, started: Instant::now() });
+    let (workers, started) = (WorkerProcesses::default(), Instant::now());
+    let reporter = Arc::new(Reporter { peers, log, voter, host, workers, started });
     handlers.serve(&reporter, |reporter, Report| async move { reporter.report() });
     reporter
 }
@@ -78,15 +80,20 @@ impl Reporter {
             Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
         };
         let (clock, cluster_time) = self.voter.times();
+        let workers = self.workers.usage();
+        let memory_bytes = bytes("VmRSS:").unwrap_or(0) + workers.memory_bytes;
         NodeReport {
             clock,
             cluster_time,
             catalog_voter,
             catalog_leader,
             uptime_seconds: self.started.elapsed().as_secs_f64(),
-            cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
-            memory_bytes: bytes("VmRSS:").unwrap_or(0),
-            peak_memory_bytes: bytes("VmHWM:").unwrap_or(0),
+            cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9 + workers.cpu.as_secs_f64(),
+            memory_bytes,
+            peak_memory_bytes: bytes("VmHWM:")
+                .unwrap_or(0)
+                .max(workers.peak_total_bytes)
+                .max(memory_bytes),
             replicas: self.host.reports(),
             memberships: self.memberships(),
             certificate: self.peers.tls.as_ref().map(|tls| tls.report()),

@@ -27,6 +27,8 @@ pub(crate) struct Admission {
     analysts: Arc<Lobby>,
     /// What the queries of each form have cost, and the kind of the last one.
     costs: Mutex<HashMap<Form, (Duration, Kind)>>,
+    /// Forms that have no cost yet, but that routing has shown to be analysts'.
+    likely_analysts: Mutex<HashMap<Form, Duration>>,
 }
 
 /// One query's dealings with [`Admission`].
@@ -52,6 +54,7 @@ impl Admission {
             panels: lobby(Class::Panel),
             analysts: lobby(Class::Analyst),
             costs: Mutex::default(),
+            likely_analysts: Mutex::default(),
         }
     }
 
@@ -83,18 +86,54 @@ impl Pass {
     pub async fn proceed(&self, routes: &[Arc<Route>], kind: Kind) -> Result<Class> {
         let guess = || guessed_cost(kind, routes.iter().map(|route| route.chosen_blocks).sum());
         let cost = self.predicted.unwrap_or_else(guess);
-        {
+        let class = {
             let mut state = self.state.lock();
             state.kind = kind;
             state.tallies.extend(routes.iter().map(|route| route.tally.clone()));
-            if state.class == Class::Analyst || Class::of(kind, cost) == Class::Panel {
-                return Ok(state.class);
+            let class = match state.class {
+                Class::Panel => Class::of(kind, cost),
+                Class::Analyst => Class::Analyst,
+            };
+            if class == state.class && state.place.is_some() {
+                return Ok(class);
             }
-            (state.class, state.place) = (Class::Analyst, None);
+            class
+        };
+        if class == Class::Analyst && self.predicted.is_none() {
+            let mut likely = self.admission.likely_analysts.lock();
+            if likely.len() >= MAX_FORMS {
+                likely.clear();
+            }
+            likely.insert(self.form, cost);
         }
-        let place = self.admission.analysts.enter(cost).await?;
+        let cost = if class == Class::Panel { query_cost(Duration::ZERO) } else { cost };
+        self.join(class, cost).await.map(|()| class)
+    }
+
+    /// Gives up its place until it has been routed, if nothing is known of it. Planning it may take
+    /// any time, in which it would keep panels out. The pool of workers limits such queries instead.
+    pub fn leave_if_unknown(&self) {
+        if self.predicted.is_none() {
+            self.state.lock().place = None;
+        }
+    }
+
+    /// Its likely cost, if it was let in as a panel and another like it has turned out to be an
+    /// analyst's. It should then wait with the analysts before it takes a worker, and not after.
+    pub fn likely_analyst(&self) -> Option<Duration> {
+        let is_unknown = self.predicted.is_none() && self.state.lock().class == Class::Panel;
+        self.admission.likely_analysts.lock().get(&self.form).copied().filter(|_| is_unknown)
+    }
+
+    /// Gives up any place that it has, and waits for one in this class.
+    pub async fn join(&self, class: Class, cost: Duration) -> Result<()> {
+        {
+            let mut state = self.state.lock();
+            (state.class, state.place) = (class, None);
+        }
+        let place = self.admission.lobby(class).enter(cost).await?;
         self.state.lock().place = Some(place);
-        Ok(Class::Analyst)
+        Ok(())
     }
 
     /// Gives up its place, and if it ran to its end, has the next of its form priced by it.

@@ -9,12 +9,13 @@
 //! task here outlives its handle.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_router::Class;
@@ -26,7 +27,7 @@ use crate::meter::Meter;
 const ITEMS_AHEAD: usize = 2;
 /// A large scan gives way a little to writes and small panels, and an analyst to all of them and to merges.
 /// At 13, a thread gets a twentieth of a core that another wants: little, but its work does end.
-const NICENESS: [i32; 2] = [2, 13];
+pub(crate) const NICENESS: [i32; 2] = [2, 13];
 /// Enough that a short job seldom finds all the places taken by long ones.
 const PLACES_PER_THREAD: usize = 2;
 
@@ -42,36 +43,33 @@ pub(crate) fn class() -> Class {
 /// A runtime for each class's large work, so that the operating system, and not a queue of tasks,
 /// shares the cores between that and everything else.
 pub(crate) struct Bulk {
-    panels: Handle,
-    analysts: Handle,
+    threads: usize,
+    /// Each is started when it is first wanted. Most workers never want one.
+    runtimes: [OnceLock<Runtime>; 2],
     /// For each class, those of the jobs that [run in order](Self::run_in_order).
     places: [Arc<Semaphore>; 2],
-    runtimes: Vec<Runtime>,
 }
 
 impl Bulk {
-    pub fn new(threads: usize) -> Result<Self> {
-        let runtime = |name| {
-            let mut builder = Builder::new_multi_thread();
-            builder.enable_all().thread_name(name).worker_threads(threads);
-            builder.thread_stack_size(crate::STACK_BYTES);
-            builder
-        };
-        let panels = runtime("bulk").on_thread_start(|| serve(Class::Panel)).build()?;
-        let analysts = runtime("analyst").on_thread_start(|| serve(Class::Analyst)).build()?;
-        Ok(Self {
-            panels: panels.handle().clone(),
-            analysts: analysts.handle().clone(),
-            places: [(); 2].map(|()| Semaphore::new(PLACES_PER_THREAD * threads).into()),
-            runtimes: vec![panels, analysts],
-        })
+    pub fn new(threads: usize) -> Self {
+        let places = [(); 2].map(|()| Semaphore::new(PLACES_PER_THREAD * threads).into());
+        Self { threads, runtimes: Default::default(), places }
     }
 
     pub fn handle(&self, class: Class) -> &Handle {
-        match class {
-            Class::Panel => &self.panels,
-            Class::Analyst => &self.analysts,
-        }
+        let start = || {
+            let mut builder = Builder::new_multi_thread();
+            builder.enable_all().worker_threads(self.threads).thread_stack_size(crate::STACK_BYTES);
+            builder.thread_name(["bulk", "analyst"][class as usize]);
+            builder.on_thread_start(move || serve(class)).build().expect("threads can be started")
+        };
+        self.runtimes[class as usize].get_or_init(start).handle()
+    }
+
+    /// How many tasks have begun on these threads, and not ended.
+    pub fn tasks(&self) -> usize {
+        let started = self.runtimes.iter().filter_map(OnceLock::get);
+        started.map(|runtime| runtime.metrics().num_alive_tasks()).sum()
     }
 
     /// Runs `work` on a bulk thread of the caller's class, until it ends or the future is dropped.
@@ -110,7 +108,6 @@ impl Bulk {
         class: Class,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let stopping = |_| Err(ErrorKind::Unavailable.error("the node is stopping"));
         let (meter, work) = (Meter::current(), Box::pin(contain(work)));
         let task = self.handle(class).spawn(async move {
             if let Some(meter) = meter { meter.measure(work).await } else { work.await }
@@ -130,7 +127,7 @@ fn serve(class: Class) {
 impl Drop for Bulk {
     fn drop(&mut self) {
         // Dropping a runtime waits for its threads, which a task may not do.
-        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
+        self.runtimes.iter_mut().filter_map(OnceLock::take).for_each(Runtime::shutdown_background);
     }
 }
 
@@ -150,4 +147,27 @@ where
         receiver.poll_recv(context)
     })
     .boxed()
+}
+
+/// The same, for a producer that can fail. Its error is the last item, and so is one that says that
+/// it was stopped: an answer that was cut short must not pass for a whole one.
+pub(crate) fn produce_whole<T, Work>(
+    runtime: &Handle,
+    producer: impl FnOnce(mpsc::Sender<Result<T>>) -> Work,
+) -> BoxStream<'static, Result<T>>
+where
+    T: Send + 'static,
+    Work: Future<Output = Result<()>> + Send + 'static,
+{
+    let (sender, mut receiver) = mpsc::channel(ITEMS_AHEAD);
+    let task = AbortOnDropHandle::new(runtime.spawn(contain(producer(sender))));
+    let end =
+        task.map(|ended| futures::stream::iter(ended.unwrap_or_else(stopping).err().map(Err)));
+    futures::stream::poll_fn(move |context| receiver.poll_recv(context))
+        .chain(end.flatten_stream())
+        .boxed()
+}
+
+fn stopping<T>(_: JoinError) -> Result<T> {
+    Err(ErrorKind::Unavailable.error("the node is stopping"))
 }

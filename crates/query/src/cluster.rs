@@ -56,9 +56,9 @@ pub struct NodeReport {
     pub catalog_leader: bool,
     /// Seconds since its process started.
     pub uptime_seconds: f64,
-    /// CPU-seconds that its process has used.
+    /// CPU-seconds that it and its workers have used.
     pub cpu_seconds: f64,
-    /// Its resident memory.
+    /// Its resident memory, with that of its workers.
     pub memory_bytes: u64,
     /// The most resident memory that it has had.
     pub peak_memory_bytes: u64,

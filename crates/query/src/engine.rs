@@ -1,8 +1,9 @@
-//! Plans and runs queries.
+//! Takes a node's queries, and has each run where that is safe.
 //!
-//! A query takes one snapshot and is planned against it (`plan`). Its scans are routed and
-//! sent to replicas (`leaf`). What is left above them runs here, or in `stages` across nodes. A query
-//! that differs from earlier ones only in its `WHERE` clause takes its plan from a `template`.
+//! A query that differs from earlier ones only in its `WHERE` clause takes its plan from a
+//! `template`, and if that is `bounded` it runs here. Any other is planned (`plan`) and run by a
+//! `worker` process. Either way it takes one snapshot, and its scans are routed and sent to replicas
+//! (`leaf`). What is left above them may run in `stages` across nodes.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,29 +13,34 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::LogicalPlan;
-use futures::StreamExt;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tokio::runtime::Handle;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_router::{Class, Form};
 use trefoil_store::Cache;
 
 use crate::admission::Admission;
-use crate::bulk::Bulk;
-use crate::execution::Execution;
-use crate::failure::{contain, from_datafusion};
+use crate::bulk::{self, Bulk};
+use crate::execution::{Execution, needs_worker};
+use crate::failure::contain;
+use crate::host::Statement;
 use crate::leaf::{Dispatcher, Scanner};
-use crate::plan::logical::{Needs, Planner};
-use crate::plan::parameters;
-use crate::plan::statement::{self, Admitted, Wanted};
-use crate::plan::states::{States, ZoneStates};
-use crate::stages::Stages;
+use crate::memory::QueryMemory;
+use crate::plan::logical::Planner;
+use crate::plan::statement::Wanted;
+use crate::plan::states::States;
+use crate::stages::Relay;
 use crate::system::{Queries, System};
-use crate::template::{Declaration, Key, PlanCache, Shape, Template};
-use crate::{Audit, Cluster, Query, Settings, Snapshot, recency};
+use crate::template::{Declaration, Key, PlanCache, Shape, Sighting, Template, Venue};
+use crate::worker::{self, Job, Order, Pool, Report, Task};
+use crate::{
+    Audit, Cluster, Query, STACK_BYTES, Settings, Snapshot, WorkerCommand, WorkerProcesses, recency,
+};
 
-/// How long the `system` tables wait for a current catalog, before making do with this node's.
-const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
+/// A query with more than this in its parameters is not bound to a template in the node.
+const MAX_BOUND_BYTES: usize = 256 << 10;
 
 /// What a node gives its queries.
 #[derive(Clone, Debug)]
@@ -50,19 +56,24 @@ pub struct EngineOptions {
     pub estimate_grace: Duration,
     /// How long a replica may always keep a panel waiting, before it is hedged or counts as late.
     pub tolerated_wait: Duration,
+    /// How to start a worker.
+    pub worker_command: WorkerCommand,
+    /// Where to keep account of the workers.
+    pub workers: WorkerProcesses,
 }
 
 /// A node's query engine.
 pub struct Engine {
     cluster: Arc<dyn Cluster>,
-    states: Arc<States>,
+    pub(crate) states: Arc<States>,
     admission: Arc<Admission>,
     plans: PlanCache,
     audit: Arc<Audit>,
     pub(crate) system: System,
     pub(crate) dispatcher: Arc<Dispatcher>,
-    pub(crate) stages: Stages,
-    pub(crate) bulk: Arc<Bulk>,
+    pub(crate) relay: Relay,
+    workers: Arc<Pool>,
+    bulk: Arc<Bulk>,
 }
 
 /// A query that has been checked, and can be run any number of times.
@@ -99,14 +110,21 @@ impl Answer {
 }
 
 impl Engine {
-    /// An engine for this node.
+    /// An engine for this node, whose queries run on the current runtime.
     pub fn new(cluster: Arc<dyn Cluster>, options: EngineOptions) -> Result<Arc<Self>> {
-        let states = Arc::new(States::new(&options)?);
-        let bulk = Arc::new(Bulk::new(states.threads)?);
+        std::fs::create_dir_all(&options.spill_dir)?;
+        let memory = Arc::new(QueryMemory::new(options.memory_bytes));
+        let disk = DiskManagerMode::Directories(vec![options.spill_dir.clone()]);
+        let disk = DiskManagerBuilder::default().with_mode(disk);
+        let states = Arc::new(States::new(memory.clone(), disk, options.threads)?);
+        let bulk = Arc::new(Bulk::new(states.threads));
+        // Threads inherit their priority, so both sets are started from here.
+        let [_, analysts] = [Class::Panel, Class::Analyst].map(|class| bulk.handle(class).clone());
         let cache = Cache::new(options.memory_bytes as u64 / 2);
         let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
-        let stages = Stages::new(cluster.clone(), states.clone(), dispatcher.clone());
+        let workers = Pool::new(cluster.node(), &options, memory, dispatcher.clone(), &analysts)?;
+        let relay = Relay::new(cluster.clone(), dispatcher.clone(), workers.clone(), analysts);
         let queries = Arc::new(Queries::new(cluster.node()));
         let system = System { cluster: cluster.clone(), queries, viewer: None };
         let (admission, plans) =
@@ -120,7 +138,8 @@ impl Engine {
             audit,
             system,
             dispatcher,
-            stages,
+            relay,
+            workers,
             bulk,
         }))
     }
@@ -142,12 +161,25 @@ impl Engine {
 
     /// Serves other engines' [`Cluster::channel`].
     pub fn stage_routes(&self) -> tonic::service::Routes {
-        tonic::service::Routes::new(self.stages.worker.clone().into_worker_server())
+        tonic::service::Routes::new(self.relay.clone())
     }
 
     /// The threads on which to open and serve the connections of [`Class::Analyst`].
     pub fn analysts_runtime(&self) -> &tokio::runtime::Handle {
         self.bulk.handle(Class::Analyst)
+    }
+
+    /// Fails if one of these queries does not parse.
+    pub async fn check_syntax(&self, mut queries: Vec<&Query>, settings: &Settings) -> Result<()> {
+        let zone = settings.time_zone.as_str().into();
+        let template =
+            |query: &Query| self.plans.template(&Key::new(query.shape.as_ref()?, &zone, &[])?);
+        queries.retain(|query| template(query).is_none());
+        if queries.is_empty() {
+            return Ok(());
+        }
+        let order = Order::Parse(queries.iter().map(|query| query.text.clone()).collect());
+        self.workers.start(self.workers.place().await?, order, None).await?.finish().await
     }
 
     /// Checks a query (or an `EXPLAIN` of one), and finds the types of its parameters and columns.
@@ -159,41 +191,41 @@ impl Engine {
         settings: &Settings,
     ) -> Result<PreparedQuery> {
         contain(async {
-            let states = self.states.in_zone(&settings.time_zone)?;
             let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
-            let declaration = shape.map(|shape| Declaration::new(shape, &states.zone, declared));
+            let zone = settings.time_zone.as_str().into();
+            let declaration = shape.map(|shape| Declaration::new(shape, &zone, declared));
             if let Some(description) =
                 declaration.as_ref().and_then(|it| self.plans.description(it))
                 && let Some(prepared) = description.at(&self.snapshot(settings).await?)
             {
                 return Ok(prepared);
             }
-
-            Box::pin(self.describe(query, declared, declaration, &states, settings)).await
+            Box::pin(self.describe(query, declared, declaration, settings)).await
         })
         .await
     }
 
     async fn describe(
-        &self,
+        self: &Arc<Self>,
         query: &Query,
         declared: &[Option<DataType>],
         declaration: Option<Declaration>,
-        states: &ZoneStates,
         settings: &Settings,
     ) -> Result<PreparedQuery> {
-        let admitted = statement::admit(query.tree()?)?;
-        let (mut plan, snapshot) = self.plan(admitted, declared, states, settings).await?;
-        let planner = Planner::new(states, &self.system, snapshot.as_ref());
-        let parameters = parameters::infer(&plan, declared).map_err(from_datafusion)?;
-        let types: Vec<_> = parameters.iter().cloned().map(Some).collect();
-        if types != declared {
-            plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
-        }
-        let plan = planner.analyze(plan).map_err(from_datafusion)?;
-        let prepared = PreparedQuery { parameters, schema: admitted.wanted.schema(&plan) };
-        if let Some(declaration) = declaration {
-            self.plans.describe(declaration, &plan, &prepared);
+        let statement = Statement { engine: self.clone(), settings: settings.clone(), run: None };
+        let task = Task::Describe { declared: worker::encode_types(declared)? };
+        let order = Order::Query(query.text.clone(), settings.clone().into(), task);
+        let place = self.workers.place().await?;
+        let mut job = self.workers.start(place, order, Some(statement.into())).await?;
+        let Some(Report::Described { parameters, columns, tables }) = job.next().await? else {
+            return Err(out_of_turn());
+        };
+        job.finish().await?;
+        let parameters = worker::decode_schema(&parameters)?;
+        let parameters = parameters.fields().iter().map(|it| it.data_type().clone()).collect();
+        let prepared = PreparedQuery { parameters, schema: worker::decode_schema(&columns)? };
+        if let Some((declaration, tables)) = declaration.zip(tables) {
+            self.plans.describe(declaration, tables, &prepared);
         }
         Ok(prepared)
     }
@@ -205,97 +237,180 @@ impl Engine {
         parameters: Vec<ScalarValue>,
         settings: &Settings,
     ) -> Result<Answer> {
-        let states = self.states.in_zone(&settings.time_zone)?;
         let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
         let answer = contain(async {
-            let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
-            let keyed = shape.and_then(|it| Some((it, Key::new(it, &states.zone, &parameters)?)));
             let form = Form::of(&query.text, (settings.shortcuts, &settings.layout));
-            let pass = Arc::new(self.admission.enter(form).await?);
-            let mut execution = Execution {
-                engine: self.clone(),
-                states,
-                settings: settings.clone(),
-                snapshot: None,
-                wanted: Wanted::Rows,
-                running: running.clone(),
-                pass,
-                native: true,
+            let run = Some((running.clone(), self.admission.enter(form).await?));
+            let statement =
+                Arc::new(Statement { engine: self.clone(), settings: settings.clone(), run });
+            let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
+            let zone = settings.time_zone.as_str().into();
+            let keyed = shape.and_then(|it| Some((it, Key::new(it, &zone, &parameters)?)));
+            let mut start =
+                Start { statement, query, parameters, keyed, native: true, is_outdated: false };
+            let (answer, is_run) = match self.run_here(&mut start).await? {
+                Some(answer) => (answer, true),
+                // On the heap, so that a run from a template does not carry its state about.
+                None => Box::pin(self.run_in_worker(&mut start)).await?,
             };
-            if let Some((shape, key)) = &keyed
-                && let Some(template) = self.plans.template(key)
-                && let snapshot = execution.snapshot.insert(self.snapshot(settings).await?)
-                && let Some(bound) = template.bind(shape, &parameters, snapshot)
-            {
-                running.note_cached();
-                return template.answer(bound, execution).await;
-            }
-            // On the heap, so that a run from a template does not carry its state about.
-            Box::pin(self.run_in_full(query, &parameters, keyed, execution)).await
+            Ok(recorded(answer, start.statement, is_run))
         });
         running.unless_cancelled(answer).await.inspect_err(|error| running.finish(Some(error)))
     }
 
-    async fn run_in_full(
-        &self,
-        query: &Query,
-        parameters: &[ScalarValue],
-        keyed: Option<(&Shape, Key)>,
-        execution: Execution,
-    ) -> Result<Answer> {
-        let Execution { states, settings, .. } = &execution;
-        let (admitted, types) =
-            (statement::admit(query.tree()?)?, parameters::types_of(parameters));
-        let (plan, snapshot) = self.plan(admitted, &types, states, settings).await?;
-        let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
-        if let (Some((shape, key)), Some(snapshot)) = (keyed, &snapshot) {
-            let planner = Planner::new(states, &self.system, Some(snapshot));
-            self.plans.note(key, snapshot, || Template::build(shape, parameters, &planner, states));
+    /// Runs a query from its template, if the node has one that will do.
+    async fn run_here(&self, start: &mut Start<'_>) -> Result<Option<Answer>> {
+        let Start { statement, parameters, .. } = start;
+        let Some((shape, key)) = &start.keyed else { return Ok(None) };
+        let Some(template) = self.plans.template(key) else { return Ok(None) };
+        if parameters.iter().map(ScalarValue::size).sum::<usize>() > MAX_BOUND_BYTES {
+            return Ok(None);
         }
-        Execution { snapshot, wanted: admitted.wanted, ..execution }.answer(plan).await
+        let snapshot = self.snapshot(&statement.settings).await?;
+        let Some(bound) = template.bind(shape, parameters, &snapshot) else {
+            start.is_outdated = template.entry_at(&snapshot).is_none();
+            return Ok(None);
+        };
+        statement.note_cached();
+        let mut execution = Execution {
+            host: statement.clone(),
+            bulk: self.bulk.clone(),
+            states: self.states.in_zone(&statement.settings.time_zone)?,
+            distribute: statement.settings.distribute,
+            snapshot: Some(snapshot),
+            wanted: Wanted::Rows,
+            native: true,
+        };
+        let answer = template.answer(bound, &mut execution).await;
+        start.native = execution.native;
+        match answer {
+            Err(error) if error == needs_worker() => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+
+    /// Also says whether the query is really run, and not only explained.
+    async fn run_in_worker(self: &Arc<Self>, start: &mut Start<'_>) -> Result<(Answer, bool)> {
+        let has_template = |(_, key): &(_, Key)| self.plans.template(key).is_some();
+        let had_template = start.keyed.as_ref().is_some_and(has_template);
+        start.statement.run.iter().for_each(|(_, pass)| pass.leave_if_unknown());
+        let mut place = self.workers.place().await?;
+        // After a restart, many like it may have been waiting while the first were planned.
+        if !had_template && start.keyed.as_ref().is_some_and(has_template) {
+            drop(place);
+            if let Some(answer) = self.run_here(start).await? {
+                return Ok((answer, true));
+            }
+            place = self.workers.place().await?;
+        }
+        if let Some((_, pass)) = &start.statement.run
+            && let Some(cost) = pass.likely_analyst()
+        {
+            drop(place);
+            pass.join(Class::Analyst, cost).await?;
+            place = self.workers.place().await?;
+        }
+        let Start { statement, query, parameters, keyed, native, is_outdated } = &*start;
+        let sighting = keyed.as_ref().map(|(_, key)| self.plans.sight(key, *is_outdated));
+        let task = Task::Run {
+            parameters: worker::encode_scalars(parameters)?,
+            sighting: sighting.unwrap_or(Sighting::First),
+            native: *native,
+        };
+        let order = Order::Query(query.text.clone(), statement.settings.clone().into(), task);
+        let mut job = self.workers.start(place, order, Some(statement.clone())).await?;
+        loop {
+            match (job.next().await?, keyed, job.snapshot()) {
+                (Some(Report::Rehearsed(Venue::Node)), Some((shape, key)), Some(snapshot)) => {
+                    let lesson = (Shape::clone(shape), key.clone(), parameters.clone(), snapshot);
+                    self.learn(statement.clone(), lesson).await?;
+                }
+                (Some(Report::Rehearsed(venue)), Some((_, key)), _) => {
+                    self.plans.decline(key.clone(), venue);
+                }
+                (Some(Report::Planned { columns, is_cached, is_run }), ..) => {
+                    if is_cached {
+                        statement.note_cached();
+                    }
+                    let schema = worker::decode_schema(&columns)?;
+                    return Ok((Answer { schema, batches: batches_of(job) }, is_run));
+                }
+                _ => return Err(out_of_turn()),
+            }
+        }
+    }
+
+    /// Builds the template that a worker has just built from the same things.
+    async fn learn(
+        self: &Arc<Self>,
+        statement: Arc<Statement>,
+        (shape, key, parameters, snapshot): (Shape, Key, Vec<ScalarValue>, Snapshot),
+    ) -> Result<()> {
+        let (engine, (done, ended)) = (self.clone(), tokio::sync::oneshot::channel::<()>());
+        let build = move || {
+            let states = engine.states.in_zone(&statement.settings.time_zone).ok()?;
+            let planner = Planner::new(&states, &*statement, Some(&snapshot));
+            let build = || Template::build(&shape, &parameters, &planner, &states);
+            engine.plans.keep(key, &snapshot, build);
+            done.send(()).ok()
+        };
+        // A thread of its own holds up no panel, and has more stack than the worker had.
+        std::thread::Builder::new()
+            .name("template".into())
+            .stack_size(2 * STACK_BYTES)
+            .spawn(build)?;
+        let _ = ended.await;
+        Ok(())
     }
 
     async fn snapshot(&self, settings: &Settings) -> Result<Snapshot> {
         recency::snapshot(&*self.cluster, settings).await
     }
+}
 
-    /// Plans a query, at a snapshot only if it needs one: `SELECT 1` works without a majority.
-    ///
-    /// Unless it plainly reads a table, which it is shows by trying without.
-    async fn plan(
-        &self,
-        Admitted { query, reads_table, .. }: Admitted<'_>,
-        types: &[Option<DataType>],
-        states: &ZoneStates,
-        settings: &Settings,
-    ) -> Result<(LogicalPlan, Option<Snapshot>)> {
-        let system = self.system.seen_by(settings);
-        let plan_at = |snapshot: Option<&Snapshot>| {
-            let planner = Planner::new(states, &system, snapshot);
-            (planner.plan(query, types), planner.needs())
-        };
-        let unstamped = (!reads_table).then(|| plan_at(None));
-        let needs = unstamped.as_ref().map_or(Needs::Snapshot, |&(_, needs)| needs);
-        let snapshot = match needs {
-            Needs::Nothing => None,
-            Needs::Catalog => {
-                let snapshot = recency::current_snapshot(&*self.cluster, settings);
-                tokio::time::timeout(CATALOG_PATIENCE, snapshot).await.ok().and_then(Result::ok)
+/// A query that has been admitted, and has yet to start.
+struct Start<'a> {
+    statement: Arc<Statement>,
+    query: &'a Query,
+    parameters: Vec<ScalarValue>,
+    /// What its template would be kept under, if it can have one.
+    keyed: Option<(&'a Shape, Key)>,
+    /// Unless the store has declined its aggregates.
+    native: bool,
+    /// Whether its template is of a table that has since been defined anew.
+    is_outdated: bool,
+}
+
+/// The rows that a worker sends. A task takes them, so that a short answer frees its worker whether
+/// or not the client is reading.
+fn batches_of(mut job: Job) -> BoxStream<'static, Result<RecordBatch>> {
+    bulk::produce_whole(&Handle::current(), |output| async move {
+        while let Some(report) = job.next().await? {
+            let Report::Batch(batch) = report else { return Err(out_of_turn()) };
+            tokio::select! {
+                biased;
+                _ = output.send(worker::decode_batch(&batch)) => {}
+                error = job.evicted() => return Err(error),
             }
-            Needs::Snapshot => Some(self.snapshot(settings).await?),
-        };
-        let (plan, _) = match (&snapshot, unstamped) {
-            (None, Some(unstamped)) => unstamped,
-            _ => plan_at(snapshot.as_ref()),
-        };
-        let may_be_old = settings.snapshot.is_none() && !settings.max_staleness.is_zero();
-        match plan.map_err(from_datafusion) {
-            // An old snapshot may be older than the table.
-            Err(error) if error.kind == ErrorKind::UndefinedTable && may_be_old => {
-                let fresh = recency::current_snapshot(&*self.cluster, settings).await?;
-                Ok((plan_at(Some(&fresh)).0.map_err(from_datafusion)?, Some(fresh)))
-            }
-            plan => Ok((plan?, snapshot)),
         }
-    }
+        Ok(())
+    })
+}
+
+/// The same answer, which counts its rows and records its end as it is read.
+fn recorded(Answer { schema, batches }: Answer, statement: Arc<Statement>, is_run: bool) -> Answer {
+    let batches =
+        stream::try_unfold((batches, statement), move |(mut batches, statement)| async move {
+            let batch = batches.try_next().await;
+            match &batch {
+                Ok(Some(batch)) => statement.note_rows(batch.num_rows()),
+                end => statement.finish(end.as_ref().map(drop), is_run),
+            }
+            Ok(batch?.map(|batch| (batch, (batches, statement))))
+        });
+    Answer { schema, batches: batches.boxed() }
+}
+
+fn out_of_turn() -> Error {
+    ErrorKind::Internal.error("a worker has answered out of turn")
 }

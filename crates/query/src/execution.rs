@@ -12,17 +12,17 @@ use datafusion::common::ScalarValue;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tokio_util::sync::DropGuard;
-use trefoil_model::{Error, ErrorKind, NodeId, Result};
+use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_router::{Class, Kind};
 
-use crate::admission::Pass;
+use crate::bulk::{self, Bulk};
 use crate::explain::{self, Analysis};
 use crate::failure::{contain, from_datafusion};
-use crate::leaf::{FEW_GROUPS, Purpose, Route, TotalsExec};
+use crate::host::Host;
+use crate::leaf::{FEW_GROUPS, Route, TotalsExec};
 use crate::operators::with_stand_ins;
 use crate::plan::bind::names;
 use crate::plan::edge::Edge;
@@ -31,8 +31,8 @@ use crate::plan::size::{self, Size};
 use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
 use crate::plan::{native, subqueries, table};
-use crate::system::Running;
-use crate::{Answer, Distribute, Engine, Settings, Snapshot, bulk};
+use crate::stages::Staging;
+use crate::{Answer, Distribute, Snapshot};
 
 const MAX_ATTEMPTS: usize = 3;
 
@@ -40,13 +40,12 @@ type Batches = BoxStream<'static, Result<RecordBatch>>;
 
 #[derive(Clone)]
 pub(crate) struct Execution {
-    pub engine: Arc<Engine>,
+    pub host: Arc<dyn Host>,
+    pub bulk: Arc<Bulk>,
     pub states: Arc<ZoneStates>,
-    pub settings: Settings,
+    pub distribute: Distribute,
     pub snapshot: Option<Snapshot>,
     pub wanted: Wanted,
-    pub running: Arc<Running>,
-    pub pass: Arc<Pass>,
     /// Whether the store is offered the aggregates that it can work out. It may decline.
     pub native: bool,
 }
@@ -54,14 +53,16 @@ pub(crate) struct Execution {
 /// One routing of a query, and the physical plan for it.
 struct Attempt {
     routes: Vec<Arc<Route>>,
-    size: Size,
     class: Class,
-    /// The nodes that run its stages, if it has any.
-    workers: Vec<NodeId>,
-    /// Dropping these stops the leaves of those stages.
-    _leashes: Vec<DropGuard>,
+    staging: Option<Staging>,
     plan: Arc<dyn ExecutionPlan>,
     task: Arc<TaskContext>,
+}
+
+/// The error of a plan that has turned out too large to run in the node. It then goes to a worker,
+/// and a client sees this only if its plan grew between two attempts.
+pub(crate) fn needs_worker() -> Error {
+    ErrorKind::Unavailable.error("the query has outgrown its plan").with_hint("Run it again.")
 }
 
 impl Execution {
@@ -82,28 +83,25 @@ impl Execution {
 
     /// The rows of a plan that is already optimised, and has no subqueries.
     pub async fn answer_optimized(self, plan: LogicalPlan) -> Result<Answer> {
-        self.open_optimized(plan).await.map(Self::stream)
+        let mut cursor = self.open_optimized(plan).await?;
+        // If the store declines an aggregate, the next plan may be one that needs a worker.
+        while cursor.batches.is_none() {
+            cursor.start().await?;
+        }
+        Ok(Self::stream(cursor))
     }
 
     fn stream(cursor: Cursor) -> Answer {
         let schema = cursor.execution.wanted.schema(&cursor.plan);
         let next = |mut cursor: Cursor| async move {
-            let batch = contain(cursor.next()).await;
-            let Execution { running, pass, wanted, .. } = &cursor.execution;
-            match &batch {
-                Ok(Some(batch)) => running.note_rows(batch.num_rows()),
-                end => {
-                    running.finish(end.as_ref().err());
-                    pass.finish(end.is_ok() && *wanted != Wanted::Plan);
-                }
-            }
-            Ok(batch?.map(names::unmarked_rows).transpose()?.map(|batch| (batch, cursor)))
+            let batch = contain(cursor.next()).await?;
+            Ok(batch.map(names::unmarked_rows).transpose()?.map(|batch| (batch, cursor)))
         };
         Answer { schema, batches: stream::try_unfold(cursor, next).boxed() }
     }
 
     async fn open(self, plan: LogicalPlan) -> Result<Cursor> {
-        let plan = Planner::new(&self.states, &self.engine.system, self.snapshot.as_ref())
+        let plan = Planner::new(&self.states, &*self.host, self.snapshot.as_ref())
             .optimize(plan)
             .map_err(from_datafusion)?;
         self.open_optimized(plan).await
@@ -131,72 +129,49 @@ impl Execution {
     async fn attempt(&self, plan: &LogicalPlan) -> Result<Attempt> {
         let scans = table::scans(plan).map_err(from_datafusion)?;
         let is_explained = self.wanted != Wanted::Rows;
-        let purpose = if is_explained { Purpose::Explain } else { self.pass.purpose() };
-        let mut routes = Vec::new();
-        for table::PlannedScan { table, filter, .. } in &scans {
-            let dispatcher = &self.engine.dispatcher;
-            routes.push(dispatcher.route(
-                &table.entry,
-                filter,
-                table.stamp,
-                &self.settings,
-                purpose,
-            ));
-        }
-        let routes = try_join_all(routes).await?;
-        self.running.note_plan(self.snapshot.as_ref().map(|snapshot| snapshot.stamp), &routes);
+        let route = |scan| {
+            let table::PlannedScan { table, filter, .. }: &table::PlannedScan = scan;
+            self.host.route(&table.entry, filter, table.stamp, is_explained)
+        };
+        let routes = try_join_all(scans.iter().map(route)).await?;
         let plan = table::with_routes(plan.clone(), scans, &routes).map_err(from_datafusion)?;
 
-        let (plan, mut size) = self.size(plan).map_err(from_datafusion)?;
+        let (plan, size) = self.size(plan).map_err(from_datafusion)?;
         let kind = match size {
             Size::Narrow if table::scans(&plan).map_err(from_datafusion)?.is_empty() => {
                 Kind::Totals
             }
             Size::Narrow => Kind::Rows,
-            Size::Wide | Size::Staged => Kind::Shuffle,
+            Size::Wide | Size::Staged if self.host.is_worker() => Kind::Shuffle,
+            Size::Wide | Size::Staged => return Err(needs_worker()),
         };
-        let class = match self.wanted {
-            Wanted::Plan => Class::Panel,
-            _ => self.pass.proceed(&routes, kind).await?,
+        let stamp = self.snapshot.as_ref().map(|snapshot| snapshot.stamp);
+        let kind = Some(kind).filter(|_| self.wanted != Wanted::Plan);
+        let class = self.host.proceed(stamp, &routes, kind).await?;
+        let nodes = if size == Size::Staged { self.host.stage_nodes().await? } else { Vec::new() };
+        let staging = match nodes.len() {
+            ..2 => None,
+            _ => Some(self.host.staging(nodes, &self.states.zone).await?),
         };
-        let workers = if size == Size::Staged { self.engine.stages.workers() } else { Vec::new() };
-        if workers.len() == 1 {
-            size = Size::Wide;
-        }
-        let staged;
-        let (state, task) = match size {
-            Size::Narrow => (&self.states.narrow, self.states.task.clone()),
-            Size::Wide => (&self.states.wide, self.states.task.clone()),
-            Size::Staged => {
-                let state = self.engine.stages.state(&self.states.zone, workers.clone());
-                staged = state.map_err(from_datafusion)?;
-                (&staged, staged.task_ctx())
-            }
+        let (state, task) = match (&staging, size) {
+            (Some(staging), _) => (&staging.state, staging.state.task_ctx()),
+            (None, Size::Narrow) => (&self.states.narrow, self.states.task.clone()),
+            (None, _) => (&self.states.wide, self.states.task.clone()),
         };
         let plan = state.query_planner().create_physical_plan(&plan, state).await;
-        let plan = if size == Size::Staged { plan } else { plan.and_then(with_stand_ins) };
-        let _leashes =
-            routes.iter().map(|route| route.tally.unwanted.clone().drop_guard()).collect();
-        Ok(Attempt {
-            routes,
-            size,
-            class,
-            workers,
-            _leashes,
-            plan: plan.map_err(from_datafusion)?,
-            task,
-        })
+        let plan = if staging.is_some() { plan } else { plan.and_then(with_stand_ins) };
+        Ok(Attempt { routes, class, staging, plan: plan.map_err(from_datafusion)?, task })
     }
 
     /// Leaves a routed plan's aggregates to the store, unless it is to run in stages even so.
     fn size(&self, plan: LogicalPlan) -> datafusion::common::Result<(LogicalPlan, Size)> {
         let native = native::rewrite(plan.clone(), |table, _, grouping| {
-            let holds = |route: &Route| native::holds_for(grouping, route.times());
+            let holds = |route: &Route| native::holds_for(grouping, route.times);
             self.native && table.route().is_some_and(holds)
         })?;
-        Ok(match size::of(&native.data, self.settings.distribute) {
+        Ok(match size::of(&native.data, self.distribute) {
             Size::Staged => {
-                let size = size::of(&plan, self.settings.distribute);
+                let size = size::of(&plan, self.distribute);
                 (plan, size)
             }
             size => (native.data, size),
@@ -255,6 +230,7 @@ impl Cursor {
         };
         self.sent = true;
         let routes = [&self.earlier_routes[..], &self.attempt.routes].concat();
+        self.execution.host.refresh(&routes).await?;
         explain::explain(&routes, &*self.attempt.plan, analysis).map(Some)
     }
 
@@ -279,11 +255,11 @@ impl Cursor {
                 self.start().await?;
                 continue;
             };
-            let (dispatcher, workers) = (&self.execution.engine.dispatcher, &self.attempt.workers);
+            let staging = self.attempt.staging.as_ref().filter(|_| !self.sent);
             let batch = tokio::select! {
                 biased;
                 batch = batches.try_next() => batch,
-                silent = dispatcher.suspicion(workers), if workers.len() > 1 && !self.sent => Err(silent),
+                Some(silent) = OptionFuture::from(staging.map(Staging::suspicion)) => Err(silent),
             };
             match batch {
                 Ok(Some(batch)) if batch.num_rows() == 0 => {}
@@ -299,7 +275,7 @@ impl Cursor {
     async fn start(&mut self) -> Result<()> {
         let plan = self.attempt.plan.clone();
         let fetch = async move { TotalsExec::fetch_all(&plan).await };
-        match self.execution.engine.bulk.run_as(self.attempt.class, fetch).await? {
+        match self.execution.bulk.run_as(self.attempt.class, fetch).await? {
             Some(groups) => self.batches = Some(start(&self.attempt, &self.execution, groups)),
             None => {
                 self.execution.native = false;
@@ -310,13 +286,13 @@ impl Cursor {
     }
 
     async fn start_again(&mut self, error: Error) -> Result<()> {
-        let Attempt { size, routes, workers, .. } = &self.attempt;
-        let curable = match size {
-            // A lost stage shows as any of several errors. Those of the query itself will recur.
-            Size::Staged => {
-                !matches!(error.kind, ErrorKind::OutOfMemory | ErrorKind::DivisionByZero)
-            }
-            _ => routes.iter().any(|route| route.tally.get().interrupted),
+        let (Attempt { routes, staging, .. }, host) = (&self.attempt, &self.execution.host);
+        let nodes = staging.as_ref().map(|staging| staging.nodes.clone());
+        host.refresh(routes).await?;
+        let curable = match nodes {
+            // Some plans cannot be shipped, which shows as any of several errors.
+            Some(_) => !matches!(error.kind, ErrorKind::OutOfMemory | ErrorKind::DivisionByZero),
+            None => routes.iter().any(|route| route.tally.get().interrupted),
         };
         if self.sent || !curable || self.attempts == MAX_ATTEMPTS {
             return Err(error);
@@ -324,9 +300,10 @@ impl Cursor {
         tracing::info!(%error, "running a query again");
         self.attempts += 1;
         self.batches = None;
-        // The same workers would most likely fail in the same way. The gateway needs none.
-        if self.attempts == MAX_ATTEMPTS || *workers == self.execution.engine.stages.workers() {
-            self.execution.settings.distribute = Distribute::Off;
+        self.attempt.staging = None;
+        // The same nodes would most likely fail in the same way. The gateway needs no others.
+        if self.attempts == MAX_ATTEMPTS || nodes == Some(host.stage_nodes().await?) {
+            self.execution.distribute = Distribute::Off;
         }
         self.attempt = self.execution.attempt(&self.plan).await?;
         Ok(())
@@ -340,16 +317,10 @@ fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {
     if attempt.class == Class::Panel && groups <= FEW_GROUPS {
         return batches;
     }
-    // The end is sent as a message, so that a task which was stopped cannot pass for one that ended.
-    let sent = bulk::produce(execution.engine.bulk.handle(attempt.class), |output| async move {
-        loop {
-            let batch = contain(batches.try_next()).await;
-            let is_last = !matches!(batch, Ok(Some(_)));
-            if output.send(batch).await.is_err() || is_last {
-                return;
-            }
-        }
-    });
-    let stopped = stream::iter([Err(ErrorKind::Unavailable.error("the node is stopping"))]);
-    sent.chain(stopped).scan((), |(), batch| std::future::ready(batch.transpose())).boxed()
+    bulk::produce_whole(execution.bulk.handle(attempt.class), |output| async move {
+        while let Some(batch) = batches.try_next().await?
+            && output.send(Ok(batch)).await.is_ok()
+        {}
+        Ok(())
+    })
 }

@@ -77,7 +77,7 @@ fn describe_scan(route: &Route, analyzed: bool, lines: &mut Vec<String>) {
     let (table, partitions) = (&route.entry.table, route.targets.len());
     lines.push(format!("scan of {}", table.name));
     lines.push(format!("  filter: {}", describe_filter(table, &route.filter)));
-    lines.push(format!("  partitions: {partitions} of {}", route.entry.partitions().count()));
+    lines.push(format!("  partitions: {partitions} of {}", route.all_partitions));
     for (layout, blocks) in table.layouts.iter().zip(&route.blocks) {
         let (name, silent) = (&layout.name, partitions - blocks.len());
         if !blocks.is_empty() || silent == 0 {

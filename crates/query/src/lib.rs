@@ -5,6 +5,7 @@
 
 mod admission;
 mod audit;
+mod bounded;
 mod bulk;
 mod cluster;
 pub mod dialect;
@@ -12,6 +13,7 @@ mod engine;
 mod execution;
 mod explain;
 mod failure;
+mod host;
 mod leaf;
 mod memory;
 mod meter;
@@ -24,6 +26,7 @@ mod settings;
 mod stages;
 mod system;
 mod template;
+mod worker;
 
 pub use audit::Audit;
 pub use cluster::{Cluster, Cut, CutLease, NodeReport, Snapshot};
@@ -36,3 +39,4 @@ pub use settings::{Distribute, Settings};
 pub use system::find_problems;
 pub use system::{QueriesRequest, QueryReport};
 pub use trefoil_router::Class;
+pub use worker::{WorkerCommand, WorkerProcesses, WorkerUsage, run_worker};

@@ -4,25 +4,85 @@
 //! hold. So they are refused, and spill, well before the pool is full. Other large operators are
 //! refused a little later, and the rest is kept for small ones: an analyst's join fails before any
 //! panel does.
+//!
+//! A worker's pool borrows from its node's, so the same rules hold across all of them.
 
 use std::fmt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use datafusion::common::{Result, human_readable_size, resources_datafusion_err};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
+use parking_lot::Mutex;
 
 /// About what a merge needs for each run that it reads, if rows are of a usual size.
 const BYTES_PER_SPILLED_RUN: usize = 3 << 20;
 
+/// A worker borrows memory from its node in steps of this fraction of the whole.
+const LOAN_STEPS: usize = 256;
+
+/// A node's pool, or a worker's part of it.
 #[derive(Debug)]
 pub(crate) struct QueryMemory {
-    capacity: usize,
+    pub capacity: usize,
+    /// In a node, this includes what its workers have borrowed.
     used: AtomicUsize,
+    /// In a worker: its node, and the bytes that it has borrowed from it.
+    loan: Option<(Arc<dyn Lender>, Mutex<usize>)>,
+}
+
+/// The node's pool, as a worker sees it.
+pub(crate) trait Lender: fmt::Debug + Send + Sync {
+    /// Sets the size of the loan, unless raising it would fill the node's pool beyond `ceiling`.
+    fn lend(&self, bytes: usize, ceiling: usize) -> bool;
 }
 
 impl QueryMemory {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, used: AtomicUsize::new(0) }
+        Self { capacity, used: AtomicUsize::new(0), loan: None }
+    }
+
+    /// A worker's pool. The first step is not borrowed, so a small query never has to ask.
+    pub fn borrowed(capacity: usize, lender: Arc<dyn Lender>) -> Self {
+        Self { loan: Some((lender, Mutex::default())), ..Self::new(capacity) }
+    }
+
+    /// Takes `more`, unless that would fill the pool beyond `ceiling`.
+    pub fn take(&self, more: usize, ceiling: usize) -> bool {
+        let grow = |used: usize| used.checked_add(more).filter(|&used| used <= ceiling);
+        if self.used.fetch_update(Relaxed, Relaxed, grow).is_err() {
+            return false;
+        }
+        let is_covered = self.adjust_loan(ceiling);
+        if !is_covered {
+            self.used.fetch_sub(more, Relaxed);
+        }
+        is_covered
+    }
+
+    pub fn give_back(&self, less: usize) {
+        self.used.fetch_sub(less, Relaxed);
+        self.adjust_loan(usize::MAX);
+    }
+
+    /// Forgets a worker's loan, as its node does when a statement has ended.
+    pub fn end_loan(&self) {
+        self.loan.iter().for_each(|(_, borrowed)| *borrowed.lock() = 0);
+    }
+
+    /// Brings the loan to within two steps of what is used, and says whether the node agreed.
+    fn adjust_loan(&self, ceiling: usize) -> bool {
+        let Some((lender, borrowed)) = &self.loan else { return true };
+        let (mut borrowed, step) = (borrowed.lock(), (self.capacity / LOAN_STEPS).max(1));
+        let needed = self.reserved() / step * step;
+        if (needed..=needed + step).contains(&*borrowed) {
+            return true;
+        }
+        let is_granted = lender.lend(needed, ceiling);
+        if is_granted {
+            *borrowed = needed;
+        }
+        is_granted
     }
 }
 
@@ -43,8 +103,7 @@ fn ceiling(capacity: usize, bytes: usize, can_spill: bool) -> usize {
 
 impl fmt::Display for QueryMemory {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [used, capacity] = [self.reserved(), self.capacity].map(human_readable_size);
-        write!(f, "queries hold {used} of this node's {capacity}")
+        write!(f, "all of this node's queries share {}", human_readable_size(self.capacity))
     }
 }
 
@@ -55,20 +114,20 @@ impl MemoryPool for QueryMemory {
 
     fn grow(&self, _: &MemoryReservation, more: usize) {
         self.used.fetch_add(more, Relaxed);
+        self.adjust_loan(usize::MAX);
     }
 
     fn shrink(&self, _: &MemoryReservation, less: usize) {
-        self.used.fetch_sub(less, Relaxed);
+        self.give_back(less);
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
         let (operator, bytes) = (reservation.consumer(), reservation.size().saturating_add(more));
-        let ceiling = ceiling(self.capacity, bytes, operator.can_spill());
-        let grow = |used: usize| used.checked_add(more).filter(|&used| used <= ceiling);
-        self.used.fetch_update(Relaxed, Relaxed, grow).map(drop).map_err(|_| {
-            let (name, bytes) = (operator.name(), human_readable_size(bytes));
-            resources_datafusion_err!("{name} cannot have {bytes}: {self}")
-        })
+        if self.take(more, ceiling(self.capacity, bytes, operator.can_spill())) {
+            return Ok(());
+        }
+        let (name, bytes) = (operator.name(), human_readable_size(bytes));
+        Err(resources_datafusion_err!("{name} cannot have {bytes}: {self}"))
     }
 
     fn reserved(&self) -> usize {
@@ -82,8 +141,6 @@ impl MemoryPool for QueryMemory {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use datafusion::execution::memory_pool::MemoryConsumer;
 
     use super::*;

@@ -53,6 +53,11 @@ impl Meter {
     }
 }
 
+/// The processor time that this thread has used.
+pub(crate) fn thread_time() -> Duration {
+    Duration::from_nanos(thread_nanos())
+}
+
 fn thread_nanos() -> u64 {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64

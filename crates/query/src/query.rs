@@ -1,11 +1,7 @@
-//! A query's text, which is parsed only if its plan is not already known.
+//! A query's text. A node reads only its tokens: parsing it is left to a worker.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast;
-use trefoil_model::Result;
-
-use crate::session::{discreet, parse_query};
 use crate::template::Shape;
 
 /// A query, or an `EXPLAIN` of one.
@@ -13,19 +9,11 @@ use crate::template::Shape;
 pub struct Query {
     pub(crate) text: Arc<str>,
     pub(crate) shape: Option<Shape>,
-    tree: OnceLock<Result<Box<ast::Statement>>>,
 }
 
 impl Query {
     /// A query whose syntax is checked when it is prepared or run.
     pub fn new(sql: &str) -> Self {
-        Self { text: sql.into(), shape: Shape::of(sql), tree: OnceLock::new() }
-    }
-
-    pub(crate) fn tree(&self) -> Result<&ast::Statement> {
-        self.tree
-            .get_or_init(|| parse_query(&self.text).map_err(|it| discreet(&self.text, it)))
-            .as_deref()
-            .map_err(Clone::clone)
+        Self { text: sql.into(), shape: Shape::of(sql) }
     }
 }

@@ -3,19 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use trefoil_model::{Client, Stamp};
 use trefoil_router::Policy;
 
 use crate::Recency;
 
 /// The settings that a query runs under.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// `trefoil.snapshot`: read at this stamp instead of a fresh one.
     pub snapshot: Option<Stamp>,
     /// `trefoil.max_staleness`: how old a snapshot may be. A fresh one always satisfies it.
     pub max_staleness: Duration,
     /// What the connection has read and written, which a stale snapshot must not lack.
+    #[serde(skip)]
     pub recency: Recency,
     /// `trefoil.layout`: use only this layout, or fail.
     pub layout: Option<String>,
@@ -34,7 +36,7 @@ pub struct Settings {
 }
 
 /// Whether joins, sorts and groupings run in stages across nodes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Distribute {
     /// If they are large.
     #[default]

@@ -8,11 +8,13 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// The weight of the newest query in a prediction, if it was cheaper than predicted, and if dearer.
 const WEIGHTS: (f64, f64) = (0.5, 0.25);
 
 /// The kinds of query that have budgets, threads and connections of their own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Class {
     /// Cheap, and somebody is watching.
     #[default]
@@ -22,7 +24,7 @@ pub enum Class {
 }
 
 /// What a query's plan makes of the rows that it reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// Groups that the replicas total by themselves, and so can summarise and cache: a chart.
     Totals,

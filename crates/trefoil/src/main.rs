@@ -63,6 +63,9 @@ enum Command {
     Bench(Box<trefoil_fleet::BenchOptions>),
     /// Show the order, blocks and rows of segments as they are stored.
     Inspect(inspect::Options),
+    /// Run queries for the node that started this process.
+    #[command(hide = true)]
+    Worker,
 }
 
 fn main() -> ExitCode {
@@ -88,6 +91,7 @@ fn run(command: Command) -> Result<()> {
         Command::Recover(options) => on_this_thread(recover::run(options)),
         Command::Bench(options) => on_all_cores(bench::run(*options)),
         Command::Inspect(options) => inspect::run(options),
+        Command::Worker => node::work(),
     }
 }
 

@@ -109,6 +109,14 @@ pub async fn run(options: Options) -> Result<()> {
     }
 }
 
+/// `trefoil worker`, which a node starts. What it prints, the node copies into its own log.
+pub fn work() -> Result<()> {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
+    logger.without_time().with_ansi(false).with_writer(std::io::stderr).init();
+    Err(trefoil_node::run_worker().into())
+}
+
 /// Starting blocks, for as long as it takes to find the cluster, and builds runtimes of its own.
 async fn start(config: Config, peers: std::net::TcpListener) -> Result<&'static Node> {
     let (started, starting) = tokio::sync::oneshot::channel();

@@ -90,7 +90,8 @@ impl Connection<'_> {
     pub async fn save_batch(&mut self) -> Result<()> {
         if self.is_batching() {
             let time_out = self.session.time_out();
-            let saving = Box::pin(supervise(self.session.save_batch(), time_out));
+            let saving = supervise(self.session.save_batch(), self.inbox.hung_up());
+            let saving = Box::pin(supervise(saving, time_out));
             self.pipeline.saved_rows += saving.await?;
             self.pipeline.waiting_from = None;
             if self.outbox.is_full() {

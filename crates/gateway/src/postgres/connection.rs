@@ -140,6 +140,7 @@ impl<'a> Connection<'a> {
                     self.statements.remove(name);
                 }
                 let prepared = Prepared::new(&self.session, sql, &oids);
+                let prepared = supervise(prepared, self.inbox.hung_up());
                 let prepared = supervise(prepared, self.session.time_out()).await?;
                 let statement = prepared.statement.as_ref();
                 let bytes = statement.map_or(0, |it| it.footprint(sql.len())).max(body.len());
@@ -176,6 +177,10 @@ impl<'a> Connection<'a> {
         let statements = Statement::parse_all(sql)?;
         if statements.is_empty() {
             self.outbox.send(EmptyQueryResponse::new());
+        }
+        if statements.len() > 1 {
+            let check = supervise(self.session.check_syntax(&statements), self.inbox.hung_up());
+            supervise(check, self.session.time_out()).await?;
         }
         for statement in statements {
             let time_out = self.session.time_out();
@@ -281,10 +286,8 @@ impl<'a> Connection<'a> {
         let arrived = prepared.map_or_else(Instant::now, |_| self.inbox.last_arrival());
         let was_in_transaction = self.session.transaction_status() != TransactionStatus::Idle;
         let execute = self.session.execute(statement, parameters, types, arrived);
-        let outcome = match statement.is_query() {
-            true => supervise(execute, self.inbox.hung_up()).await?,
-            false => execute.await?,
-        };
+        // A client that has hung up may have sent the same write elsewhere, and corrected it since.
+        let outcome = supervise(execute, self.inbox.hung_up()).await?;
         if was_in_transaction && self.session.transaction_status() == TransactionStatus::Idle {
             self.portals.retain(|portal| portal.hold);
         }
@@ -340,8 +343,8 @@ impl<'a> Connection<'a> {
         loop {
             let Frame { tag, body } = unless_silent(self.inbox.next()).await??;
             match tag {
-                b'd' => copy.feed(&body?).await?,
-                b'c' => return copy.finish().await,
+                b'd' => supervise(copy.feed(&body?), self.inbox.hung_up()).await?,
+                b'c' => return supervise(copy.finish(), self.inbox.hung_up()).await,
                 b'f' => {
                     let message =
                         format!("the client gave up the COPY: {}", Reader(&body?).string()?);

@@ -23,7 +23,7 @@ const LONG: usize = 256;
 const TAG_BYTES: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Encoder {
+pub(crate) struct Encoder {
     /// Once it has begun: the stream, and the schema that it has declared.
     stream: Option<(StreamWriter<Vec<u8>>, SchemaRef)>,
 }
@@ -98,7 +98,7 @@ fn is_sparse(text: &StringViewArray) -> bool {
 }
 
 #[derive(Default)]
-pub(super) struct Decoder(StreamDecoder);
+pub(crate) struct Decoder(StreamDecoder);
 
 impl Decoder {
     pub fn decode(&mut self, part: Bytes) -> Result<RecordBatch, ArrowError> {

@@ -10,20 +10,22 @@ use datafusion::common::{Result, Statistics, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::stream::RecordBatchReceiverStreamBuilder;
+use datafusion::physical_plan::stream::{EmptyRecordBatchStream, RecordBatchStreamAdapter};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, NodeId, Stamp};
 
-use super::fetch::{Fetch, Outlet};
-use super::morsels::unordered;
-use super::route::{Dispatcher, Route, Target};
+use super::fragment;
+use super::morsels::{relabel, unordered};
+use super::replicas::Replicas;
+use super::route::{Route, Target};
 use super::scanner::{Fragment, Scan, Work};
 use super::tally::{Tally, TallyId};
-use super::{fragment, wire};
+use crate::bounded;
 use crate::failure::into_datafusion;
 use crate::operators::coded;
 
@@ -47,10 +49,8 @@ pub(crate) struct LeafExec {
     lanes: Vec<Vec<Target>>,
     rows: u64,
     properties: Arc<PlanProperties>,
-    dispatcher: Arc<Dispatcher>,
+    replicas: Arc<dyn Replicas>,
     tally: Arc<Tally>,
-    /// Where the query's own tally is, if this leaf is part of a stage.
-    gateway: Option<(NodeId, TallyId)>,
 }
 
 impl LeafExec {
@@ -72,9 +72,8 @@ impl LeafExec {
             fragment,
             lanes: targets,
             rows: route.rows,
-            dispatcher: route.dispatcher.clone(),
+            replicas: route.replicas.clone(),
             tally: route.tally.clone(),
-            gateway: None,
         }
     }
 
@@ -99,46 +98,29 @@ impl LeafExec {
 
     /// One lane, in batches that may be [`coded`].
     pub fn execute_coded(&self, lane: usize) -> Result<SendableRecordBatchStream> {
-        let mut stream = RecordBatchReceiverStreamBuilder::new(self.schema(), 2);
-        let (targets, gateway) = (self.lanes[lane].clone(), self.gateway);
+        let (targets, schema) = (self.lanes[lane].clone(), self.schema());
         if targets.is_empty() {
-            return Ok(stream.build());
+            return Ok(Box::pin(EmptyRecordBatchStream::new(schema)));
         }
         let Source { stamp, filter, columns, zone } = &*self.source;
+        let unbounded = || internal_datafusion_err!("a fragment is not bounded");
         let work = Work::Fragment(Fragment {
             operators: fragment::encode(&self.fragment)?,
             columns: columns.clone(),
             zone: zone.clone(),
             needs_empty_input: self.needs_empty_input(),
+            footprint: bounded::operators(&self.fragment).ok_or_else(unbounded)?,
         });
-        let fetch = Fetch {
-            dispatcher: self.dispatcher.clone(),
-            scan: Arc::new(Scan { stamp: *stamp, filter: filter.clone(), work }),
-            tally: if gateway.is_some() { Arc::default() } else { self.tally.clone() },
-            batches: Some(Outlet { schema: self.schema(), output: stream.tx() }),
-        };
-        stream.spawn(async move {
-            let Some((node, id)) = gateway else {
-                return fetch.run(targets).await.map(drop).map_err(into_datafusion);
-            };
-            // A worker keeps the plan of a cancelled stage until it next tidies its cache, and a
-            // shuffle goes on pulling rows for as long as its plan is kept.
-            tokio::select! {
-                outcome = fetch.run(targets) => outcome.map_err(into_datafusion)?,
-                why = wire::watch(&fetch.dispatcher, node, id) => return Err(into_datafusion(why)),
-            };
-            // Only figures are at stake, and if the gateway is gone, so is the query.
-            let _ = wire::report(&*fetch.dispatcher.cluster, node, id, fetch.tally.get()).await;
-            Ok(())
-        });
-        Ok(stream.build())
+        let scan = Scan { stamp: *stamp, filter: filter.clone(), work };
+        let batches = self.replicas.clone().fetch(scan, targets, self.tally.clone());
+        let batches = batches.map(move |batch| relabel(&batch.map_err(into_datafusion)?, &schema));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 
     /// Deals the partitions out to `tasks` leaves, each to the task that `task_of` its chosen node.
     pub fn split(&self, tasks: usize, task_of: impl Fn(NodeId) -> usize) -> Vec<Self> {
-        let gateway = (self.dispatcher.cluster.node(), self.dispatcher.tallies.share(&self.tally));
         let lanes = vec![Vec::new(); self.lanes.len()];
-        let mut parts = vec![Self { lanes, gateway: Some(gateway), ..self.clone() }; tasks];
+        let mut parts = vec![Self { lanes, ..self.clone() }; tasks];
         for target in self.lanes.iter().flatten() {
             let lanes = &mut parts[task_of(target.replicas[0].node) % tasks].lanes;
             let shortest = lanes.iter_mut().min_by_key(|lane| lane.len());
@@ -208,7 +190,7 @@ impl ExecutionPlan for LeafExec {
 
 /// Ships a leaf to another node, as part of a stage.
 #[derive(Debug)]
-pub(crate) struct LeafCodec(pub Arc<Dispatcher>);
+pub(crate) struct LeafCodec(pub Arc<dyn Replicas>);
 
 #[derive(Serialize, Deserialize)]
 struct Shipped {
@@ -217,7 +199,7 @@ struct Shipped {
     fragment: Bytes,
     lanes: Vec<Vec<Target>>,
     rows: u64,
-    gateway: Option<(NodeId, TallyId)>,
+    tally: Option<TallyId>,
 }
 
 impl PhysicalExtensionCodec for LeafCodec {
@@ -228,10 +210,10 @@ impl PhysicalExtensionCodec for LeafCodec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
         let not_a_leaf = || internal_datafusion_err!("{} cannot be shipped", plan.name());
-        let LeafExec { table, source, fragment, lanes, rows, gateway, .. } =
+        let LeafExec { table, source, fragment, lanes, rows, tally, .. } =
             plan.downcast_ref::<LeafExec>().ok_or_else(not_a_leaf)?.clone();
-        let fragment = fragment::encode(&fragment)?;
-        postcard::to_io(&Shipped { table, source, fragment, lanes, rows, gateway }, bytes)
+        let (fragment, tally) = (fragment::encode(&fragment)?, tally.original);
+        postcard::to_io(&Shipped { table, source, fragment, lanes, rows, tally }, bytes)
             .map(drop)
             .map_err(|error| internal_datafusion_err!("a leaf does not encode: {error}"))
     }
@@ -243,8 +225,9 @@ impl PhysicalExtensionCodec for LeafCodec {
         task: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let Shipped { table, source, fragment, lanes, rows, gateway } = postcard::from_bytes(bytes)
-            .map_err(|error| internal_datafusion_err!("a leaf does not decode: {error}"))?;
+        let Shipped { table, source, fragment, lanes, rows, tally } =
+            postcard::from_bytes(bytes)
+                .map_err(|error| internal_datafusion_err!("a leaf does not decode: {error}"))?;
         let fragment = fragment::decode(&fragment, task, None, 1)?;
         Ok(Arc::new(LeafExec {
             table,
@@ -253,9 +236,8 @@ impl PhysicalExtensionCodec for LeafCodec {
             fragment,
             lanes,
             rows,
-            dispatcher: self.0.clone(),
-            tally: Arc::default(),
-            gateway,
+            replicas: self.0.clone(),
+            tally: Tally::copy_of(tally),
         }))
     }
 }

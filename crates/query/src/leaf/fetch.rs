@@ -15,7 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::DataType;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
@@ -24,7 +25,6 @@ use trefoil_model::{ErrorKind, NodeId, Result};
 use trefoil_router::{Class, wait_in};
 use trefoil_store::Totals;
 
-use super::morsels::relabel;
 use super::route::{Choice, Dispatcher, Target};
 use super::scanner::{Failure, Piece, Read, Scan, Summary};
 use super::tally::{Reading, Tally};
@@ -42,12 +42,7 @@ pub(super) struct Fetch {
     pub scan: Arc<Scan>,
     pub tally: Arc<Tally>,
     /// Where a fragment's batches go. A scan for totals has none.
-    pub batches: Option<Outlet>,
-}
-
-pub(super) struct Outlet {
-    pub schema: SchemaRef,
-    pub output: mpsc::Sender<datafusion::common::Result<RecordBatch>>,
+    pub batches: Option<mpsc::Sender<Result<RecordBatch>>>,
 }
 
 /// The part of a reply that has come so far.
@@ -55,6 +50,7 @@ pub(super) struct Outlet {
 pub(super) struct Held {
     batches: Vec<RecordBatch>,
     bytes: usize,
+    memory: Option<MemoryReservation>,
 }
 
 impl Held {
@@ -201,15 +197,27 @@ impl Fetch {
     }
 
     pub(super) fn hold(&self, batch: &RecordBatch, held: &mut Held) -> Result<()> {
-        let unasked = || ErrorKind::Internal.error("a batch came unasked");
-        let Outlet { schema, .. } = self.batches.as_ref().ok_or_else(unasked)?;
-        held.bytes = held.bytes.saturating_add(bytes_of(batch));
-        held.batches.push(relabel(batch, schema).map_err(from_datafusion)?);
+        if self.batches.is_none() {
+            return Err(ErrorKind::Internal.error("a batch came unasked"));
+        }
+        let bytes = bytes_of(batch);
+        // A query may have many scans, and each holds a reply from each node. One that streams goes
+        // on counting, for the part of it that is on its way.
+        if !held.is_streaming() {
+            let pool = self.dispatcher.scanner.memory();
+            let register = || MemoryConsumer::new("a replica's reply").register(pool);
+            held.memory
+                .get_or_insert_with(register)
+                .try_grow(bytes.min(MAX_HELD_BYTES))
+                .map_err(from_datafusion)?;
+        }
+        held.bytes = held.bytes.saturating_add(bytes);
+        held.batches.push(batch.clone());
         Ok(())
     }
 
     async fn pass_on(&self, held: &mut Held) {
-        let Some(Outlet { output, .. }) = &self.batches else { return };
+        let Some(output) = &self.batches else { return };
         for batch in held.batches.drain(..) {
             // If nobody listens any more, this task is about to be stopped.
             let _ = output.send(Ok(batch)).await;

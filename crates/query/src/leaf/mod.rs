@@ -9,10 +9,13 @@
 //! An aggregate that the store can work out by itself needs no fragment. Its leaf ([`totals`]) takes
 //! the same route and the same fetch, and the scanner runs the store's [`aggregations`] for it.
 //!
+//! A plan that runs in a worker reaches all of this through its node, behind the trait in [`replicas`].
+//!
 //! A scan of many windows is estimated from a [`sample`] of them, and treats the [`past`] apart.
 
 mod aggregations;
-mod batches;
+pub(crate) mod batches;
+mod cancellation;
 mod estimates;
 mod exec;
 mod fetch;
@@ -22,6 +25,7 @@ mod inquiry;
 mod morsels;
 mod past;
 mod pushdown;
+mod replicas;
 mod route;
 mod sample;
 mod scanner;
@@ -30,10 +34,12 @@ mod totals;
 mod weather;
 mod wire;
 
+pub(crate) use cancellation::CancellationId;
 pub(crate) use exec::{LeafCodec, LeafExec, Source};
 pub(crate) use morsels::ScanExec;
 pub(crate) use pushdown::PushIntoLeaves;
-pub(crate) use route::{Dispatcher, Purpose, Route};
-pub(crate) use scanner::Scanner;
-pub(crate) use tally::Tally;
-pub(crate) use totals::{FEW_GROUPS, TotalsExec};
+pub(crate) use replicas::Replicas;
+pub(crate) use route::{Dispatcher, Purpose, Route, Target};
+pub(crate) use scanner::{Scan, Scanner};
+pub(crate) use tally::{Reading, Tally, TallyId};
+pub(crate) use totals::{FEW_GROUPS, Groups, TotalsExec};

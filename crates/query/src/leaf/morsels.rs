@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{Result, internal_err, resources_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
@@ -20,11 +20,16 @@ use parking_lot::Mutex;
 use trefoil_model::PartitionId;
 use trefoil_store::Morsel;
 
+use crate::bounded::Footprint;
 use crate::failure::into_datafusion;
 use crate::operators::coded;
 
 /// How long a scan keeps its thread before it lets the others have a turn.
 pub(super) const TURN: Duration = Duration::from_micros(500);
+/// A fragment cannot be stopped within a batch. So it is given rows of which it makes about this
+/// much, or else a single row of which it makes no more than the second figure.
+const STEP_BYTES: usize = 8 << 20;
+const MAX_ROW_BYTES: usize = 256 << 20;
 
 /// The scans that a node has begun, and the blocks that they have yet to read.
 #[derive(Debug, Default)]
@@ -37,6 +42,8 @@ pub(super) struct Backlog {
 pub(super) struct Morsels {
     waiting: Mutex<std::vec::IntoIter<(PartitionId, Morsel)>>,
     backlog: Arc<Backlog>,
+    /// That of the fragment which reads them.
+    footprint: Footprint,
     pub count: usize,
     pub blocks: u64,
     pub blocks_taken: AtomicU64,
@@ -45,7 +52,11 @@ pub(super) struct Morsels {
 }
 
 impl Morsels {
-    pub fn new(morsels: Vec<(PartitionId, Morsel)>, backlog: Arc<Backlog>) -> Self {
+    pub fn new(
+        morsels: Vec<(PartitionId, Morsel)>,
+        backlog: Arc<Backlog>,
+        footprint: Footprint,
+    ) -> Self {
         let blocks = morsels.iter().map(|(_, morsel)| morsel.blocks()).sum();
         backlog.scans.fetch_add(1, Relaxed);
         backlog.blocks.fetch_add(blocks, Relaxed);
@@ -53,6 +64,7 @@ impl Morsels {
             count: morsels.len(),
             waiting: Mutex::new(morsels.into_iter()),
             backlog,
+            footprint,
             blocks,
             blocks_taken: AtomicU64::new(0),
             unreadable: Mutex::default(),
@@ -95,6 +107,7 @@ impl ScanExec {
             morsels,
             may_be_coded,
             current: None,
+            rest: None,
             turn_began: Instant::now(),
         };
         let batches = futures::stream::try_unfold(reader, Reader::next);
@@ -122,15 +135,35 @@ struct Reader {
     morsels: Arc<Morsels>,
     may_be_coded: bool,
     current: Option<(PartitionId, Morsel)>,
+    /// The rows of the last batch that have yet to be given.
+    rest: Option<RecordBatch>,
     turn_began: Instant,
 }
 
 impl Reader {
+    /// As many of the rows as the fragment can work on in one short step. The others are kept.
+    fn step_of(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
+        let (footprint, mut step) = (&self.morsels.footprint, batch.clone());
+        while let bytes @ STEP_BYTES.. = footprint.bytes_for(&step) {
+            match step.num_rows() {
+                2.. => step = step.slice(0, step.num_rows() / 2),
+                _ if bytes <= MAX_ROW_BYTES => break,
+                _ => return resources_err!("a row's text is too long to be copied so often"),
+            }
+        }
+        let (given, all) = (step.num_rows(), batch.num_rows());
+        self.rest = (given < all).then(|| batch.slice(given, all - given));
+        Ok(step)
+    }
+
     async fn next(mut self) -> Result<Option<(RecordBatch, Self)>> {
         loop {
             if self.turn_began.elapsed() > TURN {
                 tokio::task::yield_now().await;
                 self.turn_began = Instant::now();
+            }
+            if let Some(batch) = self.rest.take() {
+                return Ok(Some((self.step_of(batch)?, self)));
             }
             if self.current.is_none() {
                 self.current = self.morsels.take();
@@ -138,7 +171,7 @@ impl Reader {
             let Some((partition, morsel)) = &mut self.current else { return Ok(None) };
             match if self.may_be_coded { morsel.next_coded() } else { morsel.next() } {
                 None => self.current = None,
-                Some(Ok(batch)) => return Ok(Some((relabel(&batch, &self.schema)?, self))),
+                Some(Ok(batch)) => self.rest = Some(relabel(&batch, &self.schema)?),
                 Some(Err(error)) => {
                     self.morsels.unreadable.lock().push(*partition);
                     return Err(into_datafusion(error));

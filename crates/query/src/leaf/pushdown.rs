@@ -4,14 +4,16 @@
 //! as running it on all: filters, projections and the partial half of an aggregate. A top-k or a
 //! limit is copied instead, since the best k of all are among the best k of each part.
 //!
+//! A replica runs them inside its node, so only what is [`bounded`] moves.
+//!
 //! The rule runs first, before anything has been repartitioned, so those operators are still adjacent.
 
 use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::physical_expr::{OrderingRequirements, PhysicalExpr};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::physical_expr::OrderingRequirements;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
@@ -21,10 +23,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ChildrenPropertiesMode, ExecutionPlan, ReplaceChildrenOptions};
 
 use super::LeafExec;
-
-/// Protobuf decodes at most a hundred nested messages. An operator takes two, an expression three.
-const MAX_OPERATORS: usize = 8;
-const MAX_EXPRESSION_DEPTH: usize = 24;
+use crate::bounded;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -51,11 +50,15 @@ fn push(plan: &Plan) -> Result<Option<Plan>> {
     let Some(leaf) = input.downcast_ref::<LeafExec>() else { return Ok(None) };
     let below = leaf.fragment().clone();
     // With no replica to run it, an aggregate stays here, to say what no rows come to.
-    if !leaf.has_partitions() || height(&below) >= MAX_OPERATORS || !is_shallow(plan)? {
+    if !leaf.has_partitions() {
         return Ok(None);
     }
+    let pushed = |fragment: Plan| -> Option<Plan> {
+        bounded::operators(&fragment)?;
+        Some(Arc::new(leaf.with_fragment(fragment)))
+    };
     if can_move(plan) {
-        return Ok(Some(Arc::new(leaf.with_fragment(over(plan, below)?))));
+        return Ok(pushed(over(plan, below)?));
     }
     let copy: Plan = if let Some(sort) = plan.downcast_ref::<SortExec>()
         && sort.fetch().is_some()
@@ -69,11 +72,7 @@ fn push(plan: &Plan) -> Result<Option<Plan>> {
     } else {
         return Ok(None);
     };
-    // Protobuf has 32 bits for a limit, and one that large saves nothing anyway.
-    if copy.fetch().is_some_and(|fetch| i32::try_from(fetch).is_err()) {
-        return Ok(None);
-    }
-    over(plan, Arc::new(leaf.with_fragment(copy))).map(Some)
+    pushed(copy).map(|leaf| over(plan, leaf)).transpose()
 }
 
 fn can_move(plan: &Plan) -> bool {
@@ -88,20 +87,4 @@ fn can_move(plan: &Plan) -> bool {
 fn over(plan: &Plan, input: Plan) -> Result<Plan> {
     let options = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute);
     plan.clone().replace_children(vec![input], options)
-}
-
-fn height(plan: &Plan) -> usize {
-    1 + plan.children().into_iter().map(height).max().unwrap_or(0)
-}
-
-fn is_shallow(plan: &Plan) -> Result<bool> {
-    fn fits(expr: &Arc<dyn PhysicalExpr>, depth: usize) -> bool {
-        depth > 0 && expr.children().into_iter().all(|child| fits(child, depth - 1))
-    }
-    let mut shallow = true;
-    plan.apply_expressions(&mut |expr| {
-        shallow &= fits(expr, MAX_EXPRESSION_DEPTH);
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    Ok(shallow)
 }

@@ -14,8 +14,10 @@ use trefoil_model::{
 };
 use trefoil_router::{Candidate, Class, rank, wait_in};
 
+use super::cancellation::Cancellations;
 use super::estimates::Remembered;
 use super::inquiry::ByNode;
+use super::replicas::Replicas;
 use super::sample::Sample;
 use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
 use super::tally::{Tallies, Tally};
@@ -35,7 +37,8 @@ pub(crate) struct Dispatcher {
     pub(super) scanner: Arc<Scanner>,
     pub(super) remembered: Remembered,
     pub(super) weather: Weather,
-    pub(super) tallies: Tallies,
+    pub tallies: Tallies,
+    pub cancellations: Cancellations,
     pub(super) estimate_grace: Duration,
     turns: AtomicU64,
 }
@@ -117,9 +120,20 @@ pub(crate) enum Purpose {
 /// One scan, ready to be sent.
 #[derive(Debug)]
 pub(crate) struct Route {
+    /// In a worker, this has no windows.
     pub entry: Arc<TableEntry>,
+    pub routing: Routing,
+    pub tally: Arc<Tally>,
+    pub replicas: Arc<dyn Replicas>,
+}
+
+/// What routing has found out about a scan, and decided.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Routing {
     pub stamp: Stamp,
     pub filter: Filter,
+    /// The times that its filter and its partitions' windows leave room for.
+    pub times: TimeRange,
     /// Whether summaries and caches may stand in for its rows.
     pub shortcuts: bool,
     pub targets: Vec<Target>,
@@ -129,25 +143,22 @@ pub(crate) struct Route {
     pub chosen_blocks: u64,
     /// About how many rows pass the filter.
     pub rows: u64,
-    pub tally: Arc<Tally>,
-    pub(super) dispatcher: Arc<Dispatcher>,
+    /// How many partitions the whole table has. They are counted only for `EXPLAIN`.
+    pub all_partitions: usize,
+}
+
+impl std::ops::Deref for Route {
+    type Target = Routing;
+
+    fn deref(&self) -> &Routing {
+        &self.routing
+    }
 }
 
 impl Route {
-    /// The times that its filter and its partitions' windows leave room for.
-    pub fn times(&self) -> TimeRange {
-        let partitions = self.entry.partitions_matching(&self.filter);
-        let first = partitions.iter().map(|partition| partition.time.first).min().unwrap_or(0);
-        let last = partitions.iter().map(|partition| partition.time.last).max().unwrap_or(0);
-        self.filter.time.intersect(TimeRange { first, last })
-    }
-
     /// About how many of the table's rows would pass another filter.
     pub async fn estimate_rows(&self, filter: &Filter) -> u64 {
-        let partitions = self.entry.partitions_matching(filter);
-        let sample = Sample::of(&partitions);
-        let known = self.dispatcher.inquire(&sample.asked, filter).wait(Duration::ZERO).await;
-        matching_rows(&sample.spread(known))
+        self.replicas.clone().estimate_rows(self, filter).await
     }
 }
 
@@ -164,6 +175,7 @@ impl Dispatcher {
             weather: Weather::new(options),
             scanner: Arc::new(scanner),
             tallies: Tallies::default(),
+            cancellations: Cancellations::default(),
             estimate_grace: options.estimate_grace,
             turns: AtomicU64::new(0),
         }
@@ -264,8 +276,10 @@ impl Dispatcher {
         let chosen = targets.iter().zip(&estimates);
         let chosen = chosen.filter_map(|(target, known)| known.get(&target.replicas[0].node));
         let chosen_blocks = chosen.map(|estimate| estimate.blocks).sum();
-        Ok(Arc::new(Route {
-            entry: entry.clone(),
+        let first = partitions.iter().map(|partition| partition.time.first).min().unwrap_or(0);
+        let last = partitions.iter().map(|partition| partition.time.last).max().unwrap_or(0);
+        let routing = Routing {
+            times: filter.time.intersect(TimeRange { first, last }),
             stamp,
             filter: filter.clone(),
             shortcuts: settings.shortcuts,
@@ -273,9 +287,21 @@ impl Dispatcher {
             blocks,
             chosen_blocks,
             rows: matching_rows(&estimates),
-            tally: Arc::default(),
-            dispatcher: self.clone(),
-        }))
+            all_partitions: match purpose {
+                Purpose::Explain => entry.partitions().count(),
+                Purpose::Run(..) => 0,
+            },
+        };
+        let (entry, replicas) = (entry.clone(), self.clone());
+        Ok(Arc::new(Route { entry, routing, tally: Arc::default(), replicas }))
+    }
+
+    /// About how many of a table's rows would pass a filter.
+    pub(super) async fn count(self: &Arc<Self>, entry: &TableEntry, filter: &Filter) -> u64 {
+        let partitions = entry.partitions_matching(filter);
+        let sample = Sample::of(&partitions);
+        let known = self.inquire(&sample.asked, filter).wait(Duration::ZERO).await;
+        matching_rows(&sample.spread(known))
     }
 
     fn candidates(

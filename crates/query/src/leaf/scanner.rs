@@ -32,6 +32,7 @@ use super::fragment;
 use super::morsels::{Backlog, Morsels};
 use super::past::{self, Begun, Question};
 use crate::Cluster;
+use crate::bounded::Footprint;
 use crate::bulk::{self, Bulk};
 use crate::failure::{contain, from_datafusion};
 use crate::meter::Meter;
@@ -43,10 +44,10 @@ const BLOCKS_PER_LANE: u64 = 128;
 
 /// Which rows to read, and what to make of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Scan {
-    pub stamp: Stamp,
-    pub filter: Filter,
-    pub work: Work,
+pub(crate) struct Scan {
+    pub(super) stamp: Stamp,
+    pub(super) filter: Filter,
+    pub(super) work: Work,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +68,7 @@ pub(super) struct Fragment {
     pub zone: Arc<str>,
     /// Whether it must run even if there is no block to read.
     pub needs_empty_input: bool,
+    pub footprint: Footprint,
 }
 
 /// A request to scan some of one node's replicas.
@@ -276,7 +278,8 @@ impl Scanner {
         let morsels = scans.into_iter().flat_map(|(partition, morsels)| {
             morsels.into_iter().map(move |morsel| (partition, morsel))
         });
-        let morsels = Arc::new(Morsels::new(morsels.collect(), self.backlog().clone()));
+        let morsels =
+            Arc::new(Morsels::new(morsels.collect(), self.backlog().clone(), fragment.footprint));
         if morsels.count == 0 && !fragment.needs_empty_input {
             drop(morsels);
             return Ok(self.summary(0, None));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio_util::sync::CancellationToken;
+use trefoil_model::NodeId;
 
 /// The work of some of a scan's requests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,11 +26,20 @@ pub(crate) struct Reading {
 #[derive(Debug, Default)]
 pub(crate) struct Tally {
     reading: Mutex<Reading>,
-    /// Cancelled once the query has no more use for the stages that read this scan.
-    pub unwanted: CancellationToken,
+    /// Where the query's own tally is, if this is only a worker's copy of it.
+    pub original: Option<TallyId>,
 }
 
 impl Tally {
+    pub fn copy_of(original: Option<TallyId>) -> Arc<Self> {
+        Arc::new(Self { reading: Mutex::default(), original })
+    }
+
+    /// Brings a copy up to date.
+    pub fn set(&self, reading: Reading) {
+        *self.reading.lock() = reading;
+    }
+
     pub fn get(&self) -> Reading {
         self.reading.lock().clone()
     }
@@ -46,29 +55,32 @@ impl Tally {
 
 /// Names a tally on its gateway, for a leaf that runs elsewhere.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct TallyId(u64);
+pub(crate) struct TallyId {
+    pub(super) gateway: NodeId,
+    number: u64,
+}
 
 /// The tallies that other nodes may add to, for as long as their queries are remembered.
 #[derive(Default)]
-pub(super) struct Tallies {
+pub(crate) struct Tallies {
     last: AtomicU64,
     shared: Mutex<HashMap<TallyId, Weak<Tally>>>,
 }
 
 impl Tallies {
-    pub fn share(&self, tally: &Arc<Tally>) -> TallyId {
-        let id = TallyId(self.last.fetch_add(1, Relaxed));
+    pub fn share(&self, gateway: NodeId, tally: &Arc<Tally>) -> TallyId {
+        let id = TallyId { gateway, number: self.last.fetch_add(1, Relaxed) };
         let mut shared = self.shared.lock();
         shared.retain(|_, tally| tally.strong_count() > 0);
         shared.insert(id, Arc::downgrade(tally));
         id
     }
 
-    pub fn get(&self, id: TallyId) -> Option<Arc<Tally>> {
+    pub(super) fn get(&self, id: TallyId) -> Option<Arc<Tally>> {
         self.shared.lock().get(&id)?.upgrade()
     }
 
-    pub fn add(&self, id: TallyId, reading: Reading) {
+    pub(super) fn add(&self, id: TallyId, reading: Reading) {
         if let Some(tally) = self.get(id) {
             tally.add(reading);
         }

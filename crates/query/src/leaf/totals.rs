@@ -13,20 +13,17 @@ use datafusion::common::internal_datafusion_err;
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result as PlanResult, Statistics};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
-use trefoil_model::{ErrorKind, Grouping, Measure, Result};
-use trefoil_store::Totals;
+use trefoil_model::{Grouping, Measure, Result};
 
-use super::fetch::Fetch;
 use super::morsels::{relabel, unordered};
-use super::route::Route;
-use super::scanner::{Scan, Work};
+use super::route::{Route, Routing};
 use crate::failure::from_datafusion;
 
 /// Up to this many groups are finished, and then sorted or joined, on the thread that received them.
@@ -39,6 +36,12 @@ pub(crate) struct Groups {
     _memory: MemoryReservation,
 }
 
+impl Groups {
+    pub fn new(batch: RecordBatch, memory: MemoryReservation) -> Self {
+        Self { batch, _memory: memory }
+    }
+}
+
 impl Route {
     /// The groups of the scan's rows, under `schema`, unless the store finds them too many.
     pub async fn groups(
@@ -46,27 +49,11 @@ impl Route {
         grouping: &Arc<Grouping>,
         schema: &SchemaRef,
     ) -> Result<Option<Groups>> {
-        let work = Work::Totals { grouping: grouping.clone(), shortcuts: self.shortcuts };
-        let fetch = Fetch {
-            dispatcher: self.dispatcher.clone(),
-            scan: Arc::new(Scan { stamp: self.stamp, filter: self.filter.clone(), work }),
-            tally: self.tally.clone(),
-            batches: None,
+        let Some(groups) = self.replicas.clone().groups(self, grouping).await? else {
+            return Ok(None);
         };
-        let totals = match fetch.run(self.targets.clone()).await {
-            Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),
-            totals => totals?,
-        };
-        let scanner = &self.dispatcher.scanner;
-        let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
-        memory.try_grow(totals.iter().map(Totals::bytes).sum()).map_err(from_datafusion)?;
-
-        let are_few = totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
-        let (table, grouping) = (self.entry.table.clone(), grouping.clone());
-        let finish = async move { Totals::merge(totals).into_batch(&table, &grouping) };
-        let batch = if are_few { finish.await } else { scanner.bulk().run(finish).await }?;
-        let batch = relabel(&batch, schema).map_err(from_datafusion)?;
-        Ok(Some(Groups { batch, _memory: memory }))
+        let batch = relabel(&groups.batch, schema).map_err(from_datafusion)?;
+        Ok(Some(Groups { batch, ..groups }))
     }
 }
 
@@ -103,8 +90,8 @@ impl TotalsExec {
 
 impl DisplayAs for TotalsExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Route { entry, targets, shortcuts, .. }, grouping) = (&*self.route, &self.grouping);
-        let (table, partitions) = (&entry.table, targets.len());
+        let (Routing { targets, shortcuts, .. }, grouping) = (&self.route.routing, &self.grouping);
+        let (table, partitions) = (&self.route.entry.table, targets.len());
         let mut nodes: Vec<_> = targets.iter().map(|target| target.replicas[0].node.0).collect();
         nodes.sort_unstable();
         nodes.dedup();

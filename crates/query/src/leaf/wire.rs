@@ -13,6 +13,7 @@ use trefoil_model::{Error, ErrorKind, Filter, NodeId, PartitionId, Result};
 use trefoil_wire::Service;
 
 use super::batches;
+use super::cancellation::CancellationId;
 use super::route::Dispatcher;
 use super::scanner::{Estimates, Piece, Read};
 use super::tally::{Reading, TallyId};
@@ -25,8 +26,8 @@ enum Call {
     Read(Read),
     /// From a stage's leaf to its query's gateway. It has no reply.
     Report(TallyId, Reading),
-    /// Likewise. It ends, without a reply, once the leaf is no longer wanted.
-    Watch(TallyId),
+    /// To a query's gateway. It ends, without a reply, once the work is no longer wanted.
+    Watch(CancellationId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,25 +61,15 @@ pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream
     replies.map(move |reply| decode(reply).unwrap_or_else(failed)).boxed()
 }
 
-pub(super) async fn report(
-    cluster: &dyn Cluster,
-    gateway: NodeId,
-    tally: TallyId,
-    reading: Reading,
-) -> Result<()> {
-    call(cluster, gateway, &Call::Report(tally, reading)).try_next().await.map(drop)
+pub(super) async fn report(cluster: &dyn Cluster, tally: TallyId, reading: Reading) -> Result<()> {
+    call(cluster, tally.gateway, &Call::Report(tally, reading)).try_next().await.map(drop)
 }
 
-/// Ends, with the reason, once the query of a stage's leaf is over or its gateway is gone.
-pub(super) async fn watch(dispatcher: &Arc<Dispatcher>, gateway: NodeId, tally: TallyId) -> Error {
-    if gateway == dispatcher.cluster.node() {
-        dispatcher.until_unwanted(tally).await;
-    } else if let Err(error) =
-        call(&*dispatcher.cluster, gateway, &Call::Watch(tally)).try_next().await
-    {
-        return error;
+impl Dispatcher {
+    /// Ends once some work has been cancelled by its gateway, or that node is gone.
+    pub async fn until_cancelled(&self, work: CancellationId) {
+        let _ = call(&*self.cluster, work.gateway, &Call::Watch(work)).try_next().await;
     }
-    ErrorKind::Cancelled.error("the query is over")
 }
 
 pub(super) fn unreachable_node(node: NodeId, why: impl std::fmt::Display) -> Error {
@@ -134,16 +125,10 @@ impl Dispatcher {
                 self.tallies.add(tally, reading);
                 stream::empty().boxed()
             }
-            Call::Watch(tally) => {
-                self.until_unwanted(tally).await;
+            Call::Watch(work) => {
+                self.cancellations.wait(work).await;
                 stream::empty().boxed()
             }
-        }
-    }
-
-    async fn until_unwanted(&self, tally: TallyId) {
-        if let Some(tally) = self.tallies.get(tally) {
-            tally.unwanted.cancelled().await;
         }
     }
 }

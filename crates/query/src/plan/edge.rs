@@ -59,7 +59,7 @@ impl Edge {
 
     /// The cut nearest to the edge that seems to leave `goal` rows.
     pub async fn find_cut(&self, route: &Route, goal: u64) -> i64 {
-        let TimeRange { first, last } = route.times();
+        let TimeRange { first, last } = route.times;
         let (mut near, mut far) = if self.latest { (last, first) } else { (first, last) };
         while near.abs_diff(far) > PRECISION {
             let cut = near.midpoint(far);

@@ -33,7 +33,7 @@ use super::clock;
 use super::states::ZoneStates;
 use super::table::UserTable;
 use crate::failure::into_datafusion;
-use crate::system::System;
+use crate::system::SystemTables;
 use crate::{Snapshot, dialect};
 
 /// What a query needs from the catalog's leader, in ascending order.
@@ -49,7 +49,7 @@ pub(crate) enum Needs {
 /// Plans one query, at one snapshot or at none.
 pub(crate) struct Planner<'a> {
     states: &'a ZoneStates,
-    system: &'a System,
+    system: &'a dyn SystemTables,
     snapshot: Option<&'a Snapshot>,
     aliases: Arc<AliasGenerator>,
     needs: Cell<Needs>,
@@ -57,7 +57,11 @@ pub(crate) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(states: &'a ZoneStates, system: &'a System, snapshot: Option<&'a Snapshot>) -> Self {
+    pub fn new(
+        states: &'a ZoneStates,
+        system: &'a dyn SystemTables,
+        snapshot: Option<&'a Snapshot>,
+    ) -> Self {
         let (aliases, needs, one_pass) = Default::default();
         Self { states, system, snapshot, aliases, needs, one_pass }
     }

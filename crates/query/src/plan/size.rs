@@ -4,11 +4,11 @@
 //! rows summed by minute leave a few thousand, which one thread finishes before a second could start.
 
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Expr, LogicalPlan, Sort, TableScan};
 use trefoil_model::ColumnRole;
 
 use super::table::{GroupedTable, UserTable};
-use crate::Distribute;
+use crate::{Distribute, bounded};
 
 /// From this many rows on, more threads repay the cost of repartitioning.
 const WIDE_ROWS: u64 = 1_000_000;
@@ -60,15 +60,19 @@ fn rows_from_leaves(plan: &LogicalPlan) -> u64 {
         LogicalPlan::TableScan(scan) => {
             UserTable::of(scan).and_then(UserTable::route).map_or(0, |route| route.rows)
         }
+        // Too few rows to matter, whether or not the replicas reduce them.
+        _ if rows < WIDE_ROWS => rows,
         LogicalPlan::Aggregate(aggregate) => match scan_under(&aggregate.input) {
-            Some(scan) => {
+            Some(scan) if bounded::plan(plan).is_some() => {
                 let values = aggregate.group_expr.iter().map(|key| distinct_values(key, scan));
                 rows.min(values.fold(1, u64::saturating_mul))
             }
-            None => rows,
+            _ => rows,
         },
-        LogicalPlan::Sort(sort) if scan_under(&sort.input).is_some() => {
-            rows.min(sort.fetch.map_or(u64::MAX, |fetch| fetch as u64))
+        LogicalPlan::Sort(Sort { input, fetch: Some(fetch), .. })
+            if scan_under(input).is_some() && bounded::plan(plan).is_some() =>
+        {
+            rows.min(*fetch as u64)
         }
         _ => rows,
     }

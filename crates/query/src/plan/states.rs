@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use datafusion::common::config::ConfigOptions;
+use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::planner::TypePlanner;
@@ -16,14 +17,14 @@ use trefoil_model::{ErrorKind, Result};
 
 use super::relay::Duty;
 use super::{clock, identity};
+use crate::dialect;
 use crate::failure::from_datafusion;
 use crate::leaf::PushIntoLeaves;
 use crate::memory::{QueryMemory, fan_in};
-use crate::{EngineOptions, dialect};
 
 const MAX_ZONES: usize = 64;
 
-/// All of a node's states. They share one memory pool and one place to spill.
+/// All of a node's states, or a worker's. They share one memory pool and one place to spill.
 pub(crate) struct States {
     pub runtime: Arc<RuntimeEnv>,
     pub threads: usize,
@@ -45,15 +46,15 @@ pub(crate) struct ZoneStates {
 }
 
 impl States {
-    pub fn new(options: &EngineOptions) -> Result<Self> {
-        std::fs::create_dir_all(&options.spill_dir)?;
+    /// States whose queries share `memory`, and spill as `disk` allows.
+    pub fn new(memory: Arc<QueryMemory>, disk: DiskManagerBuilder, threads: usize) -> Result<Self> {
         let runtime = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(QueryMemory::new(options.memory_bytes)))
-            .with_temp_file_path(&options.spill_dir)
-            .with_max_spill_merge_fan_in(fan_in(options.memory_bytes, options.threads))
+            .with_disk_manager_builder(disk)
+            .with_max_spill_merge_fan_in(fan_in(memory.capacity, threads))
+            .with_memory_pool(memory)
             .build_arc()
             .map_err(from_datafusion)?;
-        Ok(Self { runtime, threads: options.threads.max(1), zones: RwLock::default() })
+        Ok(Self { runtime, threads: threads.max(1), zones: RwLock::default() })
     }
 
     pub fn in_zone(&self, zone: &str) -> Result<Arc<ZoneStates>> {

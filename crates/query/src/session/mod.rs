@@ -190,6 +190,13 @@ impl Session {
         self.progress.lock().account_for(error)
     }
 
+    /// Checks the syntax of a message's queries, since no statement of a message may run if a later
+    /// one does not parse. One that comes alone is checked when it is prepared or run.
+    pub async fn check_syntax(&self, statements: &[Statement]) -> Result<()> {
+        let queries: Vec<_> = statements.iter().skip(1).filter_map(Statement::query).collect();
+        self.engine.check_syntax(queries, &self.variables.settings).await
+    }
+
     /// Checks a statement without running it. `declared` holds the types that the client gave.
     pub async fn prepare(
         &self,

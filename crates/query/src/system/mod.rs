@@ -45,9 +45,23 @@ impl System {
         let (cluster, viewer) = (self.cluster.clone(), self.viewer.clone());
         move || viewer.iter().try_for_each(|it| require(&cluster.catalog(), it, Some(Role::Admin)))
     }
+}
 
+/// The tables that only a node can compute. A worker asks its node for them.
+pub(crate) trait SystemTables: Send + Sync {
     /// The table `system.name`.
-    pub fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>> {
+    fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>>;
+
+    /// The table `trefoil_verify(arguments)`.
+    fn verify(
+        &self,
+        arguments: &[Expr],
+        snapshot: Option<&Snapshot>,
+    ) -> Result<Arc<dyn TableProvider>>;
+}
+
+impl SystemTables for System {
+    fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>> {
         let (cluster, queries) = (self.cluster.clone(), self.queries.clone());
         let (catalog, tables) = self.catalog(snapshot);
         Some(match name {
@@ -85,8 +99,7 @@ impl System {
         })
     }
 
-    /// The table `trefoil_verify(arguments)`.
-    pub fn verify(
+    fn verify(
         &self,
         arguments: &[Expr],
         snapshot: Option<&Snapshot>,
@@ -111,7 +124,9 @@ impl System {
             verify::verify(cluster.clone(), tables.clone())
         }))
     }
+}
 
+impl System {
     fn catalog(&self, snapshot: Option<&Snapshot>) -> (Arc<Catalog>, Vec<Arc<TableEntry>>) {
         let (catalog, stamp) = match snapshot {
             Some(snapshot) => (snapshot.catalog.clone(), snapshot.stamp),

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::LogicalPlan;
+use serde::{Deserialize, Serialize};
 use trefoil_model::Table;
 
 use super::recent::Recent;
-use super::{Shape, Template, scans_of};
-use crate::plan::table::UserTable;
+use super::{Shape, Template};
 use crate::{PreparedQuery, Snapshot};
 
 /// The memory for each of the two, about.
@@ -42,11 +41,34 @@ impl Key {
     }
 }
 
+/// How often a node has seen a query like this one, which tells its worker what to do about a template.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Sighting {
+    /// Nothing. A query that can have no template is always treated so.
+    First,
+    /// Build one, and say whether the node can do the same.
+    Second,
+    /// Use one of the worker's own, since the node has none that will do.
+    Later,
+}
+
+/// Where a query's template can be used.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Venue {
+    /// It has none.
+    Nowhere,
+    Workers,
+    /// In the node as well.
+    Node,
+}
+
 #[derive(Clone)]
 enum Slot {
     /// Most queries that are not panels are never seen again, so the first sight builds nothing.
     SeenOnce,
     Unfit,
+    /// It has a template, but only workers may use it.
+    InWorkers,
     Ready(Arc<Template>),
 }
 
@@ -98,33 +120,61 @@ impl PlanCache {
     pub fn template(&self, key: &Key) -> Option<Arc<Template>> {
         match self.templates.get(key)? {
             Slot::Ready(template) => Some(template),
-            Slot::SeenOnce | Slot::Unfit => None,
+            Slot::SeenOnce | Slot::Unfit | Slot::InWorkers => None,
         }
     }
 
-    /// Notes that a query has been planned in full at `snapshot`, and may `build` a template for it.
-    pub fn note(&self, key: Key, snapshot: &Snapshot, build: impl FnOnce() -> Option<Template>) {
-        let slot = match self.templates.get(&key) {
-            None => Slot::SeenOnce,
-            Some(Slot::Unfit) => return,
-            Some(Slot::Ready(template)) if template.entry_at(snapshot).is_some() => return,
-            Some(_) => build().map_or(Slot::Unfit, |template| Slot::Ready(Arc::new(template))),
-        };
-        let plan_bytes =
-            usize::from(matches!(slot, Slot::Ready(_))) * PLAN_BYTES_PER_BYTE * key.text.len();
-        let bytes = key.bytes() + plan_bytes;
+    /// In a node: notes that a query is going to a worker, and says how often it has before.
+    /// A template that is outdated must be rehearsed again.
+    pub fn sight(&self, key: &Key, is_outdated: bool) -> Sighting {
+        match self.templates.get(key) {
+            None => {
+                self.templates.insert(key.clone(), Slot::SeenOnce, key.bytes());
+                Sighting::First
+            }
+            Some(Slot::Unfit) => Sighting::First,
+            Some(Slot::SeenOnce) => Sighting::Second,
+            Some(_) if is_outdated => Sighting::Second,
+            Some(_) => Sighting::Later,
+        }
+    }
+
+    /// In a node: notes that a query's template is not to be built here.
+    pub fn decline(&self, key: Key, venue: Venue) {
+        let slot = if venue == Venue::Nowhere { Slot::Unfit } else { Slot::InWorkers };
+        let bytes = key.bytes();
         self.templates.insert(key, slot, bytes);
+    }
+
+    /// The template for a query at `snapshot`. Unless that is known, it is what `build` gives.
+    pub fn keep(
+        &self,
+        key: Key,
+        snapshot: &Snapshot,
+        build: impl FnOnce() -> Option<Template>,
+    ) -> Option<Arc<Template>> {
+        let template = match self.templates.get(&key) {
+            Some(Slot::Unfit) => return None,
+            Some(Slot::Ready(known)) if known.entry_at(snapshot).is_some() => return Some(known),
+            _ => build().map(Arc::new),
+        };
+        let plan_bytes = usize::from(template.is_some()) * PLAN_BYTES_PER_BYTE * key.text.len();
+        let bytes = key.bytes() + plan_bytes;
+        self.templates.insert(key, template.clone().map_or(Slot::Unfit, Slot::Ready), bytes);
+        template
     }
 
     pub fn description(&self, declaration: &Declaration) -> Option<Arc<Description>> {
         self.descriptions.get(declaration)
     }
 
-    /// Keeps what was found from `plan`, if that reads users' tables and nothing else.
-    pub fn describe(&self, declaration: Declaration, plan: &LogicalPlan, prepared: &PreparedQuery) {
-        let table = |scan| Some(UserTable::of(scan)?.entry.table.clone());
-        let tables: Option<Vec<_>> = scans_of(plan).iter().map(table).collect();
-        let Some(tables) = tables.filter(|tables| !tables.is_empty()) else { return };
+    /// Keeps the types of a query that reads these tables and nothing else.
+    pub fn describe(
+        &self,
+        declaration: Declaration,
+        tables: Vec<Arc<Table>>,
+        prepared: &PreparedQuery,
+    ) {
         let columns =
             declaration.declared.len() + prepared.parameters.len() + prepared.schema.fields().len();
         let bytes =

@@ -9,6 +9,10 @@
 //! a [`tail`] over the store's groups, that is all the planning there is. Any other still gets a
 //! physical plan, which depends on how many rows there are. Whatever is in doubt at any step is
 //! declined, and the query is then planned in full.
+//!
+//! Building a template means planning a client's text, which a node must not risk. So a worker
+//! *rehearses* it first. If that was quick and the plan is [bounded](crate::bounded), the node does
+//! the very same thing, and from then on runs the query by itself. Other templates stay in workers.
 
 mod binding;
 mod cache;
@@ -19,6 +23,7 @@ mod shape;
 mod tail;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, SchemaRef};
@@ -34,11 +39,12 @@ use trefoil_model::{Filter, Result, Table};
 use trefoil_router::Kind;
 
 use binding::{Arguments, Scope};
-pub(crate) use cache::{Declaration, Key, PlanCache};
+pub(crate) use cache::{Declaration, Key, PlanCache, Sighting, Venue};
 pub(crate) use shape::Shape;
 use tail::Tail;
 
-use crate::execution::Execution;
+use crate::bounded::Footprint;
+use crate::execution::{Execution, needs_worker};
 use crate::failure::from_datafusion;
 use crate::leaf::FEW_GROUPS;
 use crate::plan::bind::names;
@@ -48,13 +54,23 @@ use crate::plan::states::ZoneStates;
 use crate::plan::table::UserTable;
 use crate::plan::{filter, native, parameters};
 use crate::session::parse_query;
-use crate::{Answer, Distribute, Snapshot};
+use crate::{Answer, Distribute, Snapshot, bounded, meter};
+
+/// A node repeats no rehearsal that took more processor time than this.
+const MAX_REHEARSAL: Duration = Duration::from_millis(50);
+/// Nor does it work on more than this much in one step, as a tail does on all its groups.
+const MAX_TAIL_BYTES: usize = 128 << 20;
 
 /// An optimised plan with one scan, which lacks its condition.
 pub(crate) struct Template {
     scope: Scope,
     plan: LogicalPlan,
-    tail: Option<Arc<Tail>>,
+    /// With what it makes of each group, if that is bounded.
+    tail: Option<(Arc<Tail>, Option<Footprint>)>,
+    /// Whether `plan` is bounded.
+    is_bounded: bool,
+    /// The processor time that building this took.
+    cost: Duration,
     /// The columns of its answer.
     schema: SchemaRef,
 }
@@ -75,6 +91,7 @@ impl Template {
         planner: &Planner,
         states: &ZoneStates,
     ) -> Option<Self> {
+        let began = meter::thread_time();
         let query = parse_query(&shape.text).ok()?;
         let plan =
             planner.plan(statement::admit(&query).ok()?.query, &parameters::types_of(values));
@@ -95,12 +112,20 @@ impl Template {
             return None;
         }
         let native = native::rewrite(plan.clone(), |_, scan, _| scan.filters.is_empty()).ok()?;
-        let tail = Tail::of(&native.data, &states.narrow).map(Arc::new);
-        Some(Self { scope, schema: Wanted::Rows.schema(&plan), plan, tail })
+        let tail = Tail::of(&native.data, &states.narrow)
+            .map(|it| (Arc::new(it), bounded::plan(&native.data)));
+        let (schema, is_bounded) = (Wanted::Rows.schema(&plan), bounded::plan(&plan).is_some());
+        Some(Self { scope, schema, plan, tail, is_bounded, cost: meter::thread_time() - began })
+    }
+
+    /// It is for the node too if that can safely build it again, and would have a use for it.
+    pub fn venue(&self) -> Venue {
+        let is_useful = self.is_bounded || matches!(self.tail, Some((_, Some(_))));
+        if is_useful && self.cost <= MAX_REHEARSAL { Venue::Node } else { Venue::Workers }
     }
 
     /// The template's table, unless it is defined otherwise at this snapshot.
-    fn entry_at<'a>(&self, snapshot: &'a Snapshot) -> Option<&'a Arc<TableEntry>> {
+    pub fn entry_at<'a>(&self, snapshot: &'a Snapshot) -> Option<&'a Arc<TableEntry>> {
         entry_of(&self.scope.table, snapshot)
     }
 
@@ -121,23 +146,27 @@ impl Template {
         residual.is_empty().then(|| Bound { entry, snapshot: snapshot.clone(), predicate, filter })
     }
 
-    /// Starts the query.
-    pub async fn answer(&self, bound: Bound, mut execution: Execution) -> Result<Answer> {
-        let now = self.scope.now(bound.snapshot.now());
-        if let Some(tail) = &self.tail
-            && execution.settings.distribute != Distribute::On
+    /// Starts the query. In a node, this fails with [`needs_worker`] if it is too much to do there.
+    pub async fn answer(&self, bound: Bound, execution: &mut Execution) -> Result<Answer> {
+        let (now, is_worker) = (self.scope.now(bound.snapshot.now()), execution.host.is_worker());
+        if let Some((tail, footprint)) = &self.tail
+            && (is_worker || footprint.is_some())
+            && execution.distribute != Distribute::On
+            && execution.native
         {
-            if let Some(batch) = run_tail(tail, &bound, now.clone(), &execution).await? {
-                execution.running.note_rows(batch.as_ref().map_or(0, RecordBatch::num_rows));
-                execution.running.finish(None);
-                execution.pass.finish(true);
+            let footprint = footprint.filter(|_| !is_worker);
+            let run = run_tail(tail, footprint, &bound, now.clone(), execution);
+            if let Some(batch) = run.await? {
                 let batches = futures::stream::iter(batch.map(names::unmarked_rows)).boxed();
                 return Ok(Answer { schema: self.schema.clone(), batches });
             }
             execution.native = false;
         }
+        if !is_worker && !self.is_bounded {
+            return Err(needs_worker());
+        }
         let plan = self.fill(bound, now).map_err(from_datafusion)?;
-        Box::pin(execution.answer_optimized(plan)).await
+        Box::pin(execution.clone().answer_optimized(plan)).await
     }
 
     /// The optimised plan of one run.
@@ -164,36 +193,48 @@ impl Template {
 /// The whole answer, which is at most one batch, unless the store cannot give the groups.
 async fn run_tail(
     tail: &Arc<Tail>,
+    footprint: Option<Footprint>,
     Bound { entry, snapshot, filter, .. }: &Bound,
     now: ScalarValue,
-    Execution { engine, settings, running, pass, .. }: &Execution,
+    Execution { host, bulk, .. }: &Execution,
 ) -> Result<Option<Option<RecordBatch>>> {
-    let route =
-        engine.dispatcher.route(entry, filter, snapshot.stamp, settings, pass.purpose()).await?;
-    if !native::holds_for(&tail.grouping, route.times()) {
+    let route = host.route(entry, filter, snapshot.stamp, false).await?;
+    if !native::holds_for(&tail.grouping, route.times) {
         return Ok(None);
     }
-    running.note_plan(Some(snapshot.stamp), std::slice::from_ref(&route));
-    let class = pass.proceed(std::slice::from_ref(&route), Kind::Totals).await?;
-    let (tail, bulk) = (tail.clone(), engine.bulk.clone());
+    let routes = std::slice::from_ref(&route);
+    let class = host.proceed(Some(snapshot.stamp), routes, Some(Kind::Totals)).await?;
+    let (tail, threads) = (tail.clone(), bulk.clone());
     let work = async move {
         let Some(groups) = route.groups(&tail.grouping, &tail.schema).await? else {
             return Ok(None);
         };
+        if footprint.is_some_and(|it| it.bytes_for(&groups.batch) > MAX_TAIL_BYTES) {
+            return Err(needs_worker());
+        }
         let are_few = groups.batch.num_rows() <= FEW_GROUPS;
         let finish = async move {
             let answer = tail.run(groups.batch.clone(), &now).map_err(from_datafusion);
             drop(groups);
             answer
         };
-        if are_few { finish.await } else { bulk.run(finish).await }.map(Some)
+        if are_few { finish.await } else { threads.run(finish).await }.map(Some)
     };
-    engine.bulk.run_as(class, work).await
+    bulk.run_as(class, work).await
 }
 
 /// A table at a snapshot, if it still has this definition.
 fn entry_of<'a>(table: &Arc<Table>, snapshot: &'a Snapshot) -> Option<&'a Arc<TableEntry>> {
     snapshot.catalog.table_at(&table.name, snapshot.stamp).filter(|entry| entry.table == *table)
+}
+
+/// The tables that a plan reads, if it reads users' tables and nothing else.
+pub(crate) fn tables_of(plan: &LogicalPlan) -> Option<Vec<Arc<Table>>> {
+    let table = |scan| Some(UserTable::of(scan)?.entry.table.clone());
+    let mut tables: Vec<_> = scans_of(plan).iter().map(table).collect::<Option<_>>()?;
+    tables.sort_by(|one, other| one.name.cmp(&other.name));
+    tables.dedup();
+    Some(tables).filter(|tables| !tables.is_empty())
 }
 
 /// All of a plan's scans, those of its subqueries included.

@@ -24,6 +24,7 @@ use trefoil_model::{
 };
 use trefoil_query::{
     Class, Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Query, Settings, Snapshot,
+    WorkerCommand,
 };
 use trefoil_store::{Options, Replica, View, Write};
 
@@ -32,6 +33,14 @@ use crate::link::Link;
 /// 2030-01-01 00:10:00 UTC, when every test cluster is founded.
 pub const NOW: i64 = 1_893_456_600_000_000;
 pub const LAYOUTS: [&str; 3] = ["by_time", "by_region", "by_sensor"];
+
+/// The arguments that make this program a worker: they have it run only the test below.
+const WORKER: [&str; 3] = ["--exact", "cluster::only_a_node_can_start_a_worker", "--nocapture"];
+
+#[test]
+fn only_a_node_can_start_a_worker() {
+    assert_eq!(trefoil_query::run_worker().kind, ErrorKind::Unsupported);
+}
 
 /// What a replica does when it is asked to reach a threshold.
 #[derive(Clone)]
@@ -303,6 +312,8 @@ impl TestCluster {
                 spill_dir,
                 estimate_grace,
                 tolerated_wait,
+                worker_command: WorkerCommand::this_program(&WORKER).unwrap(),
+                workers: Default::default(),
             };
             let engine = Engine::new(node, options);
             let engine = engine.unwrap();

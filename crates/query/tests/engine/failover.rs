@@ -59,7 +59,8 @@ async fn a_reply_that_breaks_off_is_not_counted() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_long_reply_that_breaks_off_restarts_the_query_or_fails_it() {
     let cluster = TestCluster::with_readings(300).await;
-    let wide = "SELECT time, repeat(sensor, 400) AS padding FROM readings";
+    let padding = "x".repeat(798);
+    let wide = &format!("SELECT time, nullif(sensor, '') || '{padding}' AS padding FROM readings");
     // The window keeps the aggregate out of the leaf, and holds the answer back until the end.
     let counted = format!("SELECT max(n) FROM (SELECT count(padding) OVER () n FROM ({wide}) a) b");
     cluster.link(3).cut_after(12 << 20);

@@ -210,8 +210,8 @@ mod tests {
     use super::*;
 
     fn parsed(sql: &str) -> Result<String> {
-        Ok(match parse(&mut Lexer::new(sql), &mut Allowance::new(1))? {
-            Command::CopyOut(query, _) => query.tree()?.to_string(),
+        Ok(match parse(&mut Lexer::new(sql), &mut Allowance::default())? {
+            Command::CopyOut(query, _) => crate::session::parse_query(&query.text)?.to_string(),
             other => format!("{other:?}"),
         })
     }

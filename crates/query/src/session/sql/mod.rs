@@ -102,11 +102,11 @@ pub(super) struct Target {
 impl Statement {
     /// Parses statements that are separated by semicolons. Empty ones are left out.
     ///
-    /// A `SELECT` that comes alone may show an error in its syntax only when it is prepared or run.
+    /// Of a query, only the tokens are read here: see [`Session::check_syntax`](super::Session::check_syntax).
     pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
         off_the_reactor(sql.len(), || {
             let statements = split(sql)?;
-            let mut allowance = query::Allowance::new(statements.len());
+            let mut allowance = query::Allowance::default();
             let parse = |sql| Ok(Self::new(command(sql, &mut allowance)?, sql));
             statements.into_iter().map(parse).collect::<Result<_>>()
         })
@@ -158,13 +158,19 @@ impl Statement {
 
     /// About the memory that it takes, if its text had this many bytes.
     pub fn footprint(&self, text_bytes: usize) -> usize {
-        match *self.0 {
-            Command::Query(_)
-            | Command::InsertQuery(..)
-            | Command::CopyOut(..)
-            | Command::Declare(..)
-            | Command::Named(_) => text_bytes * query::TREE_BYTES_PER_BYTE,
-            _ => text_bytes,
+        // A shape holds the text again, and its condition as a tree.
+        let has_shape = self.query().is_some_and(|query| query.shape.is_some());
+        text_bytes * if has_shape || matches!(*self.0, Command::Named(_)) { 100 } else { 1 }
+    }
+
+    /// The query that it is, or has in it.
+    pub(super) fn query(&self) -> Option<&Query> {
+        match &*self.0 {
+            Command::Query(query)
+            | Command::InsertQuery(_, query)
+            | Command::CopyOut(query, _)
+            | Command::Declare(_, query) => Some(query),
+            _ => None,
         }
     }
 
@@ -470,7 +476,8 @@ mod tests {
             ("copy t from '/etc/passwd'", Forbidden),
             ("copy (select 1) to program 'true'", Forbidden),
         ] {
-            assert_eq!(Statement::parse_all(sql).unwrap_err().kind, kind, "{sql}");
+            let tree = |it: Vec<Statement>| parse_query(&it[0].query().unwrap().text).map(drop);
+            assert_eq!(Statement::parse_all(sql).and_then(tree).unwrap_err().kind, kind, "{sql}");
         }
     }
 

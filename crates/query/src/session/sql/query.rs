@@ -14,8 +14,6 @@ use super::clauses;
 use super::lexer::{Lexer, Token};
 use crate::Query;
 
-/// About how much larger a syntax tree is than its text.
-pub(super) const TREE_BYTES_PER_BYTE: usize = 100;
 const MAX_QUERY_BYTES: usize = 1 << 20;
 const MAX_DEPTH: usize = 1000;
 const MAX_NESTING: usize = 100;
@@ -32,29 +30,19 @@ const CONNECTIVES: &[&str] = &["union", "intersect", "except", "minus", "join"];
 const CLAUSES: &[&str] = &["select", "group", "order", "window"];
 
 /// Counts the queries of one message against [`MAX_QUERY_BYTES`].
+#[derive(Default)]
 pub(super) struct Allowance {
     used: usize,
-    statements: usize,
 }
 
 impl Allowance {
-    pub fn new(statements: usize) -> Self {
-        Self { used: 0, statements }
-    }
-
-    /// No statement of a message may run if a later one does not parse. One that is alone can wait.
     pub fn parse(&mut self, sql: &str) -> Result<Query> {
         self.used += sql.len();
-        check_length(self.used)?;
-        let query = Query::new(sql);
-        if self.statements > 1 || query.shape.is_none() {
-            query.tree()?;
-        }
-        Ok(query)
+        check_length(self.used).map(|()| Query::new(sql))
     }
 }
 
-/// Parses one query, or an `EXPLAIN` of one.
+/// Parses one query, or an `EXPLAIN` of one. A node must not call this on a text that no worker has parsed.
 pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
     check_length(sql.len())?;
     if depth(sql)? > MAX_DEPTH {

@@ -1,0 +1,150 @@
+//! The one decision of what may run inside a node: whether it is *bounded*.
+//!
+//! A node cannot interrupt an expression, and cannot survive one that asks for too much memory. So
+//! it evaluates only those whose time and memory for one row are known beforehand to be small: a
+//! constant, plus a few times the text that the row holds. Replicas are sent only such fragments,
+//! and a cached plan stays in the node only if it is one. Everything else runs in a worker.
+//!
+//! The decision errs in one direction. What it does not know is not bounded, and is merely slower.
+//!
+//! [`expression`] has the rules for values, which [`operators`] and [`plan`] apply to whole chains
+//! of operators, before and after physical planning. The state that an operator keeps between
+//! batches is another matter, and is counted in the memory pool.
+
+mod expression;
+mod text;
+
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::expr_rewriter::unnormalize_col;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, lit};
+use datafusion::physical_expr::aggregate::LoweredAggregateBuilder;
+use datafusion::physical_expr::create_physical_expr;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::limit::LocalLimitExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+
+pub(crate) use self::expression::Footprint;
+pub(crate) use self::text::expanded_bytes;
+use crate::leaf::ScanExec;
+
+/// Protobuf decodes at most a hundred nested messages. An operator takes two, an expression three.
+const MAX_OPERATORS: usize = 8;
+/// A logical plan has more steps, some of which only rename.
+const MAX_STEPS: usize = 16;
+/// Each row is grouped once for each set.
+const MAX_GROUPING_SETS: usize = 64;
+/// The best so many rows are sorted in one step.
+const MAX_TOP_ROWS: usize = 1 << 20;
+
+/// What a fragment makes of each row that it scans, if it is bounded.
+pub(crate) fn operators(top: &Arc<dyn ExecutionPlan>) -> Option<Footprint> {
+    let chain = std::iter::successors(Some(top), |operator| operator.children().pop());
+    let chain: Vec<_> = chain.take(MAX_OPERATORS + 1).collect();
+    let (scan, chain) = chain.split_last()?;
+    let mut footprint = scan.is::<ScanExec>().then(Footprint::default)?;
+    for operator in chain.iter().rev() {
+        let [input] = operator.children()[..] else { return None };
+        add_operator(&mut footprint, operator, &input.schema())?;
+        footprint.end_operator();
+    }
+    Some(footprint)
+}
+
+fn add_operator(all: &mut Footprint, plan: &Arc<dyn ExecutionPlan>, input: &Schema) -> Option<()> {
+    if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+        all.add(filter.predicate(), input)
+    } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
+        projection.expr().iter().try_for_each(|column| all.add(&column.expr, input))
+    } else if let Some(sort) = plan.downcast_ref::<SortExec>() {
+        sort.fetch().filter(|&rows| rows <= MAX_TOP_ROWS)?;
+        sort.expr().iter().try_for_each(|key| all.add_key(&key.expr, input))
+    } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
+        let keys = aggregate.group_expr();
+        keys.expr().iter().try_for_each(|(key, _)| all.add_key(key, input))?;
+        let mut calls = aggregate.aggr_expr().iter().zip(aggregate.filter_expr());
+        calls.try_for_each(|(call, filter)| all.add_aggregate(call, filter.as_ref(), input))?;
+        (keys.groups().len() <= MAX_GROUPING_SETS).then_some(())
+    } else {
+        // Protobuf has 32 bits for a limit, and one that large saves nothing anyway.
+        i32::try_from(plan.downcast_ref::<LocalLimitExec>()?.fetch()).ok().map(drop)
+    }
+}
+
+/// What a logical plan makes of each row that it scans, if it is one bounded chain over one scan.
+pub(crate) fn plan(top: &LogicalPlan) -> Option<Footprint> {
+    let chain = std::iter::successors(Some(top), |step| step.inputs().pop());
+    let (chain, mut footprint) = (Vec::from_iter(chain.take(MAX_STEPS)), Footprint::default());
+    matches!(chain.last()?, LogicalPlan::TableScan(_)).then_some(())?;
+    for step in chain.into_iter().rev() {
+        add_step(&mut footprint, step)?;
+        footprint.end_operator();
+    }
+    Some(footprint)
+}
+
+fn add_step(all: &mut Footprint, step: &LogicalPlan) -> Option<()> {
+    let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
+    let input = match (step, &step.inputs()[..]) {
+        (LogicalPlan::TableScan(scan), _) => DFSchema::try_from(scan.source.schema()).ok()?.into(),
+        (_, [input]) => Arc::clone(input.schema()),
+        _ => return None,
+    };
+    let lower = |expr: &Expr| create_physical_expr(&filled(expr)?, &input, &props, &context).ok();
+    let columns = input.as_arrow();
+    match step {
+        LogicalPlan::TableScan(scan) => {
+            let mut predicates = scan.filters.iter().cloned().map(unnormalize_col);
+            predicates.try_for_each(|predicate| all.add(&lower(&predicate)?, columns))
+        }
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => Some(()),
+        LogicalPlan::Filter(filter) => all.add(&lower(&filter.predicate)?, columns),
+        LogicalPlan::Projection(projection) => {
+            projection.expr.iter().try_for_each(|column| all.add(&lower(column)?, columns))
+        }
+        LogicalPlan::Sort(sort) => {
+            sort.expr.iter().try_for_each(|key| all.add_key(&lower(&key.expr)?, columns))
+        }
+        LogicalPlan::Aggregate(aggregate) => {
+            for key in &aggregate.group_expr {
+                keys_in(key)?.into_iter().try_for_each(|key| all.add_key(&lower(key)?, columns))?;
+            }
+            aggregate.aggr_expr.iter().try_for_each(|call| {
+                let call = LoweredAggregateBuilder::new(call, &input, columns, &props, &context);
+                let call = call.build().ok()?;
+                all.add_aggregate(&call.aggregate, call.filter.as_ref(), columns)
+            })
+        }
+        _ => None,
+    }
+}
+
+/// The keys that one item of a `GROUP BY` has, unless they make too many sets.
+fn keys_in(item: &Expr) -> Option<Vec<&Expr>> {
+    let Expr::GroupingSet(sets) = item else { return Some(vec![item]) };
+    let count = match sets {
+        GroupingSet::Rollup(keys) => keys.len() + 1,
+        GroupingSet::Cube(keys) => 2usize.checked_pow(keys.len() as u32)?,
+        GroupingSet::GroupingSets(sets) => sets.len(),
+    };
+    (count <= MAX_GROUPING_SETS).then(|| sets.distinct_expr())
+}
+
+/// The expression with a null for each parameter. A template has one only for `now()`.
+fn filled(expr: &Expr) -> Option<Expr> {
+    let filled = expr.clone().transform_up(|expr| match &expr {
+        Expr::Placeholder(parameter) if let Some(field) = &parameter.field => {
+            Ok(Transformed::yes(lit(ScalarValue::try_new_null(field.data_type())?)))
+        }
+        _ => Ok(Transformed::no(expr)),
+    });
+    filled.ok().map(|filled| filled.data)
+}

@@ -1,0 +1,132 @@
+//! What a running query needs from its node: snapshots, routes and admission.
+//!
+//! A query that runs in the node calls [`Statement`] directly. One that runs in a worker calls a
+//! proxy, and the node answers it from a `Statement` all the same. So there is one router, one set
+//! of admission queues and one `system.queries` on a node, wherever its queries run.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::catalog::TableProvider;
+use datafusion::logical_expr::Expr;
+use trefoil_catalog::TableEntry;
+use trefoil_model::{ErrorKind, Filter, NodeId, Result, Stamp};
+use trefoil_router::{Class, Kind};
+
+use crate::admission::Pass;
+use crate::leaf::{Purpose, Route};
+use crate::stages::Staging;
+use crate::system::{Running, SystemTables};
+use crate::{Engine, Settings, Snapshot};
+
+#[async_trait]
+pub(crate) trait Host: SystemTables {
+    /// Routes a scan. One that `is_explained` waits for every replica's estimate.
+    async fn route(
+        &self,
+        entry: &Arc<TableEntry>,
+        filter: &Filter,
+        stamp: Stamp,
+        is_explained: bool,
+    ) -> Result<Arc<Route>>;
+
+    /// Records a plan's scans, waits until a plan of this kind may run, and gives its class.
+    /// A plan that will not be run has no kind.
+    async fn proceed(
+        &self,
+        stamp: Option<Stamp>,
+        routes: &[Arc<Route>],
+        kind: Option<Kind>,
+    ) -> Result<Class>;
+
+    /// Brings the routes' tallies up to date.
+    async fn refresh(&self, _routes: &[Arc<Route>]) -> Result<()> {
+        Ok(())
+    }
+
+    /// Whether this is a worker. Only a worker may run a plan on several threads, or in stages.
+    fn is_worker(&self) -> bool {
+        false
+    }
+
+    /// The nodes that would run a plan's stages now.
+    async fn stage_nodes(&self) -> Result<Vec<NodeId>> {
+        Ok(Vec::new())
+    }
+
+    /// Prepares to run stages on these nodes.
+    async fn staging(&self, _nodes: Vec<NodeId>, _zone: &str) -> Result<Staging> {
+        Err(ErrorKind::Internal.error("only a worker runs stages"))
+    }
+}
+
+/// What a node knows of one query that it was sent.
+pub(crate) struct Statement {
+    pub engine: Arc<Engine>,
+    pub settings: Settings,
+    /// Its record and its admission, unless it is only being checked.
+    pub run: Option<(Arc<Running>, Pass)>,
+}
+
+impl Statement {
+    /// Records that its plan came from a template.
+    pub fn note_cached(&self) {
+        self.run.iter().for_each(|(running, _)| running.note_cached());
+    }
+
+    /// Counts rows that are on their way to the client.
+    pub fn note_rows(&self, rows: usize) {
+        self.run.iter().for_each(|(running, _)| running.note_rows(rows));
+    }
+
+    /// Records how it ended. If it `is_typical`, the next query like it is priced by its cost.
+    pub fn finish(&self, outcome: Result<(), &trefoil_model::Error>, is_typical: bool) {
+        if let Some((running, pass)) = &self.run {
+            running.finish(outcome.err());
+            pass.finish(outcome.is_ok() && is_typical);
+        }
+    }
+}
+
+impl SystemTables for Statement {
+    fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>> {
+        self.engine.system.seen_by(&self.settings).table(name, snapshot)
+    }
+
+    fn verify(
+        &self,
+        arguments: &[Expr],
+        snapshot: Option<&Snapshot>,
+    ) -> Result<Arc<dyn TableProvider>> {
+        self.engine.system.seen_by(&self.settings).verify(arguments, snapshot)
+    }
+}
+
+#[async_trait]
+impl Host for Statement {
+    async fn route(
+        &self,
+        entry: &Arc<TableEntry>,
+        filter: &Filter,
+        stamp: Stamp,
+        is_explained: bool,
+    ) -> Result<Arc<Route>> {
+        let pass = self.run.as_ref().filter(|_| !is_explained);
+        let purpose = pass.map_or(Purpose::Explain, |(_, pass)| pass.purpose());
+        self.engine.dispatcher.route(entry, filter, stamp, &self.settings, purpose).await
+    }
+
+    async fn proceed(
+        &self,
+        stamp: Option<Stamp>,
+        routes: &[Arc<Route>],
+        kind: Option<Kind>,
+    ) -> Result<Class> {
+        let Some((running, pass)) = &self.run else { return Ok(Class::Panel) };
+        running.note_plan(stamp, routes);
+        match kind {
+            Some(kind) => pass.proceed(routes, kind).await,
+            None => Ok(Class::Panel),
+        }
+    }
+}

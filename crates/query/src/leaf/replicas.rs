@@ -1,0 +1,100 @@
+//! What a plan's leaves ask of the replicas. A node does it itself, and a worker asks its node.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use futures::stream::BoxStream;
+use tokio::runtime::Handle;
+use trefoil_model::{ErrorKind, Filter, Grouping, Result};
+use trefoil_store::Totals;
+
+use super::fetch::Fetch;
+use super::route::{Dispatcher, Route, Target};
+use super::scanner::{Scan, Work};
+use super::tally::Tally;
+use super::totals::{FEW_GROUPS, Groups};
+use super::wire;
+use crate::bulk;
+use crate::failure::from_datafusion;
+
+#[async_trait]
+pub(crate) trait Replicas: fmt::Debug + Send + Sync {
+    /// About how many rows of a route's table would pass another filter.
+    async fn estimate_rows(self: Arc<Self>, route: &Route, filter: &Filter) -> u64;
+
+    /// The groups of a route's rows, unless the store finds them too many.
+    async fn groups(
+        self: Arc<Self>,
+        route: &Route,
+        grouping: &Arc<Grouping>,
+    ) -> Result<Option<Groups>>;
+
+    /// What a scan's fragment makes of these partitions, in batches that may be coded.
+    fn fetch(
+        self: Arc<Self>,
+        scan: Scan,
+        targets: Vec<Target>,
+        tally: Arc<Tally>,
+    ) -> BoxStream<'static, Result<RecordBatch>>;
+}
+
+#[async_trait]
+impl Replicas for Dispatcher {
+    async fn estimate_rows(self: Arc<Self>, route: &Route, filter: &Filter) -> u64 {
+        self.count(&route.entry, filter).await
+    }
+
+    async fn groups(
+        self: Arc<Self>,
+        route: &Route,
+        grouping: &Arc<Grouping>,
+    ) -> Result<Option<Groups>> {
+        let work = Work::Totals { grouping: grouping.clone(), shortcuts: route.shortcuts };
+        let fetch = Fetch {
+            dispatcher: self,
+            scan: Arc::new(Scan { stamp: route.stamp, filter: route.filter.clone(), work }),
+            tally: route.tally.clone(),
+            batches: None,
+        };
+        let totals = match fetch.run(route.targets.clone()).await {
+            Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),
+            totals => totals?,
+        };
+        let scanner = &fetch.dispatcher.scanner;
+        let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
+        memory.try_grow(totals.iter().map(Totals::bytes).sum()).map_err(from_datafusion)?;
+
+        let are_few = totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
+        let (table, grouping) = (route.entry.table.clone(), grouping.clone());
+        let finish = async move { Totals::merge(totals).into_batch(&table, &grouping) };
+        let batch = if are_few { finish.await } else { scanner.bulk().run(finish).await }?;
+        Ok(Some(Groups::new(batch, memory)))
+    }
+
+    fn fetch(
+        self: Arc<Self>,
+        scan: Scan,
+        targets: Vec<Target>,
+        tally: Arc<Tally>,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        bulk::produce_whole(&Handle::current(), |output| async move {
+            let fetch =
+                Fetch { dispatcher: self, scan: Arc::new(scan), tally, batches: Some(output) };
+            let outcome = fetch.run(targets).await;
+            if let Some(original) = fetch.tally.original {
+                let (Dispatcher { cluster, tallies, .. }, reading) =
+                    (&*fetch.dispatcher, fetch.tally.get());
+                if original.gateway == cluster.node() {
+                    tallies.add(original, reading);
+                } else if outcome.is_ok() {
+                    // Only figures are at stake, and if the gateway is gone, so is the query.
+                    let _ = wire::report(&**cluster, original, reading).await;
+                }
+            }
+            outcome.map(drop)
+        })
+    }
+}

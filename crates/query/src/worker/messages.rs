@@ -1,0 +1,130 @@
+//! What a node and its worker say to each other. Each message is postcard, with Arrow's IPC inside.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, TableId};
+use trefoil_router::Kind;
+
+use crate::Settings;
+use crate::leaf::{CancellationId, Scan, TallyId, Target};
+use crate::template::{Sighting, Venue};
+
+/// The variable of a worker's environment that holds its [`Setup`], as JSON.
+pub(super) const SETUP_VARIABLE: &str = "TREFOIL_WORKER";
+
+/// What a worker is told as it starts.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Setup {
+    pub node: NodeId,
+    pub memory_bytes: usize,
+    pub threads: usize,
+    /// A folder of its own, which the node removes when the worker has gone.
+    pub spill_dir: PathBuf,
+}
+
+/// From a node to its worker, with a number that tells it from the earlier ones.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Say whether each of these queries parses.
+    Parse(Vec<Arc<str>>),
+    Query(Arc<str>, Box<Settings>, Task),
+    /// Run stages of another node's query, until the connections that come with this are closed.
+    Stages(CancellationId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Task {
+    /// Find its types, given those that the client declared.
+    Describe { declared: Bytes },
+    /// Run it. If the store has already declined its aggregates, it is not `native`.
+    Run { parameters: Bytes, sighting: Sighting, native: bool },
+}
+
+/// A worker's replies to an [`Order`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Report {
+    /// The types of a query's parameters and columns, and the tables that they depend on.
+    Described {
+        parameters: Bytes,
+        columns: Bytes,
+        tables: Option<Vec<Arc<Table>>>,
+    },
+    /// Where the query's template can be built and run.
+    Rehearsed(Venue),
+    /// The query has been planned, and has these columns. Its batches follow.
+    Planned {
+        columns: Bytes,
+        is_cached: bool,
+        is_run: bool,
+    },
+    Batch(Bytes),
+    End(Result<()>),
+    /// After the end: nothing of the statement is left, so the worker can take another.
+    Idle,
+}
+
+/// From a worker to its node. Each has its own type of reply, within a `Result`.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Call {
+    /// Sets the worker's loan from the memory pool. The reply says whether it was granted.
+    Borrow { bytes: usize, ceiling: usize },
+    /// The replies are batches, and then `None`.
+    Fetch(Scan, Vec<Target>, Option<TallyId>),
+    /// About the statement of the order with this number.
+    About(u64, Question),
+}
+
+/// See [`Host`](crate::host::Host) and [`Replicas`](crate::leaf::Replicas).
+#[derive(Serialize, Deserialize)]
+pub(super) enum Question {
+    Snapshot(Freshness),
+    Route {
+        table: TableId,
+        filter: Filter,
+        stamp: Stamp,
+        is_explained: bool,
+    },
+    Proceed(Option<Stamp>, Vec<TallyId>, Option<Kind>),
+    Readings(Vec<TallyId>),
+    EstimateRows(TallyId, Filter),
+    Groups(TallyId, Arc<Grouping>),
+    SystemColumns(SystemTable),
+    /// The replies are batches, and then `None`.
+    SystemRows(SystemTable),
+    StageNodes,
+    /// The first reply names the stages, and the second says that a node has gone silent. Hanging up
+    /// stops the stages on every node.
+    Stages(Vec<NodeId>),
+}
+
+/// Which snapshot is wanted.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Freshness {
+    /// The one that the connection's settings call for.
+    AsSet,
+    /// Not a stale one.
+    Current,
+    /// The same, but an error if it takes long to get.
+    CurrentIfPrompt,
+}
+
+/// A table that the node computes, and whether it is to do so at the statement's snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum SystemTable {
+    Named(String, bool),
+    /// `trefoil_verify`, with its arguments.
+    Verify(Bytes, bool),
+}
+
+pub(super) fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("messages always serialise").into()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let garbled = |error| format!("a node and its worker do not understand each other: {error}");
+    postcard::from_bytes(bytes).map_err(|error| ErrorKind::Internal.error(garbled(error)))
+}

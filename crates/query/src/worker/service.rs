@@ -1,0 +1,251 @@
+//! Answers one worker's calls, in the node.
+
+use std::collections::HashMap;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use datafusion::catalog::TableProvider;
+use datafusion::logical_expr::lit;
+use datafusion::physical_plan::execute_stream;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use parking_lot::Mutex;
+use serde::Serialize;
+use trefoil_catalog::{Catalog, TableEntry};
+use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
+use trefoil_wire::Service;
+
+use super::columns::{decode_scalars, encode_batch, encode_schema};
+use super::messages::{Call, Freshness, Question, SystemTable, decode, encode};
+use super::sockets::{self, Connections};
+use super::watchdog::Watched;
+use crate::failure::{contain, from_arrow, from_datafusion};
+use crate::host::{Host, Statement};
+use crate::leaf::{CancellationId, Dispatcher, Replicas, Route, Tally, TallyId, batches};
+use crate::memory::QueryMemory;
+use crate::system::SystemTables;
+use crate::{Snapshot, recency};
+
+/// The node keeps each scan's route for as long as its statement runs.
+const MAX_SCANS: usize = 1000;
+/// How long the `system` tables wait for a current catalog, before making do with this node's.
+const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
+
+type Replies = BoxStream<'static, Bytes>;
+
+pub(super) struct NodeService {
+    dispatcher: Arc<Dispatcher>,
+    memory: Arc<QueryMemory>,
+    /// The worker's standard input.
+    control: UnixStream,
+    watched: Arc<Watched>,
+    /// The number of the order that it is carrying out, and what it may ask about.
+    order: Mutex<Option<(u64, Option<Arc<Served>>)>>,
+    /// The catalog that the worker was last sent, and the outline that it was sent of it.
+    known_catalog: Mutex<(std::sync::Weak<Catalog>, Bytes)>,
+}
+
+/// A statement that a worker is running.
+struct Served {
+    statement: Arc<Statement>,
+    snapshot: Mutex<Option<Snapshot>>,
+    routes: Mutex<HashMap<TallyId, Arc<Route>>>,
+}
+
+impl NodeService {
+    pub fn new(
+        dispatcher: Arc<Dispatcher>,
+        memory: Arc<QueryMemory>,
+        control: UnixStream,
+        watched: Arc<Watched>,
+    ) -> Self {
+        let (order, known_catalog) = Default::default();
+        Self { dispatcher, memory, control, watched, order, known_catalog }
+    }
+
+    pub fn begin_statement(&self, number: u64, statement: Option<Arc<Statement>>) {
+        let (snapshot, routes) = Default::default();
+        let served = statement.map(|statement| Arc::new(Served { statement, snapshot, routes }));
+        *self.order.lock() = Some((number, served));
+    }
+
+    /// Forgets the statement, and takes back the memory that the worker had borrowed for it.
+    pub fn end_statement(&self) {
+        let mut order = self.order.lock();
+        self.memory.give_back(self.watched.borrowed.swap(0, Relaxed));
+        let ended = order.take();
+        drop((order, ended));
+    }
+
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.order.lock().as_ref()?.1.as_ref()?.snapshot.lock().clone()
+    }
+
+    /// Hands the worker the connections for some stages, and returns the node's ends.
+    pub fn connect(&self, stages: CancellationId) -> Result<Connections> {
+        let [inward, outward] = sockets::send(&self.control, stages.number)?;
+        Ok(Connections { inward, outward })
+    }
+
+    fn lend(&self, bytes: usize, ceiling: usize) -> bool {
+        // This is held so that nothing is lent to a statement that has ended.
+        let order = self.order.lock();
+        let borrowed = self.watched.borrowed.load(Relaxed);
+        let more = bytes.saturating_sub(borrowed);
+        if order.is_none() || more > 0 && !self.memory.take(more, ceiling) {
+            return false;
+        }
+        self.memory.give_back(borrowed.saturating_sub(bytes));
+        self.watched.borrowed.store(bytes, Relaxed);
+        true
+    }
+
+    async fn reply_to(self: Arc<Self>, request: Bytes) -> Result<Replies> {
+        match decode(&request)? {
+            Call::Borrow { bytes, ceiling } => Ok(one(self.lend(bytes, ceiling))),
+            Call::Fetch(scan, targets, tally) => {
+                Ok(many(self.dispatcher.clone().fetch(scan, targets, Tally::copy_of(tally))))
+            }
+            Call::About(number, question) => {
+                let order = self.order.lock().clone().filter(|(current, _)| *current == number);
+                let over = || ErrorKind::Cancelled.error("the query is over");
+                let served = order.and_then(|(_, served)| served).ok_or_else(over)?;
+                self.ask(&served, question).await
+            }
+        }
+    }
+
+    async fn ask(&self, served: &Served, question: Question) -> Result<Replies> {
+        let statement = &*served.statement;
+        let (engine, settings) = (&statement.engine, &statement.settings);
+        let cluster = &**engine.cluster();
+        Ok(match question {
+            Question::Snapshot(freshness) => {
+                let snapshot = match freshness {
+                    Freshness::AsSet => recency::snapshot(cluster, settings).await?,
+                    Freshness::Current => recency::current_snapshot(cluster, settings).await?,
+                    Freshness::CurrentIfPrompt => {
+                        let snapshot = recency::current_snapshot(cluster, settings);
+                        let late = |_| ErrorKind::Unavailable.error("the catalog does not answer");
+                        tokio::time::timeout(CATALOG_PATIENCE, snapshot).await.map_err(late)??
+                    }
+                };
+                let reply = (snapshot.stamp, self.outline(&snapshot.catalog));
+                *served.snapshot.lock() = Some(snapshot);
+                one(reply)
+            }
+            Question::Route { table, filter, stamp, is_explained } => {
+                let entry = served.entry(table, stamp)?;
+                let route = statement.route(&entry, &filter, stamp, is_explained).await?;
+                let mut routes = served.routes.lock();
+                if routes.len() >= MAX_SCANS {
+                    let message = format!("a query scans tables at most {MAX_SCANS} times");
+                    return Err(ErrorKind::TooLarge.error(message));
+                }
+                let id = self.dispatcher.tallies.share(cluster.node(), &route.tally);
+                one((id, &routes.entry(id).or_insert(route).routing))
+            }
+            Question::Proceed(stamp, routes, kind) => {
+                one(statement.proceed(stamp, &served.routes(&routes)?, kind).await?)
+            }
+            Question::Readings(routes) => {
+                one(Vec::from_iter(served.routes(&routes)?.iter().map(|route| route.tally.get())))
+            }
+            Question::EstimateRows(route, filter) => {
+                one(served.route(route)?.estimate_rows(&filter).await)
+            }
+            Question::Groups(route, grouping) => {
+                let groups =
+                    self.dispatcher.clone().groups(&*served.route(route)?, &grouping).await?;
+                one(groups.map(|groups| encode_batch(&groups.batch)).transpose()?)
+            }
+            Question::SystemColumns(table) => one(served
+                .system(table)?
+                .map(|table| encode_schema(&table.schema()))
+                .transpose()?),
+            Question::SystemRows(table) => {
+                let gone = || ErrorKind::Internal.error("a system table has vanished");
+                let table = served.system(table)?.ok_or_else(gone)?;
+                let states = engine.states.in_zone(&settings.time_zone)?;
+                let plan = table.scan(&states.narrow, None, &[], None).await;
+                let batches = plan.and_then(|plan| execute_stream(plan, states.task.clone()));
+                many(batches.map_err(from_datafusion)?.map_err(from_datafusion))
+            }
+            Question::StageNodes => one(engine.relay.nodes()),
+            Question::Stages(nodes) => self.stages(statement, nodes)?,
+        })
+    }
+
+    /// Lets other nodes' workers reach this one, for as long as the replies are kept.
+    fn stages(&self, statement: &Statement, nodes: Vec<NodeId>) -> Result<Replies> {
+        let (dispatcher, engine) = (self.dispatcher.clone(), &statement.engine);
+        let wanted = dispatcher.cancellations.register(engine.cluster().node());
+        let link = engine.relay.link(wanted.id, self.connect(wanted.id)?)?;
+        let first = one(wanted.id);
+        let silent = async move { encode(&Err::<(), _>(dispatcher.suspicion(&nodes).await)) };
+        let held = stream::pending().inspect(move |_| _ = (&wanted, &link));
+        Ok(first.chain(silent.into_stream()).chain(held).boxed())
+    }
+
+    /// A catalog's outline, unless the worker has just that already.
+    fn outline(&self, catalog: &Arc<Catalog>) -> Option<Bytes> {
+        let (last, sent) = &mut *self.known_catalog.lock();
+        if last.as_ptr() == Arc::as_ptr(catalog) {
+            return None;
+        }
+        *last = Arc::downgrade(catalog);
+        let outline = encode(&catalog.outline());
+        (std::mem::replace(sent, outline.clone()) != outline).then_some(outline)
+    }
+}
+
+impl Service for NodeService {
+    fn answer(self: Arc<Self>, request: Bytes) -> Replies {
+        let failed = |error| stream::iter([encode(&Err::<(), _>(error))]).boxed();
+        contain(self.reply_to(request)).unwrap_or_else(failed).flatten_stream().boxed()
+    }
+}
+
+impl Served {
+    fn entry(&self, table: trefoil_model::TableId, stamp: Stamp) -> Result<Arc<TableEntry>> {
+        let snapshot = self.snapshot.lock();
+        let entry = snapshot.as_ref().and_then(|snapshot| snapshot.catalog.tables.get(&table));
+        let unknown = || ErrorKind::Internal.error("a worker scans a table that it was not shown");
+        Ok(entry.ok_or_else(unknown)?.as_of(stamp))
+    }
+
+    fn route(&self, id: TallyId) -> Result<Arc<Route>> {
+        let unknown = || ErrorKind::Internal.error("a worker names a scan that was not routed");
+        self.routes.lock().get(&id).cloned().ok_or_else(unknown)
+    }
+
+    fn routes(&self, ids: &[TallyId]) -> Result<Vec<Arc<Route>>> {
+        ids.iter().map(|&id| self.route(id)).collect()
+    }
+
+    fn system(&self, table: SystemTable) -> Result<Option<Arc<dyn TableProvider>>> {
+        let snapshot = |is_wanted: bool| self.snapshot.lock().clone().filter(|_| is_wanted);
+        match table {
+            SystemTable::Named(name, at) => Ok(self.statement.table(&name, snapshot(at).as_ref())),
+            SystemTable::Verify(arguments, at) => {
+                let arguments: Vec<_> = decode_scalars(&arguments)?.into_iter().map(lit).collect();
+                self.statement.verify(&arguments, snapshot(at).as_ref()).map(Some)
+            }
+        }
+    }
+}
+
+fn one(reply: impl Serialize) -> Replies {
+    stream::iter([encode(&Result::<_>::Ok(reply))]).boxed()
+}
+
+/// Each batch, and then `None` to show that no more are missing.
+fn many(batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Replies {
+    let mut encoder = batches::Encoder::default();
+    let parts = batches.map(move |batch| encoder.encode(&batch?).map(Some).map_err(from_arrow));
+    parts.chain(stream::iter([Ok(None)])).map(|part| encode(&part)).boxed()
+}
