@@ -136,7 +136,7 @@ def _sort_key(row, slack):
     """Exact cells come first, and the rest are rounded, so that rows which agree sort alike."""
     exact = [(cell is None, cell or "") for cell, loose in zip(row, slack) if not loose]
     near = [
-        ["" if n is None else f"{n + 0.0:.6e}" for n in _numbers(cell or "")]
+        ["" if n is None else f"{n + 0.0:.9e}" for n in _numbers(cell or "")]
         for cell, loose in zip(row, slack)
         if loose
     ]

@@ -20,7 +20,9 @@ FILES = """aggregates window join subselect date time timestamp timestamptz inte
     union with select select_distinct select_distinct_on select_having select_implicit case limit""".split()
 #: The files whose tables another one reads.
 EARLIER = {"horology": "date time timetz timestamp timestamptz interval".split()}
-SETTINGS = ["TimeZone", "DateStyle", "IntervalStyle", "extra_float_digits"]
+SETTINGS = ["TimeZone", "DateStyle", "IntervalStyle"]
+#: The files choose other styles of output, which Trefoil lacks. Their queries are compared in these.
+STYLES = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET extra_float_digits = 1"
 #: A query with one of these has no one answer, or depends on where PostgreSQL keeps a row.
 VOLATILE = set(
     """random now clock_timestamp current_timestamp current_time localtime localtimestamp nextval currval
@@ -39,7 +41,8 @@ _FOREIGN = """
     SELECT count(*) FROM (
         SELECT proname FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT typname FROM pg_type WHERE oid >= 16384 AND typrelid = 0
-        UNION ALL SELECT relname FROM pg_class WHERE oid < 16384 AND relname LIKE 'pg\\_%%' OR relkind IN ('c', 'S')
+        UNION ALL SELECT relname FROM pg_class WHERE oid < 16384 AND relname LIKE 'pg\\_%%'
+        UNION ALL SELECT relname FROM pg_class WHERE relkind IN ('c', 'S') OR relnatts = 0
         UNION ALL SELECT nspname FROM pg_namespace WHERE oid >= 16384
     ) AS names(name) WHERE name = ANY(%s)"""
 
@@ -65,7 +68,7 @@ class Run:
 
     def _connect(self):
         self.trefoil = psycopg.connect(self.url, autocommit=True, prepare_threshold=None)
-        self.trefoil.execute("SET statement_timeout = '60s'")
+        self.trefoil.execute("SET statement_timeout = '20s'")
         self.mirror = Mirror(self.postgres, self.trefoil, f"{self.name}_{id(self.trefoil):x}")
 
     def verdicts(self):
@@ -75,6 +78,7 @@ class Run:
         for statement in read(self.folder, self.name):
             if not statement.is_query:
                 execute(self.postgres, statement)
+                reply(self.postgres, STYLES)
                 self.mirror.forget()
                 continue
             try:

@@ -1,7 +1,7 @@
 //! An operator that passes rows on unchanged, to make up for two failings of DataFusion's.
 //!
 //! It drops a sort when it can prove that the rows are in order already, from what it knows of
-//! constants, equal columns and orders. Around windows, grouping sets and outer joins that knowledge
+//! constants, equal columns and orders. Around windows, unions and outer joins that knowledge
 //! is wrong: a column is still taken for a constant after nulls have been put in it, and a moving
 //! count for one that only rises. So there the plan is made to *forget* it.
 //!
@@ -23,6 +23,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
     ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties,
@@ -58,7 +59,9 @@ impl PhysicalOptimizerRule for Duty {
                 Self::Forget if makes_grouping_sets(&plan) || is_top_k(&plan) => {
                     Transformed::yes(self.below(plan)?)
                 }
-                Self::Forget if is_outer_join(&plan) => Transformed::yes(self.above(plan)),
+                Self::Forget if is_outer_join(&plan) || plan.is::<UnionExec>() => {
+                    Transformed::yes(self.above(plan))
+                }
                 Self::Reserve if gathers => Transformed::yes(self.below(plan)?),
                 _ => Transformed::no(plan),
             })

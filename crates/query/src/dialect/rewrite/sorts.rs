@@ -62,7 +62,27 @@ fn is_sorted(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => true,
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => is_sorted(plan.inputs()[0]),
+        // It counts, one row at a time, and perhaps only the limit will stop it.
+        LogicalPlan::RecursiveQuery(query) => {
+            let is_last_round = |plan: &LogicalPlan| matches!(plan, LogicalPlan::TableScan(_));
+            is_one_row(source(&query.static_term)) && is_last_round(source(&query.recursive_term))
+        }
         _ => false,
+    }
+}
+
+/// The node of which a plan has at most one row for each row.
+fn source(plan: &LogicalPlan) -> &LogicalPlan {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => source(plan.inputs()[0]),
+        other => other,
+    }
+}
+
+fn is_one_row(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Values(values) => values.values.len() == 1,
+        other => matches!(other, LogicalPlan::EmptyRelation(_)),
     }
 }
 

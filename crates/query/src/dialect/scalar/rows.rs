@@ -209,7 +209,7 @@ fn walk<T: Copy + PartialOrd, Step: Copy>(
                 let message =
                     format!("a series of over {MAX_SERIES} values must be of constant integers");
                 let hint = "Count with generate_series(0, n), and work out each value from that.";
-                return Err(into_datafusion(ErrorKind::Unsupported.error(message).with_hint(hint)));
+                return Err(into_datafusion(ErrorKind::OutOfMemory.error(message).with_hint(hint)));
             }
         }
         lengths.push(values.len() - before);

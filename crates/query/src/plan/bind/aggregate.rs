@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast;
 use trefoil_model::{ErrorKind, WHOLE_NUMBER};
 
 use super::expression::{Call, positional, without_brackets};
-use super::{Binder, contains, error, is_constant, refusal};
+use super::{Binder, error, is_constant, refusal};
 use crate::dialect::{BYTES, CANONICAL, ORDERED};
 
 /// Every aggregate that a query can call, by its number of arguments, with those of `WITHIN GROUP`.
@@ -104,6 +104,9 @@ impl Binder<'_> {
         ) {
             let mut results = fractions.clone();
             for fraction in &mut results.elem {
+                if matches!(fraction, ast::Expr::Array(_)) {
+                    return Err(refusal("fractions in several dimensions", "Give one list."));
+                }
                 let arguments = &[ast::FunctionArg::Unnamed(fraction.clone().into())];
                 let result =
                     self.aggregate_call(&Call { name: syntax.name.clone(), arguments, ..*syntax })?;
@@ -113,9 +116,7 @@ impl Binder<'_> {
         }
         let Bound { call, result } = self.bind_aggregate(syntax)?;
         let call = Expr::AggregateFunction(call);
-        if !call.any_column_refs()
-            && contains(&call, |it| matches!(it, Expr::OuterReferenceColumn(..)))
-        {
+        if self.is_of_outer_query(&call)? {
             let what = "an aggregate of only an outer query's columns";
             return Err(refusal(what, "Call it in the outer query, in a subquery in FROM."));
         }
@@ -232,6 +233,14 @@ impl Binder<'_> {
         match (name, self.type_of(&arguments[0])?) {
             ("sum", DataType::Int64) => {
                 arguments[0] = cast(std::mem::take(&mut arguments[0]), WHOLE_NUMBER);
+            }
+            _ if PERCENTILES.contains(&name)
+                && self.value_of(&arguments[1])?.is_some_and(|it| it.is_null()) =>
+            {
+                return Err(refusal(
+                    "a percentile of a null fraction",
+                    "Give a number from 0 to 1.",
+                ));
             }
             ("sum", DataType::Float32) => result = Some(DataType::Float32),
             ("regr_count" | "approx_distinct", _) => result = Some(DataType::Int64),

@@ -260,6 +260,12 @@ impl Binder<'_> {
                     let (name, arg, operator) = (name.clone(), arg.clone(), operator.clone());
                     *argument = ast::FunctionArg::Named { name, arg, operator };
                 }
+                if matches!(
+                    argument,
+                    ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(_))
+                ) {
+                    return Err(whole_row());
+                }
             }
         }
         Ok(None)
@@ -312,6 +318,7 @@ impl Binder<'_> {
             [] => None,
         };
         let message = || format!("column \"{}\" does not exist", name.join("."));
+        let found = if found.is_some() { found } else { self.synonym(name)? };
         found.ok_or_else(|| error(ErrorKind::UndefinedColumn, message()))
     }
 

@@ -4,6 +4,7 @@
 //! set, but each is then an ordinary aggregate, which the store can answer from its summaries.
 
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -14,8 +15,11 @@ use trefoil_model::ErrorKind;
 
 use super::expression::{Call, positional, without_brackets};
 use super::query::union;
+use super::scope::Named;
 use super::select::Clauses;
-use super::{Binder, aggregate, contains, error, foreign, named, project, refusal, replace};
+use super::{
+    Binder, aggregate, contains, error, folded, foreign, named, project, refusal, replace,
+};
 
 const MAX_SETS: usize = 64;
 
@@ -31,6 +35,18 @@ fn check_count(sets: usize) -> Result<()> {
     ))
 }
 
+/// Whether a `GROUP BY` has the name or the position of an output.
+fn names_output(items: &Vec<ast::Expr>, at: usize, output: &Named) -> bool {
+    let found = ast::visit_expressions(items, |expr| match expr {
+        ast::Expr::Identifier(name) if folded(name) == output.name => ControlFlow::Break(()),
+        ast::Expr::Value(number) if number.to_string() == (at + 1).to_string() => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
 impl Binder<'_> {
     /// The sets of keys that a `GROUP BY` stands for, if there is one.
     pub(super) fn grouping_sets(&mut self, syntax: &ast::GroupByExpr) -> Result<Option<Vec<Set>>> {
@@ -44,6 +60,16 @@ impl Binder<'_> {
                         .iter()
                         .flat_map(|set| more.iter().map(move |it| [&set[..], it].concat()))
                         .collect();
+                }
+                // PostgreSQL then takes the two for different keys, of which a set may have only one.
+                let outputs = &self.level().outputs;
+                let is_repeat = |(at, output): (usize, &Named)| {
+                    outputs[..at].iter().any(|it| it.expr == output.expr)
+                        && names_output(items, at, output)
+                };
+                if sets.len() > 1 && outputs.iter().enumerate().any(is_repeat) {
+                    let what = "naming an output that repeats another, in grouping sets,";
+                    return Err(refusal(what, "Give the two columns their names in a subquery."));
                 }
                 Ok((!items.is_empty()).then_some(sets))
             }

@@ -119,6 +119,15 @@ impl Binder<'_> {
             S::Query(query) if order.is_empty() => return self.outermost(query),
             S::Query(query) if is_bare(query) => return self.body(&query.body, order),
             S::Query(query) => self.query(query)?,
+            S::SetOperation {
+                op: ast::SetOperator::Union,
+                set_quantifier: ast::SetQuantifier::All,
+                ..
+            } => {
+                let mut branches = Vec::new();
+                self.branches(body, &mut branches)?;
+                self.union_all(branches)?
+            }
             S::SetOperation { left, op, set_quantifier, right } => {
                 let sides = [self.body(left, &[])?, self.body(right, &[])?];
                 self.set_operation(*op, keeps_copies(*set_quantifier)?, sides)?
@@ -215,6 +224,68 @@ impl Binder<'_> {
         Ok(Relation { plan: LogicalPlan::Join(join), ..left })
     }
 
+    /// Binds the queries that a chain of `UNION ALL` has.
+    fn branches(&mut self, body: &ast::SetExpr, branches: &mut Vec<Relation>) -> Result<()> {
+        match body {
+            ast::SetExpr::SetOperation {
+                left,
+                op: ast::SetOperator::Union,
+                set_quantifier: ast::SetQuantifier::All,
+                right,
+            } => {
+                self.branches(left, branches)?;
+                self.branches(right, branches)?;
+            }
+            ast::SetExpr::Query(query) => branches.push(self.query(query)?),
+            other => branches.push(self.body(other, &[])?),
+        }
+        Ok(())
+    }
+
+    /// PostgreSQL gives one branch after another. That is kept to if each has a certain order, as one row has.
+    fn union_all(&mut self, mut branches: Vec<Relation>) -> Result<Relation> {
+        let width = branches[0].columns.len();
+        if branches.iter().any(|branch| branch.columns.len() != width) {
+            return Err(error(
+                ErrorKind::Syntax,
+                "each UNION query must have the same number of columns",
+            ));
+        }
+        let mut order = Vec::new();
+        if branches.iter().all(|branch| !branch.order.is_empty() || is_one_row(&branch.plan)) {
+            let keys = branches
+                .iter()
+                .enumerate()
+                .flat_map(|(at, it)| it.order.iter().map(move |key| (at, key.clone())));
+            let keys: Vec<_> = keys.collect();
+            self.grow(keys.len())?;
+            for (at, branch) in branches.iter_mut().enumerate() {
+                let mut hidden = vec![lit(at as i64)];
+                for (owner, key) in &keys {
+                    let null = lit(ScalarValue::try_new_null(&self.type_of(&key.expr)?)?);
+                    hidden.push(if *owner == at { key.expr.clone() } else { null });
+                }
+                branch
+                    .columns
+                    .extend(hidden.into_iter().map(|expr| Named { name: "key".into(), expr }));
+            }
+            order.push(lit(0).sort(true, false));
+            order.extend(keys.into_iter().map(|(_, key)| key));
+        }
+        let values: Vec<_> = branches.iter().map(values_of).collect();
+        let common = |at| self.common_type(&Vec::from_iter(values.iter().map(|row| &row[at])));
+        let types: Vec<_> = (0..values[0].len()).map(common).collect::<Result<_>>()?;
+        let branches = branches.into_iter().map(|branch| self.conform(branch, &types));
+        let (plans, mut columns): (Vec<_>, Vec<_>) =
+            branches.map(|it| it.map(|it| (it.plan, it.columns))).collect::<Result<_>>()?;
+        let mut columns: Vec<Named> = columns.swap_remove(0);
+        order
+            .iter_mut()
+            .zip(columns.split_off(width))
+            .for_each(|(key, column)| key.expr = column.expr);
+        Ok(Relation { plan: union(plans)?, columns, order })
+    }
+
     /// A relation with only the columns that it shows, as new columns of these types.
     pub(super) fn conform(&mut self, relation: Relation, types: &[DataType]) -> Result<Relation> {
         let (mut columns, mut exprs) = (Vec::new(), Vec::new());
@@ -279,6 +350,16 @@ impl Binder<'_> {
             project(plan, renamed.collect())?
         };
         Ok(Relation { plan, columns: shown, order: vec![Expr::from(position).sort(true, false)] })
+    }
+}
+
+/// Whether a plan plainly has at most one row.
+fn is_one_row(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::EmptyRelation(_) => true,
+        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => is_one_row(plan.inputs()[0]),
+        _ => false,
     }
 }
 

@@ -24,6 +24,8 @@ pub(super) struct Table {
     pub presence: Option<Column>,
     /// Its primary key, if it has one.
     pub key: Vec<Column>,
+    /// Other names for its columns, which count only where a name would otherwise mean nothing.
+    pub synonyms: Vec<Named>,
 }
 
 /// What a `FROM` clause, or a part of one, lets a query name.
@@ -37,8 +39,13 @@ pub(super) struct Scope {
 impl Scope {
     /// The scope of one table.
     pub fn of(name: Option<String>, columns: Vec<Named>) -> Self {
-        let table =
-            |name| Table { name, columns: columns.clone(), presence: None, key: Vec::new() };
+        let table = |name| Table {
+            name,
+            columns: columns.clone(),
+            presence: None,
+            key: Vec::new(),
+            synonyms: Vec::new(),
+        };
         Self { tables: name.map(table).into_iter().collect(), columns }
     }
 
@@ -146,6 +153,23 @@ impl Binder<'_> {
         }
         let outputs = self.levels.last().map_or(&[][..], |level| &level.outputs);
         Ok(find(outputs, name)?.map(|column| column.expr.clone()))
+    }
+
+    /// The column for which a name is a [synonym](Table::synonyms).
+    pub(super) fn synonym(&self, name: &[String]) -> Result<Option<Expr>> {
+        let Some((name, table)) = name.split_last() else { return Ok(None) };
+        for (depth, level) in self.levels.iter().rev().enumerate() {
+            let tables = level
+                .scope
+                .tables
+                .iter()
+                .filter(|it| table.last().is_none_or(|name| it.name == *name));
+            let synonyms: Vec<_> = tables.flat_map(|table| table.synonyms.clone()).collect();
+            if let Some(column) = find(&synonyms, name)? {
+                return self.seen_from(depth, column.expr.clone()).map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// The table with a name, as the innermost level sees it, and its [`Table::presence`].

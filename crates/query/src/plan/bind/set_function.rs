@@ -174,7 +174,13 @@ impl Binder<'_> {
         outputs
             .extend(with_ordinality.then(|| Named { name: "ordinality".into(), expr: position }));
         let order = std::mem::take(&mut self.level().order);
-        Source::of(self.output(plan, outputs, order)?, Some(name.into()), alias)
+        let mut source = Source::of(self.output(plan, outputs, order)?, Some(name.into()), alias)?;
+        // Earlier versions called a series' column `value`, and queries that do so still work.
+        if name == "generate_series" {
+            let expr = source.scope.columns[0].expr.clone();
+            source.scope.tables[0].synonyms.push(Named { name: "value".into(), expr });
+        }
+        Ok(source)
     }
 
     /// The plan, the value and the position of a series of integers whose arguments are known now.

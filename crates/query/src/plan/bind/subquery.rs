@@ -15,8 +15,9 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 
-use super::decorrelate::{correlation, outer_columns};
+use super::decorrelate::{correlation, note_outer_columns, or_else, outer_columns};
 use super::expression::{binary, without_brackets};
+use super::scope::Level;
 use super::{
     Binder, Relation, columns_of, error, filter, foreign, has_column, named, project, refusal,
     replace,
@@ -54,7 +55,7 @@ impl Subquery {
         let (Question::Value(expr) | Question::Exists(Some(expr))) = &self.question else {
             return Ok((outer, Vec::new()));
         };
-        super::decorrelate::note_outer_columns(expr, &mut outer)?;
+        note_outer_columns(expr, &mut outer)?;
         let mut own: Vec<_> = expr
             .column_refs()
             .into_iter()
@@ -197,7 +198,7 @@ impl Binder<'_> {
         let empty =
             lit(ScalarValue::List(ScalarValue::new_list_nullable(&[], &self.type_of(&value)?)));
         let call = self.plain_aggregate("array_agg", value, order)?;
-        self.total(plan, [call], |[list]| super::decorrelate::or_else(list, empty))
+        self.total(plan, [call], |[list]| or_else(list, empty))
     }
 
     fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
@@ -285,6 +286,26 @@ impl Binder<'_> {
         self.levels.last()?.subqueries.iter().find(|it| it.column == *column).cloned()
     }
 
+    /// Whether an expression uses columns of the queries around this one, and none of this one's.
+    pub(super) fn is_of_outer_query(&self, expr: &Expr) -> Result<bool> {
+        let (mut outer, mut own) =
+            (Vec::new(), Vec::from_iter(expr.column_refs().into_iter().cloned()));
+        note_outer_columns(expr, &mut outer)?;
+        while let Some(column) = own.pop() {
+            let Some(subquery) = self.pending(&column) else { return Ok(false) };
+            let needs = subquery.needs()?;
+            outer.extend(needs.0);
+            own.extend(needs.1);
+        }
+        Ok(!outer.is_empty() && !outer.iter().any(|column| self.is_in_scope(column)))
+    }
+
+    fn is_in_scope(&self, column: &Column) -> bool {
+        let Some(Level { scope, .. }) = self.levels.last() else { return false };
+        let mut names = scope.columns.iter().chain(scope.tables.iter().flat_map(|it| &it.columns));
+        names.any(|it| it.expr.column_refs().contains(column))
+    }
+
     /// Whether a column that is yet to be joined needs any column of a plan.
     pub(super) fn needs_columns_of(&self, column: &Column, plan: &LogicalPlan) -> bool {
         let Some(Ok((outer, own))) = self.pending(column).map(|it| it.needs()) else {
@@ -360,16 +381,7 @@ impl Binder<'_> {
     ) -> Result<LogicalPlan> {
         let (outer, own) = subquery.needs()?;
         let plan = self.provide(plan, &Vec::from_iter(own.into_iter().map(Expr::Column)))?;
-        let level = self.level();
-        let is_ours = |column: &&Column| {
-            level
-                .scope
-                .columns
-                .iter()
-                .chain(level.scope.tables.iter().flat_map(|it| &it.columns))
-                .any(|it| it.expr.column_refs().contains(column))
-        };
-        if let Some(lost) = outer.iter().filter(is_ours).find(|column| !has_column(&plan, column)) {
+        if let Some(lost) = outer.iter().find(|it| self.is_in_scope(it) && !has_column(&plan, it)) {
             return Err(self.misplaced(lost));
         }
         let Subquery { column, plan: rows, question } = subquery;

@@ -250,7 +250,15 @@ impl Binder<'_> {
                 Following(by) => WindowFrameBound::Following(offset(by)?),
             })
         };
-        Ok(WindowFrame::new_bounds(units, bound(start)?, bound(end)?))
+        let (start, end) = (bound(start)?, bound(end)?);
+        if let (WindowFrameBound::Following(near), WindowFrameBound::Following(far))
+        | (WindowFrameBound::Preceding(far), WindowFrameBound::Preceding(near)) = (&start, &end)
+            && !far.is_null()
+            && near > far
+        {
+            return Err(refusal("a frame that is always empty", "Swap its start and its end."));
+        }
+        Ok(WindowFrame::new_bounds(units, start, end))
     }
 
     /// Gives the key of a `RANGE` frame a type to add offsets to, and returns the type of those.
@@ -275,6 +283,10 @@ impl Binder<'_> {
 
     fn offset(&mut self, syntax: &ast::Expr, ty: &DataType) -> Result<ScalarValue> {
         let counts_rows = *ty == DataType::UInt64;
+        // The parser takes any quoted offset for an interval.
+        if matches!(syntax, ast::Expr::Interval(_)) && !matches!(ty, DataType::Interval(_)) {
+            return Err(refusal("a quoted number as a frame's offset", "Leave out the quotes."));
+        }
         let offset = self.expression(syntax)?;
         let offset = self.convert(offset, if counts_rows { &DataType::Int64 } else { ty })?;
         let Some(value) = self.value_of(&offset)? else {

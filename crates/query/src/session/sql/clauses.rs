@@ -21,7 +21,6 @@ const UNSUPPORTED: &[(&str, &str, &str)] = &[
     (") cycle", "CYCLE", "Keep the path in an array, and stop where it repeats."),
     ("for no key", "locking rows", "Leave out FOR UPDATE: a query reads one snapshot."),
     ("for key share", "locking rows", "Leave out FOR KEY SHARE: a query reads one snapshot."),
-    ("select )|union|intersect|except", "SELECT without columns or FROM", "Select a constant."),
     ("variadic", "VARIADIC", "List the arguments."),
     ("fetch first (", "an expression in FETCH", "Use LIMIT."),
     (") . *", "expanding a value with .*", "Name the columns."),
@@ -49,6 +48,8 @@ impl<'a> Words<'a> {
                 Token::Mul => "*",
                 Token::Lt => "<",
                 Token::Gt => ">",
+                Token::DoubleColon => "::",
+                Token::SingleQuotedString(_) => "'",
                 _ => return false,
             };
             choices.split('|').any(|choice| choice.eq_ignore_ascii_case(text))
@@ -63,6 +64,19 @@ impl<'a> Words<'a> {
             depth == 0
         };
         self.0[at..].iter().position(is_last).map_or(self.0.len(), |length| at + length + 1)
+    }
+
+    fn ends_clause(&self, at: usize) -> bool {
+        let clauses = ")|having|window|qualify|order|limit|offset|fetch|union|intersect|except";
+        self.are(at, clauses) || self.0.get(at).is_none_or(|(_, token)| **token == Token::SemiColon)
+    }
+
+    /// Whether the next `ON` comes before any further `JOIN`, and within the same brackets.
+    fn has_another_on(&self, mut at: usize) -> bool {
+        while !self.ends_clause(at) && !self.are(at, "join|on") {
+            at = if self.are(at, "(") { self.after_brackets(at) } else { at + 1 };
+        }
+        self.are(at, "on")
     }
 
     /// How many tokens at a place to replace, and the words to put there.
@@ -81,6 +95,15 @@ impl<'a> Words<'a> {
             () if self.are(before, "from|join|table|, only") => (1, ""),
             () if self.are(at, "using <") => (2, "asc"),
             () if self.are(at, "using >") => (2, "desc"),
+            () if self.are(before, "select )|where|union|intersect|except") => {
+                (0, "from ( select null )")
+            }
+            () if self.are(before, "by all") && !self.ends_clause(at + 1) => (1, ""),
+            () if self.are(at, "' :: interval preceding|following")
+                && !self.are(before, "interval") =>
+            {
+                (0, "interval")
+            }
             () if self.are(at, "exclude no others") => (3, ""),
             () => return None,
         })
@@ -124,6 +147,12 @@ pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
         }
         if words.are(at, "using") && !words.are(at + 1, "(|<|>") {
             return Some(("ORDER BY ... USING this operator", "Write ASC or DESC."));
+        }
+        if words.are(at, "on") && words.has_another_on(at + 1) {
+            return Some((
+                "a JOIN whose ON does not follow it at once",
+                "Put the inner join in brackets.",
+            ));
         }
         UNSUPPORTED.iter().find(|(pattern, ..)| words.are(at, pattern)).map(|it| (it.1, it.2))
     })?;
