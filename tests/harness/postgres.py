@@ -40,9 +40,13 @@ SETTINGS = {
 class Postgres:
     """A new, empty server, for the length of a `with` block. Its user and database are `trefoil`."""
 
+    def __init__(self, port=None):
+        """With a `port`, it also listens there on loopback, for clients that cannot use a Unix socket."""
+        self.port = port
+
     def __enter__(self):
         self.dir = Path(tempfile.mkdtemp(prefix="postgres-"))
-        self.url = f"postgres://trefoil@/trefoil?host={self.dir}"
+        self.url = f"postgres://trefoil@/trefoil?host={self.dir}&port={self.port or 5432}"
         self._process = None
         try:
             self._start()
@@ -79,6 +83,7 @@ class Postgres:
             made = subprocess.run([programs / "initdb", *flags, data], **how, **identity)
             assert made.returncode == 0, (self.dir / "log").read_text()
             flags = [f"--{name}={value}" for name, value in SETTINGS.items()]
+            flags += ["--listen_addresses=127.0.0.1", f"--port={self.port}"] if self.port else []
             self._process = subprocess.Popen(
                 [programs / "postgres", "-D", data, "-k", self.dir, *flags], **how, **identity
             )

@@ -18,6 +18,7 @@ mod leaf;
 mod memory;
 mod meter;
 mod operators;
+mod pg_catalog;
 mod plan;
 mod query;
 mod recency;

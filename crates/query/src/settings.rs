@@ -31,6 +31,8 @@ pub struct Settings {
     pub distribute: Distribute,
     /// `TimeZone`: a name or an offset, as Arrow spells them.
     pub time_zone: String,
+    /// Every setting as `SHOW` gives it, if the query may ask for them.
+    pub variables: Vec<(String, String)>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
     pub client: Option<Arc<Client>>,
 }
@@ -59,6 +61,7 @@ impl Default for Settings {
             plan_cache: true,
             distribute: Distribute::default(),
             time_zone: "+00:00".into(),
+            variables: Vec::new(),
             client: None,
         }
     }

@@ -74,6 +74,10 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn new(zone: Zone, types: Vec<Type>, result: Type) -> Self {
+        Self { zone, types, result, patterns: RefCell::default() }
+    }
+
     /// A regular expression, compiled.
     pub fn pattern(&self, source: &str, flags: &str) -> Result<Arc<Pattern>> {
         self.patterns.borrow_mut().get(source, flags)
@@ -202,8 +206,7 @@ impl Function {
             }
             Body::Batch(body) => body(&arguments, rows),
             Body::Strict(body) | Body::Lenient(body) => {
-                let (zone, patterns) = (Zone::of_connection(zone)?, RefCell::default());
-                let context = Context { zone, types, result, patterns };
+                let context = Context::new(Zone::of_connection(zone)?, types, result);
                 self.by_rows(body, &arguments, &context, rows, &output)
             }
             _ => Err(mismatch()),

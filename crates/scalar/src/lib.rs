@@ -6,6 +6,7 @@
 //! not in the tables cannot be called. This crate knows nothing of syntax or of plans.
 
 mod column;
+mod evaluator;
 mod function;
 mod functions;
 pub mod number;
@@ -16,8 +17,9 @@ mod types;
 mod value;
 
 pub use column::{Argument, key, to_array};
+pub use evaluator::Evaluator;
 pub use function::{Function, Parameter};
-pub use functions::{all, cast, is_in_postgres, named};
+pub use functions::{all, cast, is_in_postgres, named, quote_name};
 pub use number::{Numeric, Rounding};
 pub use resolve::{Call, common_type, resolve};
 pub use time::{Interval, Zone};

@@ -101,7 +101,7 @@ impl Value<'_> {
     }
 
     /// About the memory that it takes beyond a fixed size.
-    pub(crate) fn heap_bytes(&self) -> usize {
+    pub fn heap_bytes(&self) -> usize {
         match self {
             Self::Text(text) => text.len(),
             Self::Bytes(bytes) => bytes.len(),

@@ -90,7 +90,7 @@ impl Column {
 fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowError> {
     match *ty {
         Type::BOOL => Ok(booleans(array, *b"ft")),
-        Type::INT2 | Type::INT4 | Type::INT8 => {
+        Type::INT2 | Type::INT4 | Type::INT8 | Type::OID => {
             each::<Int64Type>(array, |value, out| padded(value, 1, out))
         }
         Type::FLOAT4 => each::<Float32Type>(array, |value, out| float(value, 1e6, out)),
@@ -118,6 +118,10 @@ fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
         Type::INT2 => each::<Int16Type>(array, |value, out| out.put_i16(value)),
         Type::INT4 => each::<Int32Type>(array, |value, out| out.put_i32(value)),
         Type::INT8 => each::<Int64Type>(array, |value, out| out.put_i64(value)),
+        Type::OID => each::<UInt32Type>(array, |value, out| out.put_u32(value)),
+        Type::INT2_VECTOR => strings(array, |text, out| vector(text, &Type::INT2, out)),
+        Type::OID_VECTOR => strings(array, |text, out| vector(text, &Type::OID, out)),
+        Type::CHAR => strings(array, |text, out| out.put_u8(text.bytes().next().unwrap_or(0))),
         Type::FLOAT4 => each::<Float32Type>(array, |value, out| out.put_f32(value)),
         Type::FLOAT8 => each::<Float64Type>(array, |value, out| out.put_f64(value)),
         Type::DATE => each::<Date32Type>(array, |days, out| {
@@ -138,6 +142,15 @@ fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
         Type::BYTEA => bytes(array, |bytes, out| out.put_slice(bytes)),
         Type::NUMERIC => strings(array, numeric::write),
         _ => strings(array, |text, out| out.put_slice(text.as_bytes())),
+    }
+}
+
+/// The binary form of `1 2 3`, a vector of `pg_catalog`: an array whose subscripts start at 0.
+fn vector(text: &str, element: &Type, out: &mut BytesMut) {
+    let numbers: Vec<u64> = text.split(' ').filter_map(|number| number.parse().ok()).collect();
+    [1, 0, element.oid(), numbers.len() as u32, 0].into_iter().for_each(|word| out.put_u32(word));
+    for number in numbers {
+        with_length(out, 0, |out| out.put_uint(number, types::size(element) as usize));
     }
 }
 

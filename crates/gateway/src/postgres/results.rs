@@ -31,7 +31,7 @@ pub(super) fn check_width(schema: &Schema) -> Result<()> {
 
 pub(super) fn description(schema: &Schema, formats: &Formats) -> RowDescription {
     let fields = schema.fields().iter().enumerate().map(|(at, field)| {
-        let (name, ty) = (field.name().replace('\0', " "), types::postgres(field.data_type()));
+        let (name, ty) = (field.name().replace('\0', " "), types::of_column(field));
         FieldDescription::new(
             name,
             0,
@@ -63,15 +63,8 @@ impl Cursor {
     /// The rows are sent with the types of `described`, which is what the client was told.
     pub fn new(answer: Answer, described: &Schema, zone: Tz) -> Result<Self> {
         check_width(described)?;
-        let types: Vec<_> =
-            described.fields().iter().map(|it| types::postgres(it.data_type())).collect();
-        if !answer
-            .schema
-            .fields()
-            .iter()
-            .map(|it| types::postgres(it.data_type()))
-            .eq(types.clone())
-        {
+        let types: Vec<_> = described.fields().iter().map(|it| types::of_column(it)).collect();
+        if !answer.schema.fields().iter().map(|it| types::of_column(it)).eq(types.clone()) {
             return Err(ErrorKind::Unsupported
                 .error("cached plan must not change result type")
                 .with_hint(

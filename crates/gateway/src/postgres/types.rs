@@ -1,6 +1,6 @@
 //! Which of PostgreSQL's types stands for which of Arrow's.
 
-use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
 use pgwire::api::Type;
 use trefoil_model::ColumnType;
 
@@ -10,6 +10,7 @@ const ARRAYS: &[(Type, Type)] = &[
     (Type::INT2, Type::INT2_ARRAY),
     (Type::INT4, Type::INT4_ARRAY),
     (Type::INT8, Type::INT8_ARRAY),
+    (Type::OID, Type::OID_ARRAY),
     (Type::FLOAT4, Type::FLOAT4_ARRAY),
     (Type::FLOAT8, Type::FLOAT8_ARRAY),
     (Type::NUMERIC, Type::NUMERIC_ARRAY),
@@ -31,7 +32,8 @@ pub(crate) fn postgres(ty: &DataType) -> Type {
         Int8 | Int16 | UInt8 => Type::INT2,
         Int32 | UInt16 => Type::INT4,
         // Ranks and row numbers are unsigned in Arrow, and clients expect them as bigint.
-        Int64 | UInt32 | UInt64 => Type::INT8,
+        Int64 | UInt64 => Type::INT8,
+        UInt32 => Type::OID,
         Float16 | Float32 => Type::FLOAT4,
         Float64 => Type::FLOAT8,
         Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => Type::NUMERIC,
@@ -53,6 +55,17 @@ pub(crate) fn postgres(ty: &DataType) -> Type {
     }
 }
 
+/// The type of a column. Those of `pg_catalog` may name one that Arrow holds as text, such as `name`.
+pub(super) fn of_column(column: &Field) -> Type {
+    let named = column
+        .metadata()
+        .get(trefoil_pgcatalog::TYPE_OID)
+        .filter(|_| column.data_type().is_string());
+    named
+        .and_then(|oid| Type::from_oid(oid.parse().ok()?))
+        .unwrap_or_else(|| postgres(column.data_type()))
+}
+
 /// The type of a parameter that the client has declared, if Arrow has one for it.
 pub(crate) fn arrow(ty: &Type) -> Option<DataType> {
     Some(match *ty {
@@ -60,6 +73,7 @@ pub(crate) fn arrow(ty: &Type) -> Option<DataType> {
         Type::INT2 => DataType::Int16,
         Type::INT4 => DataType::Int32,
         Type::INT8 => DataType::Int64,
+        Type::OID => DataType::UInt32,
         Type::FLOAT4 => DataType::Float32,
         Type::FLOAT8 | Type::NUMERIC => DataType::Float64,
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => DataType::Utf8,
@@ -81,9 +95,9 @@ pub(super) fn element(ty: &Type) -> Option<&'static Type> {
 /// The bytes that a value takes in the binary format, or -1 if that varies.
 pub(super) fn size(ty: &Type) -> i16 {
     match *ty {
-        Type::BOOL => 1,
+        Type::BOOL | Type::CHAR => 1,
         Type::INT2 => 2,
-        Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
+        Type::INT4 | Type::OID | Type::FLOAT4 | Type::DATE => 4,
         Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
         Type::INTERVAL => 16,
         _ => -1,

@@ -4,15 +4,13 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
-
-/// Drivers read the number after "PostgreSQL" to decide what they may send.
-const VERSION: &str = concat!("PostgreSQL 16.0 (Trefoil ", env!("CARGO_PKG_VERSION"), ")");
+use trefoil_pgcatalog::{DATABASE, VERSION};
 
 pub(super) fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     let constants = [
         ("version", VERSION),
-        ("current_database", "trefoil"),
-        ("current_catalog", "trefoil"),
+        ("current_database", DATABASE),
+        ("current_catalog", DATABASE),
         ("current_schema", "public"),
         ("current_user", "trefoil"),
         ("session_user", "trefoil"),

@@ -27,6 +27,7 @@ use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_model::ErrorKind;
+use trefoil_pgcatalog::is_catalog_relation;
 
 use super::bind;
 use super::clock;
@@ -34,7 +35,7 @@ use super::states::ZoneStates;
 use super::table::UserTable;
 use crate::failure::into_datafusion;
 use crate::system::SystemTables;
-use crate::{Snapshot, dialect};
+use crate::{Settings, Snapshot, dialect, pg_catalog};
 
 /// What a query needs from the catalog's leader, in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +52,8 @@ pub(crate) struct Planner<'a> {
     states: &'a ZoneStates,
     system: &'a dyn SystemTables,
     snapshot: Option<&'a Snapshot>,
+    /// Those of the connection, without which `pg_catalog` cannot be read.
+    settings: Option<&'a Settings>,
     aliases: Arc<AliasGenerator>,
     needs: Cell<Needs>,
     one_pass: Cell<bool>,
@@ -63,7 +66,12 @@ impl<'a> Planner<'a> {
         snapshot: Option<&'a Snapshot>,
     ) -> Self {
         let (aliases, needs, one_pass) = Default::default();
-        Self { states, system, snapshot, aliases, needs, one_pass }
+        Self { states, system, snapshot, settings: None, aliases, needs, one_pass }
+    }
+
+    /// The same planner, for a plan that only one connection will use.
+    pub fn for_connection(self, settings: &'a Settings) -> Self {
+        Self { settings: Some(settings), ..self }
     }
 
     /// What the names that were met so far call for, even if planning then failed.
@@ -139,6 +147,14 @@ fn undefined(kind: ErrorKind, what: &str, name: impl std::fmt::Display) -> DataF
 impl ContextProvider for Planner<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         let table = match (name.catalog(), name.schema()) {
+            (None | Some("trefoil"), schema) if is_catalog_relation(schema, name.table()) => {
+                self.need(Needs::Snapshot);
+                let read = |(snapshot, settings)| {
+                    let database = pg_catalog::database(snapshot, self.system, settings);
+                    pg_catalog::table(schema, name.table(), database).map_err(into_datafusion)
+                };
+                self.snapshot.zip(self.settings).map(read).transpose()?
+            }
             (None | Some("trefoil"), None | Some("public")) => self.user_table(name.table()),
             (None | Some("trefoil"), Some("system")) => {
                 self.need(Needs::Catalog);

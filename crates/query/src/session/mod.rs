@@ -298,7 +298,8 @@ impl Session {
 
     async fn query(&mut self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Answer> {
         let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
-        let answer = self.engine.run(&answered.query, parameters, &self.variables.settings).await?;
+        let settings = self.variables.settings_for(&query.text);
+        let answer = self.engine.run(&answered.query, parameters, &settings).await?;
         for assignment in &answered.assignments {
             Box::pin(self.set(&assignment.name, &assignment.value, assignment.local)).await?;
             self.mind_staleness();

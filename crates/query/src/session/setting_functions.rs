@@ -98,6 +98,11 @@ impl Calls<'_> {
             if let Some(name) = function(&mut lexer) {
                 let arguments = lexer.group(Lexer::list_item)?;
                 let result = if name == GET { self.get(&arguments) } else { self.set(&arguments) };
+                if name == GET && result == Err(not_constant()) {
+                    // A query of the catalog can still answer it.
+                    text += lexer.since(before);
+                    continue;
+                }
                 let result = result?.map(|it| format!("'{}'", it.replace('\'', "''")));
                 text += &format!(" trefoil.{name}({})", result.as_deref().unwrap_or("NULL"));
                 sets |= name == SET;

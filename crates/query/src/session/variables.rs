@@ -1,5 +1,6 @@
 //! The settings of one connection: what `SET` accepts, and what `SHOW` says.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use trefoil_model::{Error, ErrorKind, Result, Role, Stamp};
 use trefoil_router::Policy;
 
 use super::literal::{self, excerpt};
+use super::setting_functions::mentions;
 use crate::{Distribute, Settings};
 
 const MAX_VALUE_BYTES: usize = 1024;
@@ -67,6 +69,8 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("lc_ctype", "C", Rule::Fixed),
     ("max_index_keys", "256", Rule::Fixed),
     ("max_prepared_transactions", "0", Rule::Fixed),
+    ("default_table_access_method", "trefoil", Rule::Fixed),
+    ("default_tablespace", "", Rule::Fixed),
     ("block_size", "8192", Rule::Fixed),
     ("server_version", "16.0", Rule::Fixed),
     ("server_version_num", "160000", Rule::Fixed),
@@ -150,6 +154,17 @@ impl Variables {
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
         VARIABLES.iter().map(|variable| self.show(variable))
+    }
+
+    /// The settings to run a query under. Only `pg_settings` and `current_setting` need the text
+    /// of them all.
+    pub fn settings_for(&self, sql: &str) -> Cow<'_, Settings> {
+        let mut settings = Cow::Borrowed(&self.settings);
+        if mentions(sql, "_setting") {
+            settings.to_mut().variables =
+                self.all().map(|(name, value)| (name.into(), value.into())).collect();
+        }
+        settings
     }
 
     pub fn zone(&self) -> Tz {

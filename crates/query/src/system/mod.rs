@@ -26,6 +26,10 @@ pub use self::queries::{QueriesRequest, QueryReport};
 use crate::session::require;
 use crate::{Cluster, Settings, Snapshot};
 
+/// The names of the tables, for `pg_catalog` to list.
+pub(crate) const TABLES: &[&str] =
+    &["audit", "clocks", "nodes", "problems", "queries", "replicas", "tables", "trash", "users"];
+
 pub(crate) struct System {
     pub cluster: Arc<dyn Cluster>,
     pub queries: Arc<Queries>,

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast;
 use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use trefoil_model::{ErrorKind, Result};
+use trefoil_pgcatalog::Database;
 
 use super::columns::{decode_scalars, decode_types, encode_schema, encode_types, next_piece};
 use super::messages::{Freshness, Report, Task};
@@ -21,7 +22,7 @@ use crate::plan::statement::{self, Admitted, Wanted};
 use crate::plan::states::ZoneStates;
 use crate::session::{discreet, parse_query};
 use crate::template::{self, Key, Sighting, Template, Venue};
-use crate::{Answer, Query, Settings, Snapshot};
+use crate::{Answer, Query, Settings, Snapshot, pg_catalog};
 
 struct Planning<'a> {
     node: Arc<Remote>,
@@ -60,12 +61,25 @@ impl Planning<'_> {
     }
 
     fn planner<'a>(&'a self, snapshot: Option<&'a Snapshot>) -> Planner<'a> {
-        Planner::new(&self.states, &*self.node, snapshot)
+        Planner::new(&self.states, &*self.node, snapshot).for_connection(&self.settings)
+    }
+
+    /// What `pg_catalog` describes.
+    async fn database(&self) -> Result<Database> {
+        let snapshot = self.node.snapshot(Freshness::AsSet).await?;
+        Ok(pg_catalog::database(&snapshot, &*self.node, &self.settings))
     }
 
     async fn describe(&self, declared: &[Option<DataType>]) -> Result<()> {
         let tree = parse(&self.query.text)?;
         let admitted = statement::admit(&tree)?;
+        if let Some(query) = pg_catalog::query(admitted) {
+            let (types, columns) =
+                trefoil_pgcatalog::describe(query, declared, self.database().await?)?;
+            let parameters = encode_types(&types.into_iter().map(Some).collect::<Vec<_>>())?;
+            let columns = encode_schema(&columns)?;
+            return self.report(Report::Described { parameters, columns, tables: None }).await;
+        }
         let (mut plan, snapshot) = self.plan(admitted, declared).await?;
         let planner = self.planner(snapshot.as_ref());
         let parameters = parameters::infer(&plan, declared).map_err(from_datafusion)?;
@@ -97,7 +111,7 @@ impl Planning<'_> {
         let shape = self.query.shape.as_ref().filter(|_| sighting != Sighting::First);
         let keyed = shape.and_then(|it| Some((it, Key::new(it, &self.states.zone, parameters)?)));
         let template = |shape, key: &Key, snapshot: &Snapshot| {
-            let planner = self.planner(Some(snapshot));
+            let planner = Planner::new(&self.states, &*self.node, Some(snapshot));
             let build = || Template::build(shape, parameters, &planner, &self.states);
             self.node.worker.plans.keep(key.clone(), snapshot, build)
         };
@@ -114,6 +128,10 @@ impl Planning<'_> {
 
         let tree = parse(&self.query.text)?;
         let admitted = statement::admit(&tree)?;
+        if let Some(query) = pg_catalog::query(admitted) {
+            let answer = pg_catalog::answer(query, parameters, self.database().await?)?;
+            return self.send(answer, Wanted::Rows, false).await;
+        }
         let (plan, snapshot) = self.plan(admitted, &parameters::types_of(parameters)).await?;
         let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
         if let (Some((shape, key)), Sighting::Second) = (&keyed, sighting) {

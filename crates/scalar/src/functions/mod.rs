@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 pub use casts::cast;
+pub use strings::quote_name;
 
 use crate::function::{BatchBody, Body, RowBody};
 use crate::{Function, Parameter};

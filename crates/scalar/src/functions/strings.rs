@@ -249,7 +249,8 @@ fn join(separator: &str, values: &[Value], types: &[Type], cx: &Context) -> Resu
     Ok(texts.join(separator).into())
 }
 
-fn quote_name(name: &str) -> String {
+/// A name as it is written in SQL: in double quotes, unless it reads the same without.
+pub fn quote_name(name: &str) -> String {
     let is_plain = name.starts_with(|it: char| !it.is_ascii_digit())
         && name.bytes().all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEY_WORDS.split_whitespace().any(|word| word == name);

@@ -4,6 +4,7 @@ mod clauses;
 mod copy;
 mod definition;
 mod lexer;
+mod listing;
 mod named;
 mod placeholders;
 mod query;
@@ -244,6 +245,8 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "revoke" => users::revoke(lexer)?,
         "set" => set(lexer)?,
         "reset" => Command::Reset(all_or(lexer, setting_name)?),
+        "show" if lexer.keywords("tables") => Command::Query(Query::new(listing::TABLES)),
+        "describe" | "desc" => Command::Query(Query::new(&listing::columns(lexer)?)),
         "show" => Command::Show(all_or(lexer, setting_name)?),
         "begin" | "start" => {
             lexer.any_of(&["work", "transaction"]);

@@ -1,0 +1,316 @@
+//! The objects that the catalog lists, each with its oid and its name.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use trefoil_model::{ErrorKind, FIRST_USER, Result, Role, Table, TableId};
+use trefoil_scalar::Type;
+
+use crate::Database;
+use crate::contents::procedures::PROCEDURES;
+use crate::eval::Column;
+use crate::types::{self, Object, TypeName};
+
+pub(crate) const PG_CATALOG: i64 = 11;
+pub(crate) const PUBLIC: i64 = 2200;
+const INFORMATION_SCHEMA: i64 = 13_000;
+const SYSTEM: i64 = 14_000;
+pub(crate) const SCHEMAS: [(i64, &str); 4] = [
+    (PG_CATALOG, "pg_catalog"),
+    (PUBLIC, "public"),
+    (INFORMATION_SCHEMA, "information_schema"),
+    (SYSTEM, "system"),
+];
+/// The first user, who is shown as the owner of everything.
+pub(crate) const OWNER: i64 = 10;
+const FIRST_VIEW: i64 = 12_000;
+/// Tools take the oids below this one for the system's own.
+const FIRST_TABLE: i64 = 16_384;
+/// Users have the oids from here on, which no table reaches.
+const FIRST_OTHER_USER: i64 = 1 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Table,
+    View,
+    /// The index that stands for a table's primary key. Its oid follows its table's, and that of
+    /// the constraint follows its own.
+    Index,
+}
+
+/// One row of `pg_class`.
+pub(crate) struct Relation {
+    pub oid: i64,
+    pub schema: i64,
+    pub name: String,
+    pub kind: Kind,
+    pub columns: Vec<Column>,
+    /// For each column, whether it is never null.
+    pub not_null: Vec<bool>,
+    /// The table that it is, or is the index of, if a user created that.
+    pub table: Option<Arc<Table>>,
+}
+
+/// The relations of `pg_catalog` and `information_schema`.
+pub(crate) static BUILT_IN: LazyLock<Vec<Relation>> = LazyLock::new(|| {
+    let definitions = include_str!("relations.txt").split("\n\n").skip(1);
+    let parse = |(text, oid)| Relation::parse(text, oid).expect("relations.txt is well formed");
+    definitions.zip(FIRST_VIEW..).map(parse).collect()
+});
+
+impl Relation {
+    fn parse(definition: &str, oid_if_view: i64) -> Option<Self> {
+        let (head, body) = definition.split_once(':')?;
+        let (schema, head) = head.split_once('.')?;
+        let (name, oid, kind) = match head.split_once(' ') {
+            Some((name, oid)) => (name, oid.parse().ok()?, Kind::Table),
+            None => (head, oid_if_view, Kind::View),
+        };
+        let column = |text: &str| {
+            let (name, ty) = text.trim().split_once(' ')?;
+            let column = Column::new(name, TypeName::parse(ty.trim_end_matches('!'))?.ty());
+            Some((column, ty.ends_with('!')))
+        };
+        let (columns, not_null) = body.split(',').map(column).collect::<Option<_>>()?;
+        let (schema, name) = (schema_oid(schema)?, name.to_owned());
+        Some(Self { oid, schema, name, kind, columns, not_null, table: None })
+    }
+
+    /// A user's table, and its index.
+    fn of_table(id: TableId, table: &Arc<Table>) -> [Self; 2] {
+        let column = |&at: &usize| {
+            let column = &table.columns[at];
+            Column::new(&column.name, Type::of(&column.ty.arrow()).unwrap_or(Type::Text))
+        };
+        let (all, key): (Vec<_>, _) = ((0..table.columns.len()).collect(), primary_key(table));
+        let relation = |offset, name, kind, columns: &[usize]| Self {
+            oid: FIRST_TABLE + 3 * id.0 as i64 + offset,
+            schema: PUBLIC,
+            name,
+            kind,
+            columns: columns.iter().map(column).collect(),
+            not_null: columns.iter().map(|at| kind == Kind::Table && key.contains(at)).collect(),
+            table: Some(table.clone()),
+        };
+        let index = relation(1, format!("{}_pkey", table.name), Kind::Index, &key);
+        [relation(0, table.name.clone(), Kind::Table, &all), index]
+    }
+
+    pub fn schema_name(&self) -> &'static str {
+        SCHEMAS.iter().find(|it| it.0 == self.schema).map_or("", |it| it.1)
+    }
+
+    /// Whether its name is found without its schema's.
+    pub fn is_visible(&self) -> bool {
+        matches!(self.schema, PG_CATALOG | PUBLIC)
+    }
+
+    /// The names of its columns, as they are written in SQL.
+    pub fn column_list(&self) -> String {
+        let names: Vec<_> = self.columns.iter().map(|column| quote(&column.name)).collect();
+        names.join(", ")
+    }
+
+    /// The statement that would create this index in PostgreSQL.
+    pub fn index_definition(&self, is_qualified: bool) -> Option<String> {
+        let table = quote(&self.table.as_ref().filter(|_| self.kind == Kind::Index)?.name);
+        let (name, schema) = (quote(&self.name), if is_qualified { "public." } else { "" });
+        Some(format!(
+            "CREATE UNIQUE INDEX {name} ON {schema}{table} USING btree ({})",
+            self.column_list()
+        ))
+    }
+
+    /// A table's options, each as `name=value` and as `CREATE TABLE` would take it.
+    pub fn options(&self) -> Option<Vec<String>> {
+        let table = self.table.as_ref().filter(|_| self.kind == Kind::Table)?;
+        let names = |columns: &[usize]| {
+            columns.iter().map(|&at| quote(&table.columns[at].name)).collect::<Vec<_>>().join(", ")
+        };
+        let layouts =
+            table.layouts.iter().map(|it| format!("{} ({})", quote(&it.name), names(&it.order)));
+        let options = [
+            Some(format!("layouts={}", layouts.collect::<Vec<_>>().join(", "))),
+            (!table.shard_by.is_empty()).then(|| format!("shard_by={}", names(&table.shard_by))),
+            Some(format!("shards={}", table.shards)),
+            Some(format!("time_window={}", duration(table.time_window))),
+            table.retention.map(|retention| format!("retention={}", duration(retention))),
+        ];
+        Some(options.into_iter().flatten().collect())
+    }
+}
+
+/// A table keeps the order of its tags but not the place of the time among them. It is shown first.
+pub(crate) fn primary_key(table: &Table) -> Vec<usize> {
+    [&[table.time], &table.tags[..]].concat()
+}
+
+/// In the largest unit that it is a whole number of.
+fn duration(length: Duration) -> String {
+    const UNITS: [(u128, &str); 4] = [
+        (86_400_000_000, "day"),
+        (3_600_000_000, "hour"),
+        (60_000_000, "minute"),
+        (1_000_000, "second"),
+    ];
+    let micros = length.as_micros();
+    let unit = UNITS.into_iter().find(|(size, _)| micros.is_multiple_of(*size));
+    let (size, unit) = unit.unwrap_or((1, "microsecond"));
+    format!("{} {unit}{}", micros / size, if micros == size { "" } else { "s" })
+}
+
+pub(crate) fn schema_oid(name: &str) -> Option<i64> {
+    SCHEMAS.iter().find(|it| it.1 == name).map(|it| it.0)
+}
+
+pub(crate) fn quote(name: &str) -> String {
+    trefoil_scalar::quote_name(name)
+}
+
+/// The parts of a name such as `public."Readings"`, folded to lower case unless they are quoted.
+pub(crate) fn name_parts(written: &str) -> Vec<String> {
+    let (mut parts, mut is_quoted) = (vec![String::new()], false);
+    let mut characters = written.chars().peekable();
+    while let Some(character) = characters.next() {
+        let part = parts.last_mut().expect("there is always one");
+        match character {
+            '"' if is_quoted && characters.next_if_eq(&'"').is_some() => part.push('"'),
+            '"' => is_quoted = !is_quoted,
+            _ if is_quoted => part.push(character),
+            '.' => parts.push(String::new()),
+            _ if character.is_whitespace() => {}
+            _ => part.push(character.to_ascii_lowercase()),
+        }
+    }
+    parts
+}
+
+/// Everything that one query can see.
+pub(crate) struct Catalog {
+    pub database: Database,
+    /// The relations that are not [`BUILT_IN`], in the order of their oids.
+    own: Vec<Relation>,
+}
+
+impl Catalog {
+    pub fn new(database: Database) -> Self {
+        let system =
+            database.system_tables.iter().zip(SYSTEM + 1..).map(|((name, schema), oid)| {
+                let column = |field: &Arc<arrow::datatypes::Field>| {
+                    Column::new(field.name(), Type::of(field.data_type()).unwrap_or(Type::Text))
+                };
+                let columns: Vec<_> = schema.fields().iter().map(column).collect();
+                let (name, not_null) = (name.to_string(), vec![false; columns.len()]);
+                Relation {
+                    oid,
+                    schema: SYSTEM,
+                    name,
+                    kind: Kind::View,
+                    columns,
+                    not_null,
+                    table: None,
+                }
+            });
+        let tables = database.tables.iter().flat_map(|(id, table)| Relation::of_table(*id, table));
+        let mut own: Vec<_> = system.chain(tables).collect();
+        own.sort_by_key(|relation| relation.oid);
+        Self { database, own }
+    }
+
+    pub fn relations(&self) -> impl Iterator<Item = &Relation> {
+        BUILT_IN.iter().chain(&self.own)
+    }
+
+    pub fn relation(&self, oid: i64) -> Option<&Relation> {
+        match self.own.binary_search_by_key(&oid, |relation| relation.oid) {
+            Ok(at) => Some(&self.own[at]),
+            Err(_) => BUILT_IN.iter().find(|relation| relation.oid == oid),
+        }
+    }
+
+    /// Each index, with its table.
+    pub fn indexes(&self) -> impl Iterator<Item = (&Relation, &Arc<Table>)> {
+        let indexes = self.own.iter().filter(|relation| relation.kind == Kind::Index);
+        indexes.filter_map(|index| Some((index, index.table.as_ref()?)))
+    }
+
+    /// The oid and the name of each role, and then of each user.
+    pub fn roles(&self) -> impl Iterator<Item = (i64, &str)> {
+        let users = self.database.users.iter().zip(FIRST_OTHER_USER..);
+        let users = users
+            .map(|(user, oid)| (if user.name == FIRST_USER { OWNER } else { oid }, &*user.name));
+        Role::ALL.into_iter().map(|role| (role_oid(role), role.name())).chain(users)
+    }
+
+    /// The oid of the object that this text names, as a cast to `regclass` or the like reads it.
+    pub fn find(&self, object: Object, written: &str) -> Result<i64> {
+        if let Ok(oid) = written.trim().parse::<u32>() {
+            return Ok(oid.into());
+        }
+        let parts = name_parts(written);
+        let (name, schema) = (parts.last().map_or("", String::as_str), parts.iter().rev().nth(1));
+        let (found, noun) = match object {
+            Object::Relation => {
+                let is_it = |it: &&Relation| {
+                    it.name == name
+                        && schema.map_or(it.is_visible(), |schema| schema == it.schema_name())
+                };
+                // A table may have the name that another's index is shown with.
+                let first = self.relations().filter(is_it).min_by_key(|it| it.kind == Kind::Index);
+                (first.map(|it| it.oid), "relation")
+            }
+            Object::Type => (TypeName::parse(written).map(|it| it.oid()), "type"),
+            Object::Function => {
+                (PROCEDURES.iter().find(|it| it.name == name).map(|it| it.oid), "function")
+            }
+            Object::Schema => (schema_oid(name), "schema"),
+            Object::Role => (self.roles().find(|it| it.1 == name).map(|it| it.0), "role"),
+        };
+        let kind = match object {
+            Object::Relation => ErrorKind::UndefinedTable,
+            Object::Function => ErrorKind::UndefinedFunction,
+            _ => ErrorKind::UndefinedObject,
+        };
+        found.ok_or_else(|| kind.error(format!("{noun} \"{}\" does not exist", parts.join("."))))
+    }
+
+    /// The text of a `regclass` or the like.
+    pub fn name_of(&self, object: Object, oid: i64) -> String {
+        let name = match object {
+            _ if oid == 0 => Some("-".into()),
+            Object::Relation => self.relation(oid).map(|it| match it.is_visible() {
+                true => quote(&it.name),
+                false => format!("{}.{}", it.schema_name(), quote(&it.name)),
+            }),
+            Object::Type => types::format(oid),
+            Object::Function => {
+                PROCEDURES.iter().find(|it| it.oid == oid).map(|it| it.name.clone())
+            }
+            Object::Schema => SCHEMAS.iter().find(|it| it.0 == oid).map(|it| it.1.into()),
+            Object::Role => self.roles().find(|it| it.0 == oid).map(|it| quote(it.1)),
+        };
+        name.unwrap_or_else(|| oid.to_string())
+    }
+
+    /// The strongest role that a user or a role has.
+    pub fn strongest_role(&self, name: &str) -> Option<Role> {
+        match self.database.users.iter().find(|user| user.name == name) {
+            Some(user) => user.roles.iter().copied().max(),
+            None => Role::ALL.into_iter().find(|role| role.name() == name),
+        }
+    }
+}
+
+pub(crate) fn role_oid(role: Role) -> i64 {
+    6000 + role as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_folded_unless_it_is_quoted() {
+        assert_eq!(name_parts(r#"Public . "A.""b""#), ["public", "A.\"b"]);
+    }
+}

@@ -1,0 +1,123 @@
+//! The SQL standard's views of the same tables, columns and keys.
+
+use trefoil_model::{FIRST_USER, Role};
+use trefoil_scalar::Type;
+
+use super::{Rows, row};
+use crate::catalog::{Catalog, Kind, Relation, SCHEMAS};
+use crate::{DATABASE, types};
+
+fn yes_or_no(yes: bool) -> &'static str {
+    if yes { "YES" } else { "NO" }
+}
+
+fn tables_and_views(catalog: &Catalog) -> impl Iterator<Item = &Relation> {
+    catalog.relations().filter(|it| it.kind != Kind::Index)
+}
+
+pub(super) fn catalog_name(rows: &mut Rows, _: &Catalog) {
+    row!(rows, catalog_name: DATABASE);
+}
+
+pub(super) fn character_sets(rows: &mut Rows, _: &Catalog) {
+    row!(rows, character_set_name: "UTF8", character_repertoire: "UCS", form_of_use: "UTF8",
+        default_collate_catalog: DATABASE);
+}
+
+pub(super) fn schemata(rows: &mut Rows, _: &Catalog) {
+    for (_, name) in SCHEMAS {
+        row!(rows, catalog_name: DATABASE, schema_name: name, schema_owner: FIRST_USER);
+    }
+}
+
+pub(super) fn tables(rows: &mut Rows, catalog: &Catalog) {
+    for it in tables_and_views(catalog) {
+        row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,
+            table_type: if it.kind == Kind::View { "VIEW" } else { "BASE TABLE" },
+            is_insertable_into: yes_or_no(it.table.is_some()), is_typed: "NO");
+    }
+}
+
+pub(super) fn views(rows: &mut Rows, catalog: &Catalog) {
+    for it in catalog.relations().filter(|it| it.kind == Kind::View) {
+        row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,
+            check_option: "NONE", is_updatable: "NO", is_insertable_into: "NO");
+    }
+}
+
+pub(super) fn columns(rows: &mut Rows, catalog: &Catalog) {
+    for it in tables_and_views(catalog) {
+        for (at, (column, &not_null)) in it.columns.iter().zip(&it.not_null).enumerate() {
+            let Some((entry, is_array)) = types::by_oid(column.ty.oid()) else { continue };
+            let base = column.ty.base;
+            let bits = match base {
+                Type::Int2 | Type::Int4 | Type::Int8 => Some(entry.length * 8),
+                Type::Float4 => Some(f32::MANTISSA_DIGITS.into()),
+                Type::Float8 => Some(f64::MANTISSA_DIGITS.into()),
+                _ => None,
+            };
+            let is_text = base.is_string() && column.ty.alias.is_none();
+            row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,
+                column_name: &*column.name, ordinal_position: at + 1, is_nullable: yes_or_no(!not_null),
+                data_type: if is_array { "ARRAY" } else { entry.sql_name },
+                character_octet_length: is_text.then_some(1i64 << 30), numeric_precision: bits,
+                numeric_precision_radix: bits.map(|_| 2i64), numeric_scale: base.is_integer().then_some(0i64),
+                datetime_precision: (base == Type::Timestamptz).then_some(6i64), udt_catalog: DATABASE,
+                udt_schema: "pg_catalog", udt_name: [if is_array { "_" } else { "" }, entry.name].concat(),
+                dtd_identifier: (at + 1).to_string(), is_self_referencing: "NO", is_identity: "NO",
+                identity_cycle: "NO", is_generated: "NEVER", is_updatable: yes_or_no(it.table.is_some()));
+        }
+    }
+}
+
+/// Adds a row about a table's primary key, with some further columns.
+macro_rules! key_row {
+    ($rows:expr, $index:expr, $table:expr $(, $column:ident: $value:expr)*) => {
+        row!($rows, constraint_catalog: DATABASE, constraint_schema: "public",
+            constraint_name: &*$index.name, table_catalog: DATABASE, table_schema: "public",
+            table_name: &*$table.name $(, $column: $value)*)
+    };
+}
+
+pub(super) fn table_constraints(rows: &mut Rows, catalog: &Catalog) {
+    for (index, table) in catalog.indexes() {
+        key_row!(rows, index, table, constraint_type: "PRIMARY KEY", is_deferrable: "NO",
+            initially_deferred: "NO", enforced: "YES");
+    }
+}
+
+pub(super) fn constraint_table_usage(rows: &mut Rows, catalog: &Catalog) {
+    for (index, table) in catalog.indexes() {
+        key_row!(rows, index, table);
+    }
+}
+
+pub(super) fn key_column_usage(rows: &mut Rows, catalog: &Catalog) {
+    for (index, table) in catalog.indexes() {
+        for (at, column) in index.columns.iter().enumerate() {
+            key_row!(rows, index, table, column_name: &*column.name, ordinal_position: at + 1);
+        }
+    }
+}
+
+pub(super) fn constraint_column_usage(rows: &mut Rows, catalog: &Catalog) {
+    for (index, table) in catalog.indexes() {
+        for column in &index.columns {
+            key_row!(rows, index, table, column_name: &*column.name);
+        }
+    }
+}
+
+pub(super) fn table_privileges(rows: &mut Rows, catalog: &Catalog) {
+    for (_, table) in &catalog.database.tables {
+        for role in Role::ALL {
+            for privilege in
+                ["SELECT"].into_iter().chain((role >= Role::Writer).then_some("INSERT"))
+            {
+                row!(rows, grantor: FIRST_USER, grantee: role.name(), table_catalog: DATABASE,
+                    table_schema: "public", table_name: &*table.name, privilege_type: privilege,
+                    is_grantable: "NO", with_hierarchy: "NO");
+            }
+        }
+    }
+}

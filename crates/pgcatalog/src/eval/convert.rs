@@ -1,0 +1,182 @@
+//! Casts, and the conversions that happen without one.
+//!
+//! What only the catalog has is converted here, such as a name to a `regclass`. All the rest is
+//! left to [`trefoil_scalar`].
+
+use std::rc::Rc;
+
+use trefoil_model::{ErrorKind, Result};
+use trefoil_scalar::{Evaluator, Type, common_type};
+
+use super::{Binder, Column, Origin, Plan, Row, Scalar};
+use crate::Value;
+use crate::catalog::Catalog;
+use crate::types::{self, Alias, Ty};
+
+/// Converts a value that is not null.
+type Conversion = Rc<dyn Fn(Value, &Catalog) -> Result<Value>>;
+
+fn convert(conversion: &Conversion, value: Value, catalog: &Catalog) -> Result<Value> {
+    if value.is_null() { Ok(value) } else { conversion(value, catalog) }
+}
+
+fn is_text(ty: Ty) -> bool {
+    ty.base.is_string() || ty.is_unknown()
+}
+
+impl Binder {
+    fn conversion(&self, from: Ty, to: Ty) -> Result<Conversion> {
+        let is_reg = |ty: Ty| matches!(ty.alias, Some(Alias::Reg(_)));
+        Ok(match (from.alias, to.alias, from.element().zip(to.element())) {
+            (.., Some((from, to))) => {
+                let each = self.conversion(from, to)?;
+                Rc::new(move |array, catalog| {
+                    let items =
+                        array.items().iter().map(|item| convert(&each, item.clone(), catalog));
+                    Ok(items.collect::<Result<Vec<_>>>()?.into())
+                })
+            }
+            _ if is_text(from) && is_reg(to) && to.element().is_some() => {
+                self.by_way_of(from, Type::Text.array().into(), to)?
+            }
+            _ if is_reg(from) && is_text(to) && from.element().is_some() => {
+                self.by_way_of(from, Type::Text.array().into(), to)?
+            }
+            (_, Some(Alias::Reg(object)), _) if is_text(from) => {
+                Rc::new(move |name, catalog| catalog.find(object, name.text()).map(Value::Int))
+            }
+            (Some(Alias::Reg(object)), ..) if is_text(to) => {
+                Rc::new(move |oid, catalog| Ok(catalog.name_of(object, oid.int()).into()))
+            }
+            (Some(Alias::Vector), ..) if is_text(to) => Rc::new(|vector, _| {
+                let items: Vec<_> = vector.items().iter().map(|it| it.int().to_string()).collect();
+                Ok(items.join(" ").into())
+            }),
+            (Some(Alias::Numbered), ..) if is_text(to) => Rc::new(|pair, _| {
+                Ok(format!("({},{})", pair.items()[0].int(), pair.items()[1].int()).into())
+            }),
+            (_, Some(Alias::Char), _) if is_text(from) => {
+                Rc::new(|text, _| Ok(text.text().chars().take(1).collect::<String>().into()))
+            }
+            (_, Some(Alias::Vector | Alias::Json), _) if from != to => {
+                return Err(crate::unsupported(format_args!("a cast to {}", shown(to))));
+            }
+            _ if from.base == to.base || (is_text(from) && is_text(to)) => {
+                Rc::new(|value, _| Ok(value))
+            }
+            _ => {
+                let base = if from.is_unknown() { Type::Text } else { from.base };
+                let cast = Evaluator::of_cast(base, to.base, &self.catalog.database.zone)?;
+                Rc::new(move |value, _| cast.evaluate(&[value]))
+            }
+        })
+    }
+
+    fn by_way_of(&self, from: Ty, between: Ty, to: Ty) -> Result<Conversion> {
+        let (first, second) = (self.conversion(from, between)?, self.conversion(between, to)?);
+        Ok(Rc::new(move |value, catalog| second(first(value, catalog)?, catalog)))
+    }
+
+    /// A cast that the query has written, or one that is known to be allowed.
+    pub(super) fn cast(&mut self, scalar: Scalar, to: impl Into<Ty>) -> Result<Scalar> {
+        let to = to.into();
+        if scalar.ty == to {
+            return Ok(scalar);
+        }
+        match scalar.origin {
+            Origin::Parameter(index) => {
+                // The client sends a `regclass` as a name.
+                let sent = match to.alias {
+                    Some(Alias::Reg(_)) if to.element().is_some() => Type::Text.array(),
+                    Some(Alias::Reg(_)) => Type::Text,
+                    _ => to.base,
+                };
+                self.parameters[index].inferred.get_or_insert(sent);
+                Ok(Scalar::constant(to, Value::Null))
+            }
+            Origin::Constant(Value::Null) => Ok(Scalar::constant(to, Value::Null)),
+            Origin::Constant(value) => {
+                Ok(Scalar::constant(to, self.conversion(scalar.ty, to)?(value, &self.catalog)?))
+            }
+            _ => {
+                let conversion = self.conversion(scalar.ty, to)?;
+                Ok(scalar.map(to, move |value, env| conversion(value, &env.catalog)))
+            }
+        }
+    }
+
+    /// Converts a scalar to the type that its place calls for, if that needs no cast.
+    pub(super) fn coerce(&mut self, scalar: Scalar, to: impl Into<Ty>) -> Result<Scalar> {
+        let (from, to) = (scalar.ty, to.into());
+        if from.base.fits(to.base) || (is_text(from) && matches!(to.alias, Some(Alias::Reg(_)))) {
+            return self.cast(scalar, to);
+        }
+        let message = format!("{} is needed, and this is {}", shown(to), shown(from));
+        Err(ErrorKind::DatatypeMismatch.error(message))
+    }
+
+    /// Converts scalars to the one type that they can all have. `what` names them in an error.
+    pub(super) fn unify(&mut self, what: &str, scalars: Vec<Scalar>) -> Result<(Ty, Vec<Scalar>)> {
+        let ty = common(what, scalars.iter().map(|scalar| scalar.ty))?;
+        Ok((ty, scalars.into_iter().map(|scalar| self.cast(scalar, ty)).collect::<Result<_>>()?))
+    }
+
+    /// The same rows, with each column converted to its type among these.
+    pub(super) fn conform(&self, plan: Plan, types: &[Ty]) -> Result<Plan> {
+        if plan.columns.iter().map(|column| &column.ty).eq(types) {
+            return Ok(plan);
+        }
+        let pairs = plan.columns.iter().zip(types);
+        let conversions = pairs.clone().map(|(column, &ty)| self.conversion(column.ty, ty));
+        let conversions: Vec<_> = conversions.collect::<Result<_>>()?;
+        let columns = pairs.map(|(column, &ty)| Column::new(&column.name, ty)).collect();
+        Ok(Plan::new(columns, move |env| {
+            let row = |row: &Row| {
+                let values = row.iter().zip(&conversions);
+                values
+                    .map(|(value, how)| env.keep(convert(how, value.clone(), &env.catalog)?))
+                    .collect()
+            };
+            (plan.rows)(env)?.iter().map(row).collect()
+        }))
+    }
+
+    /// A column that nothing has given a type is text.
+    pub(super) fn settled(&self, plan: Plan) -> Result<Plan> {
+        let settle = |it: &Column| if it.ty.is_unknown() { Type::Text.into() } else { it.ty };
+        let types: Vec<_> = plan.columns.iter().map(settle).collect();
+        self.conform(plan, &types)
+    }
+
+    /// The types that have a spelling of their own, such as `regclass`, are sent as that text.
+    pub fn for_client(&self, plan: Plan) -> Result<Plan> {
+        let sent = |Column { ty, .. }: &Column| match ty.alias {
+            _ if ty.is_unknown() => Type::Text.into(),
+            Some(Alias::Vector | Alias::Numbered) => Type::Text.into(),
+            Some(_) if ty.element().is_some() => Type::Text.array().into(),
+            Some(Alias::Reg(_)) => Type::Text.into(),
+            _ => *ty,
+        };
+        let types: Vec<_> = plan.columns.iter().map(sent).collect();
+        let mut sent = self.conform(plan.clone(), &types)?;
+        for (sent, Column { ty, .. }) in sent.columns.iter_mut().zip(plan.columns) {
+            // ODBC reads a vector's text only if it is told the type.
+            if ty.alias == Some(Alias::Vector) {
+                sent.ty.alias = Some(Alias::Spelt(ty.oid()));
+            }
+        }
+        Ok(sent)
+    }
+}
+
+/// The one type that values of these types can all have. It has an alias only if they all do.
+pub(super) fn common(what: &str, types: impl Iterator<Item = Ty> + Clone) -> Result<Ty> {
+    let base = common_type(what, types.clone().map(|ty| ty.base))?;
+    let mut aliases = types.filter(|ty| !ty.is_unknown()).map(|ty| ty.alias);
+    let first = aliases.next().flatten();
+    Ok(Ty { base, alias: first.filter(|_| aliases.all(|alias| alias == first)) })
+}
+
+pub(super) fn shown(ty: Ty) -> String {
+    types::format(ty.oid()).unwrap_or_default()
+}

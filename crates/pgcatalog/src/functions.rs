@@ -1,0 +1,248 @@
+//! The functions that describe the catalog's objects and the connection, such as `format_type`.
+
+use trefoil_model::{ErrorKind, Result, Role};
+
+use crate::catalog::{Catalog, Kind, name_parts, quote};
+use crate::contents::procedures::{PROCEDURES, Procedure};
+use crate::types::{self, Object, Ty, TypeName};
+use crate::{DATABASE, VERSION, Value};
+
+pub(crate) type Body = fn(&[Value], &Catalog) -> Result<Value>;
+
+/// A function, or several that do the same.
+pub(crate) struct Function {
+    /// Separated by spaces.
+    names: &'static str,
+    /// Their types, separated by spaces. One that may be left out ends in `?`.
+    parameters: &'static str,
+    result: &'static str,
+    /// It is not called if the first argument is null.
+    pub body: Body,
+}
+
+impl Function {
+    /// The types of its parameters, if it takes this many.
+    pub fn parameters(&self, count: usize) -> Option<Vec<Ty>> {
+        let all: Vec<_> = self.parameters.split_whitespace().collect();
+        let (given, left_out) = all.split_at_checked(count)?;
+        left_out.iter().all(|ty| ty.ends_with('?')).then(|| given.iter().map(|it| ty(it)).collect())
+    }
+
+    pub fn result(&self) -> Ty {
+        ty(self.result)
+    }
+}
+
+fn ty(name: &str) -> Ty {
+    TypeName::parse(name.trim_end_matches('?')).expect("signatures name known types").ty()
+}
+
+/// The function of this name.
+pub(crate) fn named(name: &str) -> Option<&'static Function> {
+    is_among(OF_THE_CATALOG, name).or_else(|| is_among(OF_ANY_QUERY, name))
+}
+
+/// Whether a query that calls this function has to be evaluated here.
+pub(crate) fn needs_the_catalog(name: &str) -> bool {
+    is_among(OF_THE_CATALOG, name).is_some()
+}
+
+fn is_among(functions: &'static [Function], name: &str) -> Option<&'static Function> {
+    functions.iter().find(|function| function.names.split_whitespace().any(|it| it == name))
+}
+
+macro_rules! functions {
+    ($($names:literal ($parameters:literal) -> $result:literal = $body:expr;)*) => {
+        &[$(Function { names: $names, parameters: $parameters, result: $result, body: $body }),*]
+    };
+}
+
+fn give(value: impl Into<Value>) -> Result<Value> {
+    Ok(value.into())
+}
+
+/// Those that queries of other tables can call too.
+static OF_ANY_QUERY: &[Function] = functions! {
+    "version" ("") -> "text" = |_, _| give(VERSION);
+    "current_database current_catalog" ("") -> "name" = |_, _| give(DATABASE);
+    "current_schema" ("") -> "name" = |_, _| give("public");
+    "current_user session_user current_role user" ("") -> "name" =
+        |_, catalog| give(&*catalog.database.current_user);
+    "now current_timestamp transaction_timestamp statement_timestamp" ("") -> "timestamptz" =
+        |_, catalog| give(catalog.database.stamp.0);
+    // The session has put each call's result in the place of its arguments.
+    "trefoil.current_setting trefoil.set_config" ("text") -> "text" = |given, _| give(given[0].text());
+};
+
+static OF_THE_CATALOG: &[Function] = functions! {
+    "current_schemas" ("bool") -> "name[]" = |given, _| {
+        let implicit = given[0].bool().then_some("pg_catalog");
+        give(implicit.into_iter().chain(["public"]).map(Value::from).collect::<Vec<_>>())
+    };
+    // The session has answered the calls whose argument is a constant.
+    "current_setting" ("text") -> "text" = |given, catalog| {
+        let (name, settings) = (given[0].text(), &catalog.database.settings);
+        let missing = || ErrorKind::UndefinedObject.error(format!("there is no setting \"{name}\""));
+        give(&*settings.iter().find(|it| it.0.eq_ignore_ascii_case(name)).ok_or_else(missing)?.1)
+    };
+    "getdatabaseencoding pg_client_encoding" ("") -> "name" = |_, _| give("UTF8");
+    "pg_encoding_to_char" ("int4") -> "name" = |given, _| give(if given[0].int() == 6 { "UTF8" } else { "" });
+    "pg_char_to_encoding" ("name") -> "int4" =
+        |given, _| give(if given[0].text().eq_ignore_ascii_case("utf8") { 6i64 } else { -1 });
+    "pg_is_in_recovery" ("") -> "bool" = |_, _| give(false);
+    "pg_my_temp_schema" ("") -> "oid" = |_, _| give(0i64);
+    "pg_is_other_temp_schema" ("oid") -> "bool" = |_, _| give(false);
+    "pg_relation_is_publishable" ("regclass") -> "bool" = |_, _| give(false);
+    // Connection pools call this. No connection can have taken a lock.
+    "pg_advisory_unlock_all" ("") -> "text" = |_, _| give("");
+
+    "parse_ident" ("text") -> "text[]" =
+        |given, _| give(name_parts(given[0].text()).into_iter().map(Value::from).collect::<Vec<_>>());
+    "to_regclass" ("text") -> "regclass" = |given, catalog| find(Object::Relation, given, catalog);
+    "to_regtype" ("text") -> "regtype" = |given, catalog| find(Object::Type, given, catalog);
+    "to_regproc" ("text") -> "regproc" = |given, catalog| find(Object::Function, given, catalog);
+    "to_regnamespace" ("text") -> "regnamespace" = |given, catalog| find(Object::Schema, given, catalog);
+    "to_regrole" ("text") -> "regrole" = |given, catalog| find(Object::Role, given, catalog);
+    "pg_get_userbyid" ("oid") -> "name" = |given, catalog| {
+        let (oid, mut roles) = (given[0].int(), catalog.roles());
+        give(roles.find(|it| it.0 == oid).map_or_else(|| format!("unknown (OID={oid})"), |it| it.1.into()))
+    };
+    "pg_table_is_visible" ("oid") -> "bool" =
+        |given, catalog| give(catalog.relation(given[0].int()).map(|it| it.is_visible()));
+    // All objects of these kinds are in pg_catalog.
+    "pg_type_is_visible pg_function_is_visible pg_collation_is_visible pg_operator_is_visible
+     pg_opclass_is_visible pg_opfamily_is_visible pg_conversion_is_visible pg_statistics_obj_is_visible
+     pg_ts_config_is_visible pg_ts_dict_is_visible pg_ts_parser_is_visible pg_ts_template_is_visible"
+        ("oid") -> "bool" = |_, _| give(true);
+
+    "format_type" ("oid int4") -> "text" = |given, _| format_type(given[0].int(), &given[1]);
+    "pg_get_indexdef" ("oid int4? bool?") -> "text" = |given, catalog| {
+        let index = catalog.relation(given[0].int()).filter(|it| it.kind == Kind::Index);
+        give(index.and_then(|index| match given.get(1).and_then(Value::non_null).map_or(0, Value::int) {
+            0 => index.index_definition(given.get(2) != Some(&true.into())),
+            number => {
+                let column = index.columns.get(usize::try_from(number - 1).ok()?);
+                Some(column.map_or(String::new(), |column| quote(&column.name)))
+            }
+        }))
+    };
+    "pg_get_constraintdef" ("oid bool?") -> "text" = |given, catalog| {
+        let index = catalog.relation(given[0].int() - 1).filter(|it| it.kind == Kind::Index);
+        give(index.map(|index| format!("PRIMARY KEY ({})", index.column_list())))
+    };
+    "pg_get_function_result" ("oid") -> "text" =
+        |given, _| give(procedure(given).and_then(|it| types::format(it.result)));
+    "pg_get_function_arguments pg_get_function_identity_arguments" ("oid") -> "text" = |given, _| {
+        let names = |it: &Procedure| it.parameters.iter().filter_map(|&oid| types::format(oid)).collect();
+        give(procedure(given).map(names).map(|names: Vec<_>| names.join(", ")))
+    };
+
+    "has_table_privilege has_any_column_privilege has_schema_privilege has_database_privilege
+     has_function_privilege has_type_privilege has_tablespace_privilege has_sequence_privilege"
+        ("text text text?") -> "bool" = |given, catalog| has_privilege(given, 3, catalog);
+    "has_column_privilege" ("text text text text?") -> "bool" =
+        |given, catalog| has_privilege(given, 4, catalog);
+    "pg_has_role" ("text text text?") -> "bool" = |given, catalog| {
+        let (Some(user), Some(role)) = (subject(given, 3, catalog)?, given[given.len() - 2].non_null())
+        else {
+            return Ok(Value::Null);
+        };
+        let (role, held) = (role_name(role, catalog)?, catalog.strongest_role(&user));
+        let includes = |wanted: Role| wanted.name() == role && held >= Some(wanted);
+        give(user == role || held == Some(Role::Admin) || Role::ALL.into_iter().any(includes))
+    };
+
+    // There are no comments, defaults, sequences, triggers, rules or partitions to describe, and
+    // the built-in views and functions have no text.
+    "obj_description shobj_description" ("oid name?") -> "text" = nothing;
+    "col_description" ("oid int4") -> "text" = nothing;
+    "pg_get_expr" ("text oid bool?") -> "text" = nothing;
+    "pg_get_serial_sequence" ("text text") -> "text" = nothing;
+    "pg_get_viewdef" ("regclass bool?") -> "text" = nothing;
+    "pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_partition_constraintdef pg_get_functiondef
+     pg_get_function_sqlbody pg_get_statisticsobjdef pg_get_statisticsobjdef_columns"
+        ("oid bool?") -> "text" = nothing;
+    "pg_tablespace_location" ("oid") -> "text" = |_, _| give("");
+    // Only the replicas know their sizes, which `system.replicas` shows.
+    "pg_table_size pg_indexes_size pg_total_relation_size pg_relation_size" ("regclass text?") -> "int8" =
+        nothing;
+    "pg_database_size pg_tablespace_size" ("text") -> "int8" = nothing;
+    "pg_stat_get_numscans pg_stat_get_live_tuples" ("oid") -> "int8" = nothing;
+    "pg_size_pretty" ("int8") -> "text" = |given, _| give(size_pretty(given[0].int()));
+};
+
+fn nothing(_: &[Value], _: &Catalog) -> Result<Value> {
+    Ok(Value::Null)
+}
+
+fn find(object: Object, given: &[Value], catalog: &Catalog) -> Result<Value> {
+    give(catalog.find(object, given[0].text()).ok())
+}
+
+fn procedure(given: &[Value]) -> Option<&'static Procedure> {
+    PROCEDURES.binary_search_by_key(&given[0].int(), |it| it.oid).ok().map(|at| &PROCEDURES[at])
+}
+
+fn format_type(oid: i64, modifier: &Value) -> Result<Value> {
+    if modifier.non_null().is_some_and(|modifier| modifier.int() >= 0) {
+        return Err(crate::unsupported("a type's modifier, which no column has"));
+    }
+    give(types::format(oid).unwrap_or_else(|| if oid == 0 { "-" } else { "???" }.into()))
+}
+
+fn size_pretty(bytes: i64) -> String {
+    const UNITS: [&str; 6] = ["bytes", "kB", "MB", "GB", "TB", "PB"];
+    let scaled = |step: usize| (bytes as f64 / 1024f64.powi(step as i32)).round();
+    let step =
+        (0..UNITS.len() - 1).find(|&step| scaled(step).abs() < 10_240.0).unwrap_or(UNITS.len() - 1);
+    format!("{} {}", scaled(step), UNITS[step])
+}
+
+/// The name of a role that is given by its name or by its oid.
+fn role_name(given: &Value, catalog: &Catalog) -> Result<String> {
+    let mut roles = catalog.roles();
+    let found = roles.find(|(oid, name)| *name == given.text() || given.text().parse() == Ok(*oid));
+    let missing =
+        || ErrorKind::UndefinedObject.error(format!("role \"{}\" does not exist", given.text()));
+    found.map(|(_, name)| name.to_owned()).ok_or_else(missing)
+}
+
+/// Whom a question is about: the first of a `full` list of arguments, or else the current user.
+fn subject(given: &[Value], full: usize, catalog: &Catalog) -> Result<Option<String>> {
+    match given {
+        _ if given.iter().any(Value::is_null) => Ok(None),
+        [user, ..] if given.len() == full => role_name(user, catalog).map(Some),
+        _ => Ok(Some(catalog.database.current_user.clone())),
+    }
+}
+
+/// Roles apply to all objects alike, so the object is not looked at.
+fn has_privilege(given: &[Value], full: usize, catalog: &Catalog) -> Result<Value> {
+    let Some(user) = subject(given, full, catalog)? else { return Ok(Value::Null) };
+    let needed = |privilege: &str| match &*privilege.trim().to_lowercase() {
+        "select" | "usage" | "connect" | "execute" => Role::Reader,
+        "insert" => Role::Writer,
+        _ => Role::Admin,
+    };
+    let (held, mut wanted) =
+        (catalog.strongest_role(&user), given[given.len() - 1].text().split(','));
+    give(wanted.any(|privilege| held >= Some(needed(privilege))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_signature_names_known_types() {
+        for function in OF_THE_CATALOG.iter().chain(OF_ANY_QUERY) {
+            assert!(function.parameters(function.parameters.split_whitespace().count()).is_some());
+            assert!(!function.result().is_unknown());
+        }
+    }
+
+    #[test]
+    fn a_size_keeps_at_least_two_digits() {
+        assert_eq!([10_239, 10_240, 11 << 20].map(size_pretty), ["10239 bytes", "10 kB", "11 MB"]);
+    }
+}

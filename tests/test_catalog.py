@@ -1,0 +1,136 @@
+"""pg_catalog and information_schema say what PostgreSQL's do, and a query of them gets PostgreSQL's answer."""
+
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from harness import readings
+from harness.postgres import Postgres
+
+TABLES = [
+    readings.create().partition("WITH")[0],
+    '''CREATE TABLE "Odd ""one""" (s smallint, "At" timestamptz, flag boolean, "select" bigint, r real, i integer,
+       PRIMARY KEY ("At", i, "select"))''',
+]
+TEXT = re.sub("--.*", "", (Path(__file__).parent / "catalog_queries.sql").read_text())
+MINE = "c.relnamespace = 'public'::regnamespace"
+QUERIES = [re.sub(r"\bmine\b", MINE, sql).strip() for sql in TEXT.split(";")[:-1]]
+
+
+def with_tables(server):
+    with server.connect(row_factory=psycopg.rows.tuple_row) as connection:
+        for sql in TABLES:
+            connection.execute(sql)
+        yield connection
+
+
+@pytest.fixture(scope="module")
+def connection(shared_cluster):
+    yield from with_tables(shared_cluster.node(1))
+
+
+@pytest.fixture(scope="module")
+def oracle():
+    with Postgres() as server:
+        yield from with_tables(server)
+
+
+def outcome(connection, sql, parameters=None, **how):
+    try:
+        cursor = connection.execute(sql, parameters, **how)
+        return [(column.name, column.type_code if column.type_code != 1043 else 25) for column in cursor.description], cursor.fetchall()
+    except psycopg.Error as error:
+        # Only the class, since fewer kinds of error are told apart here.
+        return error.sqlstate[:2]
+
+
+@pytest.mark.parametrize("binary", [False, True], ids=["simple", "prepared"])
+def test_each_query_gets_postgres_answer(connection, oracle, binary):
+    failures = 0
+    for sql in QUERIES:
+        expected = outcome(oracle, sql, binary=binary)
+        assert outcome(connection, sql, binary=binary) == expected, sql
+        failures += isinstance(expected, str)
+    assert failures == 9, "only some are meant to fail"
+
+
+def test_a_parameter_takes_the_type_of_its_place(connection, oracle):
+    sql = """SELECT attname FROM pg_attribute WHERE attrelid = %s::regclass AND atttypid = ANY (%s::oid[])
+             AND attname LIKE %s AND attnum > %s ORDER BY 1 LIMIT %s"""
+    for binary in (False, True):
+        given = ["readings", "{25,701}", "%e%", "2", "3"]
+        assert outcome(connection, sql, given, binary=binary) == outcome(oracle, sql, given, binary=binary)
+
+
+def test_show_tables_and_describe(connection):
+    assert connection.execute("SHOW TABLES").fetchall() == [('Odd "one"',), ("readings",)]
+    described = connection.execute('DESCRIBE public."Odd ""one"""').fetchall()
+    assert described[:2] == [("s", "smallint", False), ("At", "timestamp with time zone", True)]
+    with pytest.raises(errors.UndefinedTable):
+        connection.execute("DESCRIBE nowhere")
+
+
+def test_every_node_lists_a_table_at_once_and_a_pinned_snapshot_keeps_its_own(cluster):
+    before = cluster.node(1).value("SELECT trefoil_snapshot()")
+    count = "SELECT count(*) FROM information_schema.tables WHERE table_name = 'readings'"
+    cluster.node(1).sql(readings.create())
+    assert [node.value(count) for node in cluster.nodes] == [1, 1, 1]
+    assert cluster.node(2).value(count, snapshot=before) == 0
+    cluster.node(2).sql("DROP TABLE readings")
+    assert [node.value(count) for node in cluster.nodes] == [0, 0, 0]
+
+
+def test_a_tables_options_create_the_same_table_again(cluster):
+    options = "SELECT reloptions FROM pg_class WHERE relname = %s"
+    cluster.sql(readings.create())
+    first = cluster.node(1).value(options, ["readings"])
+    written = ", ".join("{} = '{}'".format(*option.split("=")) for option in first)
+    cluster.sql(f"{readings.create('again').partition('WITH')[0]} WITH ({written})")
+    assert cluster.node(1).value(options, ["again"]) == first and "retention=90 days" in first
+
+
+def test_every_relation_can_be_read_whole(connection):
+    for schema, name in connection.execute("SELECT table_schema, table_name FROM information_schema.tables").fetchall():
+        if schema != "public":
+            listed = f"SELECT attname FROM pg_attribute WHERE attrelid = '{schema}.{name}'::regclass ORDER BY attnum"
+            columns = connection.execute(f"SELECT * FROM {schema}.{name}", binary=True).description
+            assert [(column.name,) for column in columns] == connection.execute(listed).fetchall()
+
+
+def test_the_catalog_can_be_joined_with_other_tables(connection):
+    sql = """SELECT count(*) FROM system.tables t JOIN information_schema.columns c USING (table_name)
+             WHERE c.table_name = 'readings' AND NOT EXISTS (SELECT 1 FROM readings)"""
+    assert connection.execute(sql).fetchall() == [(7,)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT 1 FROM pg_class FULL JOIN pg_type ON relname = typname",
+        "SELECT lag(relname) OVER () FROM pg_class",
+        "SELECT pg_backend_pid() FROM pg_class",
+        "SELECT relname::varchar(2) FROM pg_class",
+        "SELECT (SELECT max(c.oid)) FROM pg_class c",
+        "SELECT relkind FROM pg_class GROUP BY ROLLUP (relkind)",
+    ],
+)
+def test_what_is_not_understood_is_refused(connection, sql):
+    with pytest.raises(errors.FeatureNotSupported):
+        connection.execute(sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) FROM pg_attribute a, pg_attribute b, pg_attribute c",
+        "SELECT count(*) FROM pg_am, generate_series(1, 1000000000000)",
+        "SELECT repeat('x', 10000000) FROM pg_attribute",
+        "WITH RECURSIVE r(t) AS (SELECT amname::text FROM pg_am UNION ALL SELECT t FROM r) SELECT count(*) FROM r",
+    ],
+)
+def test_endless_work_is_refused(connection, sql):
+    with pytest.raises(errors.ProgramLimitExceeded):
+        connection.execute(sql)
