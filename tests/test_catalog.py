@@ -54,7 +54,7 @@ def test_each_query_gets_postgres_answer(connection, oracle, binary):
         expected = outcome(oracle, sql, binary=binary)
         assert outcome(connection, sql, binary=binary) == expected, sql
         failures += isinstance(expected, str)
-    assert failures == 9, "only some are meant to fail"
+    assert failures == 8, "only some are meant to fail"
 
 
 def test_a_parameter_takes_the_type_of_its_place(connection, oracle):
