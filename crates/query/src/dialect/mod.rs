@@ -23,7 +23,7 @@ pub(crate) use scalar::bucket::Bucket;
 pub(crate) use scalar::epoch;
 pub(crate) use scalar::float::{CANONICAL, RANK};
 pub(crate) use scalar::nested::BYTES;
-pub(crate) use scalar::rows::{POSITIONS, SAMPLE, SERIES, SINGLE};
+pub(crate) use scalar::rows::{POSITIONS, SAMPLE, SERIES, SHIFTABLE, SINGLE};
 pub(crate) use scalar::to_timestamp::micros_of;
 
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
@@ -45,6 +45,10 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.analyzer().get_or_insert_default().rules.push(Arc::new(rewrite::OneAnswer));
     let rules = &mut builder.optimizer().get_or_insert_default().rules;
     rewrite::guard(rules);
+    let finds_keys = rules.iter().position(|rule| rule.name() == "extract_equijoin_predicate");
+    rules.insert(finds_keys.unwrap_or(0), Arc::new(rewrite::NullSafeJoins));
+    let prunes = rules.iter().position(|rule| rule.name() == "optimize_projections");
+    rules.insert(prunes.unwrap_or(0), Arc::new(rewrite::KeepGroupKeys));
     rules.push(Arc::new(rewrite::DropRepeatedKeys));
     // It drops groups as it goes, by comparisons of its own, and keeps the first of equals.
     let physical = builder.physical_optimizers().get_or_insert_default();

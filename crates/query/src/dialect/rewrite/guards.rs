@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::common::{DFSchema, FunctionalDependencies, Result};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
@@ -59,6 +59,43 @@ fn filters_no_grand_total(plan: &LogicalPlan) -> bool {
             !matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)])
         }
         below => filters_no_grand_total(below),
+    }
+}
+
+/// Hides from an aggregate which of its input's columns DataFusion believes to determine others.
+///
+/// The rule that prunes columns, which this must run just before, drops keys that seem to follow from
+/// other keys. After a join and a `DISTINCT`, that belief is wrong, and groups would be merged.
+#[derive(Debug)]
+pub struct KeepGroupKeys;
+
+impl OptimizerRule for KeepGroupKeys {
+    fn name(&self) -> &str {
+        "keep_group_keys"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        _: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let LogicalPlan::Aggregate(mut aggregate) = plan else { return Ok(Transformed::no(plan)) };
+        let schema = aggregate.input.schema();
+        let is_at_risk =
+            aggregate.group_expr.len() > 1 && !schema.functional_dependencies().is_empty();
+        if is_at_risk {
+            let columns = super::keys::columns(schema).collect();
+            let schema = DFSchema::clone(schema)
+                .with_functional_dependencies(FunctionalDependencies::empty())?;
+            let input =
+                Projection::try_new_with_schema(columns, aggregate.input, Arc::new(schema))?;
+            aggregate.input = Arc::new(LogicalPlan::Projection(input));
+        }
+        Ok(Transformed::new_transformed(LogicalPlan::Aggregate(aggregate), is_at_risk))
     }
 }
 

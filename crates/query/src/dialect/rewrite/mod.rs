@@ -17,6 +17,7 @@ mod integers;
 mod keys;
 mod lists;
 mod multisets;
+mod null_safe_joins;
 mod quantified;
 mod repeated_keys;
 mod sides;
@@ -37,8 +38,9 @@ use datafusion::optimizer::AnalyzerRule;
 
 use super::scalar::joined;
 
-pub use guards::guard;
+pub use guards::{KeepGroupKeys, guard};
 pub use integers::SignedDifference;
+pub use null_safe_joins::NullSafeJoins;
 pub use repeated_keys::DropRepeatedKeys;
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::RANKS};
 

@@ -34,6 +34,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&rows::POSITIONS),
         Arc::clone(&rows::SAMPLE),
         Arc::clone(&rows::SERIES),
+        Arc::clone(&rows::SHIFTABLE),
         Arc::clone(&rows::SINGLE),
     ]
 }

@@ -1,4 +1,4 @@
-//! The functions that the binder builds subqueries, samples and set-returning functions from.
+//! The functions that the binder builds subqueries, frames, samples and set-returning functions from.
 
 use std::sync::{Arc, LazyLock};
 
@@ -34,9 +34,12 @@ pub static SAMPLE: Shared = LazyLock::new(|| function(Kind::Sample));
 pub static SERIES: Shared = LazyLock::new(|| function(Kind::Series));
 /// `trefoil_positions(array...)`: the numbers from 1 to the length of the longest array.
 pub static POSITIONS: Shared = LazyLock::new(|| function(Kind::Positions));
+/// `trefoil_shiftable(time, interval)`: the time, or an error if adding the interval to it is not certain.
+pub static SHIFTABLE: Shared = LazyLock::new(|| function(Kind::Shiftable));
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 enum Kind {
+    Shiftable,
     Single,
     Sample,
     Series,
@@ -54,6 +57,7 @@ impl ScalarUDFImpl for Function {
     fn name(&self) -> &str {
         match self.0 {
             Kind::Single => "trefoil_single",
+            Kind::Shiftable => "trefoil_shiftable",
             Kind::Sample => "trefoil_sample",
             Kind::Series => "trefoil_series",
             Kind::Positions => "trefoil_positions",
@@ -66,7 +70,7 @@ impl ScalarUDFImpl for Function {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match self.0 {
-            Kind::Single => types[0].clone(),
+            Kind::Single | Kind::Shiftable => types[0].clone(),
             Kind::Sample => DataType::Boolean,
             Kind::Series => DataType::new_list(types[0].clone(), true),
             Kind::Positions => DataType::new_list(DataType::Int64, true),
@@ -78,6 +82,7 @@ impl ScalarUDFImpl for Function {
         let arrays: Vec<_> = arrays.collect::<Result<_>>()?;
         Ok(ColumnarValue::Array(match self.0 {
             Kind::Single => single(&arrays[0], arrays[1].as_primitive())?,
+            Kind::Shiftable => shiftable(&arrays[0], &arrays[1])?,
             Kind::Sample => sample(arrays[0].as_primitive(), &arrays[1..])?,
             Kind::Series => series(&arrays[0], &arrays[1], &arrays[2])?,
             Kind::Positions => positions(&arrays)?,
@@ -95,6 +100,15 @@ fn single(values: &ArrayRef, rows: &Int64Array) -> Result<ArrayRef> {
         return fail(ErrorKind::Cardinality, message);
     }
     Ok(Arc::clone(values))
+}
+
+fn shiftable(times: &ArrayRef, by: &ArrayRef) -> Result<ArrayRef> {
+    if arrow::compute::kernels::numeric::add(times, by).is_ok() {
+        return Ok(Arc::clone(times));
+    }
+    let message = "a frame that ends in an hour which the clocks skip or repeat is not supported";
+    let hint = "Give its offset in hours, as in interval '24 hours', or SET TimeZone = 'UTC'.";
+    Err(into_datafusion(ErrorKind::Unsupported.error(message).with_hint(hint)))
 }
 
 /// The hash must be the same on every node and in every version, so it is spelled out here.

@@ -90,6 +90,10 @@ impl Binder<'_> {
         match cte.state.replace(State::Open) {
             State::Idle => {}
             State::Recurring { table, names, schema } => {
+                if self.recursions.last() != Some(&table) {
+                    let what = format!("naming \"{name}\" within another recursive CTE");
+                    return Err(refusal(&what, "Write the two recursions as one."));
+                }
                 cte.state.replace(State::Recurred);
                 return self.last_round(&table, names, schema).map(Some);
             }
@@ -147,7 +151,9 @@ impl Binder<'_> {
                 fields.map(|field| Field::new(field.name(), field.data_type().clone(), true));
             let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
             cte.state.replace(State::Recurring { table: table.clone(), names, schema });
+            this.recursions.push(table.clone());
             let next = this.body(right, &[])?;
+            this.recursions.pop();
             let has_recurred = matches!(cte.state.replace(State::Open), State::Recurred);
             if !has_recurred || next.columns.len() != types.len() {
                 return this.set_operation(*op, keeps_copies, [first, next]);

@@ -102,17 +102,13 @@ impl<'a> Domain<'a> {
     /// The conditions for two rows to be for the same outer values, of which null is one.
     fn pair(&self, left: &[Column], right: &[Column]) -> Vec<Expr> {
         let schema = self.rows.schema();
-        let can_be_null =
-            |column| schema.qualified_field_from_column(column).is_ok_and(|it| it.1.is_nullable());
-        let op = if self.columns.iter().any(can_be_null) {
-            Operator::IsNotDistinctFrom
-        } else {
-            Operator::Eq
+        let pair = |((outer, a), b): ((&Column, &Column), &Column)| {
+            let is_never_null =
+                schema.qualified_field_from_column(outer).is_ok_and(|it| !it.1.is_nullable());
+            let op = if is_never_null { Operator::Eq } else { Operator::IsNotDistinctFrom };
+            binary_expr(a.clone().into(), op, b.clone().into())
         };
-        left.iter()
-            .zip(right)
-            .map(|(a, b)| binary_expr(a.clone().into(), op, b.clone().into()))
-            .collect()
+        self.columns.iter().zip(left).zip(right).map(pair).collect()
     }
 }
 

@@ -64,6 +64,7 @@ pub(super) fn bind(
         qualifiers: HashSet::new(),
         levels: Vec::new(),
         ctes: Vec::new(),
+        recursions: Vec::new(),
         bound: Vec::new(),
         subquery_name: String::new(),
         size: 0,
@@ -85,6 +86,8 @@ struct Binder<'a> {
     levels: Vec<Level>,
     /// The CTEs that it can name, outermost first.
     ctes: Vec<Rc<cte::Cte>>,
+    /// The work tables of the recursive terms around it, outermost first.
+    recursions: Vec<String>,
     /// Bound expressions that stand in syntax trees: see [`Binder::embed`].
     bound: Vec<Expr>,
     /// The name of the column of the last subquery that was used as a value.

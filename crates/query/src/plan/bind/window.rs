@@ -16,7 +16,7 @@ use trefoil_model::ErrorKind;
 use super::aggregate::{self, Bound};
 use super::expression::{Call, positional};
 use super::{Binder, error, folded, is_constant, named, refusal};
-use crate::dialect::{COUNTERS, ORDERED, RANKS};
+use crate::dialect::{COUNTERS, ORDERED, RANKS, SHIFTABLE};
 
 /// Larger than any partition, and small enough to add a row's position to.
 const MAX_ROWS: i64 = 1 << 48;
@@ -258,7 +258,30 @@ impl Binder<'_> {
         {
             return Err(refusal("a frame that is always empty", "Swap its start and its end."));
         }
+        if let [key] = order {
+            self.check_local_time(key, &start)?;
+            self.check_local_time(key, &end)?;
+        }
         Ok(WindowFrame::new_bounds(units, start, end))
+    }
+
+    /// Days and months are added on a zone's clocks. If that gives a time which the clocks skip or show
+    /// twice, DataFusion lets the frame run on without an end. So such a row is made an error.
+    fn check_local_time(&self, key: &mut SortExpr, bound: &WindowFrameBound) -> Result<()> {
+        use ScalarValue::IntervalMonthDayNano as Interval;
+        let (WindowFrameBound::Preceding(Interval(Some(by)))
+        | WindowFrameBound::Following(Interval(Some(by)))) = bound
+        else {
+            return Ok(());
+        };
+        if (by.months, by.days) != (0, 0)
+            && matches!(self.type_of(&key.expr)?, DataType::Timestamp(_, Some(zone)) if &*zone != "UTC")
+        {
+            let is_later = matches!(bound, WindowFrameBound::Following(_)) == key.asc;
+            let by = if is_later { *by } else { by.wrapping_neg() };
+            key.expr = SHIFTABLE.call(vec![std::mem::take(&mut key.expr), lit(Interval(Some(by)))]);
+        }
+        Ok(())
     }
 
     /// Gives the key of a `RANGE` frame a type to add offsets to, and returns the type of those.

@@ -148,6 +148,9 @@ pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
         if words.are(at, "using") && !words.are(at + 1, "(|<|>") {
             return Some(("ORDER BY ... USING this operator", "Write ASC or DESC."));
         }
+        if words.are(at, "from") && words.are(at + 2, "*") && !words.are(at + 1, "(") {
+            return Some(("a * after a table's name", "Leave it out: tables do not inherit."));
+        }
         if words.are(at, "on") && words.has_another_on(at + 1) {
             return Some((
                 "a JOIN whose ON does not follow it at once",
