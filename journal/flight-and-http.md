@@ -40,7 +40,7 @@ The crate `influxdb-line-protocol` was read and not used. It splits a request in
 that follow, and it does not say in which line an error is. Our parser is 150 lines, and hands borrowed fields to the same builder as `COPY`, so the
 rules for values are the same by every protocol. For 400,000 rows, the whole cluster used 0.88 CPU-seconds by line protocol and 0.56 by `COPY` (once, on a loaded machine).
 
-InfluxDB merges the fields of points with one key, and Telegraf's OPC UA input relies on that by sending one field in each line. Merging with stored rows would make
+InfluxDB merges the fields of points with one key, and some collectors rely on that by sending one field in each line. Merging with stored rows would make
 every write a read as well, so we merge only within a request.
 
 ## Errors in a long HTTP answer
