@@ -24,6 +24,8 @@ Settings come as headers for the same reason. The protocol's session options wou
 
 - ADBC fails a query whose rows have another schema than was announced, and that includes whether a column may be null. The planner
   can know more about that once parameters are bound. All columns of an answer are now declared nullable.
+- The JDBC driver (18.3) puts a time's milliseconds into whatever unit the server asks for. We asked for microseconds, and its rows were saved in January 1970 without an
+  error. The parameters' schema now asks for milliseconds. Other clients send their own types, and lose nothing by it.
 - We guessed that large answers were slow by Flight because Arrow sends the buffers of string views again with each slice. They were not slow. For 800,000 rows of the
   example table, the three nodes used 0.15 to 0.24 CPU-seconds with views and 0.18 to 0.27 with plain strings, in five runs each on a loaded machine, in a build with little optimisation.
   Plain strings stay because every client reads them, and because the answer shrank from 77 to 54 MB.

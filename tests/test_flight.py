@@ -1,4 +1,4 @@
-"""All of ADBC works by Flight SQL: parameters, batches, metadata and the data frame libraries on top."""
+"""ADBC and JDBC work by Flight SQL: parameters, batches, metadata and the data frame libraries on top."""
 
 import itertools
 from datetime import timedelta
@@ -9,7 +9,7 @@ import polars
 import pyarrow as pa
 import pytest
 
-from harness import flight, readings
+from harness import flight, programs, readings
 from harness.readings import grid
 
 ROWS = grid(20)
@@ -131,3 +131,22 @@ def test_pandas_and_polars_write_and_read(node, connection, table):
     query = f"SELECT * FROM {table} ORDER BY time, region, site, model, turbine, sensor"
     assert list(pandas.read_sql(query, connection).itertuples(index=False)) == sorted(ROWS)
     assert polars.read_database(query, connection).rows() == sorted(ROWS)
+
+
+def test_the_jdbc_driver_writes_queries_and_finds_the_tables(node):
+    url = f"jdbc:arrow-flight-sql://127.0.0.1:{node.flight_port}?useEncryption=false&user=trefoil&password="
+    start = int(readings.START.timestamp() * 1000)
+    assert programs.java("FlightJdbc.java", url, start, **programs.FLIGHT_JDBC).splitlines() == [
+        "updated 1",
+        "panel T1 50 50 18650.0 false",
+        "panel T2 50 0 18675.0 true",
+        "first 0",
+        "product Trefoil false",
+        "schema trefoil public",
+        "table by_jdbc TABLE",
+        "column kw 8 double precision",
+        "key time 1",
+        "key turbine 2",
+        "error true",
+    ]
+    assert node.value("SELECT min(time) FROM by_jdbc") == readings.START

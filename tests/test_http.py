@@ -203,6 +203,11 @@ def test_an_error_has_a_status_and_a_sqlstate(node, query, options, status, sqls
     assert (found, error["sqlstate"]) == (status, sqlstate)
 
 
-def test_an_answer_that_fails_late_does_not_pass_for_a_whole_one(node):
-    with pytest.raises(http.client.IncompleteRead):
-        sql(node, "SELECT n, 1 / (n - 3000000) FROM generate_series(1, 3000000) s(n)", format="csv")
+def test_an_answer_that_fails_late_does_not_pass_for_a_whole_one(node, table):
+    readings.copy(node, grid(100), table)
+    query = f"SELECT a.turbine, b.sensor AS endless FROM {table} a, {table} b, {table} c"
+    with urllib.request.urlopen(f"http://127.0.0.1:{node.http_port}/sql?format=csv", query.encode()) as response:
+        running = node.value("SELECT id FROM system.queries WHERE state = 'running' AND sql = %s", [query])
+        node.sql(f"CANCEL QUERY {running}")
+        with pytest.raises(http.client.IncompleteRead):
+            response.read()

@@ -86,6 +86,26 @@ def test_the_documented_snippet_prints_what_it_does_with_postgres(on_both, tmp_p
     assert on_both(printed).strip()
 
 
+#: The same for the other protocols. Each writes 1612.5 for a sensor, and most print it.
+OTHER_SNIPPETS = {
+    "ADBC by Flight SQL": ("example.py", python, "adbc"),
+    "JDBC by Flight SQL": ("Example.java", lambda source: programs.java(source, **programs.FLIGHT_JDBC), "flight"),
+    "InfluxDB's client": ("example.py", python, "influx"),
+    "SQL by HTTP": ("example.sh", lambda source: programs.run("sh", "-e", source), "http"),
+}
+
+
+@pytest.mark.parametrize("heading", OTHER_SNIPPETS)
+def test_the_documented_snippet_of_another_protocol_writes_and_reads(cluster, tmp_path, heading):
+    (name, run, sensor), node = OTHER_SNIPPETS[heading], cluster.node(1)
+    node.sql(readings.create())
+    ports_here = {"5433": node.http_port, "5434": node.flight_port}
+    source = re.sub(r"\b543[34]\b", lambda port: str(ports_here[port[0]]), snippet(heading))
+    (tmp_path / name).write_text(source)
+    assert ("1612.5" in run(tmp_path / name)) == ("SELECT" in source)
+    assert node.sql("SELECT sensor, value FROM readings") == [(sensor, 1612.5)]
+
+
 def psql(server, command):
     return programs.run("psql", server.url, "-XAt", "-v", "ON_ERROR_STOP=1", "-c", command).splitlines()
 

@@ -18,6 +18,10 @@ SOURCES = Path(__file__).resolve().parents[1] / "clients"
 INSTALLED = system.UNPACKED.parent / "clients"
 
 POSTGRES_JDBC = "org.postgresql:postgresql:42.7.15"
+FLIGHT_JDBC = {
+    "artifact": "org.apache.arrow:flight-sql-jdbc-driver:18.3.0",
+    "flags": ["--add-opens=java.base/java.nio=ALL-UNNAMED"],
+}
 #: DuckDB's extensions are built for one version, and this is the newest that PyPI has this one for.
 DUCKDB = ["duckdb==1.5.5", "duckdb-extension-postgres-scanner==1.5.5"]
 

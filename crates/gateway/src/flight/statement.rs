@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use arrow_flight::FlightData;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -75,7 +75,7 @@ impl Handle {
         let declared = rows.first().map(|row| standalone::declared(row)).unwrap_or_default();
         let signature =
             supervise(session.prepare(&statement, &declared), session.time_out()).await?;
-        let field = |(n, ty)| Field::new(format!("${n}"), portable_type(ty), true);
+        let field = |(n, ty)| Field::new(format!("${n}"), parameter_type(ty), true);
         let parameters = Schema::new(Vec::from_iter((1..).zip(&signature.parameters).map(field)));
         Ok((parameters, signature.schema.map(|schema| answer_schema(&schema))))
     }
@@ -142,6 +142,15 @@ impl Handle {
             }
         }
         Ok(rows)
+    }
+}
+
+/// The type in which a client is asked for a parameter, though it may send another. The JDBC driver sends a time as a
+/// count of milliseconds whatever unit it is asked for.
+fn parameter_type(ty: &DataType) -> DataType {
+    match ty {
+        DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone.clone()),
+        other => portable_type(other),
     }
 }
 
