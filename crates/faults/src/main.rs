@@ -132,7 +132,7 @@ async fn run(options: &Options) -> Result<bool> {
             base_port: options.base_port,
             settings: options.set.clone(),
             small_disks,
-            faketime: options.faults.contains(&Kind::SkewClock).then(faketime).transpose()?,
+            faketime: options.faults.iter().any(Kind::sets_clocks).then(faketime).transpose()?,
         };
         let urls = (1..=options.nodes.into()).map(|id| plan.url(id)).collect();
         let workload = Workload::new(urls, &history, options.seed, options.bulk_rows)?;

@@ -6,6 +6,7 @@ mod answers;
 mod calls;
 mod retries;
 mod stalls;
+mod stamps;
 #[cfg(test)]
 mod tests;
 
@@ -36,6 +37,8 @@ pub enum Violation {
     NotACut,
     /// A read's stamp is not the pinned one, or is below one that it had to reach.
     WrongStamp,
+    /// Stamps advanced much faster than time passed.
+    StampsOutranTime,
     /// A stale read lacks a write from before its bound, or from its own connection.
     TooStale,
     UndocumentedError,
@@ -76,6 +79,7 @@ pub fn check(history: &[Event]) -> Report {
     answers::check(history, &mut report);
     calls::check(history, &mut report);
     retries::check(history, &mut report);
+    stamps::check(history, &mut report);
     for event in history {
         let (violation, at, detail) = match event {
             Event::Died { node, at, how } => {

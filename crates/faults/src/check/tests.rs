@@ -211,3 +211,11 @@ fn deaths_divergence_and_getting_stuck_fail_the_run() {
 fn a_run_in_which_nothing_happened_does_not_pass() {
     assert!(check(&[]).violations.into_keys().eq([NoRecovery, Vacuous]));
 }
+
+#[test]
+fn stamps_may_run_a_tenth_faster_than_time_and_no_more() {
+    let first = read(0..1, 0, [0, 0]);
+    let later = |seconds: i64| read(99..100, seconds * SECOND as i64, [0, 0]);
+    assert_eq!(violations([], [first.clone(), later(115)]), []);
+    assert_eq!(violations([], [first, later(116)]), [StampsOutranTime]);
+}

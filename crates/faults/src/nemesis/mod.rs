@@ -8,6 +8,7 @@
 //! The seed fixes which faults come, whom they hit and for how long. It cannot fix the timing of
 //! real processes, so a failure is reproduced only with some probability: keep its history.
 
+mod clocks;
 mod cluster;
 mod disk;
 mod drill;
@@ -92,9 +93,17 @@ pub enum Kind {
     SkewClock,
     /// Lose replies to one node's larger requests, so that it retries writes that have landed
     LoseReplies,
+    /// Set all clocks wrong together, or all but one, and kill -9 one node (needs libfaketime)
+    JumpClocks,
+    /// The same, and kill -9 every node, so that all start with the wrong time (needs libfaketime)
+    RestartWithWrongClocks,
 }
 
 impl Kind {
+    pub fn sets_clocks(&self) -> bool {
+        matches!(self, Kind::SkewClock | Kind::JumpClocks | Kind::RestartWithWrongClocks)
+    }
+
     fn destroys(self) -> bool {
         use Kind::*;
         let corrupts = matches!(self, CorruptSegment | CorruptManifest | CorruptLog);
@@ -191,6 +200,7 @@ impl<'a> Nemesis<'a> {
             Kind::Split => &nodes[..nodes.len() / 2],
             Kind::KillAll | Kind::Flap | Kind::Outage => nodes,
             Kind::Reboot | Kind::FillDisk if heads => nodes,
+            Kind::RestartWithWrongClocks => nodes,
             _ => &nodes[..1],
         };
         let rest = &nodes[hit.len()..];
@@ -266,6 +276,9 @@ impl<'a> Nemesis<'a> {
                 self.cluster.replace(node).await?;
             }
             Kind::FillDisk => self.fill(hit).await?,
+            Kind::JumpClocks | Kind::RestartWithWrongClocks => {
+                detail = self.jump_clocks(nodes, hit.len()).await?;
+            }
             Kind::SkewClock => {
                 let offset = 10i64.pow(self.rng.random_range(1..=8)) * if heads { 1 } else { -1 };
                 detail = format!("{offset:+} s");

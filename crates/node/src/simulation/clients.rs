@@ -53,7 +53,7 @@ enum Recency {
 #[derive(Clone, Copy)]
 pub struct Clients(&'static World);
 
-fn table(name: &str) -> Table {
+pub fn table(name: &str) -> Table {
     let names = ["time", "site", "key", "value"].map(String::from);
     let column = |name: &String| {
         let ty = if name == "time" { ColumnType::Timestamp } else { ColumnType::Int64 };
@@ -77,7 +77,7 @@ fn partitions() -> impl Iterator<Item = (i64, u32)> {
     windows.flat_map(|window| (0..SHARDS).map(move |shard| (window, shard)))
 }
 
-fn rows(table: &Table, partitions: &[(i64, u32)], number: i64) -> Result<Rows> {
+pub fn rows(table: &Table, partitions: &[(i64, u32)], number: i64) -> Result<Rows> {
     let row = |&(time, shard): &(i64, u32), key| {
         let site = (0..).find(|&site| Table::shard_of([&Tag::Integer(site)], SHARDS) == shard);
         [time, site.expect("some site hashes to it"), key, number]
@@ -151,7 +151,7 @@ impl Clients {
         self.read(partitions().collect(), Recency::Audit).await
     }
 
-    async fn on<T, F>(self, node: NodeId, work: impl FnOnce(Arc<RunningNode>) -> F) -> Option<T>
+    pub async fn on<T, F>(self, node: NodeId, work: impl FnOnce(Arc<RunningNode>) -> F) -> Option<T>
     where
         T: Send + 'static,
         F: Future<Output = Option<T>> + Send + 'static,
@@ -160,7 +160,7 @@ impl Clients {
         node.run(work(node.clone())).await?
     }
 
-    async fn snapshot(self, node: &RunningNode, pinned: Option<Stamp>) -> Option<Snapshot> {
+    pub async fn snapshot(self, node: &RunningNode, pinned: Option<Stamp>) -> Option<Snapshot> {
         let asked = Instant::now();
         let snapshot = node.cluster.snapshot(pinned).await.ok()?;
         if pinned.is_none() {
@@ -262,7 +262,7 @@ impl Clients {
     }
 }
 
-fn scan(view: &View, at: Stamp) -> Option<Content> {
+pub fn scan(view: &View, at: Stamp) -> Option<Content> {
     let morsels = match view.scan(at, &Filter::default(), &[2, 3]) {
         // Wild clocks can move the horizon by years.
         Err(error) if error.kind == ErrorKind::SnapshotTooOld => return None,

@@ -23,6 +23,7 @@
 mod ambient;
 mod checker;
 mod clients;
+mod clocks;
 mod faults;
 mod laggards;
 mod machine;
@@ -120,15 +121,19 @@ fn endure_all(seeds: Range<u64>, prepare: fn(&mut Command)) -> Vec<Result<Tally,
     })
 }
 
+fn seeds_to_run() -> Range<u64> {
+    env::var("TREFOIL_SEEDS").map_or(SEEDS_BY_DEFAULT, |range| {
+        let (from, to) = range.split_once("..").expect("a range, such as 17..18");
+        from.parse().unwrap()..to.parse().unwrap()
+    })
+}
+
 #[test]
 fn the_promises_hold_in_every_storm() {
     if let (Ok(seed), Ok(disks)) = (env::var(SEED), env::var(DISKS)) {
         return endure_here(seed.parse().unwrap(), disks);
     }
-    let seeds = env::var("TREFOIL_SEEDS").map_or(SEEDS_BY_DEFAULT, |range| {
-        let (from, to) = range.split_once("..").expect("a range, such as 17..18");
-        from.parse().unwrap()..to.parse().unwrap()
-    });
+    let seeds = seeds_to_run();
     let outcomes = endure_all(seeds, |_| {});
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     failures.iter().for_each(|failure| println!("{failure}"));

@@ -68,7 +68,7 @@ impl Setup {
             grace: ms(any(&[1500, 60_000])),
             buffer_bytes: any(&[1 << 10, 1 << 20]),
             tail_entries: any(&[2, 1000]),
-            all_clocks_are_wild: rand::random(),
+            all_clocks_are_wild: rand::random::<bool>() || super::clocks::are_wanted(),
         }
     }
 }

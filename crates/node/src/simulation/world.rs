@@ -17,6 +17,7 @@ use trefoil_query::{Cluster, NodeReport};
 use super::ambient;
 use super::checker::{Checker, Tally};
 use super::clients::Clients;
+use super::clocks::ClockStorm;
 use super::faults::{self, Strike};
 use super::laggards::Laggards;
 use super::machine::Machine;
@@ -121,6 +122,7 @@ impl World {
         self.machines.iter().for_each(|machine| machine.start(machine.id == NodeId(1)));
         self.insist("a catalog with all its voters", || self.has_formed()).await?;
         let clients = Clients::create_table(self).await;
+        let clock_storm = ClockStorm::prepare(self, clients).await;
 
         tracing::info!("a storm begins: {:?}, {weather:?}", self.setup);
         *self.weather.lock() = weather;
@@ -128,6 +130,7 @@ impl World {
         let mut tasks = JoinSet::new();
         self.unleash(faults);
         clients.start(&mut tasks);
+        clock_storm.inspect(|storm| storm.start(&mut tasks));
         sleep(STORM).await;
         tasks.shutdown().await;
 
@@ -136,6 +139,9 @@ impl World {
         self.cuts.lock().clear();
         self.machines.iter().for_each(|machine| machine.start(false));
         self.insist("a write to every partition", || clients.write_everywhere()).await?;
+        if let Some(storm) = clock_storm {
+            self.insist("the right time, and every kept row", || storm.recover()).await?;
+        }
         self.insist("a read of every replica", || clients.read_everywhere()).await?;
         self.insist("every earlier snapshot", || clients.read_all_again()).await?;
         self.insist("equal digests", || self.digests_agree()).await?;
