@@ -144,11 +144,11 @@ pub struct Incoming {
     pub replaces: Option<MemberId>,
 }
 
-/// Where to find a partition in the catalog.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Where to find a partition in the catalog. Those of older windows sort first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartitionKey {
-    table: TableId,
     window: i64,
+    table: TableId,
     shard: u32,
     /// A window that was purged can be opened again, with other partitions.
     id: PartitionId,
@@ -193,11 +193,26 @@ impl Catalog {
         windows.flat_map(|window| &window.partitions)
     }
 
+    /// The partitions that an `earlier` catalog lacks or has otherwise, and perhaps some more. It is quick
+    /// where one was made from the other, because they share the tables and windows that did not change.
+    pub fn partitions_changed_since<'a>(
+        &'a self,
+        earlier: &'a Self,
+    ) -> impl Iterator<Item = &'a Arc<Partition>> {
+        fn is_shared<T>(new: &Arc<T>, old: Option<&Arc<T>>) -> bool {
+            old.is_some_and(|old| Arc::ptr_eq(new, old))
+        }
+        let tables = self.tables.values().map(|entry| (entry, earlier.tables.get(&entry.id)));
+        let windows = tables.filter(|&(new, old)| !is_shared(new, old)).flat_map(|(new, old)| {
+            let before = move |window: &Window| old?.window(window.time.first);
+            new.all_windows().filter(move |window| !is_shared(window, before(window)))
+        });
+        windows.flat_map(|window| &window.partitions)
+    }
+
     /// The partition with this key, even if it is in the trash.
     pub fn partition(&self, key: PartitionKey) -> Option<&Arc<Partition>> {
-        let entry = self.tables.get(&key.table)?;
-        let expired = || entry.trash.windows.get(&key.window).map(|expired| &expired.window);
-        let window = entry.windows.get(&key.window).or_else(expired)?;
+        let window = self.tables.get(&key.table)?.window(key.window)?;
         window.partitions.get(key.shard as usize).filter(|partition| partition.id == key.id)
     }
 
@@ -271,6 +286,12 @@ impl TableEntry {
         self.windows.values().flat_map(|window| &window.partitions)
     }
 
+    /// The window that starts at `first`, even if it is in the trash.
+    fn window(&self, first: i64) -> Option<&Arc<Window>> {
+        let expired = || self.trash.windows.get(&first).map(|expired| &expired.window);
+        self.windows.get(&first).or_else(expired)
+    }
+
     /// Its windows, including those that have expired and are in the trash.
     pub(crate) fn all_windows(&self) -> impl Iterator<Item = &Arc<Window>> {
         self.trash.windows.values().map(|expired| &expired.window).chain(self.windows.values())
@@ -284,5 +305,26 @@ impl TableEntry {
             matching.extend(shards.iter().map(|&shard| window.partitions[shard as usize].clone()));
         }
         matching
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::example::{SECOND, at, catalog_with_windows, open_window};
+    use crate::{Catalog, Change};
+
+    #[test]
+    fn only_the_windows_that_a_change_touched_count_as_changed() {
+        let seconds = |new: &Catalog, old: &Catalog| {
+            Vec::from_iter(new.partitions_changed_since(old).map(|it| it.time.first / SECOND))
+        };
+        let old = catalog_with_windows(4);
+        let close = old.partitions().nth(2).unwrap().to_closing();
+        let mut new = old.clone();
+        for change in [Change::Transitions(vec![close]), open_window(9), Change::Expire] {
+            new.apply(at(61), &change).unwrap();
+        }
+        assert_eq!((seconds(&new, &old), seconds(&old, &new)), (vec![2, 9], vec![2]));
+        assert_eq!(seconds(&new, &Catalog::default()), [0, 1, 2, 3, 9]);
     }
 }

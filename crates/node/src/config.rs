@@ -45,7 +45,7 @@ pub struct Config {
     /// How long a partition that it leads goes without a write before it is sealed; five minutes by
     /// default.
     pub seal_after: Option<Duration>,
-    /// How many replicas it has room for. By default, as many as fit in a quarter of its memory.
+    /// How many replicas it has room for. By default, as many as fit in a third of its memory.
     pub max_replicas: Option<u64>,
     /// The free bytes on its disk below which it has the trash purged. By default a twentieth of the
     /// disk, from 128 MiB to 16 GiB.

@@ -16,7 +16,7 @@ const ROUND: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(600);
 /// The memory that a sealed, unloaded replica takes, rounded up. `journal/replica-limit.md` has the
 /// measurement.
-const REPLICA_BYTES: u64 = 64 << 10;
+const REPLICA_BYTES: u64 = 96 << 10;
 /// The most replicas that a node offers by default, since some of its chores visit every one.
 const MOST_REPLICAS: u64 = 65_536;
 /// What a node offers if it cannot find out how much memory it has.
@@ -31,7 +31,7 @@ pub(crate) async fn keep_room(
     me: MemberId,
     Config { max_replicas, keep_free, .. }: Config,
 ) -> Result<()> {
-    let by_memory = |bytes: u64| (bytes / 4 / REPLICA_BYTES).min(MOST_REPLICAS);
+    let by_memory = |bytes: u64| (bytes / 3 / REPLICA_BYTES).min(MOST_REPLICAS);
     let capacity = max_replicas.or_else(|| memory_bytes().map(by_memory));
     let capacity = capacity.unwrap_or(FALLBACK_REPLICAS);
     let mut warned: Option<Instant> = None;

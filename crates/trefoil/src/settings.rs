@@ -156,7 +156,7 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_SCRUB_INTERVAL", value_name = "TIME")]
     pub scrub_interval: Option<Span>,
 
-    /// How many replicas a node has room for [default: as many as fit in a quarter of its memory, up
+    /// How many replicas a node has room for [default: as many as fit in a third of its memory, up
     /// to 65536]
     #[arg(long, env = "TREFOIL_MAX_REPLICAS", value_name = "N")]
     pub max_replicas: Option<u32>,

@@ -4,7 +4,7 @@
 //! that the catalog shows one stage further. It keeps nothing that a successor would need, and two
 //! stewards at once do no harm: every step and every roster names the revision that it was made for.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -48,6 +48,7 @@ impl Steward {
         let mut absences = Absences::default();
         let mut planned_for = None;
         let (mut moves, mut moving) = (JoinSet::new(), HashSet::<PartitionId>::new());
+        let (mut seen, mut unfinished) = (Arc::<Catalog>::default(), BTreeSet::new());
         while self.voter.role().1 {
             let catalog = self.catalog.copy.get();
             let health = absences.observe(self.silent_nodes(&catalog), Instant::now(), self.grace);
@@ -59,7 +60,13 @@ impl Steward {
                 planned_for = steps.is_empty().then_some(situation);
             }
 
-            for partition in catalog.partitions().filter(|p| p.incoming.is_some() || p.unsettled) {
+            let is_moving = |it: &&Arc<Partition>| it.incoming.is_some() || it.unsettled;
+            unfinished.extend(
+                catalog.partitions_changed_since(&seen).filter(is_moving).map(|it| it.key()),
+            );
+            unfinished.retain(|&key| catalog.partition(key).filter(is_moving).is_some());
+            seen = catalog.clone();
+            for partition in unfinished.iter().filter_map(|&key| catalog.partition(key)) {
                 if moving.insert(partition.id) {
                     moves.spawn(advance(self.leaders.clone(), partition.clone()));
                 }

@@ -1,7 +1,7 @@
 //! The replicas on this node: started when the catalog places them here, and removed once it has
 //! moved them elsewhere or forgotten their window.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
-use trefoil_catalog::{Catalog, Partition, Placement};
+use trefoil_catalog::{Catalog, Partition, PartitionKey, Placement};
 use trefoil_log::{GroupSpec, Log};
 use trefoil_model::{
     ErrorKind, NodeId, PartitionId, ReplicaReport, ReplicaState, Result, Table, Task,
@@ -32,6 +32,9 @@ use crate::threads::{Pool, Threads, blocking};
 use crate::vital::Vitals;
 
 const STARTING_AT_ONCE: usize = 16;
+/// After starting so many replicas it looks at the catalog again, so that a new window does not wait for
+/// all the old ones after a restart.
+const HOSTED_IN_A_ROUND: usize = 256;
 const COPIES_AT_ONCE: usize = 4;
 /// How long a request waits for a replica that this node has yet to hear of, or to open.
 const START_PATIENCE: Duration = Duration::from_secs(1);
@@ -227,33 +230,46 @@ impl Host {
     }
 
     pub(super) fn running(&self) -> Vec<Arc<Replica>> {
-        self.slots.borrow().values().filter_map(|slot| slot.replica.clone().ok()).collect()
+        self.running_where(|_| true)
     }
 
+    pub(super) fn running_where(&self, is_wanted: impl Fn(&Replica) -> bool) -> Vec<Arc<Replica>> {
+        let slots = self.slots.borrow();
+        let running = slots.values().filter_map(|slot| slot.replica.as_ref().ok());
+        running.filter(|replica| is_wanted(replica)).cloned().collect()
+    }
+
+    /// A node may hold tens of thousands of replicas, so this looks only at what has changed.
     async fn keep_hosting(self: Arc<Self>) -> Result<()> {
         let (mut latest, mut settled) = (self.catalog.copy.watch(), self.catalog.copy.settled());
-        let mut time_offset = latest.borrow().time.offset();
+        let (mut catalog, mut due) = (Arc::<Catalog>::default(), BTreeSet::new());
+        let mut has_strays = true;
         loop {
-            let placed = self.placed_here(&latest.borrow_and_update());
-            // The newest first, since those are the ones that take writes.
-            let mut postings: Vec<Posting> = placed.values().cloned().collect();
-            postings.sort_by_key(|posting| std::cmp::Reverse(posting.partition.time.first));
-            let host = |posting| self.clone().host(posting);
-            futures::stream::iter(postings).for_each_concurrent(STARTING_AT_ONCE, host).await;
-            let offset = latest.borrow().time.offset();
-            if std::mem::replace(&mut time_offset, offset) != offset {
+            let before = std::mem::replace(&mut catalog, latest.borrow_and_update().clone());
+            let is_here = |partition: &&Arc<Partition>| self.placement_in(partition).is_some();
+            due.extend(
+                catalog.partitions_changed_since(&before).filter(is_here).map(|it| it.key()),
+            );
+            let mut were_here = before.partitions_changed_since(&catalog).filter(is_here);
+            has_strays |= were_here.any(|it| catalog.partition(it.key()).filter(is_here).is_none());
+            let offset = catalog.time.offset();
+            if offset != before.time.offset() {
                 self.running().iter().for_each(|replica| replica.store.set_time_offset(offset));
             }
 
-            // A copy that is old may not know that a replica has been moved here. And if the saved
-            // one still had a deleted replica here, a restart would bring it back without its votes.
+            // The newest first, since those are the ones that take writes.
+            let keys = std::iter::from_fn(|| due.pop_last()).take(HOSTED_IN_A_ROUND);
+            let postings = Vec::from_iter(keys.filter_map(|key| self.posting(&catalog, key)));
+            let host = |posting| self.clone().host(posting);
+            futures::stream::iter(postings).for_each_concurrent(STARTING_AT_ONCE, host).await;
+            if !due.is_empty() {
+                tokio::task::yield_now().await;
+                continue;
+            }
+
             let saved = settled.borrow_and_update().clone();
-            if let Some(saved) = saved.map(|saved| self.placed_here(&saved)) {
-                for id in self.workshop.disk.stored_partitions()? {
-                    if !placed.contains_key(&id) && !saved.contains_key(&id) {
-                        self.remove(id).await;
-                    }
-                }
+            if let Some(saved) = saved.filter(|_| has_strays) {
+                has_strays = self.remove_strays(&catalog, &saved).await?;
             }
             tokio::select! {
                 _ = latest.changed() => {}
@@ -262,19 +278,37 @@ impl Host {
         }
     }
 
-    fn placed_here(&self, catalog: &Catalog) -> HashMap<PartitionId, Posting> {
-        let me = self.workshop.peers.me;
-        let posting = |partition: &Arc<Partition>| {
-            let placement = *partition.placements().find(|placement| placement.member == me)?;
-            let table = catalog.tables[&partition.table].table.clone();
-            Some((partition.id, Posting { partition: partition.clone(), table, placement }))
-        };
-        catalog.partitions().filter_map(posting).collect()
+    /// Removes the stored replicas that no longer belong here. Says whether any of those are left.
+    ///
+    /// A copy of the catalog that is old may not know that a replica has been moved here. And if the
+    /// saved one still had a deleted replica here, a restart would bring it back without its votes.
+    async fn remove_strays(&self, latest: &Catalog, saved: &Catalog) -> Result<bool> {
+        let (placed, kept) = (self.placed_here(latest), self.placed_here(saved));
+        let mut strays = self.workshop.disk.stored_partitions()?;
+        strays.retain(|id| !placed.contains(id));
+        for &id in strays.iter().filter(|id| !kept.contains(id)) {
+            self.remove(id).await;
+        }
+        Ok(strays.iter().any(|id| self.workshop.disk.replicas().join(id.to_string()).exists()))
+    }
+
+    fn placement_in(&self, partition: &Partition) -> Option<Placement> {
+        partition.placements().find(|it| it.member == self.workshop.peers.me).copied()
+    }
+
+    fn posting(&self, catalog: &Catalog, key: PartitionKey) -> Option<Posting> {
+        let partition = catalog.partition(key)?.clone();
+        let table = catalog.tables[&partition.table].table.clone();
+        Some(Posting { placement: self.placement_in(&partition)?, partition, table })
+    }
+
+    fn placed_here(&self, catalog: &Catalog) -> HashSet<PartitionId> {
+        catalog.partitions().filter(|it| self.placement_in(it).is_some()).map(|it| it.id).collect()
     }
 
     /// Waits until every replica that the catalog places here has been started, or has failed to.
     pub(super) async fn until_all_started(&self) {
-        let mut placed = Vec::from_iter(self.placed_here(&self.catalog.copy.get()).into_keys());
+        let mut placed = Vec::from_iter(self.placed_here(&self.catalog.copy.get()));
         let mut slots = self.slots.subscribe();
         let all_started = slots.wait_for(|slots| {
             placed.retain(|id| !slots.contains_key(id));

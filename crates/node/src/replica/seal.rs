@@ -4,12 +4,13 @@
 //! partition closing just carries on. Stamps wait for each change of the catalog, so one task does
 //! this for the whole node, and makes one change a round. Reopening is in [lead](super::lead).
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
-use trefoil_catalog::{Change, Partition, Phase, Transition};
+use trefoil_catalog::{Catalog, Change, Partition, Phase, Transition};
 use trefoil_model::Result;
 
 use super::Replica;
@@ -18,6 +19,10 @@ use crate::catalog::client::CatalogClient;
 
 const ROUND: Duration = Duration::from_millis(500);
 const FENCES_AT_ONCE: usize = 256;
+/// With more replicas awake than this, as while history is loaded, a node seals them sooner. They cost
+/// processor time, and a table may have only so many.
+const CROWDED: usize = 2048;
+const SEAL_AFTER_IF_CROWDED: Duration = Duration::from_secs(30);
 
 /// Seals each partition once its leader has seen no write for the time `after`.
 pub(crate) async fn keep_sealing(
@@ -25,11 +30,17 @@ pub(crate) async fn keep_sealing(
     client: Arc<CatalogClient>,
     after: Duration,
 ) -> Result<()> {
+    let mut catalog = Arc::<Catalog>::default();
     loop {
         tokio::time::sleep(ROUND).await;
-        let catalog = client.copy.get();
+        let before = std::mem::replace(&mut catalog, client.copy.get());
+        let changed: HashSet<_> =
+            catalog.partitions_changed_since(&before).map(|it| it.id).collect();
+        let awake =
+            host.running_where(|it| !it.is_resting.load(Relaxed) || changed.contains(&it.id));
+        let after = if awake.len() > CROWDED { after.min(SEAL_AFTER_IF_CROWDED) } else { after };
         let mut due = Vec::new();
-        for replica in host.running() {
+        for replica in awake {
             let key = replica.partition.lock().key();
             let Some(partition) = catalog.partition(key) else { continue };
             replica.rest_if_sealed(partition);
