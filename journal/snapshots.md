@@ -52,7 +52,7 @@ accepted it, since changes are rare, and it means that a stamp's reply can simpl
 **A ceiling must not be set from the last stamp.** A new leader starts above the old ceiling, up to
 1.5 s ahead of the clocks. If it then logged "my last stamp plus 1.5 s", quick changes of leader would
 push `now()` ever further ahead. Ceilings are set from the clocks, with only 0.1 s of room above the
-last stamp.
+last stamp. (They have [since](wrong-clocks.md) come to be set from a monotonic clock.)
 
 **A leader checks for its majority before it appends.** A leader that has just lost both followers
 does not know it for a second or so. What it appends in that time can only be reported as "unknown"

@@ -98,6 +98,27 @@ def test_a_cluster_that_was_off_for_a_month_resumes_and_expires_on_an_operators_
     wait_until_healthy(cluster)
 
 
+def test_panels_are_cached_after_a_long_outage(cluster):
+    """Replicas cache only the past, and must not take a stamp that is a month behind for the present."""
+    clocks = Clocks(cluster)
+    fill(cluster)
+    clocks.reboot_all(*[30 * DAY] * 3)
+    end = eventually(lambda: cluster.value("SELECT date_trunc('hour', now()) - interval '1 hour'"))
+    rows = ", ".join(f"('{end - timedelta(seconds=ago)}', 7)" for ago in range(1, 3601))
+    eventually(lambda: cluster.sql(f"INSERT INTO r VALUES {rows}"))
+    cluster.sql("CHECKPOINT")
+
+    def blocks_read():
+        panel = f"""SELECT time_bucket('10 seconds', time), count(*) FROM r
+                    WHERE time >= '{end - HOUR}' AND time < '{end}' GROUP BY 1"""
+        assert len(cluster.sql(panel, layout="by_time")) == 360
+        last = "SELECT blocks FROM system.queries WHERE layouts = 'by_time' ORDER BY id DESC LIMIT 1"
+        return cluster.value(last)
+
+    assert blocks_read() > 0
+    wait_until(lambda: blocks_read() == 0, "the panel comes from the cache")
+
+
 @pytest.mark.parametrize("error", [100 * DAY, -100 * DAY], ids=["ahead", "behind"])
 def test_a_restart_with_wrong_clocks_loses_nothing_and_needs_no_operator(cluster, error):
     clocks = Clocks(cluster)
@@ -133,14 +154,16 @@ def test_a_wrong_time_that_an_operator_accepted_is_undone_and_its_snapshots_stan
     cluster.verify()
 
 
-def test_a_founder_with_a_wrong_clock_is_overruled_by_the_nodes_that_join(cluster):
-    clocks = Clocks(cluster, 100 * DAY, RIGHT, RIGHT)
+@pytest.mark.parametrize("error", [100 * DAY, -100 * DAY], ids=["ahead", "behind"])
+def test_a_founder_with_a_wrong_clock_is_overruled_by_the_nodes_that_join(cluster, error):
+    clocks = Clocks(cluster, error, RIGHT, RIGHT)
     fill(cluster)
     assert_time_is(cluster, RIGHT)
     wait_until(lambda: status(cluster)[0], "it is healthy")
     assert "node 1" in status(cluster)[1]
     clocks.reboot_all(RIGHT, RIGHT, RIGHT)
     assert_time_is(cluster, RIGHT)
+    wait_until_healthy(cluster)
 
 
 def test_a_cluster_that_was_founded_at_a_wrong_time_is_set_right(cluster):

@@ -20,7 +20,7 @@ def create(cluster, window, retention):
 def fill(cluster, offset):
     """Forty rows at one time, in all shards. Returns that time."""
     time = eventually(lambda: cluster.value("SELECT now()")) + offset
-    insert = "INSERT INTO t SELECT %s::timestamptz, value FROM generate_series(1, 40)"
+    insert = "INSERT INTO t SELECT %s::timestamptz, n FROM generate_series(1, 40) AS s(n)"
     eventually(lambda: cluster.sql(insert, [time]))
     return time
 

@@ -10,6 +10,12 @@ from harness import eventually, wait_until
 LAYOUTS = ["by_time", "by_tag"]
 
 
+@pytest.fixture
+def cluster(up):
+    """However full the disk of the machine is, these nodes keep their trash."""
+    return up(keep_free="0")
+
+
 def create(cluster, options=""):
     cluster.sql(f"""
         CREATE TABLE t (time timestamptz, tag integer, PRIMARY KEY (time, tag))
@@ -80,7 +86,7 @@ def test_expired_windows_come_back_by_command_or_with_a_longer_retention(cluster
 
 
 def test_the_trash_is_moved_off_a_drained_node(up):
-    cluster = up(4)
+    cluster = up(4, keep_free="0")
     create(cluster)
     fill(cluster)
     node = cluster.node(cluster.replicas("t")[0].node)

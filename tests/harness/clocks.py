@@ -24,7 +24,7 @@ class Clocks:
         for node in nodes:
             node.start(
                 *("--id", node.number, "--join", seeds, "--base-port", node.port, "--threads", 4),
-                *("--data-dir", node.data, "--pid-file", node.dir / "pid"),
+                *("--data-dir", node.data, "--pid-file", node.dir / "pid", "--keep-free", "0"),
                 env={
                     "LD_PRELOAD": faketime.library(),
                     "FAKETIME_TIMESTAMP_FILE": node.dir / "clock",

@@ -39,8 +39,11 @@ const TEST_PACKAGES: (&str, &str) = ("venv", "tests/requirements.txt");
 const PEERS_PACKAGES: (&str, &str) = ("peers-venv", "tests/peers/requirements.txt");
 
 /// Rounds of the faults that the default run leaves out. They run beside it, on ports of their own.
-const OTHER_FAULT_RUNS: &[&str] = &["--seed 2 --base-port 20100 --duration 1s \
-    --faults wipe,roll-back,corrupt-segment,corrupt-manifest,corrupt-log,lose-replies"];
+const OTHER_FAULT_RUNS: &[&str] = &[
+    "--seed 2 --base-port 20100 --duration 1s \
+    --faults wipe,roll-back,corrupt-segment,corrupt-manifest,corrupt-log,lose-replies",
+    "--seed 3 --base-port 20700 --duration 1s --faults jump-clocks,restart-with-wrong-clocks",
+];
 
 const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \
                             (on Debian or Ubuntu: apt install python3-venv)";

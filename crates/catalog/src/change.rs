@@ -117,10 +117,7 @@ impl Catalog {
             Change::AlterTable(table, changes) => {
                 self.if_it_fits(|catalog| catalog.alter_table(stamp, *table, changes))?;
             }
-            Change::SetTime(setting) => {
-                self.time.set(stamp, *setting);
-                self.restore_unexpired(stamp);
-            }
+            Change::SetTime(setting) => self.set_time(stamp, *setting),
             Change::RestoreTable { table, name } => {
                 self.if_it_fits(|catalog| catalog.restore_table(stamp, *table, name))?;
             }

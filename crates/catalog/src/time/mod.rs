@@ -226,7 +226,7 @@ impl Timekeeping {
         }
     }
 
-    pub(crate) fn set(&mut self, stamp: Stamp, setting: TimeSetting) {
+    fn set(&mut self, stamp: Stamp, setting: TimeSetting) {
         if setting.offset != self.offset() {
             self.offsets.push((stamp, setting.offset));
         }
@@ -238,6 +238,15 @@ impl Timekeeping {
 }
 
 impl Catalog {
+    pub(crate) fn set_time(&mut self, stamp: Stamp, mut setting: TimeSetting) {
+        // A founder that is overruled before any row was written leaves nothing to be careful of.
+        if setting.is_corroborated && !self.time.is_corroborated && self.partitions_placed == 0 {
+            setting.outage = None;
+        }
+        self.time.set(stamp, setting);
+        self.restore_unexpired(stamp);
+    }
+
     /// The times that a row of `table` may have if it is written at `stamp`. While an outage is
     /// unconfirmed, that includes the present whether or not the outage was real.
     pub fn accepted_times(&self, table: &Table, stamp: Stamp) -> TimeRange {
