@@ -38,7 +38,12 @@ default stops at 65,536 however much memory there is. Going much further needs s
 | Refuse rows older than some age. | Loading history is a proper use, and a table without a retention promises to take it. |
 | **Tables claim what their retention needs, and the rest is shared out by purpose.** | A table that was accepted always has its room, and wrong dates are refused first. |
 
-[docs/time.md](../docs/time.md#room-for-replicas) has the thresholds. The old number remains as a bound on one table's *unsealed* replicas, which do cost processor time.
-It does not apply to current windows. The trash counts against no claim, and is purged when its room is needed.
+[docs/time.md](../docs/time.md#room-for-replicas) has the thresholds. The trash counts against no claim, and is purged when its room is needed.
 
-`tests/test_replica_limit.py` fills a table with wrong dates until it is refused, and then writes current rows to that table and another. On the server as it was before, those writes fail.
+Replicas that are not sealed do cost processor time, so at first the old number stayed as a limit on one table's unsealed replicas (447e7c2). That refused a month of hourly
+history that was loaded quickly, which is the very case to be allowed, and a late row could reopen any number of partitions anyway. Now a crowded node seals sooner instead.
+On three nodes with the default settings, 89 days of hourly windows with 8 shards then loaded in 74 s, 59 of those days in one `COPY`. That made 17,088 partitions. No
+write of a live table beside it failed. Their median wait rose from 12 to about 50 ms and the longest was 1.2 s, on a machine that was overloaded by other work.
+
+`tests/test_replica_limit.py` fills a table with wrong dates up to the old limit and up to a lowered new one, and then writes current rows to that table and another.
+On the server as it was before, those writes fail.

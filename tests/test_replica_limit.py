@@ -31,15 +31,18 @@ def fill_with_wrong_dates(cluster, table, first_day, days):
                 raise
 
 
-def test_wrong_dates_in_one_table_stop_no_current_rows_at_the_default_limit(up):
+def test_thousands_of_partitions_with_wrong_dates_stop_no_current_rows_and_are_soon_sealed(up):
     # One node holds as many replicas as each of three would, and starts them much sooner.
     cluster = up(1)
     create(cluster, "r", "shards = 8, time_window = '1 minute', retention = '2 hours'")
     create(cluster, "junk", "shards = 256")
-    assert fill_with_wrong_dates(cluster, "junk", 2, 1) == 2 + 4096 // 256
+    for day in range(2, 18):
+        eventually(lambda: insert(cluster, "junk", f"{day} days"))
     for table in ["r", "junk"]:
         eventually(lambda: insert(cluster, table, "-2 minutes"))
     assert cluster.value("SELECT count(*) FROM system.replicas") > 4096
+    awake = "SELECT count(*) FROM system.replicas WHERE NOT sealed"
+    wait_until(lambda: cluster.value(awake) <= 2048, "most are sealed, long before `seal_after`")
 
 
 def test_near_the_limit_status_warns_and_current_rows_and_new_tables_still_fit(up):

@@ -21,10 +21,7 @@ const FOR_TABLES: u64 = 90;
 const FOR_CURRENT_WINDOWS: u64 = 100;
 /// The share from which an operator is warned.
 const WARNING: u64 = 70;
-/// A partition that is not sealed costs processor time too. A table opens no window of the past or the
-/// future while it has this many replicas of such partitions for each node.
-const UNSEALED_PER_NODE: u64 = 4096;
-/// A window is current if it is this near to the present.
+/// A window is current if it is this near to the present, and no more than three windows from it.
 const CURRENT_WITHIN: Duration = Duration::from_secs(600);
 /// Besides those that retention spans: the one that is partly expired, and the one opened ahead.
 const SPARE_WINDOWS: u64 = 2;
@@ -60,6 +57,12 @@ impl Usage {
     }
 }
 
+/// Whether a window holds the time `now`, or is near it.
+pub fn is_current(window: TimeRange, now: i64) -> bool {
+    let near = (CURRENT_WITHIN.as_micros() as i64).min(3 * (window.last - window.first + 1));
+    window.overlaps(TimeRange { first: now - near, last: now + near })
+}
+
 fn count<'a>(windows: impl Iterator<Item = &'a std::sync::Arc<Window>>) -> u64 {
     windows.map(|window| window.partitions.len() as u64).sum()
 }
@@ -88,9 +91,10 @@ impl Catalog {
     /// How full the cluster is. Replicas are spread evenly, so the smallest node decides.
     pub fn usage(&self) -> Usage {
         let smallest = self.staying_nodes().filter_map(|node| self.capacities.get(&node)).min();
+        let replicas = smallest.copied().unwrap_or(ASSUMED_CAPACITY);
         let live = self.tables.values().filter(|entry| entry.dropped.is_none());
         Usage {
-            room: self.partitions_at(smallest.copied().unwrap_or(ASSUMED_CAPACITY)),
+            room: replicas * self.staying_nodes().count().max(REPLICAS) as u64 / REPLICAS as u64,
             claimed: live.map(|entry| entry.claim()).sum(),
         }
     }
@@ -99,19 +103,12 @@ impl Catalog {
         self.nodes.iter().filter(|(_, entry)| !entry.draining).map(|(&node, _)| node)
     }
 
-    /// The number of partitions at which each node has this many replicas.
-    fn partitions_at(&self, replicas: u64) -> u64 {
-        replicas * self.staying_nodes().count().max(REPLICAS) as u64 / REPLICAS as u64
-    }
-
     /// Fails unless a table may open these windows, which it lacks, at `stamp`.
     pub fn check_room(&self, table: TableId, windows: &[TimeRange], stamp: Stamp) -> Result<()> {
         let Some(entry) = self.tables.get(&table) else { return Ok(()) };
         let (name, more) =
             (&entry.table.name, windows.len() as u64 * u64::from(entry.table.shards));
-        let (now, near) = (self.time.at(stamp), CURRENT_WITHIN.as_micros() as i64);
-        let present = TimeRange { first: now - near, last: now + near };
-        let are_current = windows.iter().all(|window| window.overlaps(present));
+        let are_current = windows.iter().all(|&window| is_current(window, self.time.at(stamp)));
 
         let (usage, rise) = (self.usage(), entry.claim_with(more) - entry.claim());
         let limit = usage.share(if are_current { FOR_CURRENT_WINDOWS } else { FOR_OTHER_WINDOWS });
@@ -126,19 +123,6 @@ impl Catalog {
                 .with_hint(
                     "Check the rows' dates. Or drop a table, raise max_replicas or add nodes.",
                 ));
-        }
-        if are_current {
-            return Ok(());
-        }
-        let unsealed = entry.partitions().filter(|it| it.seal().is_none()).count() as u64;
-        let limit = self.partitions_at(UNSEALED_PER_NODE);
-        if unsealed + more > limit {
-            return Err(ErrorKind::Overloaded
-                .error(format!(
-                    "table \"{name}\" would have {} partitions taking writes at once, and may have {limit}",
-                    unsealed + more
-                ))
-                .with_hint("Check the rows' dates. Load history in order of time, and retry."));
         }
         Ok(())
     }
@@ -221,7 +205,9 @@ mod tests {
         assert_eq!(open_until_refused(&mut catalog, JUNK, 0), 68);
         assert!(catalog.usage().problem().is_some());
         catalog.apply(at(NOW), &create_table("new", 1, None)).unwrap();
-        assert_eq!(open_until_refused(&mut catalog, JUNK, NOW), 17);
+        assert_eq!(open_until_refused(&mut catalog, JUNK, NOW), 4);
+        catalog.apply(at(NOW), &Change::SetCapacity(NodeId(1), 88)).unwrap();
+        assert_eq!(open_until_refused(&mut catalog, JUNK, NOW - 3), 1);
         assert_eq!(open_until_refused(&mut catalog, KEPT, NOW - 10), 12);
     }
 

@@ -25,7 +25,7 @@ mod users;
 
 pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;
-pub use capacity::Usage;
+pub use capacity::{Usage, is_current};
 pub use change::{Applicant, Change, table_was_dropped};
 pub use epoch::Epoch;
 pub use ledger::{Excerpt, Ledger};

@@ -19,7 +19,7 @@ impl Catalog {
         if let Some(outage) = self.time.outage.filter(|_| !self.time.unconfirmed().is_zero()) {
             warn(format!(
                 "the clocks say that the cluster was switched off for {}. It takes current rows, but \
-                 expires none for that time. If now() is right, run ACCEPT CLOCKS",
+                 expires none for that time. If now() is right, run the SQL statement ACCEPT CLOCKS",
                 in_words(self.time.offset() - outage.least)
             ));
         }
@@ -66,7 +66,7 @@ impl Timekeeping {
     pub fn disagreement(ahead: i64) -> String {
         format!(
             "most clocks are {} the cluster's time, which does not follow them. If they are wrong, \
-             set them. If they are right, run ACCEPT CLOCKS",
+             set them. If they are right, run the SQL statement ACCEPT CLOCKS",
             ahead_or_behind(ahead)
         )
     }

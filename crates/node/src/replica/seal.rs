@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
-use trefoil_catalog::{Catalog, Change, Partition, Phase, Transition};
+use trefoil_catalog::{Catalog, Change, Partition, Phase, Transition, is_current};
 use trefoil_model::Result;
 
 use super::Replica;
@@ -19,10 +19,10 @@ use crate::catalog::client::CatalogClient;
 
 const ROUND: Duration = Duration::from_millis(500);
 const FENCES_AT_ONCE: usize = 256;
-/// With more replicas awake than this, as while history is loaded, a node seals them sooner. They cost
-/// processor time, and a table may have only so many.
+/// A replica that is awake costs processor time. With more of them than this, as while history is loaded,
+/// a node seals the windows of the past and the future much sooner.
 const CROWDED: usize = 2048;
-const SEAL_AFTER_IF_CROWDED: Duration = Duration::from_secs(30);
+const SEAL_AFTER_IF_CROWDED: Duration = Duration::from_secs(3);
 
 /// Seals each partition once its leader has seen no write for the time `after`.
 pub(crate) async fn keep_sealing(
@@ -38,13 +38,17 @@ pub(crate) async fn keep_sealing(
             catalog.partitions_changed_since(&before).map(|it| it.id).collect();
         let awake =
             host.running_where(|it| !it.is_resting.load(Relaxed) || changed.contains(&it.id));
-        let after = if awake.len() > CROWDED { after.min(SEAL_AFTER_IF_CROWDED) } else { after };
+        let is_crowded = awake.len() > CROWDED;
+        // If the wall clock is wrong, a current window is merely sealed and reopened more often.
+        let now = host.workshop.peers.running_clock.reading().wall;
         let mut due = Vec::new();
         for replica in awake {
             let key = replica.partition.lock().key();
             let Some(partition) = catalog.partition(key) else { continue };
             replica.rest_if_sealed(partition);
             if partition.seal().is_none() {
+                let is_urgent = is_crowded && !is_current(partition.time, now);
+                let after = if is_urgent { after.min(SEAL_AFTER_IF_CROWDED) } else { after };
                 due.push(replica.step_towards_seal(partition.clone(), after));
             }
         }
