@@ -194,7 +194,9 @@ class Scalars:
                 return Expr(f"(NOT {column})", "bool")
         x, y = self.double(column), self.double(self.pick(columns, *NUMBERS))
         tenth = either("0.1", "0.1::double")
-        forms = [f"({x} + {tenth})", f"({x} * {tenth})", f"({x} * {y})", f"({x} - {y})"]
+        # As in PostgreSQL, overflow and underflow are errors. So the extremes are kept out of these.
+        a, b = (f"(CASE WHEN abs({it}) NOT BETWEEN 1e150 AND 1.7976931348623157e308 AND abs({it}) NOT BETWEEN 5e-324 AND 1e-150 THEN {it} END)" for it in (x, y))
+        forms = [f"({x} + {tenth})", f"({a} * {tenth})", f"({a} * {b})", f"({a} - {y})"]
         return Expr(self.one_of(*forms, f"abs({x})", f"floor({x})", f"(-{x})"), "double")
 
     def expression(self, columns):
@@ -226,6 +228,8 @@ class Scalars:
                 return f"{expr} {negated}BETWEEN {low} AND {high}"
             case 2 | 3:
                 items = [self.constant(expr) for _ in range(self.one_of(1, 2, 3, 5, 12))]
+                # A list takes the type of a `real` before it, which DuckDB would widen instead.
+                expr = self.double(expr) if expr.type == "real" else expr
                 return f"{expr} {negated}IN ({commas(items + ['NULL'] * self.chance(0.05))})"
             case 4:
                 return f"{self.constant(expr)} {self.random.choice(COMPARISONS)} {expr}"

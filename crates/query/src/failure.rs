@@ -8,6 +8,7 @@ use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
 use futures::FutureExt;
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_scalar::Type;
 
 /// One of our errors inside one of DataFusion's. Between the stages of a distributed plan only its
 /// text survives, so the text is all of it.
@@ -46,23 +47,42 @@ fn classify(error: &DataFusionError) -> Error {
         E::Shared(inner) => classify(inner),
         E::Collection(errors) if !errors.is_empty() => classify(&errors[0]),
         E::SQL(inner, _) => ErrorKind::Syntax.error(inner.to_string()),
-        E::NotImplemented(message) => ErrorKind::Unsupported.error(message),
-        E::Plan(message) if message.starts_with("Invalid function") => {
-            ErrorKind::UndefinedFunction.error(message)
-        }
-        E::Plan(message) => ErrorKind::InvalidQuery.error(message),
+        E::NotImplemented(message) => ErrorKind::Unsupported.error(in_sql_terms(message)),
+        E::Plan(message) => match message.split_once("given name and argument types '") {
+            Some((_, rest)) => {
+                let call = in_sql_terms(rest.split('\'').next().unwrap_or_default());
+                ErrorKind::UndefinedFunction.error(format!("function {call} does not exist"))
+            }
+            None => ErrorKind::InvalidQuery.error(in_sql_terms(message)),
+        },
         E::SchemaError(inner, _) => match **inner {
             SchemaError::FieldNotFound { .. } => ErrorKind::UndefinedColumn,
             _ => ErrorKind::InvalidQuery,
         }
         .error(inner.to_string()),
         E::Configuration(message) => ErrorKind::InvalidParameter.error(message),
-        E::Execution(message) => ErrorKind::BadData.error(message),
+        E::Execution(message) => ErrorKind::BadData.error(in_sql_terms(message)),
         E::ResourcesExhausted(message) => ErrorKind::OutOfMemory.error(message),
         E::IoError(inner) => std::io::Error::new(inner.kind(), inner.to_string()).into(),
-        E::Internal(message) => ErrorKind::Internal.error(message),
+        E::Internal(message) => ErrorKind::Internal.error(in_sql_terms(message)),
         other => ErrorKind::Internal.error(other.to_string()),
     }
+}
+
+/// A message of DataFusion's or Arrow's, with SQL's name in place of each of Arrow's types.
+fn in_sql_terms(mut message: &str) -> String {
+    let mut out = String::new();
+    while let Some(start) = message.find(|it: char| it.is_ascii_uppercase()) {
+        let (before, rest) = message.split_at(start);
+        let word = rest.find(|it: char| !it.is_ascii_alphanumeric()).unwrap_or(rest.len());
+        let closings = rest.match_indices(')').take(3).map(|(at, _)| at + 1);
+        let mut ends = [word].into_iter().chain(closings.filter(|_| rest[word..].starts_with('(')));
+        let named = ends.find_map(|end| Some((end, Type::of(&rest[..end].parse().ok()?)?)));
+        let (end, name) = named.map_or((word, rest[..word].into()), |it| (it.0, it.1.to_string()));
+        out.extend([before, &name]);
+        message = &rest[end..];
+    }
+    out + message
 }
 
 fn external(error: &(dyn std::error::Error + 'static)) -> Error {
@@ -78,16 +98,18 @@ fn arrow(error: &ArrowError) -> Error {
     match error {
         E::ExternalError(inner) => external(inner.as_ref()),
         E::DivideByZero => ErrorKind::DivisionByZero.error("division by zero"),
-        E::ArithmeticOverflow(message) => ErrorKind::NumberOutOfRange.error(message),
+        E::ArithmeticOverflow(message) => ErrorKind::NumberOutOfRange.error(in_sql_terms(message)),
         E::CastError(message) if message.starts_with("Can't cast value") => {
-            ErrorKind::NumberOutOfRange.error(message)
+            ErrorKind::NumberOutOfRange.error(in_sql_terms(message))
         }
-        E::CastError(message) | E::ParseError(message) => ErrorKind::InvalidText.error(message),
-        E::NotYetImplemented(message) => ErrorKind::Unsupported.error(message),
+        E::CastError(message) | E::ParseError(message) => {
+            ErrorKind::InvalidText.error(in_sql_terms(message))
+        }
+        E::NotYetImplemented(message) => ErrorKind::Unsupported.error(in_sql_terms(message)),
         E::MemoryError(message) => ErrorKind::OutOfMemory.error(message),
         E::IoError(message, inner) => std::io::Error::new(inner.kind(), message.clone()).into(),
-        E::IpcError(message) => ErrorKind::Internal.error(message),
-        other => ErrorKind::BadData.error(other.to_string()),
+        E::IpcError(message) => ErrorKind::Internal.error(in_sql_terms(message)),
+        other => ErrorKind::BadData.error(in_sql_terms(&other.to_string())),
     }
 }
 
@@ -115,6 +137,12 @@ mod tests {
         let DataFusionError::External(inner) = into_datafusion(error.clone()) else { panic!() };
         let sent = DataFusionError::External(inner.to_string().into()).context("in stage 2");
         assert_eq!(from_datafusion(sent), error);
+    }
+
+    #[test]
+    fn arrows_types_are_given_their_names_in_sql() {
+        let message = "Cannot add Utf8View to List(Int32), or Float64";
+        assert_eq!(in_sql_terms(message), "Cannot add text to integer[], or double precision");
     }
 
     #[tokio::test]

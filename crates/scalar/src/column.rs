@@ -9,7 +9,7 @@ use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use trefoil_model::{Error, ErrorKind, Result};
 
-use crate::time::{EARLIEST, LATEST};
+use crate::time::{DAY, EARLIEST, LATEST};
 use crate::{Interval, Numeric, Type, Value};
 
 /// An argument of a function, for a batch of rows.
@@ -178,9 +178,12 @@ pub fn to_array(values: &[Value], ty: &DataType) -> Result<ArrayRef> {
 pub fn key(array: &ArrayRef) -> Result<ArrayRef> {
     fn of(value: Value) -> Result<Value> {
         Ok(match value {
-            Value::Interval(span) => Interval::of_length(span.length())
-                .or_else(|_| span.justified())
-                .map(Value::Interval)?,
+            Value::Interval(span) => {
+                // Only what would not fit the days goes into the months.
+                let (days, micros) =
+                    (span.length() / i128::from(DAY), span.length() % i128::from(DAY));
+                Interval::new(days / (1 << 30), days % (1 << 30), micros)?.into()
+            }
             Value::Numeric(number) => number.trimmed().into(),
             Value::Array(items) => {
                 Value::Array(items.iter().cloned().map(of).collect::<Result<_>>()?)
@@ -191,4 +194,18 @@ pub fn key(array: &ArrayRef) -> Result<ArrayRef> {
     let read = reader(array);
     let keys = (0..array.len()).map(|row| of(read(row))).collect::<Result<Vec<_>>>()?;
     to_array(&keys, array.data_type())
+}
+
+/// The same array with doubles in place of any numerics, for clients that know only Arrow's types.
+pub fn numerics_as_doubles(array: &ArrayRef) -> Result<ArrayRef> {
+    let zone = "+00:00".into();
+    let (from, to) = match array.data_type() {
+        DataType::LargeBinary => (Type::Numeric, Type::Float8),
+        DataType::List(item) if *item.data_type() == DataType::LargeBinary => {
+            (Type::Numeric.array(), Type::Float8.array())
+        }
+        _ => return Ok(array.clone()),
+    };
+    let argument = Argument { values: array.clone(), is_constant: false };
+    crate::cast(from, to).call(vec![argument], vec![from], array.len(), &zone)
 }

@@ -95,6 +95,8 @@ pub(crate) enum Body {
     Lenient(RowBody),
     /// Computes a whole batch of this many rows. Arithmetic does, for speed.
     Batch(BatchBody),
+    /// The same, where a null argument need not make the result null.
+    LenientBatch(BatchBody),
     /// Stands for the signature that takes these types instead.
     Widened(&'static [Type]),
     /// A comparison, which the query engine does by itself.
@@ -138,7 +140,7 @@ impl Function {
 
     /// Whether its result is null whenever an argument is.
     pub fn is_strict(&self) -> bool {
-        !matches!(self.body, Body::Lenient(_))
+        !matches!(self.body, Body::Lenient(_) | Body::LenientBatch(_))
     }
 
     /// Whether it can give another result for the same arguments.
@@ -200,17 +202,26 @@ impl Function {
             argument.values = conform(&argument.values, &ty.arrow(zone))?;
         }
         let is_null = |it: &Argument| it.is_constant && it.values.logical_null_count() > 0;
-        match self.body {
+        let results = match self.body {
             _ if self.is_strict() && arguments.iter().any(is_null) => {
                 Ok(new_null_array(&output, rows))
             }
-            Body::Batch(body) => body(&arguments, rows),
+            Body::Batch(body) | Body::LenientBatch(body) => body(&arguments, rows),
             Body::Strict(body) | Body::Lenient(body) => {
                 let context = Context::new(Zone::of_connection(zone)?, types, result);
                 self.by_rows(body, &arguments, &context, rows, &output)
             }
             _ => Err(mismatch()),
-        }
+        };
+        // PostgreSQL's numeric would have had room for it.
+        results.map_err(|error| match error.kind {
+            ErrorKind::NumberOutOfRange if self.takes_decimal() && result == Type::Decimal => {
+                let message =
+                    "a decimal is held as a double, and this result is beyond a double's range";
+                ErrorKind::Unsupported.error(message).with_hint("Cast an operand to numeric.")
+            }
+            _ => error,
+        })
     }
 
     /// Rows are sorted by their tags and time, so neighbours often have the same arguments. Each

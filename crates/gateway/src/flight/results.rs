@@ -32,7 +32,9 @@ pub(super) fn portable_field(field: &Field) -> Field {
 
 pub(super) fn portable_type(ty: &DataType) -> DataType {
     match ty {
-        DataType::Utf8View => DataType::Utf8,
+        DataType::Utf8View | DataType::LargeUtf8 => DataType::Utf8,
+        // Arrow has no type for a numeric, in which each value has its own scale.
+        DataType::LargeBinary => DataType::Float64,
         DataType::BinaryView => DataType::Binary,
         DataType::Dictionary(_, values) => portable_type(values),
         DataType::List(item) => DataType::List(portable_field(item).into()),
@@ -52,11 +54,10 @@ pub(super) fn messages(answer: Answer) -> impl Stream<Item = Result<FlightData, 
 }
 
 fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
-    let columns = batch
-        .columns()
-        .iter()
-        .zip(schema.fields())
-        .map(|(array, field)| cast(array, field.data_type()));
+    let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| {
+        let array = trefoil_scalar::numerics_as_doubles(array);
+        cast(&array.map_err(|error| ArrowError::ExternalError(error.into()))?, field.data_type())
+    });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)
 }

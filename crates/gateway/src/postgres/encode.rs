@@ -3,7 +3,7 @@
 //! All that can fail is done once for a whole array, by casting it to the one Arrow type that
 //! matches its PostgreSQL type. Writing a value then cannot fail, so a row is never left half sent.
 
-use std::fmt::{LowerExp, Write};
+use std::fmt::Write;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{
@@ -15,10 +15,11 @@ use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
-use chrono::{DateTime, Datelike, Offset, TimeZone};
 use pgwire::api::Type;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::literal::{Interval, POSTGRES_EPOCH};
+use trefoil_query::session::literal::POSTGRES_EPOCH;
+use trefoil_scalar::number::write_float;
+use trefoil_scalar::{Interval, Numeric, Zone, time};
 
 use super::outbox::with_length;
 use super::{numeric, types};
@@ -90,20 +91,18 @@ impl Column {
 fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowError> {
     match *ty {
         Type::BOOL => Ok(booleans(array, *b"ft")),
-        Type::INT2 | Type::INT4 | Type::INT8 | Type::OID => {
-            each::<Int64Type>(array, |value, out| padded(value, 1, out))
-        }
-        Type::FLOAT4 => each::<Float32Type>(array, |value, out| float(value, 1e6, out)),
-        Type::FLOAT8 => each::<Float64Type>(array, |value, out| float(value, 1e15, out)),
-        Type::DATE => each::<Date32Type>(array, |days, out| {
-            timestamp(i64::from(days).saturating_mul(DAY), Shown::Date, out);
+        Type::INT2 | Type::INT4 | Type::INT8 | Type::OID => each::<Int64Type>(array, |it, out| {
+            out.put_slice(itoa::Buffer::new().format(it).as_bytes())
         }),
-        Type::TIME => {
-            each::<Time64MicrosecondType>(array, |time, out| clock(time.unsigned_abs(), out))
-        }
-        Type::TIMESTAMP => timestamps(array, Shown::Local),
-        Type::TIMESTAMPTZ => timestamps(array, Shown::In(zone)),
-        Type::INTERVAL => intervals(array, interval),
+        Type::FLOAT4 => each::<Float32Type>(array, |it, out| written(write_float(it, out))),
+        Type::FLOAT8 => each::<Float64Type>(array, |it, out| written(write_float(it, out))),
+        Type::DATE => each::<Date32Type>(array, |it, out| written(time::write_date(date(it), out))),
+        Type::TIME => each::<Time64MicrosecondType>(array, |it, out| {
+            written(time::write_clock(it.unsigned_abs(), out))
+        }),
+        Type::TIMESTAMP => timestamps(array, None),
+        Type::TIMESTAMPTZ => timestamps(array, Some(Zone::of_arrow(zone))),
+        Type::INTERVAL => intervals(array, |it, out| written(time::write_interval(it, out))),
         Type::BYTEA => bytes(array, |bytes, out| {
             out.put_slice(b"\\x");
             bytes.iter().for_each(|byte| put!(out, "{byte:02x}"));
@@ -125,13 +124,15 @@ fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
         Type::FLOAT4 => each::<Float32Type>(array, |value, out| out.put_f32(value)),
         Type::FLOAT8 => each::<Float64Type>(array, |value, out| out.put_f64(value)),
         Type::DATE => each::<Date32Type>(array, |days, out| {
-            out.put_i32(days.saturating_sub((POSTGRES_EPOCH / DAY) as i32));
+            let from = if time::is_finite(date(days)) { (POSTGRES_EPOCH / DAY) as i32 } else { 0 };
+            out.put_i32(days.saturating_sub(from));
         }),
         Type::TIME => each::<Time64MicrosecondType>(array, |time, out| out.put_i64(time)),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
             let times = micros(array)?;
             Ok(Box::new(move |row, out| {
-                out.put_i64(times.value(row).saturating_sub(POSTGRES_EPOCH))
+                let from = if time::is_finite(times.value(row)) { POSTGRES_EPOCH } else { 0 };
+                out.put_i64(times.value(row).saturating_sub(from))
             }))
         }
         Type::INTERVAL => intervals(array, |Interval { months, days, micros }, out| {
@@ -240,11 +241,11 @@ fn micros(array: &ArrayRef) -> Result<TimestampMicrosecondArray, ArrowError> {
 }
 
 /// Many rows in a row share a time, which is then spelt once.
-fn timestamps(array: &ArrayRef, shown: Shown) -> Result<Writer, ArrowError> {
+fn timestamps(array: &ArrayRef, zone: Option<Zone>) -> Result<Writer, ArrowError> {
     let (mut text, mut places) = (BytesMut::new(), Vec::with_capacity(array.len()));
     for equal in micros(array)?.values().chunk_by(|a, b| a == b) {
         let start = text.len();
-        timestamp(equal[0], shown, &mut text);
+        written(time::write_timestamp(equal[0], zone, &mut text));
         places.extend(std::iter::repeat_n(start..text.len(), equal.len()));
     }
     Ok(Box::new(move |row, out| out.put_slice(&text[places[row].clone()])))
@@ -275,6 +276,11 @@ fn strings(array: &ArrayRef, write: fn(&str, &mut BytesMut)) -> Result<Writer, A
     if let Some(array) = array.as_string_view_opt().cloned() {
         return Ok(Box::new(move |row, out| write(array.value(row), out)));
     }
+    if let Some(array) = array.as_binary_opt::<i64>().cloned() {
+        return Ok(Box::new(move |row, out| {
+            write(&Numeric::decode(array.value(row)).to_string(), out)
+        }));
+    }
     let array = match array.as_string_opt::<i32>() {
         Some(array) => array.clone(),
         None => {
@@ -286,102 +292,16 @@ fn strings(array: &ArrayRef, write: fn(&str, &mut BytesMut)) -> Result<Writer, A
     Ok(Box::new(move |row, out| write(array.value(row), out)))
 }
 
-/// The fewest digits that read back as the same float, with an exponent from `large` on.
-fn float<F: ryu::Float + LowerExp + Into<f64>>(value: F, large: f64, out: &mut BytesMut) {
-    let wide: f64 = value.into();
-    if wide.is_nan() {
-        put!(out, "NaN");
-    } else if wide.is_infinite() {
-        put!(out, "{}Infinity", if wide < 0.0 { "-" } else { "" });
-    } else if wide == 0.0 || (1e-4..large).contains(&wide.abs()) {
-        let mut buffer = ryu::Buffer::new();
-        let digits = buffer.format_finite(value);
-        out.put_slice(digits.strip_suffix(".0").unwrap_or(digits).as_bytes());
-    } else {
-        let text = format!("{value:e}");
-        let (digits, exponent) = text.split_once('e').expect("it was written with an exponent");
-        let (sign, exponent) =
-            exponent.strip_prefix('-').map_or(('+', exponent), |rest| ('-', rest));
-        put!(out, "{digits}e{sign}{exponent:0>2}");
-    }
+fn written(outcome: std::fmt::Result) {
+    outcome.expect("a buffer takes any text");
 }
 
-#[derive(Clone, Copy)]
-enum Shown {
-    Date,
-    Local,
-    In(Tz),
-}
-
-fn timestamp(micros: i64, shown: Shown, out: &mut BytesMut) {
-    let offset = match (shown, DateTime::from_timestamp_micros(micros)) {
-        (Shown::In(zone), Some(utc)) => {
-            zone.offset_from_utc_datetime(&utc.naive_utc()).fix().local_minus_utc()
-        }
-        _ => 0,
-    };
-    let local = micros.saturating_add(i64::from(offset) * SECOND);
-    let Some(date) = DateTime::from_timestamp_micros(local) else {
-        return put!(out, "{}infinity", if micros < 0 { "-" } else { "" });
-    };
-    let (common_era, year) = date.year_ce();
-    padded(year.into(), 4, out);
-    two_digits(b'-', date.month().into(), out);
-    two_digits(b'-', date.day().into(), out);
-    if !matches!(shown, Shown::Date) {
-        out.put_u8(b' ');
-        clock(local.rem_euclid(DAY).unsigned_abs(), out);
-    }
-    if matches!(shown, Shown::In(_)) {
-        let seconds = u64::from(offset.unsigned_abs());
-        two_digits(if offset < 0 { b'-' } else { b'+' }, seconds / 3600, out);
-        for unit in [60, 1].into_iter().filter(|unit| seconds % (unit * 60) != 0) {
-            two_digits(b':', seconds / unit % 60, out);
-        }
-    }
-    if !common_era {
-        out.put_slice(b" BC");
-    }
-}
-
-fn clock(micros: u64, out: &mut BytesMut) {
-    let (seconds, fraction) = (micros / SECOND as u64, micros % SECOND as u64);
-    padded((seconds / 3600) as i64, 2, out);
-    two_digits(b':', seconds / 60 % 60, out);
-    two_digits(b':', seconds % 60, out);
-    if fraction != 0 {
-        out.put_u8(b'.');
-        padded(fraction as i64, 6, out);
-        out.truncate(out.len() - out.iter().rev().take_while(|&&digit| digit == b'0').count());
-    }
-}
-
-/// A number, after as many zeros as make it `width` long.
-fn padded(number: i64, width: usize, out: &mut BytesMut) {
-    let mut buffer = itoa::Buffer::new();
-    let digits = buffer.format(number);
-    (digits.len()..width).for_each(|_| out.put_u8(b'0'));
-    out.put_slice(digits.as_bytes());
-}
-
-fn two_digits(before: u8, number: u64, out: &mut BytesMut) {
-    out.put_slice(&[before, b'0' + (number / 10) as u8, b'0' + (number % 10) as u8]);
-}
-
-/// `1 year 2 mons -3 days +04:05:06`: a plus is written only after a negative part.
-fn interval(Interval { months, days, micros }: Interval, out: &mut BytesMut) {
-    let mut before = ("", "");
-    for (count, unit) in [(months / 12, "year"), (months % 12, "mon"), (days, "day")] {
-        if count != 0 {
-            let (sign, plural) =
-                (if count > 0 { before.1 } else { "" }, if count == 1 { "" } else { "s" });
-            put!(out, "{}{sign}{count} {unit}{plural}", before.0);
-            before = (" ", if count < 0 { "+" } else { "" });
-        }
-    }
-    if micros != 0 || before.0.is_empty() {
-        put!(out, "{}{}", before.0, if micros < 0 { "-" } else { before.1 });
-        clock(micros.unsigned_abs(), out);
+/// A date as [`trefoil_scalar`] has it, with the same infinities as a timestamp.
+fn date(days: i32) -> i64 {
+    match days {
+        i32::MIN => time::EARLIEST,
+        i32::MAX => time::LATEST,
+        _ => days.into(),
     }
 }
 

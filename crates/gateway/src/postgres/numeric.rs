@@ -14,8 +14,12 @@ const NAN: u16 = 0xc000;
 const INFINITY: u16 = 0xd000;
 const MINUS_INFINITY: u16 = 0xf000;
 
-/// `text` is digits, with perhaps a minus before them and a point among them.
+/// `text` is digits, with perhaps a minus before them and a point among them, or a special value.
 pub(super) fn write(text: &str, out: &mut BytesMut) {
+    let specials = [("NaN", NAN), ("Infinity", INFINITY), ("-Infinity", MINUS_INFINITY)];
+    if let Some((_, sign)) = specials.into_iter().find(|special| special.0 == text) {
+        return [0, 0, sign, 0].into_iter().for_each(|word| out.put_u16(word));
+    }
     let (sign, text) = text.strip_prefix('-').map_or((POSITIVE, text), |rest| (NEGATIVE, rest));
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     let (before, after) = (whole.len().next_multiple_of(4), fraction.len().next_multiple_of(4));
@@ -38,7 +42,7 @@ pub(super) fn read(bytes: &[u8]) -> Result<String> {
     let invalid = || ErrorKind::InvalidBinary.error("a binary numeric is malformed or too large");
     let mut reader = Reader(bytes);
     let (count, weight, sign) = (reader.short()?, reader.short()? as i16, reader.short()?);
-    reader.short()?;
+    let scale = usize::from(reader.short()?);
     let digits = (0..count).map(|_| reader.short()).collect::<Result<Vec<u16>>>()?;
     let mut text = match sign {
         NAN => return Ok("NaN".into()),
@@ -60,7 +64,7 @@ pub(super) fn read(bytes: &[u8]) -> Result<String> {
     let whole: String = (0..=weight).rev().map(at_power).collect();
     let fraction: String = (weight + 1 - i32::from(count)..0).rev().map(at_power).collect();
     text += &format!("{:0>1}", whole.trim_start_matches('0'));
-    text += format!(".{fraction}").trim_end_matches('0').trim_end_matches('.');
+    text += format!(".{:0<scale$}", fraction.trim_end_matches('0')).trim_end_matches('.');
     Ok(text)
 }
 
@@ -70,7 +74,7 @@ mod tests {
 
     #[test]
     fn a_number_comes_back_as_it_was_written() {
-        for text in ["0", "10000", "-12345.678", "0.00001", "9007199254740993"] {
+        for text in ["0", "10000", "-12345.678", "0.00001", "1.50", "NaN", "9007199254740993"] {
             let mut bytes = BytesMut::new();
             write(text, &mut bytes);
             assert_eq!(read(&bytes).unwrap(), text);

@@ -5,7 +5,8 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::session::literal::{self, Interval, POSTGRES_EPOCH, fixed};
+use trefoil_query::session::literal::{self, POSTGRES_EPOCH, fixed};
+use trefoil_scalar::{Interval, Numeric, Zone, text, to_array};
 
 use super::encode::DAY;
 use super::request::Reader;
@@ -13,7 +14,7 @@ use super::{numeric, types};
 
 const MAX_ELEMENTS: usize = 1 << 20;
 
-/// A `numeric`, or a type that Arrow lacks, stays text until it is known what it is needed as.
+/// A type that Arrow lacks stays text until it is known what it is needed as.
 pub(crate) fn decode(
     ty: &Type,
     bytes: Option<&[u8]>,
@@ -48,31 +49,14 @@ pub(crate) fn decode(
 }
 
 fn decoded_type(ty: &Type) -> DataType {
-    types::arrow(ty).filter(|_| *ty != Type::NUMERIC).unwrap_or(DataType::Utf8)
+    types::arrow(ty).unwrap_or(DataType::Utf8)
 }
 
 fn from_text(ty: &Type, text: &str, zone: Tz) -> Result<ScalarValue> {
-    let utc = || "+00:00".parse().expect("this is an offset");
-    let out_of_range =
-        |_| ErrorKind::NumberOutOfRange.error(format!("it does not fit the type {ty}"));
-    Ok(match *ty {
-        Type::BOOL => literal::boolean(text)?.into(),
-        Type::INT2 => i16::try_from(literal::integer(text)?).map_err(out_of_range)?.into(),
-        Type::INT4 => i32::try_from(literal::integer(text)?).map_err(out_of_range)?.into(),
-        Type::INT8 => literal::integer(text)?.into(),
-        Type::OID => u32::try_from(literal::integer(text)?).map_err(out_of_range)?.into(),
-        Type::FLOAT4 => literal::float::<f32>(text)?.into(),
-        Type::FLOAT8 => literal::float::<f64>(text)?.into(),
-        Type::BYTEA => ScalarValue::Binary(Some(bytea(text)?)),
-        Type::DATE => {
-            ScalarValue::Date32(Some(literal::timestamp(text, utc())?.div_euclid(DAY) as i32))
-        }
-        Type::TIME => ScalarValue::Time64Microsecond(Some(literal::interval(text, "")?.micros)),
-        Type::TIMESTAMP => timestamp(ty, literal::timestamp(text, utc())?),
-        Type::TIMESTAMPTZ => timestamp(ty, literal::timestamp(text, zone)?),
-        Type::INTERVAL => interval(literal::interval(text, "s")?)?,
-        _ => ScalarValue::Utf8(Some(text.into())),
-    })
+    let arrow = decoded_type(ty);
+    let ty = trefoil_scalar::Type::of(&arrow).unwrap_or(trefoil_scalar::Type::Text);
+    let array = to_array(&[text::parse(text, ty, Zone::of_arrow(zone))?], &arrow)?;
+    ScalarValue::try_from_array(&array, 0).map_err(|it| ErrorKind::Internal.error(it.to_string()))
 }
 
 fn from_binary(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
@@ -88,20 +72,24 @@ fn from_binary(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
         Type::OID => u32::from_be_bytes(fixed(bytes)?).into(),
         Type::FLOAT4 => f32::from_be_bytes(fixed(bytes)?).into(),
         Type::FLOAT8 => f64::from_be_bytes(fixed(bytes)?).into(),
-        Type::NUMERIC => ScalarValue::Utf8(Some(numeric::read(bytes)?)),
+        Type::NUMERIC => {
+            ScalarValue::LargeBinary(Some(Numeric::parse(&numeric::read(bytes)?)?.encode()))
+        }
         Type::BYTEA => ScalarValue::Binary(Some(bytes.into())),
         Type::DATE => {
-            ScalarValue::Date32(Some(int(bytes)?.saturating_add((POSTGRES_EPOCH / DAY) as i32)))
+            let from = if int(bytes)? == i32::MIN { 0 } else { (POSTGRES_EPOCH / DAY) as i32 };
+            ScalarValue::Date32(Some(int(bytes)?.saturating_add(from)))
         }
         Type::TIME => ScalarValue::Time64Microsecond(Some(long(bytes)?)),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            timestamp(ty, long(bytes)?.saturating_add(POSTGRES_EPOCH))
+            let from = if long(bytes)? == i64::MIN { 0 } else { POSTGRES_EPOCH };
+            timestamp(ty, long(bytes)?.saturating_add(from))
         }
         Type::INTERVAL => {
             fixed::<16>(bytes)?;
             let (micros, days, months) =
                 (long(&bytes[..8])?, int(&bytes[8..12])?, int(&bytes[12..])?);
-            interval(Interval { months, days, micros })?
+            ScalarValue::IntervalMonthDayNano(Some(Interval { months, days, micros }.try_into()?))
         }
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => {
             ScalarValue::Utf8(Some(literal::text(bytes)?.into()))
@@ -115,20 +103,6 @@ fn timestamp(ty: &Type, micros: i64) -> ScalarValue {
         Some(micros),
         (*ty == Type::TIMESTAMPTZ).then(|| "+00:00".into()),
     )
-}
-
-fn interval(Interval { months, days, micros }: Interval) -> Result<ScalarValue> {
-    let nanos = micros.checked_mul(1000);
-    let nanos = nanos.ok_or_else(|| ErrorKind::TimeOutOfRange.error("the interval is too long"))?;
-    Ok(ScalarValue::new_interval_mdn(months, days, nanos))
-}
-
-fn bytea(text: &str) -> Result<Vec<u8>> {
-    let byte = |hex: &str, at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
-    let bytes = text
-        .strip_prefix("\\x")
-        .and_then(|hex| (0..hex.len()).step_by(2).map(|at| byte(hex, at)).collect());
-    bytes.ok_or_else(|| ErrorKind::InvalidText.error("a bytea must be \\x and pairs of hex digits"))
 }
 
 fn binary_elements(bytes: &[u8], mut push: impl FnMut(Option<&[u8]>) -> Result<()>) -> Result<()> {

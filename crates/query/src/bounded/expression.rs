@@ -39,11 +39,13 @@ const CASE_GROWTH: usize = 3;
 
 /// Functions of text whose time, and whose result, are at most a few times their arguments' length.
 const LINEAR: &[&str] = &[
+    "||",
     "ascii",
     "bit_length",
     "char_length",
     "character_length",
     "coalesce",
+    "first_present",
     "concat",
     "contains",
     "ends_with",

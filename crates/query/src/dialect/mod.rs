@@ -11,6 +11,7 @@ mod rewrite;
 mod scalar;
 #[cfg(test)]
 pub(crate) mod tests;
+pub(crate) mod typing;
 
 use std::sync::Arc;
 
@@ -18,13 +19,13 @@ use datafusion::execution::SessionStateBuilder;
 
 pub(crate) use aggregate::MAX;
 pub(crate) use aggregate::{Framed, keep_the_same};
-pub(crate) use rewrite::{COUNTERS, ORDERED, RANKS, standalone, times};
+pub(crate) use rewrite::{COUNTERS, ORDERED, RANKS};
 pub(crate) use scalar::bucket::Bucket;
+pub(crate) use scalar::builtin::called;
 pub(crate) use scalar::epoch;
 pub(crate) use scalar::float::{CANONICAL, RANK};
 pub(crate) use scalar::nested::BYTES;
 pub(crate) use scalar::rows::{POSITIONS, SAMPLE, SERIES, SHIFTABLE, SINGLE};
-pub(crate) use scalar::to_timestamp::micros_of;
 
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
 ///
@@ -33,15 +34,12 @@ pub(crate) use scalar::to_timestamp::micros_of;
 pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     // Of two functions with one name, the later is kept.
     builder.aggregate_functions().get_or_insert_default().extend(aggregate::all());
-    let scalars = builder.scalar_functions().get_or_insert_default();
-    // These say where a row is stored.
-    scalars.retain(|function| !["file_row_index", "input_file_name"].contains(&function.name()));
-    *scalars = scalars.drain(..).map(scalar::growing::bounded).collect();
-    scalars.extend(scalar::all());
+    let options = builder.config().get_or_insert_default().options();
+    let functions = scalar::all(options.execution.time_zone.as_deref().unwrap_or("+00:00"));
+    builder.scalar_functions().get_or_insert_default().extend(functions);
     // The binder has the other series, and gives this one only integers.
     builder.table_functions().get_or_insert_default().retain(|name, _| name == "generate_series");
 
-    builder.expr_planners().get_or_insert_default().push(Arc::new(rewrite::SignedDifference));
     builder.analyzer().get_or_insert_default().rules.push(Arc::new(rewrite::OneAnswer));
     let rules = &mut builder.optimizer().get_or_insert_default().rules;
     rewrite::guard(rules);

@@ -14,7 +14,14 @@ use crate::dialect::CANONICAL;
 pub(super) fn of(table: &Table, predicate: &Expr) -> Option<Band> {
     let Expr::BinaryExpr(BinaryExpr { left, op, right }) = predicate else { return None };
     let column = match &**left {
-        Expr::ScalarFunction(call) if call.func == *CANONICAL => call.args[0].try_as_col()?,
+        Expr::ScalarFunction(call) if call.func == *CANONICAL => &call.args[0],
+        other => other,
+    };
+    // A `real` is compared with most constants as a double.
+    let column = match column {
+        Expr::Cast(cast) if *cast.field.data_type() == arrow::datatypes::DataType::Float64 => {
+            cast.expr.try_as_col()?
+        }
         other => other.try_as_col()?,
     };
     let column = table.column(&column.name)?;
@@ -30,7 +37,7 @@ pub(super) fn of(table: &Table, predicate: &Expr) -> Option<Band> {
 
 fn keys_equal_to(ty: ColumnType, constant: &ScalarValue) -> Option<(i64, i64)> {
     let float = match (ty, constant) {
-        (ColumnType::Float64, &ScalarValue::Float64(Some(float))) => float,
+        (ColumnType::Float32 | ColumnType::Float64, &ScalarValue::Float64(Some(float))) => float,
         (ColumnType::Float32, &ScalarValue::Float32(Some(float))) => float.into(),
         (ColumnType::Int64, &ScalarValue::Int64(Some(integer))) => return Some((integer, integer)),
         (ColumnType::Int32, &ScalarValue::Int32(Some(it))) => return Some((it.into(), it.into())),

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
@@ -15,17 +14,14 @@ use datafusion::logical_expr::{
 
 use crate::Snapshot;
 
-/// `now()` and its other names, in microseconds like the time column, and `trefoil_snapshot()`.
-/// `localtimestamp` is what the clocks of the zone show then.
-pub(super) fn functions(time_zone: &str) -> [Arc<ScalarUDF>; 3] {
+/// `now()`, in microseconds like the time column, and `trefoil_snapshot()`.
+pub(super) fn functions(time_zone: &str) -> [Arc<ScalarUDF>; 2] {
     let function = |name, ty| {
         let signature = Signature::nullary(Volatility::Stable);
         ScalarUDF::from(StampAs { name, ty, signature, stamp: None })
     };
-    let now = function("now", DataType::Timestamp(TimeUnit::Microsecond, Some(time_zone.into())))
-        .with_aliases(["current_timestamp", "transaction_timestamp", "statement_timestamp"]);
-    let local = function("localtimestamp", DataType::Timestamp(TimeUnit::Microsecond, None));
-    [now, local, function("trefoil_snapshot", DataType::Int64)].map(Arc::new)
+    let now = function("now", DataType::Timestamp(TimeUnit::Microsecond, Some(time_zone.into())));
+    [now, function("trefoil_snapshot", DataType::Int64)].map(Arc::new)
 }
 
 /// The function as a query at `snapshot` calls it. The optimiser knows only the time, from which the
@@ -70,11 +66,6 @@ impl ScalarUDFImpl for StampAs {
         };
         let micros = Some(stamp.timestamp_micros());
         Ok(ExprSimplifyResult::Simplified(lit(match &self.ty {
-            DataType::Timestamp(_, None) => {
-                let zone = info.config_options().execution.time_zone.as_deref().unwrap_or("UTC");
-                let local = stamp.with_timezone(&zone.parse::<Tz>()?).naive_local();
-                ScalarValue::TimestampMicrosecond(Some(local.and_utc().timestamp_micros()), None)
-            }
             DataType::Timestamp(_, zone) => ScalarValue::TimestampMicrosecond(micros, zone.clone()),
             _ => ScalarValue::Int64(self.stamp),
         })))

@@ -15,6 +15,7 @@ use trefoil_model::{Filter, Table, Tag, TimeRange};
 
 use super::tag_set::{Cut, Intervals, Side};
 use super::{band, monotone};
+use crate::dialect::called;
 
 const NO_TIME: TimeRange = TimeRange { first: i64::MAX, last: i64::MIN };
 
@@ -137,7 +138,7 @@ impl Keys<'_> {
                 self.any_of(&list.expr, &values)?.negated_if(list.negated)
             }
             Expr::Like(like) => self.like(like)?.negated_if(like.negated),
-            _ => return None,
+            other => self.pattern(called(other)?)?,
         })
     }
 
@@ -180,6 +181,34 @@ impl Keys<'_> {
             exact: rest.eq(['%']),
             ..Cover::tag(column, Intervals::starting_with(&prefix))
         })
+    }
+
+    /// A test of how a tag starts, or a regular expression that lists tags, as `^(a|b)$` does.
+    fn pattern(&self, (name, arguments): (&str, &[Expr])) -> Option<Cover> {
+        let [key, Expr::Literal(pattern, _)] = arguments else { return None };
+        let (column, pattern) = (self.tag_column(key)?, pattern.try_as_str()??);
+        if matches!(name, "starts_with" | "^@") {
+            return Some(Cover::tag(column, Intervals::starting_with(pattern)));
+        }
+        let rest = pattern.strip_prefix('^').filter(|_| matches!(name, "~" | "!~"))?;
+        let is_plain = |it: char| it.is_alphanumeric() || "_- /,:".contains(it);
+        let group = rest
+            .strip_prefix("(?:")
+            .or(rest.strip_prefix('('))
+            .and_then(|it| it.strip_suffix(")$"));
+        let listed = group.or(rest.strip_suffix('$').filter(|it| !it.contains('|')));
+        if let Some(listed) = listed.filter(|it| it.chars().all(|it| is_plain(it) || it == '|')) {
+            let tags: Vec<_> = listed.split('|').map(Tag::from).collect();
+            return Some(Cover::tag(column, Intervals::points(tags)).negated_if(name == "!~"));
+        }
+        let rest = group.filter(|it| !it.contains(['(', ')'])).unwrap_or(rest);
+        let (prefix, after) = rest.split_at(rest.find(|it| !is_plain(it)).unwrap_or(rest.len()));
+        // A quantifier may leave out the character before it.
+        let mut prefix = prefix.chars();
+        after.starts_with(['*', '?', '{']).then(|| prefix.next_back());
+        let cover = Cover::tag(column, Intervals::starting_with(prefix.as_str()));
+        let cover = Cover { exact: after.is_empty() && group.is_none(), ..cover };
+        (!rest.contains('|')).then(|| cover.negated_if(name == "!~"))
     }
 
     /// The tag that `expr` is, but for a cast that changes no value.

@@ -35,7 +35,7 @@ use super::states::ZoneStates;
 use super::table::UserTable;
 use crate::failure::into_datafusion;
 use crate::system::SystemTables;
-use crate::{Settings, Snapshot, dialect, pg_catalog};
+use crate::{Settings, Snapshot, pg_catalog};
 
 /// What a query needs from the catalog's leader, in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,7 +121,7 @@ impl<'a> Planner<'a> {
             .build();
         let simplifier = ExprSimplifier::new(context);
         let argument = simplifier.coerce(argument, &DFSchema::empty())?;
-        simplifier.simplify(dialect::standalone(argument)?)
+        simplifier.simplify(argument)
     }
 }
 
@@ -179,6 +179,11 @@ impl ContextProvider for Planner<'_> {
             self.system.verify(&arguments, self.snapshot).map_err(into_datafusion)?
         } else if let Some(function) = state.table_functions().get(name) {
             function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?
+        } else if trefoil_scalar::is_in_postgres(name) {
+            let error = ErrorKind::Unsupported.error(format!("function {name} is not supported"));
+            return Err(into_datafusion(
+                error.with_hint("docs/sql.md lists the functions that there are."),
+            ));
         } else {
             return Err(undefined(ErrorKind::UndefinedFunction, "table function", name));
         };

@@ -6,16 +6,17 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
-use chrono::{DateTime, Offset, TimeZone};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, binary_expr, lit};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, Operator, binary_expr, lit};
 use datafusion::physical_expr::create_physical_expr;
 use trefoil_model::TimeRange;
+use trefoil_scalar::Zone;
+
+use crate::dialect::called;
 
 /// The years 1970 to 2200, in which no unit of time overflows. No bound is found outside them.
 const SEARCHED: TimeRange = TimeRange { first: 0, last: 7_258_118_400_000_000 };
@@ -86,11 +87,13 @@ impl Rising<'_> {
     /// anywhere near, and then it cannot.
     fn slack(&self, turn: i64) -> i64 {
         let is_steady = |zone: &String| {
-            let offset = |days: i64| {
-                let time = DateTime::from_timestamp_micros(turn + days * CLOCK_CHANGE)?;
-                Some(zone.parse::<Tz>().ok()?.offset_from_utc_datetime(&time.naive_utc()).fix())
+            let Ok(zone @ Zone::Place(_)) =
+                Zone::of_connection(zone).or_else(|_| Zone::named(zone))
+            else {
+                return true;
             };
-            let is_fixed = zone.starts_with(['+', '-']) || zone == "UTC";
+            let offset = |days: i64| zone.offset_at(turn + days * CLOCK_CHANGE);
+            let is_fixed = zone == Zone::Place(chrono_tz::UTC);
             is_fixed || (!self.shifts && (-2..=2).all(|days| offset(days) == offset(0)))
         };
         if self.zones.iter().all(is_steady) { 0 } else { CLOCK_CHANGE }
@@ -101,97 +104,66 @@ impl Rising<'_> {
     }
 
     fn holds_for(&mut self, expr: &Expr) -> bool {
-        match expr {
-            Expr::Column(column) => self.schema.has_column(column),
+        let (name, arguments) = match expr {
+            Expr::Column(column) => return self.schema.has_column(column),
+            // The binder leaves to Arrow only the casts that widen a number.
             Expr::Cast(Cast { expr, field }) => {
-                let to = field.data_type();
-                let own_zone = self.schema.field(0).data_type();
-                self.read_clocks_if(to.is_temporal());
-                let ordered = match (to, own_zone) {
-                    (DataType::Timestamp(_, Some(to)), DataType::Timestamp(_, Some(own))) => {
-                        to == own
-                    }
-                    (DataType::Timestamp(_, None) | DataType::Date32, _) => true,
-                    _ => to.is_floating() || *to == DataType::Int64,
-                };
-                ordered && self.holds_for(expr)
+                return field.data_type().is_numeric() && self.holds_for(expr);
             }
-            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
-                let (inner, constant) = match (left.as_literal(), right.as_literal(), op) {
-                    (None, Some(constant), _) => (left, constant),
-                    (Some(constant), None, Operator::Plus | Operator::Multiply) => {
-                        (right, constant)
-                    }
-                    _ => return false,
-                };
-                self.shifts = true;
-                self.arithmetic_keeps_order(inner, *op, constant) && self.holds_for(inner)
+            _ => called(expr).unwrap_or_default(),
+        };
+        let mut varying = arguments.iter().filter(|argument| argument.as_literal().is_none());
+        let (Some(inner), None) = (varying.next(), varying.next()) else { return false };
+        let constants: Vec<_> = arguments.iter().filter_map(Expr::as_literal).collect();
+        let texts = || constants.iter().filter_map(|constant| constant.try_as_str()?);
+        let is_first = std::ptr::eq(inner, &arguments[0]);
+        let keeps_order = match (name, &constants[..]) {
+            ("floor" | "ceil" | "ceiling" | "round" | "trunc" | "trefoil_canonical", [])
+            | ("int4" | "int8" | "float8" | "to_timestamp", []) => true,
+            ("trefoil_epoch_bucket", _) => is_first,
+            ("date" | "timestamp" | "timestamptz", []) => {
+                self.shifts |= name == "timestamptz";
+                self.read_clocks_if(true);
+                true
             }
-            Expr::ScalarFunction(call) => match (call.name(), call.args.as_slice()) {
-                ("floor" | "ceil" | "to_unixtime" | "trefoil_canonical", [inner])
-                | ("trefoil_epoch_bucket", [inner, Expr::Literal(..)]) => self.holds_for(inner),
-                ("to_timestamp", [inner]) => {
-                    inner.get_type(self.schema).is_ok_and(|ty| ty.is_numeric())
-                        && self.holds_for(inner)
+            ("date_part" | "extract", _) => {
+                texts().any(|part| ["epoch", "year"].contains(&part)) && {
+                    self.read_clocks_if(texts().eq(["year"]));
+                    true
                 }
-                ("date_part", [Expr::Literal(part, _), inner]) => {
-                    let part = part.try_as_str().flatten().unwrap_or_default();
-                    part.eq_ignore_ascii_case("epoch") && self.holds_for(inner)
-                }
-                (
-                    "date_bin" | "date_trunc" | "time_bucket",
-                    [Expr::Literal(..), inner, rest @ ..],
-                ) => {
-                    self.read_clocks_if(call.name() == "date_trunc");
-                    let constants: Vec<_> = rest.iter().filter_map(Expr::as_literal).collect();
-                    let texts = constants.iter().filter_map(|constant| constant.try_as_str()?);
-                    self.zones
-                        .extend(texts.filter(|text| text.parse::<Tz>().is_ok()).map(String::from));
-                    constants.len() == rest.len() && self.holds_for(inner)
-                }
-                _ => false,
-            },
+            }
+            ("timezone", [_]) if !is_first => {
+                self.shifts |= !matches!(inner, Expr::Column(_));
+                self.zones.extend(texts().map(String::from));
+                true
+            }
+            ("date_bin" | "date_trunc" | "time_bucket", _)
+                if std::ptr::eq(inner, &arguments[1]) =>
+            {
+                self.read_clocks_if(name == "date_trunc");
+                self.zones.extend(texts().filter(|it| Zone::named(it).is_ok()).map(String::from));
+                true
+            }
+            ("+" | "*", [constant]) => self.arithmetic_keeps_order(name, constant),
+            ("-" | "/", [constant]) => is_first && self.arithmetic_keeps_order(name, constant),
             _ => false,
-        }
+        };
+        // An interval can grow while its parts shrink.
+        let is_ordered = |it: &Expr| !matches!(it.get_type(self.schema), Ok(DataType::Interval(_)));
+        keeps_order && is_ordered(inner) && self.holds_for(inner)
     }
 
-    fn arithmetic_keeps_order(
-        &mut self,
-        inner: &Expr,
-        op: Operator,
-        constant: &ScalarValue,
-    ) -> bool {
-        /// Integers wrap around, which this factor cannot make the seconds of any year do.
-        const MAX_FACTOR: f64 = 1e6;
-
-        let shift = matches!(op, Operator::Plus | Operator::Minus);
+    fn arithmetic_keeps_order(&mut self, operator: &str, constant: &ScalarValue) -> bool {
+        self.shifts = true;
+        let is_shift = matches!(operator, "+" | "-");
         if let ScalarValue::IntervalMonthDayNano(Some(interval)) = constant {
             // A month after both 30 and 31 January is the same day, so its hours come twice.
             self.read_clocks_if(interval.days != 0);
-            return shift && interval.months == 0;
+            return is_shift && interval.months == 0;
         }
         let Ok(ScalarValue::Float64(Some(number))) = constant.cast_to(&DataType::Float64) else {
             return false;
         };
-        let floating = inner.get_type(self.schema).is_ok_and(|ty| ty.is_floating());
-        constant.data_type().is_numeric()
-            && match op {
-                Operator::Divide => number > 0.0,
-                Operator::Multiply if floating => number > 0.0,
-                Operator::Multiply => number > 0.0 && number <= MAX_FACTOR && is_seconds(inner),
-                _ => shift && floating,
-            }
-    }
-}
-
-/// Whether an integer expression is at most the seconds since 1970, by its making.
-fn is_seconds(expr: &Expr) -> bool {
-    match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) => {
-            matches!(right.as_literal(), Some(ScalarValue::Int64(_))) && is_seconds(left)
-        }
-        Expr::Cast(cast) => is_seconds(&cast.expr),
-        Expr::ScalarFunction(call) => matches!(call.name(), "date_part" | "to_unixtime"),
-        _ => false,
+        constant.data_type().is_numeric() && number.is_finite() && (is_shift || number > 0.0)
     }
 }

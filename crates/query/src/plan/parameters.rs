@@ -5,7 +5,7 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, plan_err};
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast};
+use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast};
 
 /// The most that the PostgreSQL protocol can bind.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -34,12 +34,6 @@ pub(crate) fn infer(plan: &LogicalPlan, declared: &[Option<DataType>]) -> Result
                     Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
                         suggest(expr, Some(field.data_type()))?;
                     }
-                    // This is how `x = ANY($1)` is planned.
-                    Expr::ScalarFunction(call) if call.name() == "array_has" => {
-                        if let [list, item] = &call.args[..] {
-                            suggest(list, Some(&list_of(item, node)))?;
-                        }
-                    }
                     other => suggest(other, count)?,
                 }
                 Ok(TreeNodeRecursion::Continue)
@@ -47,12 +41,6 @@ pub(crate) fn infer(plan: &LogicalPlan, declared: &[Option<DataType>]) -> Result
         })
     })?;
     Ok(types.into_iter().map(|ty| ty.unwrap_or(DataType::Utf8)).collect())
-}
-
-/// The type of a list of what `item`, an expression of `node`, gives.
-fn list_of(item: &Expr, node: &LogicalPlan) -> DataType {
-    let ty = node.inputs().iter().find_map(|input| item.get_type(input.schema()).ok());
-    DataType::new_list(ty.filter(|ty| !ty.is_null()).unwrap_or(DataType::Utf8), true)
 }
 
 /// The types to plan with, for these values.

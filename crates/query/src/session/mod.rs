@@ -601,6 +601,8 @@ fn coerce(parameters: &[ScalarValue], types: &[DataType]) -> Result<Vec<ScalarVa
             |error| ErrorKind::InvalidText.error(format!("parameter ${}: {error}", at + 1));
         if value.data_type() == *ty {
             Ok(value.clone())
+        } else if let (Some(Some(text)), DataType::LargeBinary) = (value.try_as_str(), ty) {
+            Ok(ScalarValue::LargeBinary(Some(trefoil_scalar::Numeric::parse(text)?.encode())))
         } else {
             value.cast_to(ty).map_err(invalid)
         }

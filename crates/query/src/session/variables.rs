@@ -44,13 +44,17 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("statement_timeout", "0", Rule::Applied(statement_timeout)),
     ("default_transaction_read_only", "off", Rule::Applied(read_only)),
     ("client_encoding", "UTF8", Rule::Only(|it| literal::names_utf8(it) || it == "sql_ascii")),
-    ("DateStyle", "ISO, MDY", Rule::Only(|it| it.starts_with("iso"))),
+    (
+        "DateStyle",
+        "ISO, MDY",
+        Rule::Only(|it| it.split([',', ' ']).all(|word| ["iso", "mdy", "us", ""].contains(&word))),
+    ),
     ("IntervalStyle", "postgres", Rule::Only(|it| it == "postgres")),
     ("standard_conforming_strings", "on", Rule::Only(|it| literal::boolean(it) == Ok(true))),
     ("bytea_output", "hex", Rule::Only(|it| it == "hex")),
     ("application_name", "", Rule::Remembered),
     ("search_path", "public", Rule::Remembered),
-    ("extra_float_digits", "1", Rule::Remembered),
+    ("extra_float_digits", "1", Rule::Only(|it| ["1", "2", "3"].contains(&it))),
     ("client_min_messages", "notice", Rule::Remembered),
     ("default_transaction_isolation", "read committed", Rule::Remembered),
     ("synchronous_commit", "on", Rule::Remembered),
@@ -245,7 +249,16 @@ fn time_zone(variables: &mut Variables, value: &str) -> Result<String> {
     let zone = literal::zone(value).filter(|zone| zone.parse::<Tz>().is_ok());
     let zone = zone.ok_or_else(|| invalid(value, "a name like Europe/Berlin, or an offset"))?;
     variables.settings.time_zone.clone_from(&zone);
-    Ok(if zone == "+00:00" { "UTC".into() } else { zone })
+    let opposite = if zone.starts_with('-') { '+' } else { '-' };
+    Ok(match zone.strip_prefix(['+', '-']).map(|it| it.trim_end_matches(":00")) {
+        None => zone,
+        Some("00") => "UTC".into(),
+        // As PostgreSQL does, a number of hours is shown in the notation of POSIX.
+        Some(offset) if value.parse::<f64>().is_ok() => {
+            format!("<{}{offset}>{opposite}{offset}", &zone[..1])
+        }
+        Some(_) => value.to_uppercase(),
+    })
 }
 
 fn statement_timeout(variables: &mut Variables, value: &str) -> Result<String> {

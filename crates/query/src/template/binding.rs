@@ -2,27 +2,21 @@
 //!
 //! It must mean just what the planner would have made of it. So each column is compared only with
 //! values of its own type, for which there is no coercion to imitate, and times are read and shifted
-//! by the same functions of Arrow's. Anything else is declined, and left to the planner.
+//! by the same functions of [`trefoil_scalar`]. Anything else is declined, and left to the planner.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
-use arrow::compute::kernels::cast_utils::{
-    IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config, string_to_datetime,
-};
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 use datafusion::sql::sqlparser::ast;
-use trefoil_model::{ColumnType, Table, TimeRange};
+use trefoil_model::{ColumnType, Table};
+use trefoil_scalar::time::{self, Moment};
+use trefoil_scalar::{Type, Zone};
 
 use super::condition::{Condition, Name, Test, Value, Word};
-use crate::dialect;
 use crate::plan::bind;
 use crate::session::parse_query;
-
-/// The planner holds some times in nanoseconds, and so knows no others than these.
-const TIMES: TimeRange = TimeRange { first: i64::MIN / 1000 + 1, last: i64::MAX / 1000 - 1 };
 
 /// The names that a condition on one scan can use.
 pub(super) struct Scope {
@@ -31,7 +25,7 @@ pub(super) struct Scope {
     alias: String,
     /// Those of the names that need quotes, since the parser takes them for something else.
     reserved: Vec<String>,
-    zone: (Arc<str>, Tz),
+    zone: (Arc<str>, Zone),
 }
 
 /// What differs from run to run.
@@ -45,7 +39,12 @@ impl Scope {
     pub fn new(table: Arc<Table>, alias: String, zone: Arc<str>) -> Option<Self> {
         let keys = table.tags.iter().chain([&table.time]).map(|&at| &table.columns[at].name);
         let reserved = keys.chain([&alias]).filter(|name| !is_plain(name)).cloned().collect();
-        Some(Self { table, alias, reserved, zone: (zone.clone(), zone.parse().ok()?) })
+        Some(Self {
+            table,
+            alias,
+            reserved,
+            zone: (zone.clone(), Zone::of_connection(&zone).ok()?),
+        })
     }
 
     /// The condition as a predicate on the table's key, with nothing left to evaluate.
@@ -138,39 +137,38 @@ impl Scope {
             Value::Integer(integer) => (*integer).into(),
             Value::Parameter(at) => arguments.parameters.get(*at)?.clone(),
             Value::Now => self.now(arguments.now),
-            Value::Epoch(seconds) => self.now(dialect::micros_of(*seconds)?),
+            Value::Epoch(seconds) => self.instant(time::of_epoch(*seconds).ok()?),
             Value::Truncated(seconds, time) => match inner(time).filter(|_| self.is_utc())? {
-                ScalarValue::TimestampMicrosecond(Some(time), Some(zone))
-                    if zone == self.zone.0 =>
-                {
-                    let time = time.checked_sub(time.rem_euclid(seconds * 1_000_000))?;
-                    self.time(self.now(time))?
+                ScalarValue::TimestampMicrosecond(Some(time), Some(_)) if time::is_finite(time) => {
+                    self.instant(time - time.rem_euclid(seconds * time::SECOND))
                 }
                 _ => return None,
             },
-            Value::AsClock(value) => self.time(inner(value)?).filter(|_| self.is_utc())?,
+            Value::AsClock(value) if self.is_utc() => match inner(value)? {
+                ScalarValue::Utf8(Some(text)) => self.instant(self.read(&text, Type::Timestamp)?),
+                other => self.time(other)?,
+            },
+            Value::AsClock(_) => return None,
             Value::AsTime(value) => self.time(inner(value)?)?,
             Value::AsInterval(value) => interval(inner(value)?)?,
             Value::Shifted(time, op, by) => {
-                let (time, by) = (inner(time)?, inner(by)?);
-                // Days and months are those of the time's own zone.
-                let ScalarValue::TimestampMicrosecond(_, Some(zone)) = &time else { return None };
-                let ScalarValue::IntervalMonthDayNano(Some(length)) = &by else { return None };
-                if *zone != self.zone.0 || length.nanoseconds % 1000 != 0 {
+                let ScalarValue::TimestampMicrosecond(Some(time), Some(_)) = inner(time)? else {
                     return None;
-                }
-                let time = self.time(time)?;
-                if let (0, 0, &ScalarValue::TimestampMicrosecond(Some(time), _)) =
-                    (length.months, length.days, &time)
-                {
-                    let by = length.nanoseconds / if *op == Operator::Plus { 1000 } else { -1000 };
-                    return self.time(self.now(time + by));
-                }
-                let shifted =
-                    if *op == Operator::Plus { time.add_checked(by) } else { time.sub_checked(by) };
-                self.time(shifted.ok()?)?
+                };
+                let ScalarValue::IntervalMonthDayNano(Some(by)) = inner(by)? else { return None };
+                let by = time::Interval::from(by);
+                let by = if *op == Operator::Plus { by } else { by.negated().ok()? };
+                self.instant(time::shift(time, by, self.zone.1).ok()?)
             }
         })
+    }
+
+    fn instant(&self, micros: i64) -> ScalarValue {
+        ScalarValue::TimestampMicrosecond(Some(micros), Some(self.zone.0.clone()))
+    }
+
+    fn read(&self, text: &str, ty: Type) -> Option<i64> {
+        Moment::parse(text, ty).and_then(|it| it.value(ty, self.zone.1)).ok()
     }
 
     /// Only then is a time without a zone plainly the instant that it looks like.
@@ -178,33 +176,27 @@ impl Scope {
         &*self.zone.0 == "+00:00"
     }
 
-    /// The instant that a value is or spells, if that is a whole number of microseconds.
+    /// The instant that a value is or spells.
     fn time(&self, value: ScalarValue) -> Option<ScalarValue> {
-        let micros = match &value {
+        Some(self.instant(match &value {
             ScalarValue::TimestampMicrosecond(micros, Some(_)) => (*micros)?,
             ScalarValue::TimestampNanosecond(Some(nanos), Some(_)) if nanos % 1000 == 0 => {
                 nanos / 1000
             }
-            ScalarValue::TimestampMicrosecond(micros, None) if self.is_utc() => (*micros)?,
-            text => {
-                let time = string_to_datetime(&self.zone.1, text.try_as_str()??).ok()?;
-                (time.timestamp_subsec_nanos() % 1000 == 0).then(|| time.timestamp_micros())?
+            ScalarValue::TimestampMicrosecond(micros, None) => {
+                self.zone.1.to_instant((*micros)?).ok()?
             }
-        };
-        TIMES.contains(micros).then(|| self.now(micros))
+            text => self.read(text.try_as_str()??, Type::Timestamptz)?,
+        }))
     }
 }
 
-/// A number without a unit is seconds in a literal, and months in a cast. Such a text is declined.
 fn interval(value: ScalarValue) -> Option<ScalarValue> {
     if let ScalarValue::IntervalMonthDayNano(_) = value {
         return Some(value);
     }
-    let text = value.try_as_str()??;
-    let read =
-        |unit| parse_interval_month_day_nano_config(text, IntervalParseConfig::new(unit)).ok();
-    let length = read(IntervalUnit::Second).filter(|&it| read(IntervalUnit::Month) == Some(it))?;
-    Some(ScalarValue::IntervalMonthDayNano(Some(length)))
+    let length = time::parse_interval(value.try_as_str()??, None).ok()?;
+    Some(ScalarValue::IntervalMonthDayNano(Some(length.try_into().ok()?)))
 }
 
 /// Whether the parser takes a name without quotes for a column, in each test that a condition has.

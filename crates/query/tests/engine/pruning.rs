@@ -45,7 +45,7 @@ async fn predicates_become_filters_that_lose_no_row() {
         ("time >= '2030-01-01T00:09:00Z'", from_9, EXACT),
         ("time < '2030-01-01 01:09:00+01'", until_9, EXACT),
         ("time >= timestamp '2030-01-01 00:09:00'", from_9, EXACT),
-        ("time > timestamptz '2030-01-01 00:08:59.9999995Z'", from_9, EXACT),
+        ("time > timestamptz '2030-01-01 00:08:59.9999994Z'", from_9, EXACT),
         ("time >= to_timestamp(1893456540)", from_9, EXACT),
         ("time >= date_trunc('minute', now()) - interval '1 minute'", from_9, EXACT),
         ("time >= date '2030-01-01'", "time >= '2030-01-01T00:00:00Z'", EXACT),

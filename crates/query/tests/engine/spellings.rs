@@ -130,7 +130,7 @@ async fn short_times_and_standard_clauses_are_understood() {
             "480",
         ),
         ("SELECT count(DISTINCT date_bin('1 hour', time, '2030-01-01 00:09')) FROM readings", "2"),
-        ("SELECT extract(minute from t) FROM (VALUES (timestamp '2030-01-01 00:09')) v(t)", "9"),
+        ("SELECT extract(minute from t) FROM (VALUES (timestamp '2030-01-01 00:09')) v(t)", "9.0"),
         (
             "SELECT count(*) FROM generate_series(
                timestamp '2030-01-01 00:00', timestamp '2030-01-01 00:09', interval '1 minute')",
@@ -149,5 +149,5 @@ async fn short_times_and_standard_clauses_are_understood() {
 
     let in_india = Settings { time_zone: "Asia/Kolkata".into(), ..Settings::default() };
     let hour = cluster.try_rows("SELECT extract(hour from localtimestamp)", &in_india).await;
-    assert_eq!(hour.unwrap(), ["5"]);
+    assert_eq!(hour.unwrap(), ["5.0"]);
 }

@@ -19,7 +19,7 @@ async fn each_mistake_has_its_kind_and_no_statement_reaches_a_file() {
         ("SELECT (SELECT turbine FROM readings)", Cardinality),
         ("SELECT 1 / 0", DivisionByZero),
         ("SELECT site::int FROM readings", InvalidText),
-        ("SELECT * FROM readings WHERE time > 'soon'", InvalidText),
+        ("SELECT * FROM readings WHERE time > 'soon'", InvalidTime),
         ("SELECT site, sum(value) FROM readings", Grouping),
         ("SELECT * FROM trefoil_verify('nothing')", UndefinedTable),
         ("SELECT * FROM '/etc/passwd'", UndefinedTable),

@@ -71,7 +71,7 @@ const SELECTS: &[(&str, bool)] = &[
     ("SELECT count(*), trefoil_snapshot() FROM readings WHERE ?", false),
     ("SELECT count(*) FILTER (WHERE time < now()) FROM readings WHERE ?", false),
     ("SELECT count(*) / (SELECT count(*) FROM readings)::float FROM readings WHERE ?", false),
-    ("SELECT count(*), current_date FROM readings WHERE ?", false),
+    ("SELECT count(*), current_date FROM readings WHERE ?", true),
 ];
 
 /// Conditions, and whether a template can take them.
@@ -91,8 +91,8 @@ fn conditions(is_utc: bool) -> Vec<(String, bool)> {
             &format!("time >= timestamptz '{local}' AND time < to_timestamp({})", late.timestamp()),
             true,
         ),
-        (&format!("time > '{local}.0000005'"), false),
-        ("time > now() - interval '30'", false),
+        (&format!("time > '{local}.0000005'"), true),
+        ("time > now() - interval '30'", true),
         (
             "sensor = ANY(ARRAY['s1', 's2']) AND time > (now() - CAST('9 seconds' AS interval))",
             true,

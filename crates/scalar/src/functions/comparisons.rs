@@ -2,12 +2,16 @@
 
 use std::cmp::Ordering;
 
+use arrow::array::ArrayRef;
+use arrow::compute::is_not_null;
+use arrow::compute::kernels::zip::zip;
 use trefoil_model::Result;
 
 use super::{MIXED_NUMBERS, Table};
+use crate::column::internal;
 use crate::function::{Body, Context};
 use crate::text::like;
-use crate::{Type, Value};
+use crate::{Argument, Type, Value};
 
 const OPERATORS: &str = "= <> < <= > >=";
 
@@ -23,6 +27,18 @@ pub(super) fn add_to(table: &mut Table) {
         table.widened(&both, &format!("{wide}, {wide}"));
     }
 
+    table.strict("compare(T[], T[]) int4", |a, _| Ok((a[0].compare(&a[1]) as i64).into()));
+    table.lenient("compare_with_nulls(T[], T[]) int4", |a, _| {
+        Ok((a[0].compare(&a[1]) as i64).into())
+    });
+    for ty in ["time", "timestamp", "timestamptz"] {
+        table.lenient(&format!("overlaps({ty}, {ty}, {ty}, {ty}) bool"), |a, _| {
+            Ok(overlaps(a).into())
+        });
+    }
+
+    // This is `coalesce`, for arguments that have all been computed.
+    table.add("first_present(T...) T", Body::LenientBatch(first_present));
     table.lenient("greatest(T...) T", |a, _| Ok(extreme(a, Ordering::Greater)));
     table.lenient("least(T...) T", |a, _| Ok(extreme(a, Ordering::Less)));
     table.lenient("num_nulls(any...) int4", |a, _| {
@@ -72,4 +88,34 @@ fn quantified(a: &[Value], cx: &Context, decisive: bool) -> Result<Value<'static
         }
     }
     Ok(outcome.into())
+}
+
+fn first_present(arguments: &[Argument], rows: usize) -> Result<ArrayRef> {
+    let choose = |later: Argument, earlier: &Argument| {
+        let mask = match earlier.is_constant {
+            true => vec![earlier.values.is_valid(0); rows].into(),
+            false => is_not_null(&earlier.values).map_err(internal)?,
+        };
+        Ok(Argument { values: zip(&mask, earlier, &later).map_err(internal)?, is_constant: false })
+    };
+    let mut backwards = arguments.iter().rev();
+    let last = backwards.next().expect("it takes at least one argument").clone();
+    backwards.try_fold(last, choose).map(|chosen| chosen.values)
+}
+
+/// Whether two periods share a moment. Each holds its start but not its end, and either may be null.
+fn overlaps(a: &[Value]) -> Option<bool> {
+    let period = |ends: &[Value]| {
+        let mut known: Vec<_> = ends.iter().filter_map(Value::non_null).map(Value::int).collect();
+        known.sort();
+        Some((*known.first()?, known.get(1).copied()))
+    };
+    let (mut first, mut second) = (period(&a[..2])?, period(&a[2..])?);
+    if second.0 < first.0 {
+        std::mem::swap(&mut first, &mut second);
+    }
+    match first.1? {
+        end if first.0 < second.0 && second.0 < end => Some(true),
+        _ => second.1.map(|_| first.0 == second.0),
+    }
 }

@@ -30,7 +30,26 @@ pub(super) fn add_to(table: &mut Table) {
     );
     table.strict("isfinite(interval) bool", |_, _| Ok(true.into()));
 
-    // These are `AT TIME ZONE`.
+    for more in ["", ", text"] {
+        table.strict(&format!("date_add(timestamptz, interval{more}) timestamptz"), |a, cx| {
+            Ok(shift(a[0].int(), a[1].interval(), a.get(2).map_or(Ok(cx.zone), zone_named)?)?
+                .into())
+        });
+        table.strict(
+            &format!("date_subtract(timestamptz, interval{more}) timestamptz"),
+            |a, cx| {
+                let zone = a.get(2).map_or(Ok(cx.zone), zone_named)?;
+                Ok(shift(a[0].int(), a[1].interval().negated()?, zone)?.into())
+            },
+        );
+    }
+
+    // These are `AT LOCAL` and `AT TIME ZONE`.
+    table
+        .strict("timezone(timestamptz) timestamp", |a, cx| Ok(cx.zone.to_local(a[0].int()).into()));
+    table.strict("timezone(timestamp) timestamptz", |a, cx| {
+        Ok(cx.zone.to_instant(a[0].int())?.into())
+    });
     table.strict(
         "timezone(text, timestamptz) timestamp; timezone(interval, timestamptz) timestamp",
         |a, _| Ok(zone_named(&a[0])?.to_local(a[1].int()).into()),

@@ -151,7 +151,13 @@ pub(crate) fn write_by_picture(
             None => picture.scientific(number),
         };
     }
-    let text = match float.filter(|(float, _)| float.is_finite()) {
+    let text = match float {
+        Some((float, precision)) if !float.is_finite() => {
+            let shown = number.to_string();
+            picture.fraction =
+                picture.fraction.min(precision.saturating_sub(shown.trim_start_matches('-').len()));
+            shown
+        }
         Some((float, precision)) => {
             let float = float * 10f64.powi(picture.shift as i32);
             let whole = format!("{:.0}", float.abs()).len();

@@ -92,7 +92,7 @@ pub(crate) fn unit_for<T>(
 }
 
 /// The double that is nearest to so many microseconds, in seconds.
-fn seconds(micros: i128) -> f64 {
+pub fn in_seconds(micros: i128) -> f64 {
     match i64::try_from(micros) {
         Ok(micros) if micros.unsigned_abs() < 1 << 53 => micros as f64 / 1e6,
         _ => format!("{micros}e-6").parse().unwrap_or(f64::NAN),
@@ -104,10 +104,10 @@ pub(crate) fn field_of_clock(unit: Unit, clock: i64) -> Option<f64> {
     Some(match unit {
         Unit::Microsecond => (clock % MINUTE) as f64,
         Unit::Millisecond => (clock % MINUTE) as f64 / 1e3,
-        Unit::Second => seconds((clock % MINUTE).into()),
+        Unit::Second => in_seconds((clock % MINUTE).into()),
         Unit::Minute => (clock / MINUTE % 60) as f64,
         Unit::Hour => (clock / HOUR) as f64,
-        Unit::Epoch => seconds(clock.into()),
+        Unit::Epoch => in_seconds(clock.into()),
         _ => return None,
     })
 }
@@ -123,7 +123,9 @@ pub(crate) fn field_of_interval(unit: Unit, span: Interval) -> Option<f64> {
             (months / unit.months()?) as f64
         }
         // A year has 365.25 days here, instead of twelve months of 30.
-        Unit::Epoch => seconds(span.length() + i128::from(months / 12) * i128::from(DAY * 21 / 4)),
+        Unit::Epoch => {
+            in_seconds(span.length() + i128::from(months / 12) * i128::from(DAY * 21 / 4))
+        }
         _ => return field_of_clock(unit, span.micros),
     })
 }
@@ -141,7 +143,7 @@ pub(crate) fn field_of_moment(unit: Unit, time: i64, ty: Type, zone: Zone) -> Op
         return Some(Some(if ty == Type::Date {
             time as f64 * 86_400.0
         } else {
-            seconds(time.into())
+            in_seconds(time.into())
         }));
     }
     let offset = if ty == Type::Timestamptz { zone.offset_at(time) } else { 0 };

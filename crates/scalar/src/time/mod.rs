@@ -18,7 +18,7 @@ mod zone;
 pub(crate) use arithmetic::{age, difference, round_to};
 pub use arithmetic::{of_epoch, shift};
 pub(crate) use calendar::{Civil, days_from_civil, days_in_month};
-pub use fields::Unit;
+pub use fields::{Unit, in_seconds};
 pub(crate) use fields::{field_of_clock, field_of_interval, field_of_moment};
 pub(crate) use fields::{truncate, truncate_interval, unit_for};
 pub use interval::Interval;

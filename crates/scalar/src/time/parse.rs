@@ -93,6 +93,7 @@ fn set<T>(field: &mut Option<T>, value: T) -> Read<()> {
 /// `+02`, `-0530` or `+05:30:15`.
 fn offset(text: &str) -> Read<Zone> {
     let (is_negative, digits) = split_sign(text);
+    let digits = digits.strip_suffix(':').unwrap_or(digits);
     let number = |part| {
         large_number(part).map_err(|flaw| if let Flaw::Range = flaw { Flaw::Offset } else { flaw })
     };

@@ -98,9 +98,13 @@ fn verbose(tokens: &[(Shape, String)], fields: Option<(Unit, Unit)>) -> Read<Sum
             sum.add(sign * months, 0.0, unit).and(note(&[unit]))?;
         } else {
             let (whole, fraction) = split_fraction(digits)?;
-            let whole = if whole.is_empty() { 0 } else { large_number(whole)? };
+            let whole = match whole {
+                "" => 0,
+                "9223372036854775808" => 1 << 63,
+                _ => i128::from(large_number(whole)?),
+            };
             let fraction = fraction.unwrap_or(0.0) * sign as f64;
-            sum.add(sign * i128::from(whole), fraction, unit)?;
+            sum.add(sign * whole, fraction, unit)?;
             note(if unit == Unit::Second && fraction != 0.0 {
                 &seconds
             } else {

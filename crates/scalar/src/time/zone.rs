@@ -12,20 +12,14 @@ use super::{Civil, DAY, SECOND, checked_timestamp, days_from_civil, is_finite};
 use crate::number::split_sign;
 use crate::text::excerpt;
 
-/// The abbreviations in common use, in minutes east of Greenwich. Each is a fixed offset, whatever
-/// the season.
-#[rustfmt::skip]
-const ABBREVIATIONS: [(&str, i32); 55] = [
-    ("z", 0), ("zulu", 0), ("ut", 0), ("utc", 0), ("uct", 0), ("gmt", 0), ("wet", 0),
-    ("wetdst", 60), ("bst", 60), ("cet", 60), ("met", 60), ("mez", 60), ("wat", 60),
-    ("cest", 120), ("cetdst", 120), ("mest", 120), ("mesz", 120), ("metdst", 120), ("eet", 120),
-    ("ist", 120), ("sast", 120), ("eest", 180), ("eetdst", 180), ("eat", 180), ("idt", 180),
-    ("pkt", 300), ("npt", 345), ("mmt", 390), ("ict", 420), ("hkt", 480), ("awst", 480),
-    ("jst", 540), ("kst", 540), ("acst", 570), ("aest", 600), ("acdt", 630), ("aedt", 660),
-    ("nzst", 720), ("nzdt", 780), ("ndt", -150), ("brt", -180), ("adt", -180), ("nst", -210),
-    ("ast", -240), ("edt", -240), ("est", -300), ("cdt", -300), ("cst", -360), ("mdt", -360),
-    ("mst", -420), ("pdt", -420), ("pst", -480), ("akdt", -480), ("akst", -540), ("hst", -600),
-];
+/// Abbreviations, each with its seconds east of Greenwich. That is a fixed offset, whatever the
+/// season. One that has meant several offsets over the years has none here, and is refused.
+static ABBREVIATIONS: LazyLock<HashMap<&str, Option<i32>>> = LazyLock::new(|| {
+    let entries = include_str!("abbreviations.txt").split_whitespace();
+    entries
+        .map(|it| it.split_once('=').map_or((it, None), |it| (it.0, it.1.parse().ok())))
+        .collect()
+});
 
 /// The last year for which the database lists the changes of the clocks.
 const LAST_LISTED_YEAR: i64 = 2095;
@@ -69,15 +63,20 @@ impl Zone {
             offset.split_at(offset.find(char::is_alphabetic).unwrap_or(offset.len()));
         match clock_offset(standard) {
             Some(westwards) if summer.is_empty() => Ok(Self::Fixed(-westwards)),
-            None if lower != "msk" => Err(Self::unknown(name)),
+            None if !ABBREVIATIONS.contains_key(&*lower) => Err(Self::unknown(name)),
             _ => Err(ErrorKind::Unsupported
                 .error(format!("time zone \"{}\" is not supported", excerpt(name)))
                 .with_hint("Name a place, such as 'Europe/Berlin'.")),
         }
     }
 
+    /// The same zone as one of Arrow's.
+    pub fn of_arrow(zone: arrow::array::timezone::Tz) -> Self {
+        Self::of_connection(&zone.to_string()).unwrap_or(Self::UTC)
+    }
+
     pub(super) fn abbreviation(lower: &str) -> Option<Self> {
-        ABBREVIATIONS.iter().find(|it| it.0 == lower).map(|it| Self::Fixed(it.1 * 60))
+        ABBREVIATIONS.get(lower).copied().flatten().map(Self::Fixed)
     }
 
     pub(super) fn place(lower: &str) -> Option<Self> {

@@ -155,7 +155,7 @@ impl Keys for Words {
     }
 }
 
-/// Anything else, in Arrow's row format.
+/// Anything else, in Arrow's row format. An interval comes after its length, by which it is ordered.
 #[derive(Debug)]
 pub struct Bytes {
     converter: RowConverter,
@@ -164,9 +164,19 @@ pub struct Bytes {
 
 impl Bytes {
     pub fn new(data_type: DataType) -> Result<Self> {
-        let null = new_null_array(&data_type, 1);
-        let converter = RowConverter::new(vec![SortField::new(data_type)])?;
-        Ok(Self { null: converter.convert_columns(&[null])?, converter })
+        let null = Self::columns(&new_null_array(&data_type, 1))?;
+        let converter = RowConverter::new(vec![SortField::new(data_type); null.len()])?;
+        Ok(Self { null: converter.convert_columns(&null)?, converter })
+    }
+
+    fn columns(array: &ArrayRef) -> Result<Vec<ArrayRef>> {
+        let is_interval = matches!(array.data_type(), DataType::Interval(_));
+        let length = is_interval.then(|| trefoil_scalar::key(array)).transpose();
+        Ok(length
+            .map_err(crate::failure::into_datafusion)?
+            .into_iter()
+            .chain([Arc::clone(array)])
+            .collect())
     }
 }
 
@@ -175,7 +185,7 @@ impl Keys for Bytes {
     type Column = Rows;
 
     fn read(&self, array: &ArrayRef) -> Result<Rows> {
-        Ok(self.converter.convert_columns(&[Arc::clone(array)])?)
+        Ok(self.converter.convert_columns(&Self::columns(array)?)?)
     }
 
     fn key(column: &Rows, row: usize) -> Self::Key {
@@ -189,7 +199,7 @@ impl Keys for Bytes {
     fn values<'a>(&self, keys: impl Iterator<Item = Option<&'a Self::Key>>) -> Result<ArrayRef> {
         let parser = self.converter.parser();
         let rows = keys.map(|key| key.map_or(self.null.row(0), |key| parser.parse(key)));
-        Ok(self.converter.convert_rows(rows)?.remove(0))
+        Ok(self.converter.convert_rows(rows)?.pop().expect("the value is the last column"))
     }
 
     fn heap_bytes(key: &Self::Key) -> usize {

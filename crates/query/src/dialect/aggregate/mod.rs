@@ -7,6 +7,7 @@ mod framed;
 mod function;
 
 mod keys;
+mod numerics;
 mod ordered;
 mod percentile;
 mod refused;
@@ -31,6 +32,7 @@ use sum::Total;
 
 type Shared = LazyLock<Arc<AggregateUDF>>;
 
+pub static MIN: Shared = LazyLock::new(|| function(&["min"], Extreme::<false>));
 pub static MAX: Shared = LazyLock::new(|| function(&["max"], Extreme::<true>));
 pub static FIRST: Shared = LazyLock::new(|| function(&["first"], AtExtreme::<false>));
 pub static LAST: Shared = LazyLock::new(|| function(&["last"], AtExtreme::<true>));
@@ -43,7 +45,7 @@ pub fn all() -> Vec<Arc<AggregateUDF>> {
     vec![
         function(&["sum"], Total::Sum),
         function(&["avg", "mean"], Total::Mean),
-        function(&["min"], Extreme::<false>),
+        Arc::clone(&MIN),
         Arc::clone(&MAX),
         function(&["any_value"], Extreme::<false>),
         Arc::clone(&FIRST),

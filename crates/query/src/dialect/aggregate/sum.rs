@@ -38,6 +38,7 @@ impl Definition for Total {
         use DataType::*;
         Some(vec![match types {
             [Null | Float16 | Float32 | Float64] => Float64,
+            [LargeBinary] => LargeBinary,
             [UInt64] => UInt64,
             [integer] if integer.is_integer() => Int64,
             [Decimal32(_, s) | Decimal64(_, s) | Decimal128(_, s) | Decimal256(_, s)] => {
@@ -63,6 +64,7 @@ impl Definition for Total {
         let (total, input, output) = (*self, args.expr_fields[0].data_type(), args.return_type());
         Ok(match input {
             DataType::Float64 => Arc::new(Doubles(total)),
+            DataType::LargeBinary => Arc::new(super::numerics::Numerics(total)),
             DataType::Int64 => Integers::<Int64Type>::shared(total, input, output),
             DataType::UInt64 => Integers::<UInt64Type>::shared(total, input, output),
             DataType::Decimal128(..) => Integers::<Decimal128Type>::shared(total, input, output),

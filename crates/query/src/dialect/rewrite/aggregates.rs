@@ -9,17 +9,48 @@ use datafusion::common::{
 use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
-    Aggregate, DistinctOn, Expr, LogicalPlan, Projection, Sort, SortExpr, col,
+    Aggregate, Distinct, DistinctOn, Expr, LogicalPlan, Projection, Sort, SortExpr, col,
 };
 
 use super::{bare, floats, keeping_name, keys, unaliased};
-use crate::dialect::aggregate::NTH;
+use crate::dialect::aggregate::{MIN, NTH};
 
 /// The aggregates that give one answer once their `ORDER BY` leaves no tie.
 pub const ORDERED: [&str; 5] =
     ["array_agg", "string_agg", "first_value", "last_value", "nth_value"];
 
-pub fn aggregate(mut aggregate: Aggregate) -> Result<LogicalPlan> {
+/// `DISTINCT`.
+pub fn distinct(input: Arc<LogicalPlan>) -> Result<LogicalPlan> {
+    if !input.schema().fields().iter().any(|field| floats::has_spellings(field.data_type())) {
+        return Ok(LogicalPlan::Distinct(Distinct::All(floats::canonical_columns(input)?)));
+    }
+    let columns = keys::columns(input.schema()).collect();
+    aggregate(Aggregate::try_new(input, columns, Vec::new())?)
+}
+
+/// The canonical form of an interval or a numeric is not one that the query gave: `1.50` would be
+/// shown as `1.5`. So a group with such a key shows the least of the forms that its rows have.
+pub fn aggregate(aggregate: Aggregate) -> Result<LogicalPlan> {
+    let has_spellings = |at: &usize| floats::has_spellings(aggregate.schema.field(*at).data_type());
+    let spelt: Vec<_> = (0..aggregate.group_expr.len()).filter(has_spellings).collect();
+    if spelt.is_empty() {
+        return with_canonical_keys(aggregate);
+    }
+    let Aggregate { input, mut group_expr, mut aggr_expr, schema, .. } = aggregate;
+    let mut columns: Vec<_> = keys::columns(&schema).collect();
+    for at in spelt {
+        let (key, shown) =
+            (unaliased(std::mem::take(&mut group_expr[at])), format!("__shown_{at}"));
+        aggr_expr.push(MIN.call(vec![key.clone()]).alias(&shown));
+        group_expr[at] = key.alias(format!("__key_{at}"));
+        let (qualifier, field) = schema.qualified_field(at);
+        columns[at] = col(shown).alias_qualified(qualifier.cloned(), field.name());
+    }
+    let groups = with_canonical_keys(Aggregate::try_new(input, group_expr, aggr_expr)?)?;
+    Ok(LogicalPlan::Projection(Projection::try_new(columns, Arc::new(groups))?))
+}
+
+fn with_canonical_keys(mut aggregate: Aggregate) -> Result<LogicalPlan> {
     let schema = aggregate.input.schema();
     let group = |key| floats::canonical_column(key, schema);
     aggregate.group_expr = (aggregate.group_expr.into_iter())

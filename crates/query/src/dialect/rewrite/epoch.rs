@@ -3,13 +3,14 @@
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 
 use super::constant;
+use crate::dialect::called;
 use crate::dialect::scalar::epoch::{EPOCH_BUCKET, MAX_SECONDS};
 
 pub fn bucket(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let found = operands(&expr, Operator::Multiply)
+    let found = operands(&expr, "*")
         .and_then(|(left, right)| parts(left, right).or_else(|| parts(right, left)));
     if let Some((time, seconds)) = found
         && let DataType::Timestamp(TimeUnit::Microsecond, _) = time.get_type(schema)?
@@ -21,8 +22,10 @@ pub fn bucket(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
 
 /// The time and the width, if these are the two factors of a bucket.
 fn parts<'a>(floor: &'a Expr, factor: &Expr) -> Option<(&'a Expr, i64)> {
-    let (epoch, divisor) = operands(arguments(floor, "floor")?.first()?, Operator::Divide)?;
-    let [part, time] = arguments(epoch, "date_part")? else { return None };
+    let (epoch, divisor) = operands(arguments(floor, "floor")?.first()?, "/")?;
+    let [part, time] = arguments(epoch, "extract").or(arguments(epoch, "date_part"))? else {
+        return None;
+    };
     let is_epoch = constant(part)?.try_as_str()??.eq_ignore_ascii_case("epoch");
     let width = seconds(divisor)?;
     (is_epoch && seconds(factor)? == width).then_some((time, width))
@@ -34,16 +37,11 @@ fn seconds(expr: &Expr) -> Option<i64> {
         .then_some(seconds as i64)
 }
 
-fn operands(expr: &Expr, operator: Operator) -> Option<(&Expr, &Expr)> {
-    match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) if *op == operator => Some((left, right)),
-        _ => None,
-    }
+fn operands<'a>(expr: &'a Expr, operator: &str) -> Option<(&'a Expr, &'a Expr)> {
+    let [left, right] = arguments(expr, operator)? else { return None };
+    Some((left, right))
 }
 
 fn arguments<'a>(expr: &'a Expr, function: &str) -> Option<&'a [Expr]> {
-    match expr {
-        Expr::ScalarFunction(call) if call.name() == function => Some(&call.args),
-        _ => None,
-    }
+    called(expr).filter(|(name, _)| *name == function).map(|(_, arguments)| arguments)
 }

@@ -1,7 +1,10 @@
 //! Makes floats compare as in PostgreSQL: -0 equals 0, and all NaNs are equal and above infinity.
+//!
+//! Intervals and numerics also have several forms of one value, and are made canonical in the same places.
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, JoinConstraint, Result, ScalarValue};
 use datafusion::logical_expr::{
@@ -12,23 +15,36 @@ use super::keeping_name;
 use crate::dialect::scalar::epoch::EPOCH_BUCKET;
 use crate::dialect::scalar::float::CANONICAL;
 
-/// Whether an expression is a float, and could be -0 or an unusual NaN.
+/// Whether values of a type can be equal although they are shown differently, as 1.0 and 1.00 are.
+pub fn has_spellings(ty: &DataType) -> bool {
+    match ty {
+        DataType::List(item) => has_spellings(item.data_type()),
+        _ => matches!(ty, DataType::Interval(_) | DataType::LargeBinary),
+    }
+}
+
+/// Whether an expression could have other bits than a value that it equals, as -0 or an unusual NaN has.
 pub fn is_raw(expr: &Expr, schema: &DFSchema) -> Result<bool> {
     Ok(match expr {
         Expr::Alias(alias) => is_raw(&alias.expr, schema)?,
         Expr::Literal(ScalarValue::Float64(Some(value)), _) => {
             trefoil_exact::canonical(*value).to_bits() != value.to_bits()
         }
-        Expr::Cast(cast) => {
-            cast.field.data_type().is_floating() && !cast.expr.get_type(schema)?.is_integer()
+        Expr::Cast(cast) if cast.field.data_type().is_floating() => {
+            !cast.expr.get_type(schema)?.is_integer()
         }
         Expr::ScalarFunction(call)
-            if [CANONICAL.name(), EPOCH_BUCKET.name(), "date_part"].contains(&call.name()) =>
+            if [CANONICAL.name(), EPOCH_BUCKET.name(), "date_part", "extract"]
+                .contains(&call.name()) =>
         {
             false
         }
-        _ => expr.get_type(schema)?.is_floating(),
+        _ => can_be_raw(&expr.get_type(schema)?),
     })
+}
+
+fn can_be_raw(ty: &DataType) -> bool {
+    ty.is_floating() || has_spellings(ty)
 }
 
 /// An expression that has the same bits wherever SQL calls the values of this one equal.
@@ -54,7 +70,7 @@ pub fn canonical_column(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 /// The same plan with every float column made canonical.
 pub fn canonical_columns(plan: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
     let schema = plan.schema();
-    let has_floats = schema.fields().iter().any(|field| field.data_type().is_floating());
+    let has_floats = schema.fields().iter().any(|field| can_be_raw(field.data_type()));
     if !has_floats || matches!(*plan, LogicalPlan::Distinct(Distinct::All(_))) {
         return Ok(plan);
     }
@@ -92,25 +108,6 @@ pub fn comparison(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>
     let mut result = expr.map_children(|operand| wrap(operand, schema))?;
     result.transformed |= transformed;
     Ok(result)
-}
-
-/// Makes the operands canonical, if the expression chooses a value by comparing them.
-pub fn choice(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    match expr {
-        Expr::ScalarFunction(ref call)
-            if ["greatest", "least", "nullif"].contains(&call.name()) =>
-        {
-            expr.map_children(|operand| wrap(operand, schema))
-        }
-        Expr::Case(mut case) if case.expr.is_some() => {
-            let whens = case.when_then_expr.iter_mut().map(|(when, _)| when);
-            for operand in case.expr.iter_mut().chain(whens) {
-                **operand = canonical(std::mem::take(operand), schema)?;
-            }
-            Ok(Transformed::yes(Expr::Case(case)))
-        }
-        other => Ok(Transformed::no(other)),
-    }
 }
 
 fn is_correlation(inner: &Expr, outer: &Expr) -> bool {

@@ -11,7 +11,7 @@ use crate::dialect::scalar::nested::BYTES;
 pub fn canonical(keys: Vec<SortExpr>, schema: &DFSchema) -> Result<Vec<SortExpr>> {
     keys.into_iter()
         .map(|key| {
-            let expr = floats::canonical(flat(unaliased(key.expr), schema)?, schema)?;
+            let expr = flat(floats::canonical(unaliased(key.expr), schema)?, schema)?;
             Ok(SortExpr { expr, ..key })
         })
         .collect()
@@ -30,7 +30,12 @@ pub fn break_ties(
         if matches!(value, Expr::Literal(..)) || value.get_type(schema)?.is_null() {
             continue;
         }
-        let key = if floats::is_raw(&value, schema)? {
+        let ty = value.get_type(schema)?;
+        if floats::has_spellings(&ty) {
+            let key = flat(floats::canonical(value.clone(), schema)?, schema)?;
+            keys.extend(keys.iter().all(|it| it.expr != key).then(|| key.sort(true, false)));
+        }
+        let key = if ty.is_floating() && floats::is_raw(&value, schema)? {
             RANK.call(vec![value])
         } else {
             flat(value, schema)?

@@ -5,15 +5,13 @@
 //! are settled and before the optimiser runs: the keys then follow from the text of the query
 //! alone, and not from statistics or the shape of the cluster, and the optimiser must respect them.
 //!
-//! The same pass mends what DataFusion gets wrong: `lists`, `multisets`, `quantified`, `sides`
-//! and `times`.
+//! The same pass mends what DataFusion gets wrong: `lists`, `multisets`, `quantified` and `sides`.
 
 mod aggregates;
 mod by_position;
 mod epoch;
 mod floats;
 mod guards;
-mod integers;
 mod keys;
 mod lists;
 mod multisets;
@@ -22,7 +20,6 @@ mod quantified;
 mod repeated_keys;
 mod sides;
 mod sorts;
-pub mod times;
 mod window_keys;
 mod windows;
 
@@ -36,10 +33,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
-use super::scalar::joined;
-
 pub use guards::{KeepGroupKeys, guard};
-pub use integers::SignedDifference;
 pub use null_safe_joins::NullSafeJoins;
 pub use repeated_keys::DropRepeatedKeys;
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::RANKS};
@@ -67,9 +61,7 @@ fn rewrite_node(plan: LogicalPlan) -> Result<LogicalPlan> {
         LogicalPlan::Window(window) => windows::window(window),
         LogicalPlan::Aggregate(aggregate) => aggregates::aggregate(aggregate),
         LogicalPlan::Distinct(Distinct::On(distinct)) => aggregates::distinct_on(distinct),
-        LogicalPlan::Distinct(Distinct::All(input)) => {
-            Ok(LogicalPlan::Distinct(Distinct::All(floats::canonical_columns(input)?)))
-        }
+        LogicalPlan::Distinct(Distinct::All(input)) => aggregates::distinct(input),
         LogicalPlan::Join(join) if multisets::is_set_operation_with_all(&join) => {
             multisets::count_copies(join)
         }
@@ -94,14 +86,10 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
         let name = names.save(&expr);
         let rewritten = expr.transform_up(|expr| {
             epoch::bucket(expr, &schema)?
-                .transform_data(|expr| Ok(times::read_literal(expr)))?
                 .transform_data(|expr| Ok(sides::constant_last(expr)))?
                 .transform_data(|expr| floats::comparison(expr, &schema))?
                 .transform_data(|expr| lists::protect(expr, &schema))?
                 .transform_data(quantified::rename_subquery)?
-                .transform_data(|expr| floats::choice(expr, &schema))?
-                .transform_data(|expr| integers::checked(expr, &schema))?
-                .transform_data(|expr| Ok(joined::check(expr)))?
                 .transform_data(|expr| Ok(sorts::exists(expr)))
         })?;
         Ok(if rewritten.transformed {
@@ -115,12 +103,6 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ => rewrite(expr),
     })
     .data()
-}
-
-/// Rewrites a constant expression that is in no plan, such as a table function's argument.
-pub fn standalone(expr: Expr) -> Result<Expr> {
-    let schema = DFSchema::empty();
-    expr.transform_up(|expr| integers::checked(times::read_literal(expr).data, &schema)).data()
 }
 
 /// Changes an expression that a node has as a column, without changing the column's name.

@@ -9,11 +9,16 @@ use arrow::array::timezone::Tz;
 use arrow::array::{Array, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalUnit, TimeUnit};
 use chrono::{DateTime, Datelike, Months, NaiveDateTime, Offset, TimeDelta, TimeZone};
-use datafusion::common::{Result, ScalarValue, exec_datafusion_err, not_impl_err, plan_err};
+use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::sort_properties::{ExprProperties, SortProperties};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility,
 };
+use trefoil_model::ErrorKind;
+use trefoil_scalar::time::is_finite;
+use trefoil_scalar::{Type, Zone, text};
+
+use crate::failure::into_datafusion;
 
 const DAY: i64 = 86_400_000_000;
 const START_OF_2000: i64 = 10_957 * DAY;
@@ -110,7 +115,11 @@ impl Bucket {
                 _ => (origin_of(other, times)?, None),
             },
         };
-        Ok(Some(Grid { width, origin: origin.ok_or_else(out_of_range)?, zone }))
+        Ok(Some(Grid {
+            width,
+            origin: origin.filter(|&it| is_finite(it)).ok_or_else(out_of_range)?,
+            zone,
+        }))
     }
 }
 
@@ -122,15 +131,19 @@ fn micros(interval: IntervalMonthDayNano) -> Option<i64> {
 
 /// An origin without a zone is in that of the times, which is the connection's.
 fn origin_of(origin: &ScalarValue, times: &DataType) -> Result<Option<i64>> {
-    let unusual = crate::dialect::times::read(origin, times);
-    Ok(match unusual.as_ref().unwrap_or(origin).cast_to(times)? {
+    if let (Some(Some(text)), DataType::Timestamp(_, zone)) = (origin.try_as_str(), times) {
+        let zone = zone.as_deref().map_or(Ok(Zone::UTC), Zone::of_connection);
+        let origin = zone.and_then(|zone| text::parse(text, Type::Timestamptz, zone));
+        return Ok(Some(origin.map_err(into_datafusion)?.int()));
+    }
+    Ok(match origin.cast_to(times)? {
         ScalarValue::TimestampMicrosecond(origin, _) => origin,
         _ => None,
     })
 }
 
 fn out_of_range() -> datafusion::common::DataFusionError {
-    exec_datafusion_err!("timestamp out of range")
+    into_datafusion(ErrorKind::TimeOutOfRange.error("timestamp out of range"))
 }
 
 impl ScalarUDFImpl for Bucket {
@@ -203,6 +216,9 @@ struct Grid {
 
 impl Grid {
     fn span(&self, time: i64) -> Option<Span<i64>> {
+        if !is_finite(time) {
+            return Some(Span { start: time, length: 1, value: time });
+        }
         let Some(zone) = self.zone else {
             let (start, end) = self.bounds(time)?;
             return Some(Span { start, length: end.abs_diff(start), value: start });

@@ -16,6 +16,7 @@ use datafusion::logical_expr::sort_properties::{ExprProperties, SortProperties};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
+use trefoil_scalar::time::{in_seconds, is_finite};
 
 use super::bucket::{Span, map_spans};
 
@@ -74,10 +75,33 @@ impl ScalarUDFImpl for EpochBucket {
 
 fn span(time: i64, seconds: i64) -> Span<f64> {
     if time.unsigned_abs() >= EXACT {
-        let (epoch, seconds) = (time as f64 / MICROS as f64, seconds as f64);
+        let epoch = if is_finite(time) { in_seconds(time.into()) } else { time as f64 / 0.0 };
+        let seconds = seconds as f64;
         return Span { start: time, length: 1, value: (epoch / seconds).floor() * seconds };
     }
     let length = seconds * MICROS;
     let index = time.div_euclid(length);
     Span { start: index * length, length: length as u64, value: (index * seconds) as f64 }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn buckets_by_integers_have_the_bits_of_the_formula() {
+        let mut rng = StdRng::seed_from_u64(0);
+        for seconds in [1, 7, 60, 86_400, MAX_SECONDS] {
+            for _ in 0..500 {
+                let (time, width) =
+                    (rng.random::<i64>() >> rng.random_range(1..20), seconds * MICROS);
+                let time = time / width * width + rng.random_range(-1..=1);
+                let formula = (in_seconds(time.into()) / seconds as f64).floor() * seconds as f64;
+                assert_eq!(span(time, seconds).value, formula, "{time} in buckets of {seconds}");
+            }
+        }
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! DataFusion orders floats by their bits, so it takes each NaN for a different value and puts some
 //! before minus infinity. PostgreSQL has one NaN, above all numbers, and one zero.
+//! Intervals and numerics need the same care: `'24 hours'` equals `'1 day'`, and `1.0` equals `1.00`.
 
 use std::sync::{Arc, LazyLock};
 
@@ -15,7 +16,7 @@ use datafusion::logical_expr::{
 };
 use trefoil_exact::{canonical, rank};
 
-/// `trefoil_canonical(x)`: the same bits for all floats that SQL calls equal.
+/// `trefoil_canonical(x)`: the same bits for all values that SQL calls equal.
 pub static CANONICAL: LazyLock<Arc<ScalarUDF>> = LazyLock::new(|| FloatKey::shared(false));
 
 /// `trefoil_rank(x)`: an integer that sorts as `x` does, and is different for all different bits.
@@ -33,6 +34,9 @@ impl FloatKey {
     }
 
     fn apply(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        if !array.data_type().is_floating() {
+            return trefoil_scalar::key(array).map_err(crate::failure::into_datafusion);
+        }
         let doubles = cast(array, &DataType::Float64)?;
         let doubles = doubles.as_primitive::<Float64Type>();
         if self.is_rank {
@@ -58,7 +62,7 @@ impl ScalarUDFImpl for FloatKey {
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         match types {
             [float] if float.is_floating() && self.is_rank => Ok(DataType::Int64),
-            [float] if float.is_floating() => Ok(float.clone()),
+            [value] if !self.is_rank => Ok(value.clone()),
             _ => plan_err!("{} takes one floating-point number", self.name()),
         }
     }

@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, LargeBinaryArray};
+use arrow::array::{Array, BinaryArray};
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
@@ -30,7 +30,7 @@ impl ScalarUDFImpl for SortBytes {
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(DataType::LargeBinary)
+        Ok(DataType::Binary)
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
@@ -43,6 +43,6 @@ impl ScalarUDFImpl for SortBytes {
         // The result is null where the first argument is.
         let bytes =
             (0..args.number_rows).map(|i| arrays[0].is_valid(i).then(|| rows.row(i).data()));
-        Ok(ColumnarValue::Array(Arc::new(bytes.collect::<LargeBinaryArray>())))
+        Ok(ColumnarValue::Array(Arc::new(bytes.collect::<BinaryArray>())))
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::timezone::Tz;
 use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, ListArray,
     TimestampMicrosecondArray,
@@ -18,6 +17,7 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use trefoil_model::ErrorKind;
+use trefoil_scalar::{Interval, Zone, time};
 
 use crate::failure::into_datafusion;
 
@@ -162,15 +162,13 @@ fn series(starts: &ArrayRef, ends: &ArrayRef, steps: &ArrayRef) -> Result<ArrayR
     let ty = starts.data_type();
     let (lengths, values): (_, ArrayRef) = match ty {
         DataType::Timestamp(_, zone) => {
-            let tz: Tz = zone.as_deref().unwrap_or("UTC").parse()?;
+            let zone = zone.as_deref().map_or(Ok(Zone::UTC), Zone::of_connection);
+            let zone = zone.map_err(into_datafusion)?;
             let [starts, ends] =
                 [starts, ends].map(|it| it.as_primitive::<TimestampMicrosecondType>());
             let steps = steps.as_primitive::<IntervalMonthDayNanoType>();
-            let sign = |step: IntervalMonthDayNano| {
-                let days = i128::from(step.months) * 30 + i128::from(step.days);
-                (days * 86_400_000_000_000 + i128::from(step.nanoseconds)).signum() as f64
-            };
-            let add = |time, step| TimestampMicrosecondType::add_month_day_nano(time, step, tz);
+            let sign = |step: IntervalMonthDayNano| Interval::from(step).length().signum() as f64;
+            let add = |time, step: IntervalMonthDayNano| time::shift(time, step.into(), zone).ok();
             let (lengths, values) = walk(starts.iter().zip(ends).zip(steps), sign, add)?;
             (lengths, Arc::new(TimestampMicrosecondArray::from(values).with_data_type(ty.clone())))
         }

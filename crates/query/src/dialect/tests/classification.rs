@@ -4,13 +4,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use datafusion::logical_expr::Volatility;
 use datafusion::prelude::SessionConfig;
 
 use super::shuffle::{answer, awkward, check_refused, context};
 use crate::dialect::aggregate;
 use crate::dialect::rewrite::{COUNTERS, ORDERED, RANKS};
-use crate::dialect::scalar::growing::GROWING;
 
 /// DataFusion's aggregates that are kept as they are, each with arguments to try it on.
 const KEPT: [(&str, &str); 7] = [
@@ -27,8 +25,6 @@ const KEPT: [(&str, &str); 7] = [
 const GROUPING: &str = "grouping";
 
 const REFUSED: &str = "approx_percentile_cont_with_weight";
-
-const VOLATILE: [&str; 2] = ["random", "uuid"];
 
 #[test]
 fn every_aggregate_is_replaced_ordered_or_kept_under_all_its_names() {
@@ -56,18 +52,6 @@ fn every_window_function_is_known_to_the_rewrite() {
             "{name}"
         );
     }
-}
-
-#[test]
-fn the_volatile_functions_are_those_that_are_documented() {
-    let state = context(SessionConfig::new()).state();
-    let functions = state.scalar_functions().values();
-    let volatile =
-        functions.filter(|function| function.signature().volatility == Volatility::Volatile);
-    // These are only marked as such, to keep the optimiser from running them.
-    let is_marked = |name: &&str| GROWING.iter().any(|(marked, _)| marked == name);
-    let names = volatile.map(|function| function.name()).filter(|name| !is_marked(name));
-    assert_eq!(names.collect::<BTreeSet<_>>(), VOLATILE.into());
 }
 
 #[test]

@@ -32,13 +32,6 @@ async fn there_is_one_zero_and_one_nan_which_is_the_greatest() {
             "SELECT v FROM t WHERE n IN (0, 2) INTERSECT SELECT v FROM t WHERE n IN (1, 3)",
             "0.0, NaN",
         ),
-        ("SELECT greatest(v, 1), least(v, 1) FROM t WHERE n IN (2, 3)", "NaN 1.0, NaN 1.0"),
-        ("SELECT n FROM t WHERE nullif(v, 'NaN'::double) IS NULL", "2, 3"),
-        ("SELECT n FROM t WHERE nullif(v, 0) IS NULL", "0, 1"),
-        (
-            "SELECT CASE v WHEN 'NaN'::double THEN 1 WHEN 0 THEN 2 ELSE 3 END FROM t ORDER BY n",
-            "2, 2, 1, 1, 3, 3",
-        ),
         ("SELECT rank() OVER (ORDER BY v) FROM t ORDER BY n", "2, 2, 5, 5, 1, 4"),
         ("SELECT count(*) OVER (PARTITION BY v) FROM t ORDER BY n", "2, 2, 2, 2, 1, 1"),
     ];

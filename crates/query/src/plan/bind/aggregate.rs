@@ -133,6 +133,7 @@ impl Binder<'_> {
             return Ok(call);
         };
         let column = self.new_column(func.name(), self.type_of(&call)?);
+        self.inherit_type(&column, &call)?;
         self.level().aggregates.push((column.clone(), call));
         Ok(column.into())
     }
@@ -230,6 +231,18 @@ impl Binder<'_> {
                 "Use a constant.",
             ));
         }
+        // A numeric is added exactly. Statistics and interpolation are for doubles.
+        let is_statistic = ["stddev", "var", "co", "regr_", "median", "percentile_cont", "approx_"]
+            .iter()
+            .any(|start| name.starts_with(start) && !matches!(name, "count" | "approx_distinct"));
+        for argument in &mut arguments {
+            let wanted = if is_statistic { DataType::Float64 } else { DataType::LargeBinary };
+            if trefoil_scalar::Type::of(&self.type_of(argument)?)
+                == Some(trefoil_scalar::Type::Numeric)
+            {
+                *argument = self.convert(std::mem::take(argument), &wanted)?;
+            }
+        }
         match (name, self.type_of(&arguments[0])?) {
             ("sum", DataType::Int64) => {
                 arguments[0] = cast(std::mem::take(&mut arguments[0]), WHOLE_NUMBER);
@@ -242,6 +255,7 @@ impl Binder<'_> {
                     "Give a number from 0 to 1.",
                 ));
             }
+            ("min" | "max", DataType::LargeUtf8) => result = Some(DataType::Utf8View),
             ("sum", DataType::Float32) => result = Some(DataType::Float32),
             ("regr_count" | "approx_distinct", _) => result = Some(DataType::Int64),
             ("string_agg", _) => result = Some(DataType::Utf8View),

@@ -5,7 +5,6 @@
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{Expr, SortExpr, lit};
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
@@ -150,7 +149,7 @@ impl Binder<'_> {
 
     pub(super) fn condition(&mut self, syntax: &ast::Expr) -> Result<Expr> {
         let condition = self.expression(syntax)?;
-        self.convert(condition, &DataType::Boolean)
+        self.as_condition(condition)
     }
 
     /// A sort key, whose expression `bind` binds.

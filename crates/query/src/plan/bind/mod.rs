@@ -27,6 +27,7 @@ mod set_function;
 mod subquery;
 mod window;
 
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -44,6 +45,7 @@ use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 
 use super::logical::Planner;
+use crate::dialect::typing::Typer;
 use crate::failure::into_datafusion;
 pub(crate) use expression::is_column;
 use scope::{Level, Named};
@@ -59,7 +61,8 @@ pub(super) fn bind(
 ) -> Result<LogicalPlan> {
     let mut binder = Binder {
         planner,
-        parameters,
+        typer: Typer::new(planner, parameters),
+        decimals: RefCell::default(),
         types: Types::default(),
         qualifiers: HashSet::new(),
         levels: Vec::new(),
@@ -78,7 +81,9 @@ pub(super) fn bind(
 
 struct Binder<'a> {
     planner: &'a Planner<'a>,
-    parameters: &'a [Option<DataType>],
+    typer: Typer<'a>,
+    /// The doubles that stand for what is a `numeric` in PostgreSQL, and so round as that does.
+    decimals: RefCell<HashSet<Expr>>,
     types: Types,
     /// The names that scans have in the plan.
     qualifiers: HashSet<String>,
@@ -148,6 +153,7 @@ impl Binder<'_> {
     /// A new column for an expression, and the expression under that name.
     fn define(&mut self, hint: &str, expr: Expr) -> Result<(Column, Expr)> {
         let column = self.new_column(hint, self.type_of(&expr)?);
+        self.inherit_type(&column, &expr)?;
         Ok((column.clone(), named(expr, &column)))
     }
 

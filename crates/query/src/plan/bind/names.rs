@@ -97,17 +97,12 @@ fn last_resort(expr: &Expr) -> String {
         Expr::Interval(_) => return "interval".into(),
         _ => return "?column?".into(),
     };
-    match ty.split(['(', '[']).next().unwrap_or_default() {
-        "smallint" => "int2",
-        "int" | "integer" => "int4",
-        "bigint" => "int8",
-        "real" => "float4",
-        "float" | "double" | "double precision" => "float8",
-        "decimal" => "numeric",
-        "boolean" => "bool",
-        "timestamp with time zone" => "timestamptz",
-        "timestamp without time zone" => "timestamp",
-        other => other,
+    if let Some(name) = crate::dialect::typing::short_name(&ty) {
+        return name.into();
     }
-    .into()
+    ty.trim_start_matches("pg_catalog.")
+        .split(['(', '['])
+        .next()
+        .unwrap_or_default()
+        .replace('"', "")
 }

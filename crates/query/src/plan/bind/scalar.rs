@@ -1,19 +1,15 @@
 //! Scalar expressions, in which nothing is left but operators, functions, literals and bound parts.
 
-use std::collections::HashMap;
-use std::ops::ControlFlow;
-use std::sync::Arc;
-
-use arrow::datatypes::{DataType, Field};
-use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::planner::ContextProvider;
-use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
-use datafusion::logical_expr::{Expr, ExprSchemable, cast};
-use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
+use arrow::datatypes::DataType;
+use datafusion::common::{Column, Result, internal_datafusion_err};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::sql::sqlparser::ast;
-use trefoil_model::ErrorKind;
+use trefoil_scalar::Type;
 
-use super::{Binder, error, replace};
+use super::{Binder, refusal};
+use crate::dialect::typing::Typed;
+use crate::failure::into_datafusion;
 
 /// What an identifier that stands for a bound expression starts with. No query's text can hold it.
 const BOUND: char = '\0';
@@ -41,46 +37,68 @@ impl Binder<'_> {
         {
             return Ok(expr.clone());
         }
-        let mut parts = HashMap::new();
-        let _ = ast::visit_expressions(&syntax, |part| {
-            if let ast::Expr::Identifier(name) = part {
-                parts.extend(bound(&name.value).map(|expr| (name.value.clone(), expr)));
-            }
-            ControlFlow::<()>::Continue(())
-        });
-        let field =
-            |(name, expr): (&String, &&Expr)| Ok(Field::new(name, self.type_of(expr)?, true));
-        let fields: Vec<_> = parts.iter().map(field).collect::<Result<_>>()?;
-        let schema = DFSchema::from_unqualified_fields(fields.into(), HashMap::new())?;
+        let names = |name: &ast::Ident| {
+            let unbound = || internal_datafusion_err!("{name} was never bound");
+            self.typed(bound(&name.value).ok_or_else(unbound)?.clone())
+        };
+        let Typed { expr, ty, .. } = self.typer.bind(&syntax, &names)?;
+        self.decimals.borrow_mut().extend((ty == Type::Decimal).then(|| expr.clone()));
+        Ok(expr)
+    }
 
-        let field = |ty: &Option<DataType>| Some(Arc::new(Field::new("", ty.clone()?, true)));
-        let types = self.parameters.iter().map(field).collect();
-        let mut context = PlannerContext::new().with_prepare_param_data_types(types);
-        let options = ParserOptions::from(&self.planner.options().sql_parser);
-        let expr = SqlToRel::new_with_options(self.planner, options).sql_to_expr(
-            syntax,
-            &schema,
-            &mut context,
-        )?;
-        replace(expr.unalias_nested().data, |expr| bound(&expr.try_as_col()?.name).cloned())
+    fn typed(&self, expr: Expr) -> Result<Typed> {
+        let (arrow, is_decimal) = (self.type_of(&expr)?, self.decimals.borrow().contains(&expr));
+        let mut typed = Typed::of(expr, arrow)?;
+        typed.ty = if is_decimal { Type::Decimal } else { typed.ty };
+        Ok(typed)
+    }
+
+    /// Notes that a column is a [`Type::Decimal`], if the expression that it holds is one. So is any
+    /// aggregate of exact numbers that gives a double, such as the mean of integers.
+    pub(super) fn inherit_type(&self, column: &Column, expr: &Expr) -> Result<()> {
+        let (name, arguments) = match expr {
+            Expr::AggregateFunction(AggregateFunction { func, params }) => {
+                (func.name(), &params.args[..])
+            }
+            Expr::WindowFunction(call) => {
+                let WindowFunction { fun, params } = &**call;
+                (fun.name(), &params.args[..])
+            }
+            _ => ("", &[][..]),
+        };
+        let is_decimal = |expr| self.decimals.borrow().contains(expr);
+        let takes_doubles =
+            ["percentile", "regr_", "covar", "corr"].iter().any(|it| name.contains(it));
+        let is_exact = match arguments.first() {
+            Some(value) => {
+                !takes_doubles && (is_decimal(value) || self.type_of(value)?.is_integer())
+            }
+            None => is_decimal(expr),
+        };
+        if is_exact && self.type_of(expr)? == DataType::Float64 {
+            self.decimals.borrow_mut().insert(column.clone().into());
+        }
+        Ok(())
     }
 
     /// The type that values have when they must share one, as in the branches of a `UNION`.
     pub(super) fn common_type(&self, values: &[&Expr]) -> Result<DataType> {
-        let is_unknown =
-            |expr: &Expr| expr.as_literal().is_some_and(|it| it.data_type() == DataType::Utf8);
-        let mut common = DataType::Null;
-        for value in values.iter().filter(|value| !is_unknown(value)) {
-            let ty = self.type_of(value)?;
-            let mismatch =
-                || error(ErrorKind::InvalidQuery, "values of two types cannot be matched");
-            common = comparison_coercion(&common, &ty).ok_or_else(mismatch)?;
-        }
-        Ok(if common.is_null() { DataType::Utf8View } else { common })
+        let types = values.iter().map(|&value| Ok(self.typed(value.clone())?.ty));
+        let common = trefoil_scalar::common_type("column", types.collect::<Result<Vec<_>>>()?);
+        Ok(self.typer.arrow(common.map_err(into_datafusion)?))
     }
 
     /// An expression as a value of another type.
     pub(super) fn convert(&self, expr: Expr, ty: &DataType) -> Result<Expr> {
-        Ok(if expr.get_type(&self.types)? == *ty { expr } else { cast(expr, ty.clone()) })
+        if self.type_of(&expr)? == *ty {
+            return Ok(expr);
+        }
+        let to = Type::of(ty).ok_or_else(|| refusal("a nested array", "Use its elements."))?;
+        Ok(self.typer.cast(self.typed(expr)?, to)?.expr)
+    }
+
+    /// An expression that must be a boolean.
+    pub(super) fn as_condition(&self, expr: Expr) -> Result<Expr> {
+        self.typer.condition(self.typed(expr)?, "WHERE, HAVING or ON")
     }
 }

@@ -181,6 +181,7 @@ impl Binder<'_> {
             return Ok(column.clone().into());
         }
         let column = self.new_column(&name, self.type_of(&call)?);
+        self.inherit_type(&column, &call)?;
         self.level().windows.push((column.clone(), call));
         Ok(column.into())
     }

@@ -8,11 +8,11 @@ use arrow::array::timezone::Tz;
 use arrow::datatypes::{DataType, TimeUnit};
 use chrono::{DateTime, Offset, TimeZone};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Operator};
+use datafusion::logical_expr::{Cast, Expr};
 use trefoil_model::{Grid, TimeRange};
 
-use crate::dialect::Bucket;
 use crate::dialect::epoch::{EXACT, MAX_SECONDS};
+use crate::dialect::{Bucket, called};
 
 /// The years 1899 to 2040.
 pub(super) const TIMES: TimeRange = TimeRange { first: 1 - EXACT as i64, last: EXACT as i64 - 1 };
@@ -49,7 +49,7 @@ impl Time<'_> {
             let (width, origin) = bucket.even_grid(width, third, &self.ty())?;
             return Some(Grid { width, origin });
         }
-        match (call.name(), &call.args[..]) {
+        match called(key)? {
             ("date_trunc", [Expr::Literal(unit, _), time]) if self.is(time) => {
                 truncation(unit.try_as_str()??, self.zone)
             }
@@ -60,41 +60,33 @@ impl Time<'_> {
 
     /// The grid, if `key` is the start of its bucket as a whole number of seconds.
     fn seconds(&self, key: &Expr) -> Option<Grid> {
-        match key {
-            Expr::Cast(Cast { expr, field }) if is_wide(field.data_type()) => self.seconds(expr),
-            Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-                ("trefoil_canonical", [inner]) => self.seconds(inner),
-                (
-                    "trefoil_epoch_bucket",
-                    [time, Expr::Literal(ScalarValue::Int64(Some(width @ 1..=MAX_SECONDS)), _)],
-                ) if self.is(time) => Some(Grid { width: width * SECOND, origin: 0 }),
-                ("date_part", [Expr::Literal(part, _), start])
-                    if part.try_as_str()??.eq_ignore_ascii_case("epoch") =>
-                {
-                    let is_whole =
-                        |grid: &Grid| grid.width % SECOND == 0 && grid.origin % SECOND == 0;
-                    self.start(start).filter(is_whole)
-                }
-                _ => None,
-            },
+        match called(unconverted(key))? {
+            (
+                "trefoil_epoch_bucket",
+                [time, Expr::Literal(ScalarValue::Int64(Some(width @ 1..=MAX_SECONDS)), _)],
+            ) if self.is(time) => Some(Grid { width: width * SECOND, origin: 0 }),
+            ("date_part" | "extract", [Expr::Literal(part, _), start])
+                if part.try_as_str()??.eq_ignore_ascii_case("epoch") =>
+            {
+                let is_whole = |grid: &Grid| grid.width % SECOND == 0 && grid.origin % SECOND == 0;
+                self.start(start).filter(is_whole)
+            }
             _ => None,
         }
     }
 
     /// The grid, if `key` is a multiple of those seconds, such as the milliseconds that charts take.
     fn scaled(&self, key: &Expr) -> Option<Grid> {
-        match key {
-            Expr::Cast(Cast { expr, field }) if is_wide(field.data_type()) => self.scaled(expr),
-            Expr::ScalarFunction(call) if call.name() == "trefoil_canonical" => {
-                self.scaled(call.args.first()?)
-            }
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Multiply, right }) => {
-                let &ScalarValue::Float64(Some(factor)) = right.as_literal()? else { return None };
-                let is_exact = factor.fract() == 0.0 && (1.0..=MAX_FACTOR).contains(&factor);
-                self.seconds(left).filter(|_| is_exact)
-            }
-            _ => None,
-        }
+        let ("*", [seconds, Expr::Literal(factor, _)] | [Expr::Literal(factor, _), seconds]) =
+            called(unconverted(key))?
+        else {
+            return None;
+        };
+        let ScalarValue::Float64(Some(factor)) = factor.cast_to(&DataType::Float64).ok()? else {
+            return None;
+        };
+        let is_exact = factor.fract() == 0.0 && (1.0..=MAX_FACTOR).contains(&factor);
+        self.seconds(seconds).filter(|_| is_exact)
     }
 
     pub fn ty(&self) -> DataType {
@@ -106,8 +98,15 @@ impl Time<'_> {
     }
 }
 
-fn is_wide(ty: &DataType) -> bool {
-    matches!(ty, DataType::Int64 | DataType::Float64)
+/// An expression without the conversions around it that change no whole number of seconds.
+fn unconverted(expr: &Expr) -> &Expr {
+    match (expr, called(expr)) {
+        (Expr::Cast(Cast { expr, field }), _) if *field.data_type() == DataType::Float64 => {
+            unconverted(expr)
+        }
+        (_, Some(("int8" | "trefoil_canonical", [inner]))) => unconverted(inner),
+        _ => expr,
+    }
 }
 
 /// The grid of `date_trunc`. Hours and days are even only in a zone whose clocks never change.

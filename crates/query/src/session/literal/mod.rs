@@ -5,7 +5,7 @@ mod time;
 use std::num::IntErrorKind;
 use std::str::FromStr;
 
-pub use time::{Interval, POSTGRES_EPOCH, duration, interval, timestamp};
+pub use time::{POSTGRES_EPOCH, duration, timestamp};
 pub(super) use time::{local_to_utc, zone};
 use trefoil_model::{Error, ErrorKind, Result};
 

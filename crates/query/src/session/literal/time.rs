@@ -5,6 +5,8 @@ use std::time::Duration;
 use arrow::array::timezone::Tz;
 use chrono::{DateTime, NaiveDate, Offset, TimeDelta, TimeZone};
 use trefoil_model::{ErrorKind, Result};
+use trefoil_scalar::time::{Moment, Unit, parse_interval};
+use trefoil_scalar::{Interval, Type, Zone};
 
 use super::{excerpt, invalid};
 
@@ -14,18 +16,9 @@ pub const POSTGRES_EPOCH: i64 = 946_684_800 * SECOND;
 const SECOND: i64 = 1_000_000;
 const DAY: i64 = 86_400 * SECOND;
 
-/// A span of the calendar.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Interval {
-    /// Months, whose lengths vary.
-    pub months: i32,
-    /// Days, whose lengths vary with daylight saving.
-    pub days: i32,
-    /// The rest.
-    pub micros: i64,
-}
-
-/// Parses an ISO 8601 time into microseconds since 1970. If it names no zone, it is in `zone`.
+/// Parses a time into microseconds since 1970. If it names no zone, it is in `zone`.
+///
+/// Nearly all that are written are in ISO 8601, so that form is read here, quickly.
 pub fn timestamp(text: &str, zone: Tz) -> Result<i64> {
     let trimmed = text.trim_ascii();
     if trimmed.eq_ignore_ascii_case("epoch") {
@@ -38,10 +31,11 @@ pub fn timestamp(text: &str, zone: Tz) -> Result<i64> {
     let instant = cursor.local_time().and_then(|local| match cursor.0.trim_ascii_start() {
         "" => local_to_utc(local, zone),
         "Z" | "z" => Some(local),
-        suffix => match offset(suffix) {
-            Some(seconds) => Some(local - seconds * SECOND),
-            None => local_to_utc(local, self::zone(suffix)?.parse().ok()?),
-        },
+        suffix => Some(local - offset(suffix)? * SECOND),
+    });
+    let instant = instant.or_else(|| {
+        let moment = Moment::parse(text, Type::Timestamptz).ok()?;
+        moment.value(Type::Timestamptz, Zone::of_arrow(zone)).ok()
     });
     instant.ok_or_else(|| {
         invalid(text, "a time").with_hint("Write times like 2027-01-31 23:59:59.5+00.")
@@ -59,8 +53,8 @@ pub(crate) fn local_to_utc(local: i64, zone: Tz) -> Option<i64> {
     Some(local - i64::from(offset.fix().local_minus_utc()) * SECOND)
 }
 
-/// Arrow's spelling of a zone: a name in any case, or an offset east of Greenwich. After `GMT` or
-/// `UTC` an offset counts westwards, as in POSIX.
+/// Arrow's spelling of a connection's zone: a name in any case, or a number of hours east of
+/// Greenwich. Any other offset, such as `+02:00` or `GMT+2`, counts westwards, as in POSIX.
 pub(crate) fn zone(name: &str) -> Option<String> {
     if ["utc", "gmt", "z"].iter().any(|utc| utc.eq_ignore_ascii_case(name)) {
         return Some("+00:00".into());
@@ -69,10 +63,14 @@ pub(crate) fn zone(name: &str) -> Option<String> {
     if let Some(known) = known.find(|known| known.eq_ignore_ascii_case(name)) {
         return Some(known.into());
     }
-    let seconds = match name.strip_prefix("GMT").or_else(|| name.strip_prefix("UTC")) {
-        Some(westwards) => -offset(westwards)?,
-        None => offset(name).or_else(|| offset(&format!("+{name}")))?,
+    let seconds = match (name.parse::<f64>(), Zone::named(name)) {
+        (Ok(hours), _) if hours.abs() < 24.0 => (hours * 3600.0) as i32,
+        (Err(_), Ok(Zone::Fixed(seconds))) if name.contains(|it: char| it.is_ascii_digit()) => {
+            seconds
+        }
+        _ => return None,
     };
+    (seconds % 60 == 0).then_some(())?;
     let (sign, minutes) = (if seconds < 0 { '-' } else { '+' }, seconds.abs() / 60);
     Some(format!("{sign}{:02}:{:02}", minutes / 60, minutes % 60))
 }
@@ -90,22 +88,11 @@ fn offset(text: &str) -> Option<i64> {
     cursor.0.is_empty().then_some(sign * seconds)
 }
 
-/// Parses `1 day 2 hours`, `1.5h` or `3 days, 04:05:06`. A bare number counts `default_unit`s.
-pub fn interval(text: &str, default_unit: &str) -> Result<Interval> {
-    let mut cursor = Cursor(text.trim_ascii());
-    let mut sum = Interval::default();
-    loop {
-        cursor.add_quantity(&mut sum, default_unit).ok_or_else(|| invalid(text, "an interval"))?;
-        cursor.0 = cursor.0.trim_start_matches([' ', ',']);
-        if cursor.0.is_empty() {
-            return Ok(sum);
-        }
-    }
-}
-
-/// Parses an [`interval`] that is not negative, taking a year as 365 days and a month as 30.
+/// Parses an interval that is not negative, taking a year as 365 days and a month as 30. A bare number
+/// counts `default_unit`s.
 pub fn duration(text: &str, default_unit: &str) -> Result<Duration> {
-    let micros = interval(text, default_unit).ok().and_then(|Interval { months, days, micros }| {
+    let units = Unit::named(default_unit).map(|unit| (unit, unit));
+    let micros = parse_interval(text, units).ok().and_then(|Interval { months, days, micros }| {
         let days = i64::from(months / 12) * 365 + i64::from(months % 12) * 30 + i64::from(days);
         u64::try_from(days.checked_mul(DAY)?.checked_add(micros)?).ok()
     });
@@ -157,45 +144,6 @@ impl<'a> Cursor<'a> {
         let padded = digits.bytes().chain(std::iter::repeat(b'0')).take(7);
         let tenths = padded.fold(0, |sum, digit| sum * 10 + i64::from(digit - b'0'));
         Some(((hours * 60 + minutes) * 60 + seconds) * SECOND + (tenths + 5) / 10)
-    }
-
-    /// Reads an amount and its unit, or a clock reading.
-    fn add_quantity(&mut self, sum: &mut Interval, default_unit: &str) -> Option<()> {
-        let sign = if !self.skip('+') && self.skip('-') { -1 } else { 1 };
-        let mut ahead = Cursor(self.0);
-        if let Some(micros) = ahead.clock() {
-            *self = ahead;
-            sum.micros = sum.micros.checked_add(sign * micros)?;
-            return Some(());
-        }
-
-        let digits = self.take(15, |&byte| byte.is_ascii_digit() || byte == b'.');
-        let amount = sign as f64 * digits.parse::<f64>().ok()?;
-        self.0 = self.0.trim_ascii_start();
-        let unit = match self.take(usize::MAX, u8::is_ascii_alphabetic).to_ascii_lowercase() {
-            none if none.is_empty() => self.0.is_empty().then(|| default_unit.into())?,
-            unit => unit,
-        };
-        let (months, days, micros) = match unit.as_str() {
-            "us" | "microsecond" | "microseconds" => (0, 0, 1),
-            "ms" | "millisecond" | "milliseconds" => (0, 0, 1000),
-            "s" | "sec" | "secs" | "second" | "seconds" => (0, 0, SECOND),
-            "m" | "min" | "mins" | "minute" | "minutes" => (0, 0, 60 * SECOND),
-            "h" | "hr" | "hrs" | "hour" | "hours" => (0, 0, 3600 * SECOND),
-            "d" | "day" | "days" => (0, 1, 0),
-            "w" | "week" | "weeks" => (0, 7, 0),
-            "mon" | "mons" | "month" | "months" => (1, 0, 0),
-            "y" | "year" | "years" => (12, 0, 0),
-            _ => return None,
-        };
-        // A fraction of each unit spills into the next smaller one.
-        let months = amount * f64::from(months);
-        let days = amount * f64::from(days) + months.fract() * 30.0;
-        let micros = (amount * micros as f64 + days.fract() * DAY as f64).round();
-        sum.months = sum.months.checked_add(i32::try_from(months as i64).ok()?)?;
-        sum.days = sum.days.checked_add(i32::try_from(days as i64).ok()?)?;
-        sum.micros = sum.micros.checked_add(i64::try_from(micros as i128).ok()?)?;
-        Some(())
     }
 }
 
@@ -249,6 +197,7 @@ mod tests {
             ("europe/paris", "Europe/Paris"),
             ("-7", "-07:00"),
             ("GMT-02:00", "+02:00"),
+            ("+02:00", "-02:00"),
         ] {
             assert_eq!(zone(name).as_deref(), Some(expected));
         }

@@ -3,6 +3,7 @@
 mod clauses;
 mod copy;
 mod definition;
+mod grammar;
 mod lexer;
 mod listing;
 mod named;

@@ -5,12 +5,12 @@
 //! is estimated from the tokens before it is built.
 
 use datafusion::sql::sqlparser::ast;
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use trefoil_model::{Error, ErrorKind, Result};
 
 use super::clauses;
+use super::grammar::Grammar;
 use super::lexer::{Lexer, Token};
 use crate::Query;
 
@@ -48,9 +48,9 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
     if depth(sql)? > MAX_DEPTH {
         return Err(too_deep());
     }
-    let tokens = || Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location();
+    let tokens = || Tokenizer::new(&Grammar, sql).tokenize_with_location();
     let parsed = tokens().map_err(ParserError::from).and_then(|tokens| {
-        Parser::new(&PostgreSqlDialect {})
+        Parser::new(&Grammar)
             .with_recursion_limit(MAX_NESTING)
             .with_tokens_with_locations(clauses::respell(tokens))
             .parse_statements()

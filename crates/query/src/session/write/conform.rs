@@ -6,7 +6,10 @@
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Int64Array, LargeBinaryArray, StringViewArray,
+    TimestampMicrosecondArray,
+};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use trefoil_model::{ColumnType, Error, ErrorKind, Result, Table};
@@ -42,8 +45,11 @@ impl Fields {
             Int8 | Int16 | Int32 | Int64 | UInt8 | UInt16 | UInt32 => (convert(&Int64)?, false),
             Float16 | Float32 | Float64 => (convert(&Float64)?, false),
             exact if exact.is_numeric() => (convert(&Utf8View)?, true),
+            LargeBinary if let Some(digits) = digits_of(array.as_binary()) => (digits, true),
             other => {
-                return Err(ErrorKind::BadData.error(format!("no column can hold a {other}")));
+                let ty = trefoil_scalar::Type::of(other).filter(|_| *other != LargeBinary);
+                let ty = ty.map_or("this kind of value".into(), |ty| format!("the type {ty}"));
+                return Err(ErrorKind::BadData.error(format!("no column can hold {ty}")));
             }
         };
         Ok(Self { array, decimal })
@@ -61,6 +67,16 @@ impl Fields {
             _ => Field::Time(array.as_primitive::<TimestampMicrosecondType>().value(row)),
         }
     }
+}
+
+/// The text of each value, if all are numerics as queries give them.
+fn digits_of(array: &LargeBinaryArray) -> Option<ArrayRef> {
+    let digits = |bytes: &[u8]| {
+        let number = trefoil_scalar::Numeric::decode(bytes);
+        (number.encode() == bytes).then(|| number.to_string())
+    };
+    let texts = array.iter().map(|bytes| bytes.map_or(Some(None), |it| digits(it).map(Some)));
+    Some(Arc::new(texts.collect::<Option<StringViewArray>>()?))
 }
 
 /// Rounds to the nearest microsecond. A time that overflows saturates, and no table accepts that.

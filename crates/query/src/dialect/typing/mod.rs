@@ -1,0 +1,259 @@
+//! Gives scalar expressions the types and the meanings that they have in PostgreSQL.
+//!
+//! An expression is typed from its leaves up. At each operator, function and cast, the tables of
+//! [`trefoil_scalar`] choose a signature, and the arguments are converted to just what it takes. So
+//! DataFusion's own coercion finds nothing left to do, and none of its functions can be reached.
+//!
+//! Comparisons, lists, `LIKE`, `CASE` and the logical operators become DataFusion's own nodes, which
+//! its optimiser and our pruning understand. All else becomes a call of a [builtin](super::builtin).
+
+mod calls;
+mod conditions;
+mod syntax;
+mod type_names;
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DataFusionError, Result, ScalarValue};
+use datafusion::logical_expr::planner::ContextProvider;
+use datafusion::logical_expr::{Expr, cast, lit};
+use datafusion::sql::sqlparser::ast;
+use trefoil_model::ErrorKind;
+use trefoil_scalar::time::Moment;
+use trefoil_scalar::{Call, Function, Interval, Type, Value, Zone, text};
+
+pub(crate) use type_names::short_name;
+
+use super::scalar::builtin;
+use crate::failure::into_datafusion;
+
+/// How many nodes may be copied for one expression. `x BETWEEN a AND b` and the like use `x` twice,
+/// so nesting them doubles it each time.
+const MAX_COPIED_NODES: usize = 100_000;
+
+/// An expression and its type.
+#[derive(Clone, Debug)]
+pub(crate) struct Typed {
+    pub expr: Expr,
+    pub ty: Type,
+    /// Its Arrow type, unless that is the usual one for `ty`.
+    held_as: Option<DataType>,
+    /// A decimal literal as it was written, in case it is wanted as an exact `numeric`.
+    digits: Option<String>,
+}
+
+impl Typed {
+    fn new(expr: Expr, ty: Type) -> Self {
+        Self { expr, ty, held_as: None, digits: None }
+    }
+
+    /// An expression that has been bound already, and has this Arrow type.
+    pub fn of(expr: Expr, arrow: DataType) -> Result<Self> {
+        let ty = match (&expr, Type::of(&arrow)) {
+            (Expr::Literal(ScalarValue::Utf8(_), _), _) => Type::Unknown,
+            (_, Some(ty)) => ty,
+            (_, None) => return Err(refusal("a nested array or a record", "Use its elements.")),
+        };
+        Ok(Self { held_as: Some(arrow), ..Self::new(expr, ty) })
+    }
+
+    /// A quoted literal.
+    fn unknown(text: &str) -> Self {
+        Self::new(lit(text), Type::Unknown)
+    }
+
+    /// The text of a quoted literal.
+    fn literal(&self) -> Option<&str> {
+        self.expr.as_literal().filter(|_| self.ty == Type::Unknown)?.try_as_str()?
+    }
+}
+
+/// Gives the expression that a name stands for.
+pub(crate) type Names<'a> = &'a dyn Fn(&ast::Ident) -> Result<Typed>;
+
+/// Types the scalar expressions of one query.
+pub(crate) struct Typer<'a> {
+    functions: &'a dyn ContextProvider,
+    /// The types of `$1`, `$2` and so on, as far as they are known.
+    parameters: &'a [Option<DataType>],
+    zone: Arc<str>,
+    copied_nodes: Cell<usize>,
+    /// Counts the calls that ordinary values can make fail, such as a division by a column.
+    hazards: Cell<usize>,
+}
+
+impl<'a> Typer<'a> {
+    pub fn new(functions: &'a dyn ContextProvider, parameters: &'a [Option<DataType>]) -> Self {
+        let zone = functions.options().execution.time_zone.as_deref().unwrap_or("+00:00").into();
+        Self { functions, parameters, zone, copied_nodes: Cell::new(0), hazards: Cell::new(0) }
+    }
+
+    /// The Arrow type that values of a type have in this query.
+    pub fn arrow(&self, ty: Type) -> DataType {
+        ty.arrow(&self.zone)
+    }
+
+    /// The values, converted to the type that they have in common. `what` names their place.
+    fn unified(&self, what: &str, values: Vec<Typed>) -> Result<Vec<Typed>> {
+        let ty = trefoil_scalar::common_type(what, values.iter().map(|value| value.ty));
+        let ty = ty.map_err(into_datafusion)?;
+        values.into_iter().map(|value| self.cast(value, ty)).collect()
+    }
+
+    /// A value that must be a boolean, as the argument of `what`.
+    pub fn condition(&self, value: Typed, what: &str) -> Result<Expr> {
+        if !value.ty.fits(Type::Bool) {
+            let message = format!("argument of {what} must be type boolean, not type {}", value.ty);
+            return Err(error(ErrorKind::DatatypeMismatch, message));
+        }
+        Ok(self.cast(value, Type::Bool)?.expr)
+    }
+
+    /// A value as another type, in that type's usual Arrow form.
+    pub fn cast(&self, value: Typed, to: Type) -> Result<Typed> {
+        use Type::{Decimal, Float4, Float8, Int2, Int4, Int8, Numeric, Text, Unknown, Varchar};
+        let (from, arrow) = (value.ty, self.arrow(to));
+        if from.coercion(to).is_none() {
+            return Err(error(ErrorKind::CannotCoerce, format!("cannot cast type {from} to {to}")));
+        }
+        if let Some(text) = value.literal().or(value.digits.as_deref().filter(|_| to != Float8))
+            && (from == Unknown || matches!(to, Numeric | Float4))
+        {
+            return self.read(text, to);
+        } else if value.digits.is_some() && (to.is_integer() || to.is_string()) {
+            return self.cast(self.cast(value, Numeric)?, to);
+        } else if value.held_as.clone().unwrap_or_else(|| self.arrow(from)) == arrow {
+            let digits = value.digits.filter(|_| to == Decimal);
+            return Ok(Typed { digits, ..Typed::new(value.expr, to) });
+        }
+        // Arrow's casts are used only where they cannot fail or differ, since the optimiser can see
+        // through those.
+        let is_arrows = match (from, to) {
+            (Unknown, _) | (Text | Varchar, Text | Varchar) | (Float4, Float8) => true,
+            (Int2 | Int4 | Int8, Decimal | Float4 | Float8)
+            | (Int2, Int4)
+            | (Int2 | Int4, Int8) => true,
+            _ => from == to && !matches!(to.element().unwrap_or(to), Numeric | Type::Interval),
+        };
+        let expr = match value.expr {
+            Expr::Literal(constant, _) if is_arrows => lit(constant.cast_to(&arrow)?),
+            expr if is_arrows => cast(expr, arrow),
+            expr => {
+                self.note_hazard(from.is_string());
+                self.apply(trefoil_scalar::cast(from, to), vec![expr])?
+            }
+        };
+        Ok(Typed::new(expr, to))
+    }
+
+    /// A quoted literal as a value of a type.
+    fn read(&self, text: &str, ty: Type) -> Result<Typed> {
+        let zone = Zone::of_connection(&self.zone).map_err(into_datafusion)?;
+        let parsed = text::parse(text, ty, zone);
+        // These words are refused everywhere else, because they read the clock.
+        if parsed.is_err()
+            && matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz)
+        {
+            match Moment::parse(text, ty) {
+                Ok(Moment::Now) => return self.cast(self.now()?, ty),
+                Ok(Moment::FromToday(days, micros, None)) if ty != Type::Time => {
+                    let after = Interval { months: 0, days: days as i32, micros };
+                    let today = self.cast(self.now()?, Type::Date)?;
+                    let after = self.constant(after.into(), Type::Interval)?;
+                    return self.cast(self.call("+", vec![today, after])?, ty);
+                }
+                _ => {}
+            }
+        }
+        self.constant(parsed.map_err(into_datafusion)?, ty)
+    }
+
+    fn constant(&self, value: Value, ty: Type) -> Result<Typed> {
+        let array = trefoil_scalar::to_array(&[value], &self.arrow(ty)).map_err(into_datafusion)?;
+        Ok(Typed::new(lit(ScalarValue::try_from_array(&array, 0)?), ty))
+    }
+
+    fn now(&self) -> Result<Typed> {
+        Ok(Typed::new(self.installed("now")?.call(Vec::new()), Type::Timestamptz))
+    }
+
+    /// Chooses the signature of a function or an operator, and converts the arguments to it.
+    fn resolve(&self, name: &str, arguments: Vec<Typed>) -> Result<(Call, Vec<Expr>)> {
+        let resolve = |arguments: &[Typed]| {
+            trefoil_scalar::resolve(name, &Vec::from_iter(arguments.iter().map(|it| it.ty)))
+        };
+        // Some drivers declare every string that they bind as text, whatever it stands for.
+        let call = resolve(&arguments).or_else(|failure| {
+            let loosen = |it: &Typed| match it.expr {
+                Expr::Placeholder(_) if it.ty.is_string() => Typed::unknown(""),
+                _ => Typed::new(Expr::default(), it.ty),
+            };
+            resolve(&Vec::from_iter(arguments.iter().map(loosen))).map_err(|_| failure)
+        });
+        let call = call.map_err(into_datafusion)?;
+        let converted = arguments.into_iter().zip(&call.arguments);
+        let converted = converted.map(|(argument, &ty)| Ok(self.cast(argument, ty)?.expr));
+        let converted = converted.collect::<Result<_>>()?;
+        Ok((call, converted))
+    }
+
+    /// A call of one of the table's functions or operators.
+    fn call(&self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        let (call, arguments) = self.resolve(name, arguments)?;
+        self.note_hazard(match name {
+            "/" | "%" | "mod" | "div" => arguments[1].any_column_refs(),
+            "to_timestamp" => arguments.len() == 2,
+            "ln" | "log" | "log10" | "sqrt" | "power" | "pow" | "^" | "asin" | "acos" => true,
+            _ => matches!(name, "to_date" | "to_number" | "make_date" | "width_bucket"),
+        });
+        Ok(Typed::new(self.apply(call.function, arguments)?, call.result))
+    }
+
+    fn apply(&self, function: &Function, arguments: Vec<Expr>) -> Result<Expr> {
+        Ok(self.installed(&builtin::name_in_plans(function))?.call(arguments))
+    }
+
+    fn installed(&self, name: &str) -> Result<Arc<datafusion::logical_expr::ScalarUDF>> {
+        let missing = || error(ErrorKind::Internal, format!("{name} is not installed"));
+        self.functions.get_function_meta(name).ok_or_else(missing)
+    }
+
+    fn note_hazard(&self, is_one: bool) {
+        self.hazards.set(self.hazards.get() + usize::from(is_one));
+    }
+
+    /// An expression that is about to be used once more.
+    fn copy(&self, value: &Typed) -> Result<Typed> {
+        value.expr.apply(|_| {
+            self.copied_nodes.set(self.copied_nodes.get() + 1);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        if self.copied_nodes.get() > MAX_COPIED_NODES {
+            return Err(refusal(
+                "an expression that expands this far",
+                "Compute its parts in a subquery.",
+            ));
+        }
+        Ok(value.clone())
+    }
+}
+
+/// An error for an expression that PostgreSQL would not accept either.
+fn error(kind: ErrorKind, message: impl Into<String>) -> DataFusionError {
+    into_datafusion(kind.error(message.into()))
+}
+
+/// An error for an expression that PostgreSQL may accept. `instead` says what to write.
+fn refusal(what: &str, instead: &str) -> DataFusionError {
+    into_datafusion(
+        ErrorKind::Unsupported.error(format!("{what} is not supported")).with_hint(instead),
+    )
+}
+
+/// What an identifier stands for: as written if it is quoted, and otherwise in lower case.
+fn folded(name: &ast::Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
+}

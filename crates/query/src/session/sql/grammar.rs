@@ -1,0 +1,188 @@
+//! PostgreSQL's grammar, where the parser's own idea of it binds operators otherwise.
+//!
+//! The parser reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`, `-2 ^ 2` as
+//! `-(2 ^ 2)`, and `a = b ~ c` as `(a = b) ~ c`. It also takes any expression after `interval`, and
+//! recurses there without a bound. And it parses each argument of a call twice, in case it is a name,
+//! which doubles the time for each level of nested calls.
+
+use std::any::TypeId;
+
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
+
+type Parsed = Result<Expr, ParserError>;
+
+#[derive(Debug)]
+pub(super) struct Grammar;
+
+macro_rules! as_in_postgres {
+    ($($name:ident($($argument:ident: $ty:ty)?) -> $result:ty;)* $(+ $($question:ident)*)?) => {
+        $(fn $name(&self $(, $argument: $ty)?) -> $result { POSTGRES.$name($($argument)?) })*
+        $($(fn $question(&self) -> bool { POSTGRES.$question() })*)?
+    };
+}
+
+impl Dialect for Grammar {
+    fn dialect(&self) -> TypeId {
+        POSTGRES.dialect()
+    }
+
+    as_in_postgres! {
+        identifier_quote_style(name: &str) -> Option<char>;
+        is_delimited_identifier_start(character: char) -> bool;
+        is_identifier_start(character: char) -> bool;
+        is_identifier_part(character: char) -> bool;
+        is_custom_operator_part(character: char) -> bool;
+        is_reserved_for_identifier(keyword: Keyword) -> bool;
+        prec_value(precedence: Precedence) -> u8;
+        + supports_unicode_string_literal supports_filter_during_aggregation supports_group_by_expr
+        allow_extract_custom allow_extract_single_quotes supports_explain_with_utility_options
+        supports_bitwise_shift_operators supports_empty_projections supports_nested_comments
+        supports_string_escape_constant supports_numeric_literal_underscores
+        supports_array_typedef_with_brackets supports_geometric_types supports_notnull_operator
+        supports_interval_options supports_select_wildcard_with_alias supports_comma_separated_trim
+        supports_xml_expressions supports_listen_notify supports_comment_on supports_load_extension
+        supports_create_index_with_clause supports_alter_column_type_using supports_insert_table_alias
+    }
+
+    fn supports_named_fn_args_with_assignment_operator(&self) -> bool {
+        true
+    }
+
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        use Token::*;
+        Some(Ok(match &parser.peek_token_ref().token {
+            Tilde
+            | TildeAsterisk
+            | ExclamationMarkTilde
+            | ExclamationMarkTildeAsterisk
+            | DoubleTilde
+            | DoubleTildeAsterisk
+            | ExclamationMarkDoubleTilde
+            | ExclamationMarkDoubleTildeAsterisk => self.prec_value(Precedence::PgOther),
+            _ if is_next(parser, 0, "operator") => self.prec_value(Precedence::PgOther),
+            _ if is_next(parser, 0, "at") && is_next(parser, 1, "local") => {
+                self.prec_value(Precedence::AtTz)
+            }
+            _ if is_next(parser, 0, "isnull") => self.prec_value(Precedence::Is),
+            _ => return POSTGRES.get_next_precedence(parser),
+        }))
+    }
+
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Parsed> {
+        let (op, precedence) = match parser.peek_token_ref().token {
+            Token::Minus => (UnaryOperator::Minus, Precedence::AtTz),
+            Token::Plus => (UnaryOperator::Plus, Precedence::AtTz),
+            Token::Tilde => (UnaryOperator::BitwiseNot, Precedence::PgOther),
+            Token::AtSign => (UnaryOperator::PGAbs, Precedence::PgOther),
+            Token::PGSquareRoot => (UnaryOperator::PGSquareRoot, Precedence::PgOther),
+            Token::PGCubeRoot => (UnaryOperator::PGCubeRoot, Precedence::PgOther),
+            _ if is_next(parser, 0, "interval") => return Some(interval(parser)),
+            _ if is_next(parser, 0, "trim") && is_next(parser, 3, "from") => return trim(parser),
+            _ => return None,
+        };
+        parser.advance_token();
+        let operand = parser.parse_subexpr(self.prec_value(precedence));
+        Some(operand.map(|operand| Expr::UnaryOp { op, expr: operand.into() }))
+    }
+
+    /// The parser lends the left operand, so it is copied. Only rare forms pay for that.
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Parsed> {
+        use Keyword::{BETWEEN, DISTINCT, FROM, IS, NOT, SYMMETRIC};
+        let left = || Box::new(left.clone());
+        Some(if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
+            parser.parse_subexpr(precedence).map(|right| Expr::IsDistinctFrom(left(), right.into()))
+        } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
+            parser
+                .parse_subexpr(precedence)
+                .map(|right| Expr::IsNotDistinctFrom(left(), right.into()))
+        } else if parser.parse_keywords(&[BETWEEN, SYMMETRIC]) {
+            symmetric(parser, *left(), BinaryOperator::Eq)
+        } else if parser.parse_keywords(&[NOT, BETWEEN, SYMMETRIC]) {
+            symmetric(parser, *left(), BinaryOperator::NotEq)
+        } else if is_next(parser, 0, "similar") && !is_next(parser, 1, "to") {
+            similar(parser, left(), precedence)
+        } else if parser.parse_keywords(&[Keyword::AT, Keyword::LOCAL]) {
+            Ok(call("timezone", [left()]))
+        } else if is_next(parser, 0, "isnull") {
+            parser.advance_token();
+            Ok(Expr::IsNull(left()))
+        } else {
+            return None;
+        })
+    }
+}
+
+fn is_next(parser: &Parser, ahead: usize, word: &str) -> bool {
+    let token = &parser.peek_nth_token_ref(ahead).token;
+    matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word))
+}
+
+/// `interval '1 day'`, `interval(0) '1.5 s'`, or else a column of that name.
+fn interval(parser: &mut Parser) -> Parsed {
+    let name = parser.parse_identifier()?;
+    let digits = parser.parse_optional_precision()?;
+    let is_literal = matches!(
+        parser.peek_token_ref().token,
+        Token::SingleQuotedString(_)
+            | Token::EscapedStringLiteral(_)
+            | Token::DollarQuotedString(_)
+    );
+    if !is_literal && digits.is_none() {
+        return Ok(Expr::Identifier(name));
+    } else if !is_literal {
+        return parser.expected("a quoted interval", parser.peek_token());
+    }
+    let mut literal = parser.parse_interval()?;
+    if let Expr::Interval(interval) = &mut literal {
+        interval.fractional_seconds_precision = digits.or(interval.fractional_seconds_precision);
+    }
+    Ok(literal)
+}
+
+/// `trim(leading from x)` and the like, which name no characters.
+fn trim(parser: &mut Parser) -> Option<Parsed> {
+    let sides = [("both", "btrim"), ("leading", "ltrim"), ("trailing", "rtrim")];
+    let (_, name) = sides.into_iter().find(|(side, _)| is_next(parser, 2, side))?;
+    (parser.peek_nth_token_ref(1).token == Token::LParen).then_some(())?;
+    (0..4).for_each(|_| parser.advance_token());
+    let text = parser.parse_expr();
+    Some(text.and_then(|it| parser.expect_token(&Token::RParen).map(|_| call(name, [it.into()]))))
+}
+
+/// What is inside `substring(text SIMILAR pattern ESCAPE character)`.
+fn similar(parser: &mut Parser, text: Box<Expr>, precedence: u8) -> Parsed {
+    parser.advance_token();
+    let pattern = parser.parse_subexpr(precedence)?;
+    parser.expect_keyword_is(Keyword::ESCAPE)?;
+    Ok(call("substring", [text, pattern.into(), parser.parse_subexpr(precedence)?.into()]))
+}
+
+/// The syntax tree has no node for `BETWEEN SYMMETRIC`, so it becomes a call that is compared with true.
+fn symmetric(parser: &mut Parser, value: Expr, op: BinaryOperator) -> Parsed {
+    let Expr::Between { expr, low, high, .. } = parser.parse_between(value, false)? else {
+        return parser.expected("two bounds", parser.peek_token());
+    };
+    let (left, right) = (call("between symmetric", [expr, low, high]), ast::Value::Boolean(true));
+    Ok(Expr::BinaryOp { left: left.into(), op, right: Expr::value(right).into() })
+}
+
+fn call<const N: usize>(name: &str, arguments: [Box<Expr>; N]) -> Expr {
+    let args = arguments.map(|it| ast::FunctionArg::Unnamed((*it).into())).into();
+    let list = ast::FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() };
+    Expr::Function(ast::Function {
+        name: vec![ast::Ident::with_quote('"', name)].into(),
+        uses_odbc_syntax: false,
+        parameters: ast::FunctionArguments::None,
+        args: ast::FunctionArguments::List(list),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    })
+}
