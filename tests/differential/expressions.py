@@ -131,7 +131,7 @@ class Maker:
             case "to_number", _:
                 return [[it] for it in self.random.choice(operands.WRITTEN_NUMBERS)]
             case "timezone", (_, _):
-                return [operands.ZONE_NAMES if types[0] == "text" else ["2 hours", "-05:30", "1 day"]]
+                return [operands.ZONE_NAMES if types[0] == "text" else ["02:00", "-05:30"]]
             case "substring", ("text", "text", *escape):
                 return [None, operands.SIMILARS, ["\\"]] if escape else [None, operands.REGEXES]
             case "regexp_replace", (_, _, _, *rest):
