@@ -86,7 +86,7 @@ class User:
             self._with(protocol, lambda cursor: cursor.adbc_ingest(table, rows, mode="append"))
         else:
             line = f"{table},tag={tag} value=1 {int(at(0).timestamp())}"
-            token = {"Authorization": f"Token {self.name}:{self.password}"} if self.name else {}
+            token = {"Authorization": f"Token {self.name}:{self.password}".encode()} if self.name else {}
             self.http("/api/v2/write?org=any&bucket=any&precision=s", line, token)
 
     def _with(self, protocol, action):

@@ -39,14 +39,18 @@ def unfinished_upload(node, table, data):
 
     No client offers that at a moment of our choosing, so this speaks HTTP/2 itself.
     """
+    with socket.create_connection(("127.0.0.1", node.flight_port)) as peer:
+        peer.sendall(b"".join(upload_frames(table, data)[:-1]))
+        yield lambda: peer.sendall(_frame(3, 0, 1, struct.pack("!I", 8)))
 
-    def frame(kind, flags, stream, body=b""):
-        return len(body).to_bytes(3, "big") + struct.pack("!BBI", kind, flags, stream) + body
+
+def upload_frames(table, data):
+    """All that a client sends on a new connection for a small bulk ingest. The last frame ends it."""
 
     def flight_data(serialized, descriptor=b""):
         message = pa.ipc.read_message(serialized)
         body = descriptor + _field(2, bytes(message.metadata)) + _field(1000, bytes(message.body))
-        return frame(0, 0, 1, struct.pack("!BI", 0, len(body)) + body)
+        return _frame(0, 0, 1, struct.pack("!BI", 0, len(body)) + body)
 
     headers = {
         b":method": b"POST",
@@ -55,11 +59,16 @@ def unfinished_upload(node, table, data):
         b"content-type": b"application/grpc",
     }
     block = b"".join(b"\0%c%s%c%s" % (len(k), k, len(v), v) for k, v in headers.items())
-    with socket.create_connection(("127.0.0.1", node.flight_port)) as peer:
-        peer.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0) + frame(1, 4, 1, block))
-        peer.sendall(flight_data(data.schema.serialize(), _field(1, _field(2, _command(table)))))
-        peer.sendall(b"".join(flight_data(batch.serialize()) for batch in data.to_batches()))
-        yield lambda: peer.sendall(frame(3, 0, 1, struct.pack("!I", 8)))
+    return [
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + _frame(4, 0, 0) + _frame(1, 4, 1, block),
+        flight_data(data.schema.serialize(), _field(1, _field(2, _command(table)))),
+        *(flight_data(batch.serialize()) for batch in data.to_batches()),
+        _frame(0, 1, 1),
+    ]
+
+
+def _frame(kind, flags, stream, body=b""):
+    return len(body).to_bytes(3, "big") + struct.pack("!BBI", kind, flags, stream) + body
 
 
 def _command(table):

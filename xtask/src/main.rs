@@ -22,6 +22,8 @@ usage: cargo xtask test             run every test
        cargo xtask test ARGS...     run only tests/, with these arguments for pytest (-k verify)
        cargo xtask install          only install what the tests need, under target/
        cargo xtask faults ARGS...   run the fault test (--help lists its arguments)
+       cargo xtask fuzz [SECONDS] [SEED]
+                                    fuzz each parser for a minute, or that long, from a new seed
        cargo xtask stalls [ROUNDS]  measure the stalls after losing a leader, on 3 and 6 nodes
        cargo xtask differential --queries 100000
                                     try random queries with new seeds (--help lists the rest)
@@ -55,6 +57,7 @@ fn main() -> ExitCode {
         Some((task, rest)) if task == "test" => pytest(rest),
         Some((task, [])) if task == "install" => install().map(drop),
         Some((task, rest)) if task == "faults" => faults(rest),
+        Some((task, rest)) if task == "fuzz" => fuzz(rest),
         Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),
         Some((task, rest)) if ["differential", "regress", "scale"].contains(&task.as_str()) => {
             python_module(task, rest)
@@ -183,6 +186,16 @@ fn fault_test(arguments: &[String]) -> Result<Command> {
     }
     command.args(arguments);
     Ok(command)
+}
+
+/// Runs the same targets as `test` does, for longer: those in Rust, and then those of a running node.
+fn fuzz(arguments: &[String]) -> Result<()> {
+    let seconds = arguments.first().map_or("60", |it| it);
+    let seed = arguments.get(1).cloned().unwrap_or_else(|| std::process::id().to_string());
+    let settings = [("TREFOIL_FUZZ_SECONDS", seconds), ("TREFOIL_FUZZ_SEED", &seed)];
+    let filter = ["--workspace", "--no-fail-fast", "--tests", "fuzz_", "--", "--nocapture"];
+    let parsers = run(cargo("test").args(filter).envs(settings));
+    parsers.and(run(python_in_tests("pytest")?.args(["-rP", "test_fuzz.py"]).envs(settings)))
 }
 
 fn stalls(rounds: &str) -> Result<()> {

@@ -133,4 +133,26 @@ mod tests {
         client.update(begin().challenge().as_bytes()).unwrap();
         assert!(begin().finish(str::from_utf8(client.message()).unwrap(), &verifier).is_err());
     }
+
+    #[test]
+    fn fuzz_scram_messages_and_verifiers() {
+        let verifier = password::verifier("right").unwrap();
+        let begin = |first: &str| Exchange::begin(BOUND, first, Some(b"ours"), &verifier);
+        let (first, proof) = ("p=tls-server-end-point,,n=,r=abc", STANDARD.encode([0; 32]));
+        let valid = [first.into(), format!(",x=y,p={proof}"), password::to_text(&verifier)];
+        trefoil_fuzz::Fuzzer::new(30_000).run(&valid, |at, bytes| {
+            let text = String::from_utf8_lossy(bytes);
+            match at {
+                0 => begin(&text).map(drop),
+                1 => {
+                    let exchange = begin(first)?;
+                    let last = format!("{}{text}", exchange.expected);
+                    let (key, _) = exchange.finish(&last, &verifier)?;
+                    assert!(!key.fits(&verifier));
+                    Ok(())
+                }
+                _ => password::from_text(&text).map(drop),
+            }
+        });
+    }
 }

@@ -401,4 +401,20 @@ mod tests {
         catalog.apply(Stamp(21).plus(Duration::from_secs(86_400)), &Change::Expire).unwrap();
         assert_eq!(catalog.tables.len(), 1);
     }
+
+    #[test]
+    fn fuzz_the_catalog_and_its_changes() {
+        let mut catalog = crate::example::catalog_with_windows(2);
+        join(&mut catalog, "a", 1);
+        let edits = vec![crate::UserEdit::Set("a".into(), "b".into())];
+        let user = Change::Users { change: UserChange::Create("ada".into(), edits), request: 9 };
+        let changes = [create(u64::MAX), crate::example::open_window(5), user];
+        let mut valid = vec![postcard::to_stdvec(&catalog).unwrap()];
+        valid.extend(changes.iter().map(|change| postcard::to_stdvec(change).unwrap()));
+        trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |at, bytes| match at {
+            0 => postcard::from_bytes::<Catalog>(bytes).map(drop),
+            _ => postcard::from_bytes(bytes)
+                .map(|change| drop(catalog.clone().apply(Stamp(1), &change))),
+        });
+    }
 }

@@ -288,3 +288,18 @@ impl Credentials {
         Some(Self::Password { user: str::from_utf8(user).ok()?.to_owned(), password })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_authorization_headers() {
+        let verifier = password::verifier("x").unwrap();
+        let token = Token::issue("ada", 7, &ClientKey::derive(b"x", &verifier), &verifier);
+        let valid =
+            ["Basic YWRhOmE6Yg==".into(), "token ada:a b".into(), format!("Bearer {token}")];
+        trefoil_fuzz::Fuzzer::new(50_000)
+            .run(&valid, |_, it| Credentials::parse(it).ok_or("unreadable"));
+    }
+}

@@ -282,4 +282,21 @@ mod tests {
             assert_eq!(Packet::decode(encoded(message)), None);
         }
     }
+
+    #[test]
+    fn fuzz_packets() {
+        let mut outbox = Outbox::default();
+        outbox.note(PartitionId(1), TO, Note::Confirm { term: 3, round: 1 });
+        outbox.note(
+            PartitionId(1),
+            TO,
+            Note::Membership { as_of: 3, membership: Membership::default() },
+        );
+        let packets = [encoded(append(5, 10)), outbox.take_packets(member_id(FROM))[0].encode()];
+        let bodies = packets.map(|packet| packet.slice(..packet.len() - 4));
+        trefoil_fuzz::Fuzzer::new(100_000).run(&bodies, |_, body| {
+            let packet = [body, &crc32fast::hash(body).to_le_bytes()].concat();
+            Packet::decode(packet.into()).ok_or("dropped")
+        });
+    }
 }

@@ -12,6 +12,7 @@ mod report;
 mod rows;
 mod stamp;
 mod table;
+mod untrusted;
 mod user;
 
 pub use error::{Error, ErrorKind, Result};
@@ -27,4 +28,5 @@ pub use report::{
 pub use rows::{EncodedRows, Rows, Tag, TagColumn};
 pub use stamp::Stamp;
 pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableChanges, TableDefinition};
+pub use untrusted::{decode_untrusted, is_decoding_untrusted};
 pub use user::{Client, FIRST_USER, Protocol, Role, UserId, Verifier};

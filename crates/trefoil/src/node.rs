@@ -182,6 +182,10 @@ fn write_pid(file: &Path) -> std::io::Result<()> {
 
 fn start_logging(file: Option<&Path>) -> Result<()> {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    // It logs the text that it parses, which may hold a password. The most specific directive counts.
+    let filter = filter
+        .add_directive("sqlparser::parser=off".parse()?)
+        .add_directive("sqlparser=off".parse()?);
     // A full disk must not turn each message into a panic.
     let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
     match file {
@@ -191,6 +195,9 @@ fn start_logging(file: Option<&Path>) -> Result<()> {
         Some(file) => logger.with_ansi(false).with_writer(Arc::new(open_log(file)?)).init(),
     }
     std::panic::set_hook(Box::new(|panic| {
+        if trefoil_model::is_decoding_untrusted() {
+            return;
+        }
         let thread = std::thread::current();
         let backtrace = std::backtrace::Backtrace::force_capture();
         error!("thread '{}' {panic}\n{backtrace}", thread.name().unwrap_or("unnamed"));

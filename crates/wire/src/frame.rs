@@ -130,4 +130,14 @@ mod tests {
         buffer[HEADER_BYTES - 1] = 0xff;
         assert!(take(&mut buffer).is_err());
     }
+
+    #[test]
+    fn fuzz_frames() {
+        let frames = [head(Kind::Request, 1, b"abc", 0), head(Kind::Credit, 1, b"", 0)].concat();
+        trefoil_fuzz::Fuzzer::new(30_000).run(&[frames], |_, bytes| {
+            let mut buffer = BytesMut::from(bytes);
+            while take(&mut buffer)?.is_some() {}
+            io::Result::Ok(())
+        });
+    }
 }

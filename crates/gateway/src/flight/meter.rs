@@ -91,4 +91,10 @@ mod tests {
         let error = Framing::default().advance(&b"\0\x7f\0\0\0"[..]).unwrap_err();
         assert_eq!(error.kind, ErrorKind::TooLarge);
     }
+
+    #[test]
+    fn fuzz_grpc_framing() {
+        let valid = [b"\0\0\0\0\x02ab\0\0\0\0\0\0\0\0\0\x09abc"];
+        trefoil_fuzz::Fuzzer::new(20_000).run(&valid, |_, bytes| Framing::default().advance(bytes));
+    }
 }

@@ -3,6 +3,8 @@
 //! Each call is a connection of its own, whose settings come as its headers.
 
 mod auth;
+#[cfg(test)]
+mod fuzz;
 mod ipc;
 mod metadata;
 mod meter;

@@ -245,7 +245,7 @@ impl<'a> Connection<'a> {
         let mut cursor =
             match (std::mem::replace(&mut portal.stage, Stage::Spent), &prepared.statement) {
                 (Stage::Reading(cursor), _) => {
-                    self.session.check_not_aborted()?;
+                    self.session.check_fetch()?;
                     self.save_batch().await?;
                     cursor
                 }

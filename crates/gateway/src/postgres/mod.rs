@@ -9,6 +9,8 @@ mod batch;
 mod cancel;
 mod connection;
 pub(crate) mod encode;
+#[cfg(test)]
+mod fuzz;
 mod inbox;
 mod login;
 mod named;

@@ -112,7 +112,7 @@ impl Connection<'_> {
         direction: Direction,
         formats: Option<&Formats>,
     ) -> Result<()> {
-        self.session.check_not_aborted()?;
+        self.session.check_fetch()?;
         let portal = self.portals.get(name)?;
         let (skipped, taken) = match (&portal.stage, direction) {
             (_, Direction::Forward(Some(0)) | Direction::Relative(0)) => {

@@ -140,3 +140,21 @@ async fn a_node_hands_over_before_it_stops_and_the_rest_can_sleep_without_it() {
     others.iter().for_each(|group| group.rest(true));
     poll(|| others.iter().all(|group| group.status().borrow().asleep)).await;
 }
+
+#[test]
+fn fuzz_the_write_ahead_log() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (mut cluster, group, term) =
+        runtime.block_on(alone(Options { wal_bytes: 1 << 20, ..Options::default() }));
+    runtime.block_on(write(&group, term, 4, 10));
+    cluster.power_off(1);
+    let (dir, whole) = (cluster.dir(1), cluster.dir(100));
+    copy(&dir, &whole);
+    let file = last_file(&dir);
+    trefoil_fuzz::Fuzzer::new(60).past_checksums().run(&[fs::read(&file).unwrap()], |_, bytes| {
+        cluster.power_off(1);
+        copy(&whole, &dir);
+        fs::write(&file, bytes).unwrap();
+        cluster.open(member(1))
+    });
+}

@@ -124,3 +124,23 @@ fn decode_values(bytes: &[u8]) -> arrow::error::Result<Vec<ArrayRef>> {
     let batch = StreamReader::try_new(bytes, None)?.next().transpose()?;
     Ok(batch.map(|batch| batch.columns().to_vec()).unwrap_or_default())
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringArray;
+
+    use super::*;
+
+    #[test]
+    fn fuzz_the_rows_of_a_write() {
+        let tag = TagColumn { dictionary: vec!["a".into(), "b".into()], codes: vec![0, 1, 1] };
+        let doubles: ArrayRef = Arc::new(Float64Array::from(vec![1.5, 0.1, 1e300]));
+        let texts: ArrayRef = Arc::new(StringArray::from(vec![Some("x"), None, Some("")]));
+        let valid = [vec![doubles.clone()], vec![doubles, texts]].map(|values| {
+            Rows { times: vec![5, 6, 9], tags: vec![tag.clone()], values }.encode().unwrap().bytes
+        });
+        trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {
+            EncodedRows { hash: xxh3_64(bytes), bytes: bytes.to_vec().into() }.decode()
+        });
+    }
+}

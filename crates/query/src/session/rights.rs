@@ -34,8 +34,8 @@ impl Access {
             Set { .. } | Reset(_) | Show(_) | DiscardAll | ClearNothing(_) => Self::Anyone,
             Begin { .. } | SetTransaction { .. } | Commit | Rollback => Self::Anyone,
             Savepoint(_) | Release(_) | RollbackTo(_) => Self::Anyone,
-            Query(_) | CopyOut(..) | Declare(..) | Named(super::Named::Fetch { .. }) => Self::Read,
-            // A statement that was prepared by name is checked itself, each time that it is run.
+            Query(_) | CopyOut(..) | Declare(..) => Self::Read,
+            // What they name is checked itself, each time that it is run or fetched from.
             Named(_) => Self::Anyone,
             InsertValues(..) | InsertQuery(..) | CopyIn(..) => Self::Write,
             Users(statement) if statement.sets_own_password(client) => Self::Own,
@@ -71,6 +71,12 @@ pub(crate) fn require(catalog: &Catalog, client: &Client, role: Option<Role>) ->
 }
 
 impl Session {
+    /// Fails unless the connection may go on reading from a cursor or a portal that is open.
+    pub fn check_fetch(&self) -> Result<()> {
+        self.check_not_aborted()?;
+        self.require(Access::Read, || "fetch from a cursor".into())
+    }
+
     /// Fails unless the user may run this statement now.
     pub(super) fn authorize(&self, statement: &Statement) -> Result<Access> {
         let access = Access::of(&statement.0, &self.client);

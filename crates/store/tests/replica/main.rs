@@ -3,6 +3,7 @@
 mod aggregates;
 mod concurrency;
 mod damage;
+mod fuzz;
 mod histories;
 mod layouts;
 mod model;

@@ -493,4 +493,23 @@ mod tests {
             let _ = Statement::parse_all(&sql);
         }
     }
+
+    #[test]
+    fn fuzz_statements() {
+        let valid = [
+            "CREATE TABLE t (time timestamptz, \"k\" text, PRIMARY KEY (time, k)) WITH (shards = 2, \
+             layouts = 'a (k, time)', time_window = '1.5 hours', retention = '90 days')",
+            "INSERT INTO t (time, k) VALUES ('2026-01-01'::timestamptz, E'\\u00e9\\101'), ($1, $q$x$q$)",
+            "COPY t (k) FROM STDIN (FORMAT csv, DELIMITER ';', QUOTE '\"'); ALTER TABLE t SET (shards = 3)",
+            "CREATE USER ada /* c */ PASSWORD 'é' CONNECTION LIMIT 3 IN ROLE reader; GRANT admin TO ada",
+            "ALTER USER ada SET statement_timeout = '1.5s'; SET LOCAL TIME ZONE '+05:30'; CANCEL QUERY 7",
+            "PREPARE p (int) AS SELECT $1; EXECUTE p (1); DECLARE c CURSOR FOR SELECT 1; FETCH 5 FROM c",
+            "SELECT k, avg(v) FROM t WHERE time > now() - interval '1 hour' AND k IN ('a', 'b') GROUP BY 1",
+        ];
+        trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {
+            let sql = String::from_utf8_lossy(bytes);
+            redact(&sql);
+            Statement::parse_all(&sql)
+        });
+    }
 }

@@ -279,4 +279,22 @@ mod tests {
             let _ = decode("BINARY", &[CopyFormat::SIGNATURE, &[0; 8], &[0, 3], &bytes].concat(), 3);
         }
     }
+
+    #[test]
+    fn fuzz_copy_data() {
+        let rows: [&[_]; 2] = [&[EPOCH, Some(b"k"), None], &[EPOCH, Some(b"k"), Some(b"v")]];
+        let valid = [
+            &b"2026-01-02 03:04:05.6+07\tk\t\\N\r\nepoch\t\\153\t\\x41\\\n\n\\.\n"[..],
+            b"time,k,v\nepoch,\"k\",\"\"\r\n2026-01-02T03:04Z,k,\"a,\"\"\r\nb\"c\n",
+            b"epoch,k,\"\\\"\\\\\"\nepoch,k,-",
+            &binary(&rows),
+        ];
+        let options = ["", "CSV HEADER", "(FORMAT csv, ESCAPE '\\', NULL '-')", "BINARY"];
+        trefoil_fuzz::Fuzzer::new(30_000).run(&valid, |at, data| {
+            let [whole, in_pieces] = [usize::MAX, 3].map(|piece| decode(options[at], data, piece));
+            let shown = |rows: &Result<Rows>| rows.as_ref().ok().map(|rows| format!("{rows:?}"));
+            assert_eq!(shown(&whole), shown(&in_pieces), "where it is cut must not matter");
+            whole
+        });
+    }
 }

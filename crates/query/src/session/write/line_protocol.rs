@@ -316,4 +316,15 @@ mod tests {
             let _ = parse(&text);
         }
     }
+
+    #[test]
+    fn fuzz_line_protocol() {
+        let valid =
+            ["# c\nm\\ 1,a=b\\,c,d=é x=1.5e3,y=-2i,z=3u,s=\"q\\\"\n\",t=true -7\r\n\nm v=f"];
+        trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {
+            let (mut parser, mut point) = (Parser::new(bytes)?, Point::default());
+            while parser.next(&mut point)? {}
+            Result::<()>::Ok(())
+        });
+    }
 }

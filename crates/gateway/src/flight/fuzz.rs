@@ -1,0 +1,65 @@
+//! Fuzzes what Flight SQL's clients send.
+
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::datatypes::{Int8Type, Int32Type};
+use arrow::ipc::CompressionType;
+use arrow::ipc::writer::IpcWriteOptions;
+use arrow_flight::FlightData;
+use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
+use datafusion::common::ScalarValue;
+use futures::{TryStreamExt, stream};
+use prost::Message;
+use trefoil_fuzz::Fuzzer;
+use trefoil_model::{ErrorKind, Result};
+
+use super::ipc::{Decoded, Decoder};
+
+/// Some messages in a row. It has the field of a statement's handle that holds its parameters.
+#[derive(Message)]
+struct Upload {
+    #[prost(message, repeated, tag = "2")]
+    messages: Vec<FlightData>,
+}
+
+fn upload(columns: Vec<ArrayRef>, compression: Option<CompressionType>) -> Vec<u8> {
+    let batch =
+        RecordBatch::try_from_iter(columns.into_iter().map(|column| ("c", column))).unwrap();
+    let messages = FlightDataEncoderBuilder::new()
+        .with_dictionary_handling(DictionaryHandling::Resend)
+        .with_options(IpcWriteOptions::default().try_with_compression(compression).unwrap())
+        .build(stream::iter([Ok(batch)]));
+    Upload { messages: futures::executor::block_on(messages.try_collect()).unwrap() }
+        .encode_to_vec()
+}
+
+#[test]
+fn fuzz_arrow_streams() {
+    let times = || Arc::new(TimestampMicrosecondArray::from(vec![1, 2, 3]).with_timezone("UTC"));
+    let texts = [Some("a text that is too long to be inlined"), None, Some("b")];
+    let lists = [Some(vec![Some(1), None]), None, Some(vec![])];
+    let valid = [
+        upload(vec![times(), Arc::new(DictionaryArray::<Int8Type>::from_iter(texts))], None),
+        upload(vec![times(), Arc::new(StringViewArray::from_iter(texts))], None),
+        upload(
+            vec![times(), Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(lists))],
+            None,
+        ),
+        upload(vec![Arc::new(Decimal128Array::from(vec![1])), Arc::new(NullArray::new(1))], None),
+        upload(vec![Arc::new(Int64Array::from(vec![7; 100]))], Some(CompressionType::LZ4_FRAME)),
+        upload(vec![Arc::new(Int64Array::from(vec![7; 100]))], Some(CompressionType::ZSTD)),
+    ];
+    Fuzzer::new(100_000).run(&valid, |_, bytes| -> Result<()> {
+        let upload = Upload::decode(bytes).map_err(|_| ErrorKind::Protocol.error("no protobuf"))?;
+        let mut decoder = Decoder::default();
+        for message in upload.messages {
+            let Decoded::Batch(batch, _) = decoder.decode(message)? else { continue };
+            // What has been let in must be safe to read, as parameters are.
+            for column in batch.columns() {
+                (0..column.len()).for_each(|row| drop(ScalarValue::try_from_array(column, row)));
+            }
+        }
+        Ok(())
+    });
+}
