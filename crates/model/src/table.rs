@@ -160,11 +160,19 @@ pub struct Table {
     /// Shards in each new window.
     pub shards: u32,
     /// The time that one partition covers.
+    #[serde(deserialize_with = "checked_window")]
     pub time_window: Duration,
     /// How long rows are kept, if not for ever.
     pub retention: Option<Duration>,
     /// How long the table or a window of it waits in the trash, if not the default.
     pub trash_retention: Option<Duration>,
+}
+
+/// Times are divided by it, so it is checked even when it comes from a peer or a file.
+fn checked_window<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Duration, D::Error> {
+    let window = Some(Duration::deserialize(from)?);
+    let window = window.filter(|window| (MIN_WINDOW..=MAX_WINDOW).contains(window));
+    window.ok_or_else(|| serde::de::Error::custom("a table's time_window is out of range"))
 }
 
 impl Table {
@@ -267,8 +275,8 @@ impl Table {
     /// The window that holds `time`, which must be one that the table accepts.
     pub fn window_of(&self, time: i64) -> TimeRange {
         let length = micros(self.time_window);
-        let first = time - time.rem_euclid(length);
-        TimeRange { first, last: first + length - 1 }
+        let first = time.saturating_sub(time.rem_euclid(length));
+        TimeRange { first, last: first.saturating_add(length - 1) }
     }
 
     /// The times that a row may have if it is written at the time `now`.

@@ -176,6 +176,9 @@ impl<'a> Compressed<'a> {
         if self.stored.len() == self.len {
             return Some(Cursor(self.stored));
         }
+        // The frame says its length too. A wrong one must not be given its memory.
+        let framed = zstd::zstd_safe::get_frame_content_size(self.stored).ok()??;
+        (framed == self.len as u64).then_some(())?;
         scratch.clear();
         scratch.reserve(self.len);
         let len = DECOMPRESSOR.with_borrow_mut(|d| d.decompress_to_buffer(self.stored, scratch));

@@ -111,8 +111,8 @@ pub async fn run(options: Options) -> Result<()> {
 
 /// `trefoil worker`, which a node starts. What it prints, the node copies into its own log.
 pub fn work() -> Result<()> {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
+    let logger =
+        tracing_subscriber::fmt().with_env_filter(log_filter()?).log_internal_errors(false);
     logger.without_time().with_ansi(false).with_writer(std::io::stderr).init();
     Err(trefoil_node::run_worker().into())
 }
@@ -180,14 +180,18 @@ fn write_pid(file: &Path) -> std::io::Result<()> {
     std::fs::rename(draft, file)
 }
 
-fn start_logging(file: Option<&Path>) -> Result<()> {
+fn log_filter() -> Result<EnvFilter> {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    // It logs the text that it parses, which may hold a password. The most specific directive counts.
-    let filter = filter
+    // That library logs the text that it parses, which may hold a password.
+    Ok(filter
         .add_directive("sqlparser::parser=off".parse()?)
-        .add_directive("sqlparser=off".parse()?);
+        .add_directive("sqlparser=off".parse()?))
+}
+
+fn start_logging(file: Option<&Path>) -> Result<()> {
     // A full disk must not turn each message into a panic.
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
+    let logger =
+        tracing_subscriber::fmt().with_env_filter(log_filter()?).log_internal_errors(false);
     match file {
         None => {
             logger.with_ansi(std::io::stderr().is_terminal()).with_writer(std::io::stderr).init()

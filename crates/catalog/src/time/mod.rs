@@ -134,7 +134,8 @@ impl Timekeeping {
 
     /// How far retention is behind the time, until an operator confirms an outage.
     pub fn unconfirmed(&self) -> Duration {
-        let beyond = self.outage.map_or(0, |it| self.offset() - it.least - BELIEVED_OUTAGE);
+        let jump = self.outage.map_or(0, |it| self.offset().saturating_sub(it.least));
+        let beyond = jump.saturating_sub(BELIEVED_OUTAGE);
         Duration::from_micros(beyond.max(0) as u64)
     }
 

@@ -12,7 +12,7 @@ use arrow::datatypes::SchemaRef;
 use arrow::ipc::convert::fb_to_schema;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow_flight::FlightData;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, Result, decode_untrusted};
 use trefoil_query::session::off_the_reactor;
 
 use crate::{MAX_MESSAGE_BYTES, message_too_large};
@@ -35,7 +35,13 @@ pub(super) struct Decoder {
 }
 
 impl Decoder {
+    /// After an error, the decoder must not be used again.
     pub fn decode(&mut self, data: FlightData) -> Result<Decoded> {
+        decode_untrusted(|| self.decode_trustingly(data))
+            .unwrap_or_else(|| Err(malformed("its schema and its buffers make no sense together")))
+    }
+
+    fn decode_trustingly(&mut self, data: FlightData) -> Result<Decoded> {
         // Some clients send the command in a message of its own.
         if data.data_header.is_empty() {
             return Ok(Decoded::Nothing);

@@ -141,6 +141,8 @@ async fn a_node_hands_over_before_it_stops_and_the_rest_can_sleep_without_it() {
     poll(|| others.iter().all(|group| group.status().borrow().asleep)).await;
 }
 
+/// This does not go past the checksums. Behind them is raft-engine's own parser, which believes what they
+/// vouch for (see journal/fuzzing.md).
 #[test]
 fn fuzz_the_write_ahead_log() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -151,7 +153,7 @@ fn fuzz_the_write_ahead_log() {
     let (dir, whole) = (cluster.dir(1), cluster.dir(100));
     copy(&dir, &whole);
     let file = last_file(&dir);
-    trefoil_fuzz::Fuzzer::new(60).past_checksums().run(&[fs::read(&file).unwrap()], |_, bytes| {
+    trefoil_fuzz::Fuzzer::new(60).run(&[fs::read(&file).unwrap()], |_, bytes| {
         cluster.power_off(1);
         copy(&whole, &dir);
         fs::write(&file, bytes).unwrap();

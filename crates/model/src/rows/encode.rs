@@ -8,15 +8,16 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
+use arrow::buffer::Buffer;
 use arrow::datatypes::Float64Type;
-use arrow::ipc::reader::StreamReader;
+use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Rows, TagColumn, arrow_failure, narrow, steps};
-use crate::{Error, ErrorKind, Result};
+use crate::{Error, ErrorKind, Result, decode_untrusted};
 
 /// Compressed, checksummed [`Rows`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +90,10 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 
 fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
     let (packed, narrow): (&[u8], Vec<Option<&[u8]>>) = take(&mut bytes)?;
-    let plain = lz4_flex::decompress_size_prepended(packed).ok()?;
+    let (length, packed) = lz4_flex::block::uncompressed_size(packed).ok()?;
+    // No byte of LZ4 stands for more than 255.
+    (length <= 255 * packed.len()).then_some(())?;
+    let plain = lz4_flex::decompress(packed, length).ok()?;
     let bytes = &mut &plain[..];
     let (len, tags): (u32, usize) = take(bytes)?;
     let len = len as usize;
@@ -97,7 +101,8 @@ fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
     let tag = |_| Some(TagColumn { dictionary: take(bytes)?, codes: steps::take(bytes, len)? });
     let tags = (0..tags).map(tag).collect::<Option<_>>()?;
 
-    let mut others = decode_values(take(bytes)?).ok()?.into_iter();
+    let others = take(bytes)?;
+    let mut others = decode_untrusted(|| decode_values(others))?.ok()?.into_iter();
     let array = |narrow: Option<&[u8]>| match narrow {
         Some(bytes) => Some(Arc::new(Float64Array::from(narrow::take(bytes, len)?)) as ArrayRef),
         None => others.next(),
@@ -121,7 +126,8 @@ fn decode_values(bytes: &[u8]) -> arrow::error::Result<Vec<ArrayRef>> {
     if bytes.is_empty() {
         return Ok(Vec::new());
     }
-    let batch = StreamReader::try_new(bytes, None)?.next().transpose()?;
+    // Unlike `StreamReader`, this takes no memory for lengths that are only announced.
+    let batch = StreamDecoder::new().decode(&mut Buffer::from(bytes))?;
     Ok(batch.map(|batch| batch.columns().to_vec()).unwrap_or_default())
 }
 

@@ -68,7 +68,8 @@ pub(super) fn put<T: Stepped>(out: &mut Vec<u8>, mut items: &[T]) {
 
 /// Takes a column of `len` items off the front of `bytes`, if one is there.
 pub(super) fn take<T: Stepped>(bytes: &mut &[u8], len: usize) -> Option<Vec<T>> {
-    let mut items: Vec<T> = Vec::with_capacity(len);
+    // The length is not believed further than the steps bear it out.
+    let mut items: Vec<T> = Vec::with_capacity(len.min(1 << 20));
     while items.len() < len {
         let count = usize::try_from(take_varint(bytes)?).ok()?;
         (1..=len - items.len()).contains(&count).then_some(())?;

@@ -45,7 +45,8 @@ impl Blocks {
 
     /// The list, from the cache or else from the segment at `path`.
     pub fn list(&self, path: &Path) -> Result<Arc<Vec<Block>>> {
-        self.list.get(path)
+        let list = self.list.get(path)?;
+        if list.len() == self.count { Ok(list) } else { Err(super::malformed(path)) }
     }
 }
 
@@ -96,6 +97,7 @@ impl Segment {
     ) -> Option<(usize, usize)> {
         let list = stripes.first().map(|_| &self.index.blocks.list)?;
         let list = if may_read { list.get(&self.file.path).ok() } else { list.peek() }?;
+        (list.len() == self.index.blocks.count).then_some(())?;
         let (mut found, mut tried) = (0, 0);
         for stripe in stripes.chunks(stride).map(|some| &list[some[some.len() / 2].clone()]) {
             found += stripe.iter().filter(|block| block.bounds.admit(time, ranks)).count();

@@ -35,6 +35,7 @@ mod tiers;
 mod write;
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -70,7 +71,7 @@ pub struct Extent {
 
 impl Extent {
     pub fn end(self) -> u64 {
-        self.offset + u64::from(self.len)
+        self.offset.saturating_add(self.len.into())
     }
 
     fn check(self, bytes: &[u8], path: &Path) -> Result<()> {
@@ -81,11 +82,23 @@ impl Extent {
     }
 
     fn read(self, file: &File, path: &Path) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; self.len as usize];
-        file.read_exact_at(&mut bytes, self.offset).map_err(unreadable(path))?;
+        let mut bytes = Vec::new();
+        read_into(&mut bytes, (file, path), self.offset..self.end())?;
         self.check(&bytes, path)?;
         Ok(bytes)
     }
+}
+
+/// Reads a range of a file. A long one is held against the file's length before it is given any memory.
+fn read_into(bytes: &mut Vec<u8>, (file, path): (&File, &Path), range: Range<u64>) -> Result<()> {
+    const LONG: u64 = 16 << 20;
+    let is_in_file =
+        || Ok::<_, Error>(range.end <= file.metadata().map_err(unreadable(path))?.len());
+    if range.end > i64::MAX as u64 || range.end - range.start > LONG && !is_in_file()? {
+        return Err(malformed(path));
+    }
+    bytes.resize((range.end - range.start) as usize, 0);
+    file.read_exact_at(bytes, range.start).map_err(unreadable(path))
 }
 
 /// All that is known of a segment without reading it.
@@ -127,6 +140,20 @@ struct Contents {
     tiers: Vec<Places>,
 }
 
+impl Index {
+    /// The contents, if they have a place for each stripe, tier and roster that the index counts.
+    fn contents(&self, path: &Path) -> Result<Arc<Contents>> {
+        let contents = self.contents.get(path)?;
+        let has = |tier: &Tier| {
+            contents.tiers.get(tier.number).is_some_and(|it| it.roster_ends.len() == tier.rosters())
+        };
+        let fits = contents.stripes.len() == self.blocks.len().div_ceil(blocks::STRIPE_BLOCKS)
+            && has(&self.series)
+            && self.cohorts.iter().all(has);
+        if fits { Ok(contents) } else { Err(malformed(path)) }
+    }
+}
+
 /// A segment file and its index.
 pub struct Segment {
     pub file: StoredFile,
@@ -148,7 +175,7 @@ impl Segment {
     }
 
     fn contents(&self) -> Result<Arc<Contents>> {
-        self.index.contents.get(&self.file.path)
+        self.index.contents(&self.file.path)
     }
 
     /// Checks that the file is there, as long as it was written, and ends with its index.
@@ -163,7 +190,7 @@ impl Segment {
         self.index.blocks.list.read(path)?;
         check_each(
             path,
-            self.index.contents.read(path)?.tiers[1..].iter().flat_map(Places::extents),
+            self.index.contents.read(path)?.tiers.iter().skip(1).flat_map(Places::extents),
         )
     }
 }

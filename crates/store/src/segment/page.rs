@@ -13,14 +13,12 @@
 //! wants. A page without rows has no bytes.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use trefoil_model::{ColumnType, Result};
 
 use super::summary::Survey;
-use super::{Extent, Index, Tier, malformed};
-use crate::directory::unreadable;
+use super::{Extent, Index, Tier, malformed, read_into};
 use crate::series::Selection;
 use crate::wire::{Cursor, Numbers, put_numbers, put_section, put_unsigned, unzigzag, zigzag};
 
@@ -165,13 +163,16 @@ pub fn read_each(
     wanted: &mut [usize],
     mut visit: impl FnMut(usize, &[u8]) -> Option<()>,
 ) -> Result<()> {
+    if wanted.iter().any(|&at| at >= extents.len()) {
+        return Err(malformed(path));
+    }
     wanted.sort_unstable_by_key(|&at| extents[at].end());
     let mut window = Vec::new();
-    let is_near = |&a: &usize, &b: &usize| extents[b].offset <= extents[a].end() + MAX_GAP;
+    let is_near =
+        |&a: &usize, &b: &usize| extents[b].offset <= extents[a].end().saturating_add(MAX_GAP);
     for run in wanted.chunk_by(is_near).flat_map(|run| run.chunks(MAX_AT_ONCE)) {
         let offset = run.iter().map(|&at| extents[at].offset).min().unwrap_or(0);
-        window.resize((extents[run[run.len() - 1]].end() - offset) as usize, 0);
-        file.read_exact_at(&mut window, offset).map_err(unreadable(path))?;
+        read_into(&mut window, (file, path), offset..extents[run[run.len() - 1]].end())?;
         for &at in run {
             let extent = extents[at];
             let bytes = &window[(extent.offset - offset) as usize..][..extent.len as usize];

@@ -142,7 +142,7 @@ impl Slots {
         pages: &mut [usize],
         wanted: Option<&Selection>,
     ) -> Result<()> {
-        let (count, contents) = (index.series.rosters(), index.contents.get(file.1)?);
+        let (count, contents) = (index.series.rosters(), index.contents(file.1)?);
         let mut rosters: Vec<usize> = pages.iter().map(|page| page % count).collect();
         rosters.sort_unstable();
         rosters.dedup();
