@@ -16,7 +16,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import PATIENCE, Load, Node, ports, readings, trefoil, wait_until
+from harness import PATIENCE, Load, Node, eventually, ports, readings, trefoil, wait_until
 from harness.clients import Refused, User
 from harness.command import BINARY, environment
 from harness.wire import Wire, message
@@ -144,6 +144,27 @@ def test_the_authority_is_replaced_under_load_and_a_node_that_joins_then_gets_it
         newcomer.connect(sslrootcert=str(old_authority))
 
 
+def test_a_cluster_that_has_data_and_users_is_secured_by_a_restart(cluster):
+    cluster.sql(readings.create() + "; CREATE USER ada PASSWORD 'secret' IN ROLE reader")
+    readings.insert(cluster, [readings.row(value=1.5)])
+    cluster.stop()
+    trefoil("certs", "create", "--dir", cluster.certs, "localhost")
+    for node in cluster.nodes:
+        node.start("--config", node.dir / "config.toml", "--tls-dir", cluster.certs / "hosts/localhost")
+    read = lambda: cluster.connect(user="ada", password="secret", sslmode="require")
+    with eventually(read) as connection:
+        assert eventually(lambda: connection.execute("SELECT value FROM readings").fetchall()) == [(1.5,)]
+    with pytest.raises(psycopg.OperationalError, match="no password supplied"):
+        cluster.connect()
+
+
+def test_a_strangers_headers_are_bounded(shared_cluster):
+    with socket.create_connection(("127.0.0.1", shared_cluster.node(1).http_port), PATIENCE) as peer:
+        with contextlib.suppress(ConnectionError):
+            peer.sendall(b"GET /live HTTP/1.1\r\nX: " + b"x" * 200_000 + b"\r\nConnection: close\r\n\r\n")
+        assert b" 200 " not in everything_from(peer)
+
+
 def test_the_commands_check_the_certificate_and_never_show_the_password(shared_secure_cluster, tmp_path):
     cluster = shared_secure_cluster
     url = f"postgres://127.0.0.1:{cluster.node(1).port}"
@@ -179,13 +200,15 @@ def test_strangers_who_hold_sockets_keep_nobody_out(up):
 
 def test_a_client_has_only_so_long_to_log_in_and_only_so_many_are_let_in(up):
     cluster = up(nodes=1, secure=True, login_timeout="3s", max_connections=1)
-    node, admin = cluster.node(1), User(cluster.node(1), "trefoil", cluster.password)
-    with admin.postgres() as first:
+    node, reader = cluster.node(1), User(cluster.node(1), "ada", "secret")
+    node.sql("CREATE USER ada PASSWORD 'secret' IN ROLE reader")
+    with eventually(reader.postgres) as first:
         silent = [socket.create_connection(("127.0.0.1", port), PATIENCE) for port in all_ports(node)]
         for peer in silent:
             peer.sendall(b"\x16")
         with pytest.raises(Refused, match="already has 1 connections"):
-            admin.run("postgres", "SELECT 1")
+            reader.run("postgres", "SELECT 1")
+        assert node.value("SELECT 1") == 1, "an admin still gets in"
         for peer in silent:
             with peer:
                 everything_from(peer)

@@ -22,6 +22,8 @@ use trefoil_model::{ErrorKind, Result};
 
 use crate::throttle::source;
 
+/// Connections beyond the limit, so that an admin can get in to deal with whoever has filled the port.
+const RESERVED_FOR_ADMINS: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_millis(5);
 
 /// The limits of one port.
@@ -159,12 +161,12 @@ impl Pending {
 
 impl Slot {
     /// Notes that the connection has logged in, unless the port is full. It may be called again.
-    pub fn log_in(&self) -> Result<()> {
+    pub fn log_in(&self, is_admin: bool) -> Result<()> {
         if self.is_logged_in.load(Relaxed) {
             return Ok(());
         }
         let (mut state, limit) = (self.port.state.lock(), self.port.limits.connections);
-        if state.logged_in >= limit {
+        if state.logged_in >= limit.saturating_add(if is_admin { RESERVED_FOR_ADMINS } else { 0 }) {
             let message = format!("this node already has {limit} connections on this port");
             return Err(ErrorKind::TooManyConnections.error(message));
         }
@@ -212,7 +214,7 @@ mod tests {
         let limits = Limits { connections: 9, pending: 3, login_time: LONG, grace: Duration::ZERO };
         let listener = listen(limits);
         let mut user = connect(&listener).await;
-        user.2.log_in().unwrap();
+        user.2.log_in(false).unwrap();
         let mut slow = connect(&listener).await;
         listener.port.state.lock().pending.get_mut(&slow.2.id).unwrap().source = [10; 4].into();
         let mut flood = Vec::new();
@@ -227,7 +229,7 @@ mod tests {
     async fn only_a_connection_that_has_logged_in_outlives_the_deadline() {
         let listener = listen(Limits { login_time: LONG, ..Limits::default() });
         let (mut user, mut stranger) = (connect(&listener).await, connect(&listener).await);
-        user.2.log_in().unwrap();
+        user.2.log_in(false).unwrap();
         listener.port.make_room(Instant::now() + LONG);
         assert!(is_open(&mut user).await && !is_open(&mut stranger).await);
     }
@@ -236,9 +238,9 @@ mod tests {
     async fn a_full_port_refuses_logins_until_a_connection_closes() {
         let listener = listen(Limits { connections: 1, ..Limits::default() });
         let (first, second) = (connect(&listener).await, connect(&listener).await);
-        first.2.log_in().unwrap();
-        assert_eq!(second.2.log_in().unwrap_err().kind, ErrorKind::TooManyConnections);
+        first.2.log_in(false).unwrap();
+        assert_eq!(second.2.log_in(false).unwrap_err().kind, ErrorKind::TooManyConnections);
         drop(first);
-        second.2.log_in().unwrap();
+        second.2.log_in(false).unwrap();
     }
 }

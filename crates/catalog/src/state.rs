@@ -167,9 +167,10 @@ pub struct Placement {
 
 impl Catalog {
     /// All that planning a query needs. That leaves out the tables' windows and the audit log,
-    /// which are most of a catalog and most of what changes in it.
+    /// which are most of a catalog and most of what changes in it. It also leaves out the passwords.
     pub fn outline(&self) -> Self {
         let mut outline = Self { version: 0, audit: AuditLog::default(), ..self.clone() };
+        Arc::make_mut(&mut outline.users).forget_passwords();
         for entry in outline.tables.values_mut().map(Arc::make_mut) {
             entry.windows.clear();
             entry.trash.windows.clear();

@@ -95,6 +95,10 @@ impl Users {
         self.by_name.iter().map(|(name, user)| (name.as_str(), user))
     }
 
+    pub(crate) fn forget_passwords(&mut self) {
+        self.by_name.values_mut().for_each(|user| Arc::make_mut(user).password = None);
+    }
+
     /// These users after a change. `request` is drawn at random, and is the same in every retry.
     pub(crate) fn after(&self, request: u64, change: &UserChange) -> Result<Self> {
         let mut users = self.clone();

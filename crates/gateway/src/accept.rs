@@ -5,7 +5,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use axum::serve::IncomingStream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -26,7 +25,7 @@ pub(crate) struct Origin(pub Arc<Slot>);
 
 pub(crate) struct Connection {
     stream: Stream,
-    origin: Origin,
+    pub origin: Origin,
 }
 
 pub(crate) struct Connections {
@@ -48,7 +47,7 @@ pub(crate) fn connections(
             tokio::spawn(async move {
                 // Such a client may connect long before its first request, and is no stranger meanwhile.
                 if logins.needs_no_password(&slot) {
-                    let _ = slot.log_in();
+                    let _ = slot.log_in(false);
                 }
                 if let Ok(stream) = open(socket, logins.security.tls.as_ref(), protocol).await {
                     let _ = sender.send(Connection { stream, origin: Origin(slot.into()) }).await;
@@ -86,25 +85,6 @@ impl futures::Stream for Connections {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Connection>> {
         self.ready.poll_recv(context)
-    }
-}
-
-impl axum::serve::Listener for Connections {
-    type Io = Connection;
-    type Addr = ();
-
-    async fn accept(&mut self) -> (Connection, ()) {
-        (self.ready.recv().await.expect("accepting never ends"), ())
-    }
-
-    fn local_addr(&self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl axum::extract::connect_info::Connected<IncomingStream<'_, Connections>> for Origin {
-    fn connect_info(connection: IncomingStream<'_, Connections>) -> Self {
-        connection.io().origin.clone()
     }
 }
 

@@ -18,7 +18,7 @@ use trefoil_auth::password::{self, ClientKey};
 use trefoil_auth::token::Token;
 use trefoil_auth::{Slot, Throttle};
 use trefoil_catalog::{MAX_USER_NAME_BYTES, User};
-use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Protocol, Result, Verifier};
+use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Protocol, Result, Role, Verifier};
 use trefoil_query::Engine;
 
 use crate::{Security, stopped};
@@ -136,7 +136,13 @@ impl Logins {
                 ));
             }
         };
-        slot.log_in().map(|()| login)
+        self.admit(slot, &login.client).map(|()| login)
+    }
+
+    /// Counts a connection among those that have logged in, if there is room for it.
+    pub fn admit(&self, slot: &Slot, client: &Client) -> Result<()> {
+        let catalog = self.engine.cluster().catalog();
+        slot.log_in(catalog.users.of(client).is_some_and(|user| user.has(Role::Admin)))
     }
 }
 

@@ -5,7 +5,8 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::{ConnectInfo, Request, State};
+use axum::Extension;
+use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
@@ -21,7 +22,7 @@ pub(super) const OPEN_PATHS: [&str; 4] = ["/live", "/health", "/ready", "/ping"]
 
 pub(super) async fn authenticate(
     State(logins): State<Arc<Logins>>,
-    ConnectInfo(origin): ConnectInfo<Origin>,
+    Extension(origin): Extension<Origin>,
     mut request: Request,
     next: Next,
 ) -> Response {

@@ -9,13 +9,20 @@ mod write;
 
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Router, middleware};
+use axum::{Extension, Router, middleware};
+use futures::StreamExt;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tower::Layer;
 use trefoil_auth::Listener;
 use trefoil_model::{Protocol, Result};
 
-use crate::accept::{self, Origin};
-use crate::{Shared, probes};
+use crate::{MAX_SILENCE, Shared, accept, probes};
 use failure::Failure;
+
+/// All that a connection holds of a request before its client has logged in, and so the limit on headers.
+const BUFFER_BYTES: usize = 64 << 10;
 
 /// Every route but those in [`auth::OPEN_PATHS`] needs a login, and can take an `Extension<Arc<Client>>`.
 pub(crate) async fn serve(shared: Shared, listener: Listener) -> Result<()> {
@@ -25,7 +32,14 @@ pub(crate) async fn serve(shared: Shared, listener: Listener) -> Result<()> {
         .route("/ping", get(async || StatusCode::NO_CONTENT))
         .with_state(shared.clone())
         .merge(probes::routes(shared.engine.clone()));
-    let connections = accept::connections(listener, &shared.logins, Protocol::Http);
+    let mut connections = accept::connections(listener, &shared.logins, Protocol::Http);
     let routes = routes.layer(middleware::from_fn_with_state(shared.logins, auth::authenticate));
-    Ok(axum::serve(connections, routes.into_make_service_with_connect_info::<Origin>()).await?)
+    let mut server = http1::Builder::new();
+    server.timer(TokioTimer::new()).header_read_timeout(MAX_SILENCE).max_buf_size(BUFFER_BYTES);
+    while let Some(connection) = connections.next().await {
+        let service = Extension(connection.origin.clone()).layer(routes.clone());
+        let service = TowerToHyperService::new(service);
+        tokio::spawn(server.serve_connection(TokioIo::new(connection), service));
+    }
+    Ok(())
 }

@@ -80,7 +80,7 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
         let (logins, user) = (&door.shared.logins, &startup.user);
         let login = login::log_in(logins, &slot, user, encryption, &mut reader, &mut outbox);
         let (client, limit) = Box::pin(login).await?;
-        slot.log_in()?;
+        logins.admit(&slot, &client)?;
         let registration = door.registry.register(&client, limit)?;
         let mut session = door.shared.session(client);
         for (name, value) in startup.settings {
