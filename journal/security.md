@@ -93,6 +93,9 @@ The old limit stopped accepting at 6,000 sockets, so a stranger who held that ma
 not do, since 2,000 dashboards reconnect from one Grafana host when a node is lost. Now connections that have not logged in have a
 limit of their own, and when it is reached, the address with the most loses its oldest, provided that is two seconds old.
 
+Once logged in, a reader could still fill a port, so admins have eight connections beyond the limit. And HTTP's library would
+buffer 400 kB of headers for each stranger, so its connections are now served with a buffer of 64 KiB.
+
 ## A leak that I did not expect
 
 The test that searches every file for a password runs the nodes with `RUST_LOG=trace`. It found passwords in the log: the SQL parser's

@@ -7,8 +7,8 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
 
-use trefoil_model::Result;
 use trefoil_model::format::{HEADER, check_version, unknown_version};
+use trefoil_model::{ErrorKind, Result};
 
 const FILE: &str = "format";
 /// raft-engine's files begin with this and their version, as eight bytes with the lowest last.
@@ -29,6 +29,22 @@ pub fn check_format(dir: &Path) -> Result<()> {
             if found == ENGINE_VERSION + 1 || (found ^ ENGINE_VERSION).count_ones() > 1 {
                 return Err(unknown_version(path.display(), found));
             }
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a file's header says that its batches are aligned, which ours never are. No checksum covers that
+/// number, and raft-engine would ask for as much memory as it says, and so end the process at each start.
+pub(crate) fn check_alignment(dir: &Path) -> Result<()> {
+    let start = [ENGINE_NAME, &u64::from(ENGINE_VERSION).to_be_bytes()].concat();
+    for path in fs::read_dir(dir)?.flatten().map(|entry| entry.path()) {
+        let mut header = [0; ENGINE_NAME.len() + 16];
+        let read = File::open(&path).and_then(|mut file| file.read_exact(&mut header));
+        if read.is_ok() && header.strip_prefix(&start[..]).is_some_and(|it| it != [0; 8]) {
+            return Err(
+                ErrorKind::Corrupt.error(format!("{} has a damaged header", path.display()))
+            );
         }
     }
     Ok(())

@@ -21,7 +21,7 @@ use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result};
 use crate::Options;
 use crate::disk::{Batch, Disk, Record};
 use crate::doubt::Reboots;
-use crate::format::note_format;
+use crate::format::{check_alignment, note_format};
 use crate::mark::Mark;
 use crate::receipt::Receipt;
 use crate::reserve::Reserve;
@@ -103,6 +103,7 @@ impl Wal {
             || ErrorKind::InvalidParameter.error(format!("{} is not valid UTF-8", dir.display()));
         std::fs::create_dir_all(dir)?;
         note_format(dir);
+        check_alignment(dir)?;
         // raft-engine syncs the directory, but not its name.
         File::open(dir.join(".."))?.sync_all()?;
         let file_bytes = (options.wal_bytes as u64 / FILES).max(4096);

@@ -160,3 +160,17 @@ fn fuzz_the_write_ahead_log() {
         cluster.open(member(1))
     });
 }
+
+#[tokio::test]
+async fn a_flipped_bit_in_a_files_unchecked_header_is_damage_and_no_call_for_a_terabyte() {
+    let (mut cluster, group, term) = alone(Options::default()).await;
+    write(&group, term, 1, 10).await;
+    cluster.stop(1);
+    let file = last_file(&cluster.dir(1));
+    let mut bytes = fs::read(&file).unwrap();
+    // The alignment follows a name of 53 bytes and a version. It counts only at a torn batch.
+    bytes[53 + 8 + 2] ^= 1;
+    bytes.extend([0; 32]);
+    fs::write(file, bytes).unwrap();
+    assert_eq!(cluster.open(member(1)).unwrap_err().kind, ErrorKind::Corrupt);
+}

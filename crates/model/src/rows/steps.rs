@@ -68,8 +68,15 @@ pub(super) fn put<T: Stepped>(out: &mut Vec<u8>, mut items: &[T]) {
 
 /// Takes a column of `len` items off the front of `bytes`, if one is there.
 pub(super) fn take<T: Stepped>(bytes: &mut &[u8], len: usize) -> Option<Vec<T>> {
-    // The length is not believed further than the steps bear it out.
-    let mut items: Vec<T> = Vec::with_capacity(len.min(1 << 20));
+    // A great length is given its memory only if the steps bear it out.
+    if len > 1 << 20 {
+        let (mut ahead, mut left) = (*bytes, len as u64);
+        while left > 0 {
+            let [count, ..] = [(); 3].map(|()| take_varint(&mut ahead));
+            left = left.checked_sub(count?)?;
+        }
+    }
+    let mut items: Vec<T> = Vec::with_capacity(len);
     while items.len() < len {
         let count = usize::try_from(take_varint(bytes)?).ok()?;
         (1..=len - items.len()).contains(&count).then_some(())?;
