@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from differential import panels, trial
+from differential import beside, panels, trial
 from differential.table import LAYOUTS
 from harness import eventually, wait_until
 
@@ -39,6 +39,19 @@ def test_refreshed_panels_give_the_oracles_answer_from_summaries_and_caches(unst
     assert counts["queries that return rows"] > 0.75 * counts["panels"]
     assert counts["panels with a cached plan"] > 0.75 * counts["panels"]
     assert counts["panels that read fewer blocks by shortcuts"] > 0.15 * counts["panels"]
+
+
+@pytest.mark.parametrize("seed", range(1, 3))
+def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, seed):
+    cluster = trial.start(unstarted())
+    outcome = beside.StructureTrial([node.url for node in cluster.nodes], seed).run()
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+
+    # Refusing everything would pass too.
+    counts = outcome.counts
+    assert counts["queries beside PostgreSQL: equal"] > 0.95 * beside.StructureTrial.QUERIES
+    assert counts["queries that return rows"] > 0.75 * beside.StructureTrial.QUERIES
 
 
 def test_a_snapshot_has_one_answer_while_one_replica_is_seconds_behind_and_another_merges(unstarted):

@@ -23,10 +23,11 @@ EARLIER = {"horology": "date time timetz timestamp timestamptz interval".split()
 SETTINGS = ["TimeZone", "DateStyle", "IntervalStyle"]
 #: The files choose other styles of output, which Trefoil lacks. Their queries are compared in these.
 STYLES = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET extra_float_digits = 1"
-#: A query with one of these has no one answer, or depends on where PostgreSQL keeps a row.
+#: A query with one of these has no one answer, or depends on how PostgreSQL keeps a row or a view.
 VOLATILE = set(
     """random now clock_timestamp current_timestamp current_time localtime localtimestamp nextval currval
-    statement_timestamp transaction_timestamp gen_random_uuid tablesample ctid tableoid xmin""".split()
+    statement_timestamp transaction_timestamp gen_random_uuid tablesample ctid tableoid xmin
+    pg_get_viewdef""".split()
 )
 SUMS = ("sum", "avg", "var", "stddev", "covar", "corr", "regr")
 #: How far PostgreSQL's rounded sums may lie from exact ones. It adds `real`s in single precision.

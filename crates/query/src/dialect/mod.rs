@@ -19,6 +19,7 @@ use datafusion::execution::SessionStateBuilder;
 
 pub(crate) use aggregate::MAX;
 pub(crate) use aggregate::{Framed, keep_the_same};
+pub(crate) use rewrite::series_column;
 pub(crate) use rewrite::{COUNTERS, ORDERED, RANKS};
 pub(crate) use scalar::bucket::Bucket;
 pub(crate) use scalar::builtin::called;

@@ -36,6 +36,7 @@ use datafusion::optimizer::AnalyzerRule;
 pub use guards::{KeepGroupKeys, guard};
 pub use null_safe_joins::NullSafeJoins;
 pub use repeated_keys::DropRepeatedKeys;
+pub use sorts::series_column;
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::RANKS};
 
 #[derive(Debug)]

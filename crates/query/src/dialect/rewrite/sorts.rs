@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
+use datafusion::datasource::DefaultTableSource;
+use datafusion::functions_table::generate_series::GenerateSeriesTable;
 use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, Sort, SortExpr};
 
 use super::{bare, keys};
@@ -62,12 +64,25 @@ fn is_sorted(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => true,
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => is_sorted(plan.inputs()[0]),
+        LogicalPlan::TableScan(_) => series_column(plan).is_some(),
         // It counts, one row at a time, and perhaps only the limit will stop it.
         LogicalPlan::RecursiveQuery(query) => {
             let is_last_round = |plan: &LogicalPlan| matches!(plan, LogicalPlan::TableScan(_));
             is_one_row(source(&query.static_term)) && is_last_round(source(&query.recursive_term))
         }
         _ => false,
+    }
+}
+
+/// The column of a series of integers, if a plan has a row for each. It has them in the series' order.
+pub fn series_column(plan: &LogicalPlan) -> Option<Expr> {
+    match plan {
+        LogicalPlan::Projection(projection) => series_column(&projection.input),
+        LogicalPlan::TableScan(scan) => {
+            let table = &scan.source.downcast_ref::<DefaultTableSource>()?.table_provider;
+            table.downcast_ref::<GenerateSeriesTable>().and(keys::columns(plan.schema()).next())
+        }
+        _ => None,
     }
 }
 

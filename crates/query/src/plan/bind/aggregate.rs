@@ -258,6 +258,9 @@ impl Binder<'_> {
             ("min" | "max", DataType::LargeUtf8) => result = Some(DataType::Utf8View),
             ("sum", DataType::Float32) => result = Some(DataType::Float32),
             ("regr_count" | "approx_distinct", _) => result = Some(DataType::Int64),
+            ("string_agg", ty) if !ty.is_string() && !ty.is_null() => {
+                return Err(refusal("string_agg of anything but text", "Cast its values to text."));
+            }
             ("string_agg", _) => result = Some(DataType::Utf8View),
             ("percentile_cont", DataType::Interval(_) | DataType::Duration(_)) => {
                 return Err(refusal(

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 
-use super::query::{has_no_tail, keeps_copies, values_of};
+use super::query::{has_no_tail, is_one_row, keeps_copies, values_of};
 use super::scope::{Named, Scope};
 use super::{Binder, Relation, error, folded, foreign, refusal};
 
@@ -158,6 +158,10 @@ impl Binder<'_> {
             if !has_recurred || next.columns.len() != types.len() {
                 return this.set_operation(*op, keeps_copies, [first, next]);
             }
+            if keeps_copies && never_ends(&next.plan) && !is_one_row(&first.plan) {
+                let what = "an endless recursive CTE of several rows in each round";
+                return Err(refusal(what, "Count the rounds in a column, and stop at a number."));
+            }
             let (start, step) = (Arc::new(first.plan), Arc::new(this.conform(next, &types)?.plan));
             let plan = LogicalPlan::RecursiveQuery(RecursiveQuery::try_new(
                 table,
@@ -182,6 +186,14 @@ impl Binder<'_> {
         let columns = self.declare_all(&plan).into_iter().zip(names);
         let columns = columns.map(|(column, name)| Named { name, ..column }).collect();
         Ok(Relation { plan, columns, order: Vec::new() })
+    }
+}
+
+/// Whether a recursive term plainly has a row for each row of the round before.
+fn never_ends(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(projection) => never_ends(&projection.input),
+        other => matches!(other, LogicalPlan::TableScan(_)),
     }
 }
 

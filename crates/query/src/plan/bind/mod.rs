@@ -45,6 +45,7 @@ use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 
 use super::logical::Planner;
+use crate::dialect::series_column;
 use crate::dialect::typing::Typer;
 use crate::failure::into_datafusion;
 pub(crate) use expression::is_column;
@@ -116,7 +117,9 @@ struct Relation {
 impl Relation {
     /// The plan, with its rows in their order.
     fn sorted(self) -> LogicalPlan {
-        if self.order.is_empty() || matches!(self.plan, LogicalPlan::Limit(_)) {
+        // A series is left to stream. No query can name its own column, so that is never a client's key.
+        let is_series = matches!(&self.order[..], [key] if series_column(&self.plan).as_ref() == Some(&key.expr));
+        if self.order.is_empty() || is_series || matches!(self.plan, LogicalPlan::Limit(_)) {
             return self.plan;
         }
         let (expr, input) = (self.order, Arc::new(self.plan));

@@ -354,9 +354,10 @@ impl Binder<'_> {
 }
 
 /// Whether a plan plainly has at most one row.
-fn is_one_row(plan: &LogicalPlan) -> bool {
+pub(super) fn is_one_row(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::EmptyRelation(_) => true,
+        LogicalPlan::Values(values) => values.values.len() == 1,
         LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => is_one_row(plan.inputs()[0]),
         _ => false,

@@ -211,6 +211,6 @@ impl Binder<'_> {
         let value = columns.remove(0).expr;
         self.level().order = vec![value.clone().sort(step > 0, false)];
         let position = (value.clone() - lit(start)) / lit(step) + lit(1i64);
-        Ok(Some((plan, vec![self.convert(value, &ty)?], position)))
+        Ok(Some((plan, vec![cast(value, ty)], position)))
     }
 }

@@ -89,7 +89,11 @@ impl<'a> Words<'a> {
                     && self.are(self.after_brackets(at), "union|intersect|except|limit|offset")
         };
         let starts_body = || at == 0 || self.are(before, "(|)|union|intersect|except|all|distinct");
+        let is_last = || self.0.get(at + 1).is_none_or(|(_, token)| **token == Token::SemiColon);
         Some(match () {
+            () if self.are(at, "select") && !self.are(before, ".|as") && is_last() => {
+                (1, "select from ( select null )")
+            }
             () if self.are(before, "(") && starts_query() => (0, "with \0 as ( select null )"),
             () if self.are(at, "table") && starts_body() => (1, "select * from"),
             () if self.are(before, "from|join|table|, only") => (1, ""),
