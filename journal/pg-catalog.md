@@ -32,11 +32,14 @@ has no `regclass`, no records and no vectors.) This option was reasoned about an
 **A row-at-a-time evaluator for queries that read only the catalog.** This is what we built, as the crate `pgcatalog`. With nested
 loops, a correlated subquery is simply run again for each outer row, so the hardest constructs need no code of their own. It takes
 every operator, cast and ordinary function from the `scalar` crate, so there is still only one of each. The price is a second, small
-implementation of joins, groups and sorts, of about 2,000 lines. It runs in a worker process like any other query, and it counts its steps
+implementation of joins, groups and sorts, of about 2,400 lines. It runs in a worker process like any other query, and it counts its steps
 and the values it keeps, so that a runaway query ends with `54000`.
 
 Its only optimisations are the two that JDBC's nine-table join needs: each condition is tested in the outermost loop that can test
 it, and an equality is looked up in an index that is built on first use.
+
+If a query has something that the evaluator lacks, such as `FULL JOIN` or most window functions, it goes to the ordinary planner, which
+is given the catalog's relations as tables in memory. So the evaluator need only grow for what comes together with the catalog's own types.
 
 ## How it is checked
 
@@ -46,6 +49,10 @@ from PostgreSQL 15's own catalog, with version 16's few additions made by hand.
 
 On the first build, all of the logged calls of SQLAlchemy, asyncpg, ADBC and JDBC worked, and 27 of psql's 31 commands. Three lacked the
 system column `tableoid`, and one called `current_setting` on a column.
+
+We then tried tools whose SQL we had not read. Django's `inspectdb` and pg8000 worked at once, and so did psql 18 but for one of 25 commands.
+Of 25 calls of pgcli's, 17 worked. Three of the failures were a real bug, in which `'{r,v}'` was read as one `"char"` and not as an array, and the
+rest lacked a function, a type or a spelling. All but one were mended, but the rate says that the next unseen tool may well need something too.
 
 ## Wrong guesses
 

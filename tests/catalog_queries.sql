@@ -18,7 +18,7 @@ SELECT * FROM information_schema.table_constraints JOIN information_schema.key_c
   USING (constraint_catalog, constraint_schema, constraint_name, table_catalog, table_schema, table_name)
   WHERE constraint_type = 'PRIMARY KEY' AND table_schema = 'public' ORDER BY table_name, ordinal_position;
 SELECT oid, typname, typlen, typcategory, typelem, typarray, typinput::text, typreceive::text, typcollation, oid::regtype::text
-  FROM pg_type WHERE typname IN ('bool', 'int2', '_int8', 'float8', 'text', '_text', 'timestamptz', 'numeric', 'oidvector') ORDER BY 1;
+  FROM pg_type WHERE typname IN ('bool', 'int2', '_int8', 'float8', 'text', '_text', 'name', 'timestamptz', 'numeric', 'oidvector') ORDER BY 1;
 
 -- Names and oids.
 SELECT '"Odd ""one"""'::regclass::text, 'PUBLIC.readings'::regclass::text, 'pg_class'::regclass::oid, to_regclass('nowhere')::text,
@@ -37,9 +37,10 @@ SELECT relname, a.attname FROM pg_class c LEFT JOIN pg_attribute a ON a.attrelid
   AND a.attnum = (SELECT max(attnum) FROM pg_attribute WHERE attrelid = c.oid AND atttypid = 'float8'::regtype) WHERE mine ORDER BY 1;
 SELECT relname FROM pg_class c WHERE mine AND c.oid NOT IN (SELECT indrelid FROM pg_index)
   ORDER BY (SELECT count(*) FROM pg_attribute WHERE attrelid = c.oid AND EXISTS (SELECT 1 WHERE attnum BETWEEN 1 AND c.relnatts));
+SELECT (SELECT relname FROM pg_class c WHERE mine);
 SELECT relname, last.* FROM pg_class c, LATERAL (SELECT attname FROM pg_attribute WHERE attrelid = c.oid ORDER BY attnum DESC LIMIT 2) last
   WHERE mine ORDER BY 1, 2;
-SELECT 1 IN (SELECT NULL::int), 1 = ANY (ARRAY[2, NULL]), 1 <> ALL ('{}'::int[]), NULL::int IN (1)
+SELECT 1 IN (SELECT NULL::int), 1 = ANY (ARRAY[2, NULL]), 1 <> ALL ('{}'::int[]), 'a' LIKE ANY (ARRAY['b', 'a%']) OR true, NULL::int IN (1)
   FROM pg_database WHERE datname = current_database();
 
 -- Joins.
@@ -76,8 +77,15 @@ SELECT nullif(attlen, -1) AS length FROM pg_attribute WHERE attrelid = 'readings
 WITH RECURSIVE chain(oid, depth) AS (SELECT '_text'::regtype::oid, 0 UNION ALL SELECT typelem, depth + 1 FROM chain JOIN pg_type USING (oid) WHERE typelem <> 0),
   named AS (SELECT oid::regtype::text AS name, depth FROM chain) SELECT * FROM named ORDER BY depth;
 
+-- What the evaluator leaves to the planner.
+SELECT tablename::text, indexname::text, count(*) OVER (), lag(tablename::text) OVER (ORDER BY tablename) FROM pg_tables FULL JOIN pg_indexes
+  USING (schemaname, tablename) WHERE schemaname = 'public' ORDER BY 1;
+
 -- Expressions.
-SELECT relname ~ '^read', relname OPERATOR(pg_catalog.!~) 'key$', relname ILIKE 'READ/_%' ESCAPE '/',
+SELECT (indkey::int2[])[0], indkey[1:2]::text, array_position(indkey, 2::int2), extract(year FROM now()) > 2000,
+  substring(indkey::text FOR 3), regexp_split_to_table('a b', ' ') FROM pg_index WHERE indrelid = 'readings'::regclass;
+SELECT sum(relnatts::bigint), 'trigger'::regtype::oid FROM pg_class c WHERE mine AND relkind = ANY ('{r,v}');
+SELECT relname ~ '^read', relname OPERATOR(pg_catalog.!~) 'key$', relname ILIKE 'READ/_%' ESCAPE '/', relname SIMILAR TO '%(key|ings)',
   substring(relname FROM 2 FOR 3), trim(BOTH 'r' FROM relname), position('a' IN relname), relnatts & 2, -relnatts * 2 + 1,
   coalesce(NULL, relname), greatest(relnatts, 5, NULL), relkind IS DISTINCT FROM 'r', json_build_object('a', relname, 'b', relnatts > 3, 'c', NULL)
   FROM pg_class c WHERE mine ORDER BY relname COLLATE "C";

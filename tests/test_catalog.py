@@ -41,7 +41,7 @@ def oracle():
 def outcome(connection, sql, parameters=None, **how):
     try:
         cursor = connection.execute(sql, parameters, **how)
-        return [(column.name, column.type_code if column.type_code != 1043 else 25) for column in cursor.description], cursor.fetchall()
+        return [(column.name, column.type_code) for column in cursor.description], cursor.fetchall()
     except psycopg.Error as error:
         # Only the class, since fewer kinds of error are told apart here.
         return error.sqlstate[:2]
@@ -54,7 +54,7 @@ def test_each_query_gets_postgres_answer(connection, oracle, binary):
         expected = outcome(oracle, sql, binary=binary)
         assert outcome(connection, sql, binary=binary) == expected, sql
         failures += isinstance(expected, str)
-    assert failures == 8, "only some are meant to fail"
+    assert failures == 9, "only some are meant to fail"
 
 
 def test_a_parameter_takes_the_type_of_its_place(connection, oracle):
@@ -109,12 +109,12 @@ def test_the_catalog_can_be_joined_with_other_tables(connection):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT 1 FROM pg_class FULL JOIN pg_type ON relname = typname",
-        "SELECT lag(relname) OVER () FROM pg_class",
+        "SELECT relname FROM pg_class FULL JOIN pg_type ON relname = typname WHERE pg_table_is_visible(reltype)",
+        "SELECT lag(oid::regclass) OVER () FROM pg_class",
         "SELECT pg_backend_pid() FROM pg_class",
-        "SELECT relname::varchar(2) FROM pg_class",
-        "SELECT (SELECT max(c.oid)) FROM pg_class c",
-        "SELECT relkind FROM pg_class GROUP BY ROLLUP (relkind)",
+        "SELECT oid::regclass::varchar(2) FROM pg_class",
+        "SELECT (SELECT max(c.oid::regclass)) FROM pg_class c",
+        "SELECT oid::regclass FROM pg_class GROUP BY ROLLUP (oid)",
     ],
 )
 def test_what_is_not_understood_is_refused(connection, sql):

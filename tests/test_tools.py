@@ -69,6 +69,7 @@ SNIPPETS = {
     "SQLAlchemy and pandas": ("example.py", python),
     "polars": ("example.py", python),
     "ADBC's PostgreSQL driver": ("example.py", python),
+    "DuckDB": ("example.py", programs.python_with_duckdb),
     "ODBC": ("example.py", lambda source: programs.python_with_odbc(source, source.parent)),
     "JDBC": ("Example.java", programs.java),
     "Go": ("example.go", programs.go),

@@ -259,7 +259,10 @@ impl Catalog {
                 let first = self.relations().filter(is_it).min_by_key(|it| it.kind == Kind::Index);
                 (first.map(|it| it.oid), "relation")
             }
-            Object::Type => (TypeName::parse(written).map(|it| it.oid()), "type"),
+            Object::Type => {
+                let pseudo = types::PSEUDO_TYPES.iter().find(|it| it.1 == name).map(|it| it.0);
+                (TypeName::parse(written).map(|it| it.oid()).or(pseudo), "type")
+            }
             Object::Function => {
                 (PROCEDURES.iter().find(|it| it.name == name).map(|it| it.oid), "function")
             }

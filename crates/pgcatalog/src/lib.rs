@@ -68,11 +68,13 @@ pub fn run(query: &Query, parameters: &[ArrayRef], database: Database) -> Result
     collect(&plan, &binder.finish())
 }
 
-/// A whole relation for which [`is_catalog_relation`] holds, for a query that also reads others.
+/// A whole relation for which [`is_catalog_relation`] holds, for a query that is planned as usual.
 pub fn relation(schema: Option<&str>, name: &str, database: Database) -> Result<RecordBatch> {
     let mut binder = Binder::new(Rc::new(Catalog::new(database)), Vec::new(), false);
     let plan = binder.relation(schema, name)?;
-    let plan = binder.for_client(plan)?;
+    let mut plan = binder.for_client(plan)?;
+    // A planner would keep an alias through expressions that make it untrue.
+    plan.columns.iter_mut().for_each(|column| column.ty.alias = None);
     collect(&plan, &binder.finish())
 }
 

@@ -21,6 +21,8 @@ pub(crate) enum Alias {
     Reg(Object),
     /// `int2vector` or `oidvector`: an array whose subscripts start at 0.
     Vector,
+    /// A vector that has been cast to an array, and keeps its subscripts.
+    FromZero,
     /// What `_pg_expandarray` gives: an element `x` and its number `n`, held as an array of two.
     Numbered,
     /// The text of a value of the type with this oid, on its way to a client.
@@ -100,8 +102,18 @@ pub(crate) static TYPES: &[PgType] = {
 };
 
 /// The oid and the name of each type that only stands in functions' signatures.
-pub(crate) const PSEUDO_TYPES: [(i64, &str); 4] =
-    [(705, "unknown"), (2276, "any"), (2277, "anyarray"), (2283, "anyelement")];
+pub(crate) const PSEUDO_TYPES: [(i64, &str); 10] = [
+    (705, "unknown"),
+    (2276, "any"),
+    (2277, "anyarray"),
+    (2283, "anyelement"),
+    (2249, "record"),
+    (2275, "cstring"),
+    (2278, "void"),
+    (2279, "trigger"),
+    (2281, "internal"),
+    (3838, "event_trigger"),
+];
 
 const SYNONYMS: &[(&str, &str)] =
     &[("int", "int4"), ("float", "float8"), ("decimal", "numeric"), ("char", "bpchar")];
@@ -203,7 +215,7 @@ impl Ty {
     /// The type of its elements, if it is an array.
     pub fn element(self) -> Option<Self> {
         let base = self.base.element().filter(|_| self.alias != Some(Alias::Numbered))?;
-        Some(Self { base, alias: self.alias.filter(|&alias| alias != Alias::Vector) })
+        Some(Self { base, alias: self.alias.filter(|_| self.lower_bound() == 1) })
     }
 
     /// The oid of the collation that its values are compared by, or 0 if it has none.
@@ -218,7 +230,7 @@ impl Ty {
 
     /// The subscript of an array's first element.
     pub fn lower_bound(self) -> i64 {
-        i64::from(self.alias != Some(Alias::Vector))
+        i64::from(!matches!(self.alias, Some(Alias::Vector | Alias::FromZero)))
     }
 
     pub fn oid(self) -> i64 {

@@ -1,6 +1,6 @@
 //! Hands queries of `pg_catalog` and `information_schema` to [`trefoil_pgcatalog`].
 //!
-//! A query that reads nothing else is evaluated there. One that also reads other tables is planned
+//! A query that reads nothing else is evaluated there. Any other is planned
 //! as usual, and is given the catalog's relations as tables in memory.
 
 use std::sync::Arc;

@@ -17,7 +17,10 @@ pub struct Evaluator {
 impl Evaluator {
     /// For a call whose arguments will have been converted as it says.
     pub fn new(call: &Call, zone: &Arc<str>) -> Result<Self> {
-        let context = Context::new(Zone::of_connection(zone)?, call.arguments.clone(), call.result);
+        // Functions see a decimal as the double that it is held in.
+        let held = |&ty: &Type| if ty == Type::Decimal { Type::Float8 } else { ty };
+        let (types, result) = (call.arguments.iter().map(held).collect(), held(&call.result));
+        let context = Context::new(Zone::of_connection(zone)?, types, result);
         Ok(Self { function: call.function, context, zone: zone.clone() })
     }
 

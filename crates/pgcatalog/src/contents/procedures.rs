@@ -20,7 +20,7 @@ pub(crate) struct Procedure {
 }
 
 pub(crate) static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
-    let [unknown, any, any_array, any_element] = PSEUDO_TYPES.map(|(oid, _)| oid);
+    let [unknown, any, any_array, any_element, ..] = PSEUDO_TYPES.map(|(oid, _)| oid);
     let oid = |parameter: &Parameter| match *parameter {
         Parameter::Exactly(ty) => Ty::from(ty).oid(),
         Parameter::Element => any_element,

@@ -6,7 +6,7 @@ use super::procedures::oid_of;
 use super::{Rows, row};
 use crate::DATABASE;
 use crate::catalog::{Catalog, OWNER, PG_CATALOG, SCHEMAS, role_oid};
-use crate::types::{self, Alias, PSEUDO_TYPES, TYPES};
+use crate::types::{self, Alias, PSEUDO_TYPES, TYPES, Ty};
 
 /// The access methods. That of tables has the oid of PostgreSQL's `heap`.
 pub(super) const TREFOIL: i64 = 2;
@@ -18,9 +18,11 @@ const UTF8: i64 = 6;
 
 pub(super) fn pg_type(rows: &mut Rows, _: &Catalog) {
     for it in TYPES {
-        let vector_of = it.ty.element().filter(|_| it.ty.alias == Some(Alias::Vector));
-        let plain =
-            (it.oid, it.name.into(), it.length, it.category, vector_of.map_or(0, |ty| ty.oid()));
+        let element = match it.ty.alias {
+            Some(Alias::Name) => Some(Ty { alias: Some(Alias::Char), ..it.ty }),
+            _ => it.ty.element(),
+        };
+        let plain = (it.oid, it.name.into(), it.length, it.category, element.map_or(0, Ty::oid));
         let of_array = (it.array_oid, format!("_{}", it.name), -1, "A", it.oid);
         for (oid, name, length, category, element) in [plain, of_array] {
             let (stem, array) = if oid == it.oid { (it.stem, it.array_oid) } else { ("array_", 0) };

@@ -7,7 +7,7 @@ use sqlparser::ast::{
     WindowSpec, WindowType,
 };
 use trefoil_model::{ErrorKind, Result};
-use trefoil_scalar::Type;
+use trefoil_scalar::{Numeric, Type};
 
 use super::call::arguments;
 use super::expr::array_of;
@@ -162,6 +162,10 @@ impl Binder {
                         firsts(rows).map(Value::int).reduce(|a, b| a + b).map(Value::Int)
                     })
                 }
+                ("sum", [ty]) if ty.base == Type::Int8 => (Type::Numeric.into(), |rows| {
+                    let sum = firsts(rows).map(|it| i128::from(it.int())).reduce(|a, b| a + b)?;
+                    Some(Numeric::parse(&sum.to_string()).ok()?.into())
+                }),
                 ("min", &[ty]) => {
                     (plain(ty), |rows| firsts(rows).min_by(|a, b| a.compare(b)).cloned())
                 }

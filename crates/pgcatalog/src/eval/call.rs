@@ -89,14 +89,13 @@ impl Binder {
                 Ok(Scalar::constant(Ty::reg(Object::Type), value.ty.oid().into()))
             }
             ("json_build_object", _) if given.len().is_multiple_of(2) => self.json_object(given),
-            ("array_lower" | "array_upper", [array, _]) if array.ty.lower_bound() == 0 => {
+            ("array_lower" | "array_upper" | "array_position", [array, _])
+                if array.ty.lower_bound() == 0 =>
+            {
                 given[0].ty.alias = None;
                 Ok(self
                     .function(name, given)?
                     .map(Type::Int4, |bound, _| Ok((bound.int() - 1).into())))
-            }
-            ("array_position", [array, ..]) if array.ty.lower_bound() == 0 => {
-                Err(unsupported("array_position in a vector"))
             }
             _ => match functions::named(name) {
                 Some(function) => self.catalog_function(name, function, given),
@@ -192,6 +191,10 @@ impl Binder {
         Ok(Some(match (name, given) {
             ("unnest", [array]) => {
                 (element_of(array.ty)?, of_array(array, |item, _, _| item.clone()))
+            }
+            ("regexp_split_to_table" | "string_to_table", _) => {
+                let array = self.function(&name.replace("table", "array"), given.to_vec())?;
+                return self.set("unnest", &[array]);
             }
             ("generate_subscripts", [array, dimension]) => {
                 element_of(array.ty)?;

@@ -36,7 +36,11 @@ impl Binder {
                     Ok(items.collect::<Result<Vec<_>>>()?.into())
                 })
             }
-            _ if is_text(from) && is_reg(to) && to.element().is_some() => {
+            _ if is_text(from)
+                && to.alias.is_some()
+                && to.element().is_some()
+                && to.lower_bound() == 1 =>
+            {
                 self.by_way_of(from, Type::Text.array().into(), to)?
             }
             _ if is_reg(from) && is_text(to) && from.element().is_some() => {
@@ -58,7 +62,7 @@ impl Binder {
             (_, Some(Alias::Char), _) if is_text(from) => {
                 Rc::new(|text, _| Ok(text.text().chars().take(1).collect::<String>().into()))
             }
-            (_, Some(Alias::Vector | Alias::Json), _) if from != to => {
+            (_, Some(Alias::Vector | Alias::FromZero | Alias::Json), _) if from != to => {
                 return Err(crate::unsupported(format_args!("a cast to {}", shown(to))));
             }
             _ if from.base == to.base || (is_text(from) && is_text(to)) => {
@@ -153,6 +157,7 @@ impl Binder {
         let sent = |Column { ty, .. }: &Column| match ty.alias {
             _ if ty.is_unknown() => Type::Text.into(),
             Some(Alias::Vector | Alias::Numbered) => Type::Text.into(),
+            Some(Alias::FromZero) => ty.base.into(),
             Some(_) if ty.element().is_some() => Type::Text.array().into(),
             Some(Alias::Reg(_)) => Type::Text.into(),
             _ => *ty,

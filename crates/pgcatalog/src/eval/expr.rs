@@ -129,6 +129,15 @@ impl Binder {
                     "substring",
                     [&**expr, from].into_iter().chain(substring_for.as_deref()),
                 ),
+            Expr::Substring { expr, substring_from: None, substring_for: Some(length), .. } => {
+                let one = Expr::value(Literal::Number("1".into(), false));
+                self.special_call("substring", [&**expr, &one, length])
+            }
+            Expr::Extract { field, expr, .. } => {
+                let field =
+                    Expr::value(Literal::SingleQuotedString(field.to_string().to_lowercase()));
+                self.special_call("extract", [&field, &**expr])
+            }
             Expr::Trim { trim_where, trim_what, expr, trim_characters } => {
                 let name = match trim_where {
                     Some(TrimWhereField::Leading) => "ltrim",
@@ -196,6 +205,10 @@ impl Binder {
                     self.operator(middle, "<=", high)?,
                 ];
                 (connect(false, ends), *negated)
+            }
+            Expr::Like { negated: false, any: true, expr, pattern, escape_char: None } => {
+                let (text, patterns) = (self.expr(expr)?, self.expr(pattern)?);
+                (self.quantified(text, "~~", patterns, true)?, false)
             }
             Expr::Like { negated, any: false, expr, pattern, escape_char } => {
                 (self.matches(expr, "~~", pattern, escape_char)?, *negated)
@@ -275,6 +288,11 @@ impl Binder {
         let name = TypeName::parse(&written.to_string());
         let name = name.filter(|name| !name.is_modified && name.entry.name != "bpchar");
         match (name, written) {
+            (Some(name), _) if name.is_array && scalar.ty.lower_bound() == 0 => {
+                let mut array = self.cast(scalar, name.ty())?;
+                array.ty.alias.get_or_insert(Alias::FromZero);
+                Ok(array)
+            }
             (Some(name), _) => self.cast(scalar, name.ty()),
             (None, DataType::Char(None)) => {
                 let text = self.cast(scalar, Type::Text)?;
@@ -340,7 +358,10 @@ impl Binder {
         let (text, mut pattern) = (self.expr(text)?, vec![self.expr(pattern)?]);
         pattern.extend(escape.as_ref().map(|escape| self.literal(&escape.value)).transpose()?);
         let pattern = match (operator, escape) {
-            ("~", _) => self.function("similar_to_escape", pattern)?,
+            ("~", _) => {
+                pattern.resize(2, Scalar::constant(Type::Text, "\\".into()));
+                self.function("similar_to_escape", pattern)?
+            }
             (_, Some(_)) => self.function("like_escape", pattern)?,
             (_, None) => pattern.remove(0),
         };
@@ -405,6 +426,21 @@ impl Binder {
                             .into())
                     })
                 }
+                (
+                    AccessExpr::Subscript(Subscript::Slice {
+                        lower_bound: Some(first),
+                        upper_bound: Some(last),
+                        stride: None,
+                    }),
+                    _,
+                ) => {
+                    let shift = Scalar::constant(Type::Int4, Value::Int(1 - ty.lower_bound()));
+                    let mut given = vec![scalar];
+                    for bound in self.exprs([first, last])? {
+                        given.push(self.operator(bound, "+", shift.clone())?);
+                    }
+                    self.function("subscript", given)?
+                }
                 (_, Some(name @ ("x" | "n"))) if ty.alias == Some(Alias::Numbered) => {
                     let (at, ty) = if name == "x" { (0, ty.base.element()) } else { (1, None) };
                     scalar
@@ -429,7 +465,7 @@ impl Binder {
         Ok(Scalar::new(ty, move |env| match &(plan.rows)(env)?[..] {
             [] => Ok(Value::Null),
             [row] => Ok(row[0].clone()),
-            _ => Err(ErrorKind::BadData
+            _ => Err(ErrorKind::Cardinality
                 .error("a subquery that is used as a value returned more than one row")),
         }))
     }

@@ -259,8 +259,9 @@ impl Binder {
 
     fn table_function(&mut self, name: &str, given: Vec<Scalar>, column: &str) -> Result<Plan> {
         match name {
+            "pg_available_extensions" => return self.relation(None, name),
             "pg_get_keywords" => return Ok(keywords()),
-            // These split the options of foreign servers and list those of triggers, and there are none.
+            // It splits the options of foreign servers, and there are none.
             "pg_options_to_table" => {
                 let columns =
                     ["option_name", "option_value"].map(|name| Column::new(name, Type::Text));

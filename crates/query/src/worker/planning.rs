@@ -64,18 +64,29 @@ impl Planning<'_> {
         Planner::new(&self.states, &*self.node, snapshot).for_connection(&self.settings)
     }
 
-    /// What `pg_catalog` describes.
-    async fn database(&self) -> Result<Database> {
+    /// What `evaluate` gives, if the query reads only `pg_catalog`. If it has something that the
+    /// evaluator lacks and the planner has, it is left to the planner like any other.
+    async fn if_of_catalog<T>(
+        &self,
+        admitted: Admitted<'_>,
+        types: &[Option<DataType>],
+        evaluate: impl FnOnce(&ast::Query, Database) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let Some(query) = pg_catalog::query(admitted) else { return Ok(None) };
         let snapshot = self.node.snapshot(Freshness::AsSet).await?;
-        Ok(pg_catalog::database(&snapshot, &*self.node, &self.settings))
+        let outcome = evaluate(query, pg_catalog::database(&snapshot, &*self.node, &self.settings));
+        let is_lacking = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unsupported);
+        if is_lacking && self.planner(Some(&snapshot)).plan(admitted.query, types).is_ok() {
+            return Ok(None);
+        }
+        outcome.map(Some)
     }
 
     async fn describe(&self, declared: &[Option<DataType>]) -> Result<()> {
         let tree = parse(&self.query.text)?;
         let admitted = statement::admit(&tree)?;
-        if let Some(query) = pg_catalog::query(admitted) {
-            let (types, columns) =
-                trefoil_pgcatalog::describe(query, declared, self.database().await?)?;
+        let describe = |query: &_, database| trefoil_pgcatalog::describe(query, declared, database);
+        if let Some((types, columns)) = self.if_of_catalog(admitted, declared, describe).await? {
             let parameters = encode_types(&types.into_iter().map(Some).collect::<Vec<_>>())?;
             let columns = encode_schema(&columns)?;
             return self.report(Report::Described { parameters, columns, tables: None }).await;
@@ -128,11 +139,12 @@ impl Planning<'_> {
 
         let tree = parse(&self.query.text)?;
         let admitted = statement::admit(&tree)?;
-        if let Some(query) = pg_catalog::query(admitted) {
-            let answer = pg_catalog::answer(query, parameters, self.database().await?)?;
+        let types = parameters::types_of(parameters);
+        let evaluate = |query: &_, database| pg_catalog::answer(query, parameters, database);
+        if let Some(answer) = self.if_of_catalog(admitted, &types, evaluate).await? {
             return self.send(answer, Wanted::Rows, false).await;
         }
-        let (plan, snapshot) = self.plan(admitted, &parameters::types_of(parameters)).await?;
+        let (plan, snapshot) = self.plan(admitted, &types).await?;
         let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
         if let (Some((shape, key)), Sighting::Second) = (&keyed, sighting) {
             let template = snapshot.as_ref().and_then(|snapshot| template(shape, key, snapshot));
