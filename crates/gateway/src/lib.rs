@@ -10,12 +10,11 @@ mod login;
 mod postgres;
 mod probes;
 mod standalone;
+mod supervised;
 
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,6 +22,8 @@ use trefoil_auth::{Limits, Listener, Tls};
 use trefoil_model::{Client, Error, ErrorKind, Result};
 use trefoil_query::session::{BATCH_BYTES, Budget};
 use trefoil_query::{Engine, Session};
+
+use supervised::supervise;
 
 use crate::login::Logins;
 
@@ -101,21 +102,6 @@ impl Shared {
 
 fn stopped(task: JoinError) -> Error {
     ErrorKind::Unavailable.error(format!("a task of the gateway has stopped: {task}"))
-}
-
-/// Runs a client's request until it ends or `stop` does. A panic fails only that request.
-async fn supervise<T>(
-    request: impl Future<Output = Result<T>>,
-    stop: impl Future<Output = Error>,
-) -> Result<T> {
-    tokio::select! {
-        // Otherwise a request that is always ready could keep `stop` from being noticed.
-        biased;
-        error = stop => Err(error),
-        outcome = AssertUnwindSafe(request).catch_unwind() => {
-            outcome.unwrap_or_else(|_| Err(ErrorKind::Internal.error("the statement panicked")))
-        }
-    }
 }
 
 /// Waits for more of something that the client has begun to send.

@@ -130,7 +130,8 @@ impl<'a> Connection<'a> {
         let request = Request::decode(frame.tag, &body)?;
         self.save_batch_before(&request).await?;
         match request {
-            Request::Query(sql) => self.query(sql).await?,
+            // On the heap, so that each message of a batch does not carry its state about.
+            Request::Query(sql) => Box::pin(self.query(sql)).await?,
             Request::Parse { name: "", .. } if self.repeats_last_parse(&body) => {
                 self.outbox.send(ParseComplete::new());
             }
@@ -297,12 +298,12 @@ impl<'a> Connection<'a> {
             Outcome::Inserted(rows) => self.outbox.complete(format!("INSERT 0 {rows}")),
             Outcome::Batched(rows) => self.note_batched(rows),
             Outcome::CopyIn(copy) => {
-                let rows = self.copy_in(*copy).await?;
+                let rows = Box::pin(self.copy_in(*copy)).await?;
                 self.outbox.complete(format!("COPY {rows}"));
             }
             Outcome::CopyOut(answer, format) => {
                 let copy = results::copy_out(answer, &format, self.session.zone(), self.outbox);
-                let rows = supervise(copy, self.inbox.hung_up()).await?;
+                let rows = supervise(Box::pin(copy), self.inbox.hung_up()).await?;
                 self.outbox.complete(format!("COPY {rows}"));
             }
             Outcome::Declared(declaration, answer) => {

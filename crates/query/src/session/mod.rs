@@ -27,7 +27,7 @@ use trefoil_model::{Client, Error, ErrorKind, Result, Table};
 
 use rights::Access;
 pub(crate) use rights::require;
-use sql::Command;
+use sql::{Command, Target, Values};
 pub use sql::{
     CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement, number_placeholders,
 };
@@ -253,6 +253,9 @@ impl Session {
             Command::Query(query) => {
                 Outcome::Rows(self.query(query, coerce(parameters, types)?).await?)
             }
+            Command::InsertValues(target, values) => {
+                self.insert_values(target, values, (parameters, types)).await?
+            }
             // On the heap, so that a query does not carry the state of a write about.
             _ => Box::pin(self.audited(statement, access, parameters, types)).await?,
         };
@@ -263,7 +266,28 @@ impl Session {
         Ok(outcome)
     }
 
-    /// Runs a statement that is not a query, and records it if it changes the cluster.
+    /// This runs once for each row of a driver's batch, so its rare steps are kept on the heap.
+    async fn insert_values(
+        &mut self,
+        target: &Target,
+        values: &Values,
+        bound: (&[ScalarValue], &[DataType]),
+    ) -> Result<Outcome> {
+        let batch = match self.batch.take() {
+            Some(batch) => batch,
+            None => {
+                Box::new(Batch::new(Box::pin(self.load(&target.table)).await?, target, values)?)
+            }
+        };
+        let evaluator = (&self.engine, &self.variables.settings);
+        let rows = self.batch.insert(batch).add(evaluator, values, bound).await?;
+        match self.batches_inserts {
+            true => Ok(Outcome::Batched(rows)),
+            false => Box::pin(self.save_batch()).await.map(Outcome::Inserted),
+        }
+    }
+
+    /// Runs any other statement that is not a query, and records it if it changes the cluster.
     async fn audited(
         &mut self,
         statement: &Statement,
@@ -315,7 +339,7 @@ impl Session {
     ) -> Result<Outcome> {
         let (engine, settings) = (&self.engine, &self.variables.settings);
         let outcome = match command {
-            Command::Query(_) => unreachable!("a query is not a command"),
+            Command::Query(_) | Command::InsertValues(..) => unreachable!("`execute` runs these"),
             Command::CopyOut(query, format) => {
                 let answer = self.query(query, coerce(parameters, types)?).await?;
                 Outcome::CopyOut(answer, format.clone())
@@ -326,18 +350,6 @@ impl Session {
             Command::Declare(declaration, query) => {
                 let answer = self.query(query, coerce(parameters, types)?).await?;
                 Outcome::Declared(declaration.clone(), answer)
-            }
-            Command::InsertValues(target, values) => {
-                let batch = match self.batch.take() {
-                    Some(batch) => batch,
-                    None => Box::new(Batch::new(self.load(&target.table).await?, target, values)?),
-                };
-                let batch = self.batch.insert(batch);
-                let rows = batch.add((engine, settings), values, (parameters, types)).await?;
-                match self.batches_inserts {
-                    true => Outcome::Batched(rows),
-                    false => Outcome::Inserted(self.save_batch().await?),
-                }
             }
             Command::InsertQuery(target, query) => {
                 let (load, names) = (self.load(&target.table).await?, &target.columns);
