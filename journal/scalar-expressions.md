@@ -71,3 +71,16 @@ that PostgreSQL confirms. For one call on constants, the SQLSTATEs must agree to
 The first run, of 8,800 expressions, found 59 differences. Most were `oid` being sent as `bigint`; the rest were cube
 roots, decimals beyond a double's range (now refused), casts of integers to `bytea` (new in PostgreSQL 18, and still
 missing), `to_char` of an infinite `real`, and errors in operands that PostgreSQL had not needed.
+
+A later run of 16,000 expressions on new seeds found 13 more, all in corners: `to_char` of numbers without a fraction,
+and a `real` whose shortest text lies just half-way to the next float, for which PostgreSQL writes another digit.
+PostgreSQL's regression files for numbers and strings found that the part of a `SIMILAR` pattern before its quotes must
+match as little as it can. These were mended.
+
+## What is left
+
+- `pg_typeof` and a cast to `name` give `text`.
+- `array_agg(DISTINCT x)` and `sum(DISTINCT x)` of numerics or intervals show the canonical form, so `1.50` becomes `1.5`.
+- A test in one query level does not guard a division in the `WHERE` clause of the next, once the optimiser has merged them.
+- Comparing a date beyond the range of timestamps with a timestamp fails with `22008`, where PostgreSQL answers.
+- Nothing here has been timed. The tests show that panels still have cached plans, are pruned, and are worked out by the store.

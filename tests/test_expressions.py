@@ -27,6 +27,9 @@ SELECT value = 0 OR 1 / value > 1, CASE WHEN value = 0 THEN false ELSE 1 / value
 SELECT min(x), max(x), sum(x), avg(x) FROM (VALUES (interval '25 hours'), ('1 day'), ('1 mon')) AS v(x)
 SELECT DISTINCT x FROM (VALUES (interval '36 hours'), ('1 day'), ('1 mon'), ('1 mon')) AS v(x) ORDER BY 1
 SELECT round(mean), mean::int, round(mean, 1) FROM (SELECT avg(n) AS mean FROM generate_series(2, 3) AS n) AS means
+SELECT round(stddev(x::numeric), 2), sum(round(x)), round(max(x)) FROM (VALUES (2.5), (1), (0.5)) AS v(x)
+SELECT substring('abc123' similar '%#"[0-9]+#"' escape '#'), 1e23::float8, 121634816::real, - (-2147483648)
+SELECT x FROM (VALUES (ARRAY['-0'::float8, 1]), (ARRAY[0::float8, 0]), (ARRAY[-'NaN'::float8])) AS v(x) ORDER BY x
 SELECT current_date - interval '12 hours' < current_date, 'today'::date = current_date, 'yesterday' < now()
 SELECT 99.9::int, 2.5::int, 2.5::float8::int, 1799056801::float, 1.50::text, 12345678901234567890, 1 / 3::numeric
 SELECT mod(7, 2), sign(-2), -2 ^ 2, 5 % 2.5, 'power' SIMILAR TO 'p%', 1 IS DISTINCT FROM 2 AND false, 1 ISNULL

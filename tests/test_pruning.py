@@ -60,6 +60,8 @@ TAGS = [
     "sensor LIKE 'x01_'",
     "starts_with(sensor, 'x01')",
     "sensor ~ '^x01'",
+    "sensor ~ '^x011?'",
+    "sensor SIMILAR TO 'x01%'",
     "sensor NOT LIKE 'x00%'",
     "sensor > 'x' || lpad('9', 3, '0')",
     ("sensor IN (%s, %s, %s)", ["x010", "x011", "x012"]),

@@ -124,6 +124,9 @@ class Maker:
         """For each position, the values that make sense there, or None for any."""
         name, types = signature.name, signature.parameters
         match name, types:
+            # PostgreSQL's own arithmetic for `V` overflows on large integers.
+            case "to_char", ("int4" | "int8", _):
+                return [None, [it for it in operands.NUMBER_PICTURES if "V" not in it]]
             case "to_char", _:
                 return [None, operands.NUMBER_PICTURES if types[0] in NUMBERS else operands.TIME_PICTURES]
             case ("to_date" | "to_timestamp"), (_, _):
@@ -131,7 +134,7 @@ class Maker:
             case "to_number", _:
                 return [[it] for it in self.random.choice(operands.WRITTEN_NUMBERS)]
             case "timezone", (_, _):
-                return [operands.ZONE_NAMES if types[0] == "text" else ["02:00", "-05:30"]]
+                return [operands.ZONE_NAMES if types[0] == "text" else ["2 hours", "-05:30", "1 day"]]
             case "substring", ("text", "text", *escape):
                 return [None, operands.SIMILARS, ["\\"]] if escape else [None, operands.REGEXES]
             case "regexp_replace", (_, _, _, *rest):

@@ -174,7 +174,7 @@ pub fn to_array(values: &[Value], ty: &DataType) -> Result<ArrayRef> {
 
 /// Values that have the same bits, and sort by their bits, wherever SQL calls these equal.
 ///
-/// It is for intervals and numerics: `'24 hours'` equals `'1 day'`, and `1.0` equals `1.00`.
+/// It is for intervals, numerics and arrays: `'24 hours'` equals `'1 day'`, and `1.0` equals `1.00`.
 pub fn key(array: &ArrayRef) -> Result<ArrayRef> {
     fn of(value: Value) -> Result<Value> {
         Ok(match value {
@@ -184,6 +184,7 @@ pub fn key(array: &ArrayRef) -> Result<ArrayRef> {
                     (span.length() / i128::from(DAY), span.length() % i128::from(DAY));
                 Interval::new(days / (1 << 30), days % (1 << 30), micros)?.into()
             }
+            Value::Float(float) => if float.is_nan() { f64::NAN } else { float + 0.0 }.into(),
             Value::Numeric(number) => number.trimmed().into(),
             Value::Array(items) => {
                 Value::Array(items.iter().cloned().map(of).collect::<Result<_>>()?)

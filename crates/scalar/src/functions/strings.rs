@@ -95,6 +95,10 @@ fn parts(table: &mut Table) {
     );
     table.strict("left(text, int4) text", |a, _| Ok(split_at(a[0].text(), a[1].int()).0.into()));
     table.strict("right(text, int4) text", |a, _| {
+        // PostgreSQL cannot negate the least integer, and then drops nothing.
+        if a[1].int() == i64::from(i32::MIN) {
+            return Ok(a[0].owned());
+        }
         Ok(if a[1].int() == 0 { "" } else { split_at(a[0].text(), -a[1].int()).1 }.into())
     });
     table.strict("overlay(text, text, int4) text; overlay(text, text, int4, int4) text", |a, _| {

@@ -143,7 +143,7 @@ fn operators(table: &mut Table) {
         Ok(a[0].interval().plus(a[1].interval())?.into())
     });
     table.strict("-(interval, interval) interval", |a, _| {
-        Ok(a[0].interval().plus(a[1].interval().negated()?)?.into())
+        Ok(a[0].interval().minus(a[1].interval())?.into())
     });
     table.strict("*(interval, float8) interval", |a, _| {
         Ok(a[0].interval().times(a[1].float())?.into())

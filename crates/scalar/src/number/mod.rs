@@ -74,7 +74,9 @@ pub fn parse_integer(text: &str, ty: Type) -> Result<i64> {
     let fitted = match ty {
         Type::Int2 => i16::try_from(value).map(i64::from),
         Type::Int4 => i32::try_from(value).map(i64::from),
-        Type::Oid => u32::try_from(value).map(i64::from),
+        Type::Oid => {
+            u32::try_from(value).or(i32::try_from(value).map(|it| it as u32)).map(i64::from)
+        }
         _ => i64::try_from(value),
     };
     fitted.map_err(|_| does_not_fit(text, ty))
@@ -108,9 +110,24 @@ where
         let digits = buffer.format_finite(value);
         out.write_str(digits.strip_suffix(".0").unwrap_or(digits))
     } else {
-        let text = format!("{value:e}");
+        let mut text = format!("{value:e}");
+        while let Some(digits) = digits_if_half_way(&text, wide.abs(), size_of::<F>()) {
+            text = format!("{value:.digits$e}");
+        }
         let (digits, exponent) = text.split_once('e').expect("it was written with an exponent");
         let (is_negative, exponent) = split_sign(exponent);
         write!(out, "{digits}e{}{exponent:0>2}", if is_negative { '-' } else { '+' })
     }
+}
+
+/// How many digits a float's text has, if it lies just half-way to the next float. Such a text does
+/// read back rightly, but PostgreSQL writes more digits. Only large whole numbers can have one.
+fn digits_if_half_way(text: &str, magnitude: f64, bytes: usize) -> Option<usize> {
+    let (mantissa, exponent) = split_sign(text).1.split_once('e')?;
+    let digits = mantissa.replace('.', "");
+    let zeros = (exponent.parse::<u32>().ok()? + 1).checked_sub(digits.len() as u32)?;
+    let written = digits.parse::<u128>().ok()?.checked_mul(10u128.checked_pow(zeros)?)?;
+    let (exact, precision) = (magnitude as u128, if bytes == 4 { 24 } else { 53 });
+    let half_step = 1 << exact.checked_ilog2()?.checked_sub(precision)?;
+    (written.abs_diff(exact) == half_step).then_some(digits.len())
 }

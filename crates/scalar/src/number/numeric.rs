@@ -77,7 +77,7 @@ impl Numeric {
     /// `digits` divided by ten to the power of `scale`, which may be negative.
     pub fn new(digits: BigInt, scale: i64) -> Result<Self> {
         let whole_digits = (digits.bits() as f64 * std::f64::consts::LOG10_2) as i64 - scale;
-        if scale > MAX_DIGITS || whole_digits > 8 * MAX_DIGITS {
+        if scale > MAX_DIGITS || whole_digits > 1 << 17 {
             return Err(too_large());
         }
         if whole_digits > MAX_DIGITS {

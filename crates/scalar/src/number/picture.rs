@@ -170,6 +170,7 @@ pub(crate) fn write_by_picture(
     };
     let (is_negative, text) = super::split_sign(&text);
     let (mut whole, mut fraction) = text.split_once('.').unwrap_or((text, ""));
+    let has_point = text.contains('.') || whole.len() > picture.whole;
     let hashes = "#".repeat(picture.whole.max(picture.fraction));
     if whole.len() > picture.whole {
         (whole, fraction) = (&hashes[..picture.whole], &hashes[..picture.fraction]);
@@ -203,6 +204,11 @@ pub(crate) fn write_by_picture(
         }
         match item {
             Item::Literal(literal) => out.push(literal),
+            // As in PostgreSQL, the text ends where the picture asks for more than the number has.
+            Item::Pattern("." | "D", _) if !has_point => break,
+            Item::Pattern("9" | "0", _) if !fills && place >= picture.whole + fraction.len() => {
+                break;
+            }
             Item::Pattern("9" | "0", _) => {
                 let digit = match place.checked_sub(picture.whole) {
                     Some(after) => fraction.get(after..=after).unwrap_or(""),

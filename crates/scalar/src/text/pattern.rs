@@ -67,7 +67,11 @@ pub(crate) fn like(pattern: &str) -> Result<String> {
 pub(crate) fn similar_to_regex(pattern: &str, escape: &str) -> Result<String> {
     let (escape, mut rest, mut out) = (escape_of(escape)?, pattern.chars(), String::from("^(?:"));
     let (mut brackets, mut quotes) = (0, ["){1,1}?(", "){1,1}(?:"].into_iter());
+    let has_quotes = escape.is_some_and(|escape| pattern.contains(&format!("{escape}\"")));
     while let Some(next) = rest.next() {
+        // The part before the first quote matches as little as it can.
+        let is_quantifier = brackets == 0 && Some(next) != escape && "%*+?}".contains(next);
+        let is_lazy = is_quantifier && has_quotes && quotes.len() == 2;
         match next {
             _ if Some(next) == escape => match rest.next() {
                 Some('"') if brackets == 0 => {
@@ -89,6 +93,7 @@ pub(crate) fn similar_to_regex(pattern: &str, escape: &str) -> Result<String> {
             '.' | '^' | '$' => out.extend(['\\', next]),
             _ => out.push(next),
         }
+        out.extend(is_lazy.then_some('?'));
     }
     Ok(out + ")$")
 }

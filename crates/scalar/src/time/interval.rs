@@ -53,6 +53,12 @@ impl Interval {
         Self::new(own.0 + its.0, own.1 + its.1, own.2 + its.2)
     }
 
+    /// The difference, part by part.
+    pub fn minus(self, other: Self) -> Result<Self> {
+        let (own, its) = (self.parts(), other.parts());
+        Self::new(own.0 - its.0, own.1 - its.1, own.2 - its.2)
+    }
+
     /// The interval with each part negated.
     pub fn negated(self) -> Result<Self> {
         let (months, days, micros) = self.parts();

@@ -116,7 +116,8 @@ pub(crate) fn write_by_picture(subject: Subject, picture: &str) -> Result<String
             Some((number, width)) => {
                 let is_fraction =
                     matches!(field.pattern, "MS" | "US") || field.pattern.starts_with("FF");
-                let sign = usize::from(number < 0 && !is_fraction && field.pattern != "DDD");
+                let sign =
+                    usize::from(number < 0 && !is_fraction && !field.pattern.starts_with("DD"));
                 let width = if field.is_tight && !is_fraction { 0 } else { width + sign };
                 let mut digits = format!("{number:0width$}");
                 if field.pattern == "Y,YYY" {

@@ -299,7 +299,8 @@ impl Scan<'_> {
             return Err(ErrorKind::InvalidOffset.error("time zone displacement out of range"));
         }
         let offset = |sign: &i64| Zone::Fixed((sign * (hours * 3600 + minutes * 60)) as i32);
-        let zone = self.fields.get("sign").map(offset).or(self.zone);
+        let sign = self.fields.get("sign").or(self.fields.contains_key("TZM").then_some(&1));
+        let zone = sign.map(offset).or(self.zone);
         Ok(self.date()?.zip(clock).map(|(date, clock)| Moment::At(date, clock, zone)))
     }
 }

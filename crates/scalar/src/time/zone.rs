@@ -61,7 +61,7 @@ impl Zone {
         };
         let (standard, summer) =
             offset.split_at(offset.find(char::is_alphabetic).unwrap_or(offset.len()));
-        match clock_offset(standard) {
+        match clock_offset(standard.trim_end()) {
             Some(westwards) if summer.is_empty() => Ok(Self::Fixed(-westwards)),
             None if !ABBREVIATIONS.contains_key(&*lower) => Err(Self::unknown(name)),
             _ => Err(ErrorKind::Unsupported

@@ -18,7 +18,7 @@ use crate::dialect::scalar::float::CANONICAL;
 /// Whether values of a type can be equal although they are shown differently, as 1.0 and 1.00 are.
 pub fn has_spellings(ty: &DataType) -> bool {
     match ty {
-        DataType::List(item) => has_spellings(item.data_type()),
+        DataType::List(item) => can_be_raw(item.data_type()),
         _ => matches!(ty, DataType::Interval(_) | DataType::LargeBinary),
     }
 }

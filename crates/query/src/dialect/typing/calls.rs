@@ -164,8 +164,9 @@ impl Typer<'_> {
                 let takes_so_many = trefoil_scalar::named(name)
                     .iter()
                     .any(|it| it.is_variadic || it.parameters.len() == types.len());
-                let is_rare =
-                    !takes_so_many || types.iter().any(|ty| matches!(ty, Type::Bytea | Type::Time));
+                let is_rare = !takes_so_many
+                    || matches!(name, "gcd" | "lcm")
+                    || types.iter().any(|ty| matches!(ty, Type::Bytea | Type::Time));
                 if is_rare && trefoil_scalar::resolve(name, &types).is_err() {
                     return Err(refusal(&described(name, &arguments), LISTED));
                 }

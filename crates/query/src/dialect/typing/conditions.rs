@@ -234,8 +234,12 @@ impl Typer<'_> {
         let mut ends = Vec::new();
         for period in [left, right] {
             let wrong = |_| error(ErrorKind::Syntax, "each side of OVERLAPS has two values");
-            let [start, mut end] = <[Typed; 2]>::try_from(period).map_err(wrong)?;
+            let [mut start, mut end] = <[Typed; 2]>::try_from(period).map_err(wrong)?;
             if end.ty == Type::Interval {
+                let ty = ends.first().map_or(Type::Timestamptz, |it: &Typed| it.ty);
+                if start.ty == Type::Unknown {
+                    start = self.cast(start, ty)?;
+                }
                 end = self.call("+", vec![self.copy(&start)?, end])?;
             }
             ends.extend([start, end]);

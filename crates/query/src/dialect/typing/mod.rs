@@ -116,7 +116,9 @@ impl<'a> Typer<'a> {
     pub fn cast(&self, value: Typed, to: Type) -> Result<Typed> {
         use Type::{Decimal, Float4, Float8, Int2, Int4, Int8, Numeric, Text, Unknown, Varchar};
         let (from, arrow) = (value.ty, self.arrow(to));
-        if from.coercion(to).is_none() {
+        if [from, to].contains(&Type::Bytea) && (from.is_integer() || to.is_integer()) {
+            return Err(refusal("a cast between bytea and an integer", "Use to_hex or encode."));
+        } else if from.coercion(to).is_none() {
             return Err(error(ErrorKind::CannotCoerce, format!("cannot cast type {from} to {to}")));
         }
         if let Some(text) = value.literal().or(value.digits.as_deref().filter(|_| to != Float8))
@@ -185,15 +187,22 @@ impl<'a> Typer<'a> {
         let resolve = |arguments: &[Typed]| {
             trefoil_scalar::resolve(name, &Vec::from_iter(arguments.iter().map(|it| it.ty)))
         };
-        // Some drivers declare every string that they bind as text, whatever it stands for.
+        // Some drivers declare every string that they bind as text, whatever it stands for. And a
+        // double may be a numeric in PostgreSQL, so it is accepted by `round(x, 2)` and the like.
         let call = resolve(&arguments).or_else(|failure| {
             let loosen = |it: &Typed| match it.expr {
                 Expr::Placeholder(_) if it.ty.is_string() => Typed::unknown(""),
+                _ if it.ty == Type::Float8 => Typed::new(Expr::default(), Type::Decimal),
                 _ => Typed::new(Expr::default(), it.ty),
             };
             resolve(&Vec::from_iter(arguments.iter().map(loosen))).map_err(|_| failure)
         });
-        let call = call.map_err(into_datafusion)?;
+        let call = call.map_err(|failure| {
+            match arguments.iter().all(|it| matches!(it.ty, Type::Bytea | Type::Unknown)) {
+                true if name.contains("~~") => refusal("LIKE on bytea", "Match encode(x, 'hex')."),
+                _ => into_datafusion(failure),
+            }
+        })?;
         let converted = arguments.into_iter().zip(&call.arguments);
         let converted = converted.map(|(argument, &ty)| Ok(self.cast(argument, ty)?.expr));
         let converted = converted.collect::<Result<_>>()?;

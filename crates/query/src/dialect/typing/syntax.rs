@@ -25,6 +25,18 @@ fn without_brackets(syntax: &ast::Expr) -> &ast::Expr {
     }
 }
 
+/// The digits of a number with the other sign. A literal's sign is part of it, and decides its type.
+fn negated_number(syntax: &ast::Expr) -> Option<String> {
+    let digits = match without_brackets(syntax) {
+        ast::Expr::Value(ast::ValueWithSpan {
+            value: ast::Value::Number(digits, false), ..
+        }) => digits.clone(),
+        ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => negated_number(expr)?,
+        _ => return None,
+    };
+    Some(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), String::from))
+}
+
 /// The name of an operator, also if it is written as `OPERATOR(pg_catalog.~)`.
 fn operator_name(operator: &BinaryOperator) -> String {
     match operator {
@@ -303,11 +315,8 @@ impl Typer<'_> {
     }
 
     fn unary(&self, operator: &UnaryOperator, operand: &ast::Expr, names: Names) -> Result<Typed> {
-        if let (UnaryOperator::Minus, ast::Expr::Value(value)) =
-            (operator, without_brackets(operand))
-            && let ast::Value::Number(digits, false) = &value.value
-        {
-            return self.number(&format!("-{digits}"));
+        if let (UnaryOperator::Minus, Some(digits)) = (operator, negated_number(operand)) {
+            return self.number(&digits);
         }
         let operand = self.bind(operand, names)?;
         match operator {

@@ -241,6 +241,7 @@ impl Binder<'_> {
                 == Some(trefoil_scalar::Type::Numeric)
             {
                 *argument = self.convert(std::mem::take(argument), &wanted)?;
+                self.decimals.get_mut().extend(is_statistic.then(|| argument.clone()));
             }
         }
         match (name, self.type_of(&arguments[0])?) {

@@ -308,12 +308,16 @@ impl Binder<'_> {
         }
         let (mut shown, mut columns) = (Vec::new(), Vec::new());
         for at in 0..width {
-            let ty = self.common_type(&Vec::from_iter(rows.iter().map(|row| &row[at])))?;
+            let common = self.common_sql_type(&Vec::from_iter(rows.iter().map(|row| &row[at])))?;
+            let ty = self.typer.arrow(common);
             for row in &mut rows {
                 row[at] = self.convert(std::mem::take(&mut row[at]), &ty)?;
             }
             let name = format!("column{}", at + 1);
             columns.push((self.new_column(&name, ty.clone()), ty));
+            if common == trefoil_scalar::Type::Decimal {
+                self.decimals.get_mut().insert(columns[at].0.clone().into());
+            }
             shown.push(Named { name, expr: columns[at].0.clone().into() });
         }
         let position = self.new_column("position", DataType::Int64);

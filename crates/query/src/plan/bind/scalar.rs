@@ -83,9 +83,13 @@ impl Binder<'_> {
 
     /// The type that values have when they must share one, as in the branches of a `UNION`.
     pub(super) fn common_type(&self, values: &[&Expr]) -> Result<DataType> {
+        Ok(self.typer.arrow(self.common_sql_type(values)?))
+    }
+
+    pub(super) fn common_sql_type(&self, values: &[&Expr]) -> Result<Type> {
         let types = values.iter().map(|&value| Ok(self.typed(value.clone())?.ty));
         let common = trefoil_scalar::common_type("column", types.collect::<Result<Vec<_>>>()?);
-        Ok(self.typer.arrow(common.map_err(into_datafusion)?))
+        common.map_err(into_datafusion)
     }
 
     /// An expression as a value of another type.

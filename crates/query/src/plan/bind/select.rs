@@ -273,6 +273,7 @@ impl Binder<'_> {
         for output in &mut outputs {
             let call = self.plain_aggregate("first_value", output.expr.clone(), choice.clone())?;
             let column = self.new_column(&output.name, self.type_of(&output.expr)?);
+            self.inherit_type(&column, &output.expr)?;
             output.expr = column.clone().into();
             calls.push((column, call));
         }

@@ -185,6 +185,7 @@ impl Binder<'_> {
 
     fn value(&mut self, plan: LogicalPlan, value: Expr) -> Result<Expr> {
         let column = self.new_column("subquery", self.type_of(&value)?);
+        self.inherit_type(&column, &value)?;
         self.level().subqueries.push(Subquery {
             column: column.clone(),
             plan,
