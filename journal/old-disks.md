@@ -84,6 +84,8 @@ rules has a small test of its own.
 
 ## The price, and what is not caught
 
+A node that was stopped cleanly has since been spared the first of these, by a [receipt](receipts.md).
+
 - Of three voters, if one reboots while another is down, the group waits for that one or for `trefoil recover`, though
   both disks are almost surely honest. Its status names the node. The same holds for a group that is down to two voters.
 - A voter whose disk goes back to before it joined knows that it has forgotten, and does not report. If another voter

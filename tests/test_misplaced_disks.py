@@ -1,7 +1,8 @@
-"""A node is started on an empty folder by mistake, and later gets its real disk back."""
+"""A node is started on an empty folder by mistake, and later gets its real disk back. Or it loses a file."""
 
 import shutil
 import signal
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -116,3 +117,22 @@ def test_an_old_copy_that_is_put_back_instead_is_still_found_out(loaded):
     node.start()
     wait_until(lambda: incarnation(loaded, node) == 2, "it starts afresh")
     assert "gone back in time" in node.log()
+
+
+def test_a_node_gets_over_the_damage_or_loss_of_any_of_its_small_files(cluster):
+    cluster.sql(readings.create(shards=1))
+    readings.copy(cluster, grid(2))
+    node = cluster.node(2)
+
+    def flip(path):
+        content = path.read_bytes()
+        path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+
+    harms = [(name, harm) for name in ("catalog", "identity", "disk") for harm in (flip, Path.unlink)]
+    for name, harm in harms + [("log", shutil.rmtree), ("replicas", shutil.rmtree)]:
+        node.kill()
+        harm(node.data / name)
+        node.start()
+        trefoil("status", "--wait", "--timeout=60s", "--url", node.url)
+        for layout in LAYOUTS:
+            assert eventually(lambda: readings.read(node, layout=layout)) == sorted(grid(2)), name

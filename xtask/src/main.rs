@@ -45,6 +45,8 @@ const OTHER_FAULT_RUNS: &[&str] = &[
     "--seed 2 --base-port 20100 --duration 1s \
     --faults wipe,roll-back,corrupt-segment,corrupt-manifest,corrupt-log,lose-replies",
     "--seed 3 --base-port 20700 --duration 1s --faults jump-clocks,restart-with-wrong-clocks",
+    "--seed 5 --base-port 20500 --duration 1s \
+     --faults replace-disks,misplace-disk,restart-container,restore-stopped",
 ];
 
 const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \

@@ -192,6 +192,7 @@ impl Catalog {
         };
         self.vacate(&applicant.addresses.peer);
         self.nodes.insert(member.node, entry.into());
+        self.nodes_version = self.version + 1;
     }
 
     /// Notes that whichever node had this peer address is no longer there.
@@ -224,6 +225,7 @@ impl Catalog {
             return Ok(known.member);
         }
         if let Some(old) = self.predecessor_of(applicant) {
+            self.nodes[&old.node].check_never_had(applicant.disk)?;
             return Ok(self.nodes[&old.node].next_incarnation());
         }
         let unused = NodeId(self.nodes.keys().next_back().map_or(1, |last| last.0 + 1));
@@ -287,6 +289,14 @@ impl Catalog {
             return Err(window_has_expired());
         }
         self.check_room(table, &[time], stamp)?;
+        let is_replaced =
+            |member: MemberId| self.nodes.get(&member.node).is_some_and(|it| it.member != member);
+        if shards.iter().flat_map(|plan| &plan.replicas).any(|replica| is_replaced(replica.member))
+        {
+            return Err(
+                ErrorKind::Unavailable.error("a disk was replaced while a window was placed")
+            );
+        }
         let first_id = self.last_id + 1;
         let partition = |(shard, plan): (usize, &ShardPlan)| {
             Arc::new(Partition {

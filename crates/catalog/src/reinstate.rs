@@ -42,6 +42,16 @@ impl NodeEntry {
         all.filter(|&member| member != self.member)
     }
 
+    /// A request to join may arrive after its disk has been replaced, and must not displace the next.
+    pub(crate) fn check_never_had(&self, disk: u128) -> Result<()> {
+        if self.disks.former.iter().all(|&(former, _)| former != disk) {
+            return Ok(());
+        }
+        Err(ErrorKind::InvalidParameter
+            .error(format!("this disk has been node {}'s before", self.member.node))
+            .with_hint("Empty its folder."))
+    }
+
     /// The node's history once it runs on `disk`.
     pub(crate) fn history_with(&self, disk: u128) -> DiskHistory {
         let present = (self.disk, self.member.incarnation);
@@ -152,6 +162,7 @@ mod tests {
             assert!(catalog.is_current(incarnation(0)));
         }
         assert_eq!(Vec::from_iter(catalog.nodes[&NodeId(1)].gone_members()), [incarnation(1)]);
+        assert!(catalog.apply(Stamp(0), &Change::Join(applicant("a", 2))).is_err());
         change(&mut catalog, Change::Join(applicant("a", 3)));
         assert!(catalog.is_current(incarnation(2)));
     }
@@ -170,6 +181,18 @@ mod tests {
             give_up(&mut catalog);
             assert!(catalog.apply(Stamp(0), &Change::Reinstate(applicant("a", 1))).is_err());
         }
+    }
+
+    #[test]
+    fn steps_that_were_planned_for_the_empty_disk_do_nothing_once_it_is_gone() {
+        let mut catalog = after_the_mistake();
+        let placement = Placement { member: incarnation(1), layout: 0, newcomer: true };
+        let begin = Action::Begin(Incoming { placement, replaces: Some(incarnation(0)) });
+        let voters = Step::Voters { from: vec![incarnation(0)], to: vec![incarnation(1)] };
+        let late = Change::Repair(vec![partition(&catalog).step(begin), voters]);
+        change(&mut catalog, Change::Reinstate(applicant("a", 1)));
+        change(&mut catalog, late);
+        assert_eq!((partition(&catalog).incoming, catalog.voters), (None, vec![incarnation(0)]));
     }
 
     #[test]

@@ -44,6 +44,8 @@ pub struct Catalog {
     pub recovered: Stamp,
     /// The stamp of the last change.
     pub changed: Stamp,
+    /// The version at which a node last joined, moved or changed its disk.
+    pub nodes_version: u64,
 }
 
 /// A node of the cluster.

@@ -37,6 +37,31 @@ pub async fn until_whole(workload: &Workload, patience: Duration, damaged: bool)
     Ok(whole)
 }
 
+/// Waits until a node answers `sql` with no row. Records it, and returns false, if that takes longer
+/// than `patience`.
+pub async fn until_no_row(
+    workload: &Workload,
+    patience: Duration,
+    node: usize,
+    sql: &str,
+) -> Result<bool> {
+    let mut last = String::new();
+    let look = async || {
+        last = match ask(workload, node, sql).await {
+            Ok(rows) if rows.is_empty() => return Ok(true),
+            Ok(rows) => format!("node {node}, {sql}: {}", show(&rows[0])),
+            Err(Flaw::Missing(detail) | Flaw::Wrong(detail)) => detail,
+        };
+        Ok(false)
+    };
+    let is_empty = persist(patience, look).await?;
+    if !is_empty {
+        let (recorder, detail) = (&workload.recorder, format!("after {patience:?}: {last}"));
+        recorder.record(&Event::Stuck { at: recorder.now(), detail })?;
+    }
+    Ok(is_empty)
+}
+
 /// The catalog's leader, and those of the busier half of the partitions, if every replica is ready.
 pub async fn leaders(workload: &Workload) -> Option<(usize, Vec<usize>)> {
     let nodes = async |sql| {

@@ -36,6 +36,8 @@ use crate::write::Writer;
 
 /// How long a query waits for one replica to reach its threshold, before it may try another.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a report of the cluster waits for a version of the catalog that another node has.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(500);
 const VERIFIED_AT_ONCE: usize = 16;
 
 pub(crate) struct ClusterHandle {
@@ -208,7 +210,18 @@ impl Cluster for ClusterHandle {
         let nodes: Vec<NodeId> = self.catalog().nodes.keys().copied().collect();
         let ask =
             async |node| (node, self.leaders.peers.call(node, &Report).await.map_err(Into::into));
-        join_all(nodes.into_iter().map(ask)).await
+        let reports: Vec<(_, Result<NodeReport>)> = join_all(nodes.into_iter().map(ask)).await;
+        let answered = reports.iter().filter_map(|(_, report)| report.as_ref().ok());
+        let newest = answered.map(|report| report.memberships.catalog_version).max().unwrap_or(0);
+        let mut changes = self.catalog.copy.watch();
+        let caught_up = changes.wait_for(|catalog| {
+            catalog.version >= newest || {
+                self.catalog.hurry();
+                false
+            }
+        });
+        drop(tokio::time::timeout(CATCH_UP_TIMEOUT, caught_up).await);
+        reports
     }
 }
 

@@ -137,10 +137,14 @@ impl Node {
     /// Hands every lead to another node, if they will take them, so that stopping stalls nobody. Then
     /// leaves a receipt with its peers, by which it can prove its disk current after a reboot.
     pub async fn step_down(&self) {
-        let _ = tokio::time::timeout(HANDOVER_PATIENCE, self.log.abdicate()).await;
-        let voters = self.engine.cluster().catalog().voters.clone();
-        let _ = tokio::time::timeout(RECEIPT_TIMEOUT, self.log.leave_receipt(voters)).await;
+        step_down(&self.log, &**self.engine.cluster()).await;
     }
+}
+
+async fn step_down(log: &Log, cluster: &dyn trefoil_query::Cluster) {
+    let _ = tokio::time::timeout(HANDOVER_PATIENCE, log.abdicate()).await;
+    let voters = cluster.catalog().voters.clone();
+    let _ = tokio::time::timeout(RECEIPT_TIMEOUT, log.leave_receipt(voters)).await;
 }
 
 async fn assemble(

@@ -1,17 +1,19 @@
 //! A node's part in having its disk taken back, after an empty one stood in for it by mistake.
 //!
 //! The rules, and why they are safe, are the catalog's: see [`Catalog::returning_member`]. Only a process
-//! that *starts* on a replaced disk asks. One that is replaced while it runs gives way, or two machines
-//! that claim one address would take turns for ever.
+//! that has just started asks. One that is replaced later gives way, or two machines that claim one
+//! address would take turns for ever.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 use trefoil_catalog::{Applicant, Catalog, Change};
 use trefoil_log::Log;
-use trefoil_model::{ErrorKind, Result};
+use trefoil_model::{ErrorKind, MemberId, Result};
 
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
@@ -19,10 +21,12 @@ use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// The empty disk's request to join may still be on its way when the real one starts, but not for this long.
+const RECLAIM_FOR: Duration = Duration::from_secs(15);
 
 /// Tells a voter of the catalog which disk a node runs on.
 #[derive(Serialize, Deserialize)]
-struct RunsOn(Applicant);
+struct RunsOn(MemberId, Applicant);
 
 impl Call for RunsOn {
     type Reply = ();
@@ -30,9 +34,10 @@ impl Call for RunsOn {
 }
 
 pub(crate) fn serve(copy: Arc<CatalogCopy>, log: Arc<Log>, handlers: &mut Handlers) {
-    handlers.serve(&Arc::new((copy, log)), |parts, RunsOn(applicant)| async move {
+    handlers.serve(&Arc::new((copy, log)), |parts, RunsOn(member, applicant)| async move {
         let (copy, log) = &*parts;
-        copy.get().predecessor_of(&applicant).into_iter().for_each(|gone| log.note_emptied(gone));
+        let displaced = copy.get().predecessor_of(&applicant).filter(|&other| other != member);
+        displaced.into_iter().for_each(|gone| log.note_emptied(gone));
     });
 }
 
@@ -48,7 +53,13 @@ pub(crate) async fn keep_place(
     let is_given_up =
         |it: &Arc<Catalog>| is_replaced(it) && it.returning_member(&applicant).is_none();
     let reclaim = async {
-        while is_replaced(&*client.confirm().await) {
+        let (deadline, mut changes) = (Instant::now() + RECLAIM_FOR, client.copy.watch());
+        tokio::select! {
+            _ = client.confirm() => {}
+            never = keep_naming_disk(&client.copy, &peers, &applicant) => match never {},
+        }
+        let is_due = |catalog: &Arc<Catalog>| is_replaced(catalog);
+        while timeout_at(deadline, changes.wait_for(is_due).map(drop)).await.is_ok() {
             match client.change(Change::Reinstate(applicant.clone())).await {
                 Ok(()) => {
                     tracing::warn!("an empty disk had replaced this one, which is now taken back")
@@ -62,7 +73,6 @@ pub(crate) async fn keep_place(
     let has_place = tokio::select! {
         () = reclaim => true,
         _ = changes.wait_for(is_given_up) => false,
-        never = keep_naming_disk(&client.copy, &peers, &applicant) => match never {},
     };
     if has_place {
         drop(changes.wait_for(|catalog| is_replaced(catalog)).await);
@@ -77,7 +87,7 @@ async fn keep_naming_disk(
     peers: &Arc<Peers>,
     applicant: &Applicant,
 ) -> std::convert::Infallible {
-    let news = RunsOn(applicant.clone());
+    let news = RunsOn(peers.me, applicant.clone());
     loop {
         tokio::time::sleep(RETRY_AFTER).await;
         let catalog = copy.get();

@@ -15,6 +15,9 @@ use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::replica::host::Host;
 
+/// Longer than it takes to plan a change of the catalog and to commit it.
+const LONG_SILENCE: Duration = Duration::from_secs(5);
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Report;
 
@@ -67,7 +70,14 @@ impl Reporter {
             |(id, group)| Some((id, member_report(&group, self.host.is_out_of_service(id))?));
         let groups = self.host.groups().into_iter().chain(catalog).filter_map(report).collect();
         let (incarnation, is_stopping) = (self.peers.me.incarnation, self.log.is_abdicating());
-        Memberships { incarnation, is_stopping, groups }
+        let leads = self.voter.role().1;
+        Memberships {
+            long_silent: if leads { self.peers.silent_for(LONG_SILENCE) } else { Vec::new() },
+            catalog_version: self.voter.catalog_version(),
+            incarnation,
+            is_stopping,
+            groups,
+        }
     }
 
     fn report(&self) -> NodeReport {

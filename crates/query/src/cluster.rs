@@ -181,6 +181,7 @@ pub trait Cluster: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
-    /// What each node of the catalog says about itself, or why it does not.
+    /// What each node of the catalog says about itself, or why it does not. If some have a later
+    /// catalog than this node's, it waits a moment for that.
     async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)>;
 }

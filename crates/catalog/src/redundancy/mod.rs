@@ -11,6 +11,9 @@
 //! - the sound voters would still be a majority without any one of them. This must hold for the voters
 //!   as each sound member knows them, and for those of a change that is under way. Learners never count.
 //!
+//! A node that holds nothing matters too, if it is silent and may be about to count: a replica that it was
+//! building may be accepted, or a new window may have been placed on it a moment ago.
+//!
 //! A sealed partition needs no leader, since its group sleeps. It still needs its voters, to take a
 //! late write and to replace a replica.
 
@@ -53,8 +56,13 @@ pub struct MemberReport {
 pub struct Memberships {
     /// Which of the node's disks it runs on.
     pub incarnation: u32,
+    /// The version of its copy of the catalog.
+    pub catalog_version: u64,
     /// Whether it has been asked to stop.
     pub is_stopping: bool,
+    /// If it leads the catalog: the nodes that have been silent for so long that nothing which was
+    /// planned for them can still be on its way.
+    pub long_silent: Vec<NodeId>,
     /// Its member of each group.
     pub groups: HashMap<PartitionId, MemberReport>,
 }
@@ -76,6 +84,21 @@ pub fn risks(catalog: &Catalog, answers: &Answers) -> Vec<Problem> {
 
     let total = catalog.partitions().count();
     let mut problems = Vec::from_iter(too_few_nodes(catalog.nodes.len()));
+    if answers.values().any(|node| node.catalog_version > catalog.version) {
+        let message = "cannot tell whether a node can be lost: this node's catalog is behind";
+        problems.push(Severity::AtRisk.problem("redundancy", message));
+    }
+    if reasons.is_empty() {
+        let is_newly_silent = |node: &&NodeId| {
+            !answers.contains_key(node) && !answers.values().any(|it| it.long_silent.contains(node))
+        };
+        let takers =
+            catalog.nodes.iter().filter(|(_, entry)| !entry.draining).map(|(node, _)| node);
+        problems.extend(takers.filter(is_newly_silent).take(MAX_REASONS).map(|node| {
+            let message = format!("cannot lose a node: node {node} has only just fallen silent");
+            Severity::AtRisk.problem("redundancy", message)
+        }));
+    }
     let unlisted = reasons.len().saturating_sub(MAX_REASONS);
     if unlisted > 0 {
         let message = format!("cannot lose a node, for {unlisted} more reasons than are listed");
@@ -142,20 +165,30 @@ struct Group<'a> {
     wanted: Vec<MemberId>,
     /// Members that the catalog has replaced, and that may still vote.
     leaving: Vec<MemberId>,
+    /// The member that is being built.
+    incoming: Option<MemberId>,
     needs_leader: bool,
 }
 
 /// The catalog's own group comes first.
 fn groups<'a>(catalog: &'a Catalog, answers: &'a Answers) -> impl Iterator<Item = Group<'a>> {
     let (wanted, leaving) = (catalog.voters.clone(), catalog.leaving_voters.clone());
-    let own =
-        Group { catalog, answers, id: PartitionId::CATALOG, wanted, leaving, needs_leader: true };
+    let own = Group {
+        catalog,
+        answers,
+        id: PartitionId::CATALOG,
+        wanted,
+        leaving,
+        incoming: None,
+        needs_leader: true,
+    };
     let partitions = catalog.partitions().map(move |partition| Group {
         catalog,
         answers,
         id: partition.id,
         wanted: partition.replicas.iter().map(|replica| replica.member).collect(),
         leaving: partition.leaving.iter().map(|replica| replica.member).collect(),
+        incoming: partition.incoming.map(|incoming| incoming.placement.member),
         needs_leader: partition.seal().is_none(),
     });
     [own].into_iter().chain(partitions)
@@ -185,6 +218,10 @@ impl Group<'_> {
             _ if !self.catalog.is_current(member) => "lost its copy with an earlier disk",
             (None, _) => "does not answer",
             (Some(node), _) if node.is_stopping => "is stopping",
+            // It could not reach a node whose disk or address it has yet to hear of.
+            (Some(node), _) if node.catalog_version < self.catalog.nodes_version => {
+                "has an old copy of the catalog"
+            }
             (_, None) => "has no running member",
             (_, Some(MemberReport { doubt: Some(doubt), .. })) => &format!("cannot vote: {doubt}"),
             (_, Some(report)) if report.lacks_copy => "has no whole copy",
@@ -224,6 +261,11 @@ impl Group<'_> {
                 require(voters, (voters.len() / 2 + 2).max(REPLICAS));
             }
         }
+        let is_gone = |&new: &MemberId| self.node(new).is_none() && found.is_empty();
+        let gone = self.incoming.filter(is_gone).map(|new| new.node);
+        found.extend(
+            gone.map(|node| format!("a replica is moving to node {node}, which is silent")),
+        );
         found
     }
 

@@ -60,7 +60,10 @@ impl Scene {
     }
 
     fn stop(&mut self, nodes: &str) {
-        members(nodes).iter().for_each(|member| _ = self.nodes.remove(&member.node));
+        for member in members(nodes) {
+            self.nodes.remove(&member.node);
+            self.nodes.values_mut().for_each(|node| node.long_silent.push(member.node));
+        }
     }
 
     fn empty_disk(&mut self, node: u32) {
@@ -110,7 +113,15 @@ fn a_cluster_is_safe_whenever_every_group_can_spare_a_voter_and_a_copy() {
 
 #[test]
 fn whatever_keeps_a_group_from_sparing_a_node_is_named() {
-    let cases: [Case; 19] = [
+    let cases: [Case; 23] = [
+        ("node 5 has only just fallen silent", |it| _ = it.nodes.remove(&NodeId(5))),
+        ("a replica is moving to node 5, which is silent", |it| {
+            let placement = placements("5")[0];
+            it.partition().incoming = Some(crate::Incoming { placement, replaces: None });
+            it.stop("5");
+        }),
+        ("this node's catalog is behind", |it| it.node(5).catalog_version = u64::MAX),
+        ("node 1 has an old copy of the catalog", |it| it.catalog.nodes_version = 1),
         ("in 1 of 1 partitions (2), node 3 does not answer", |it| it.stop("3")),
         ("in the catalog, node 4 does not answer", |it| it.stop("45")),
         ("no majority, so writes are refused: 1 of 1", |it| it.stop("23")),

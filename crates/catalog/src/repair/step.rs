@@ -94,6 +94,10 @@ impl Partition {
 impl Catalog {
     pub(crate) fn take_step(&mut self, step: &Step) {
         match step {
+            // Since this was planned, the disk that is to get something may have been displaced by one
+            // that was put back. That one's replica would then pass for the one being built.
+            Step::Partition { action: Action::Begin(incoming), .. }
+                if !self.is_current(incoming.placement.member) => {}
             Step::Partition { key, revision, action } => {
                 if let Some(partition) = self.partition_mut(*key)
                     && partition.revision == *revision
@@ -105,7 +109,10 @@ impl Catalog {
                     partition.preferred_leader = fit.unwrap_or(preferred);
                 }
             }
-            Step::Voters { from, to } if *from == self.voters => {
+            Step::Voters { from, to }
+                if *from == self.voters
+                    && to.iter().all(|voter| from.contains(voter) || self.is_current(*voter)) =>
+            {
                 self.leaving_voters.extend(from.iter().filter(|voter| !to.contains(voter)));
                 self.voters.clone_from(to);
             }

@@ -12,6 +12,7 @@ mod clocks;
 mod cluster;
 mod disk;
 mod drill;
+mod maintenance;
 mod network;
 
 use std::ops::Range;
@@ -97,6 +98,14 @@ pub enum Kind {
     JumpClocks,
     /// The same, and kill -9 every node, so that all start with the wrong time (needs libfaketime)
     RestartWithWrongClocks,
+    /// Empty every disk in turn, each as soon as the cluster says that it can lose a node
+    ReplaceDisks,
+    /// Start one node on an empty folder, and then on its real one again
+    MisplaceDisk,
+    /// With one node down, stop another with SIGTERM and lose its mark; every group must go on
+    RestartContainer,
+    /// The same, and later put back a copy of its disk that was taken while it was stopped
+    RestoreStopped,
 }
 
 impl Kind {
@@ -107,7 +116,9 @@ impl Kind {
     fn destroys(self) -> bool {
         use Kind::*;
         let corrupts = matches!(self, CorruptSegment | CorruptManifest | CorruptLog);
-        corrupts || matches!(self, Wipe | RollBack | RollBackReboot | Lose)
+        let maintains =
+            matches!(self, ReplaceDisks | MisplaceDisk | RestartContainer | RestoreStopped);
+        corrupts || maintains || matches!(self, Wipe | RollBack | RollBackReboot | Lose)
     }
 }
 
@@ -201,6 +212,8 @@ impl<'a> Nemesis<'a> {
             Kind::KillAll | Kind::Flap | Kind::Outage => nodes,
             Kind::Reboot | Kind::FillDisk if heads => nodes,
             Kind::RestartWithWrongClocks => nodes,
+            Kind::ReplaceDisks => nodes,
+            Kind::RestartContainer | Kind::RestoreStopped => &nodes[..2],
             _ => &nodes[..1],
         };
         let rest = &nodes[hit.len()..];
@@ -275,6 +288,10 @@ impl<'a> Nemesis<'a> {
                 remove(&self.cluster.path(node, "disk/data"))?;
                 self.cluster.replace(node).await?;
             }
+            Kind::ReplaceDisks => self.replace_disks(nodes).await?,
+            Kind::MisplaceDisk => self.misplace_disk(node).await?,
+            Kind::RestartContainer => self.restart_container(nodes, false).await?,
+            Kind::RestoreStopped => self.restart_container(nodes, true).await?,
             Kind::FillDisk => self.fill(hit).await?,
             Kind::JumpClocks | Kind::RestartWithWrongClocks => {
                 detail = self.jump_clocks(nodes, hit.len()).await?;

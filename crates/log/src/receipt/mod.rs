@@ -34,6 +34,9 @@ use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
 /// For how long a spent receipt is still presented to the holders that have not answered.
 const PROVING_TICKS: usize = 100 * ELECTION_TICKS;
 
+/// How many numbers a holder remembers for each node, so that a late request displaces no live one.
+const STUBS: usize = 4;
+
 /// The serial number that each holder issued.
 pub(crate) type Serials = BTreeMap<MemberId, u64>;
 
@@ -76,7 +79,7 @@ pub(crate) enum Effect {
     Proven,
 }
 
-/// A holder's record of the last number that it issued to a node.
+/// A holder's record of a number that it issued to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Stub {
     issued_to: u64,
@@ -109,7 +112,7 @@ pub(crate) struct Receipts {
     /// Drawn at random for each start. Serial numbers count up from it.
     process: u64,
     issued: u64,
-    stubs: BTreeMap<MemberId, Stub>,
+    stubs: BTreeMap<MemberId, Vec<Stub>>,
     /// Whether each of the catalog's voters has confirmed this process's revocation.
     revoked: BTreeMap<MemberId, bool>,
     phase: Phase,
@@ -202,13 +205,15 @@ impl Receipts {
                 return vec![Effect::Send(from, Message::Issued { process, serial })];
             }
             (Message::Spend { process, serial }, _) => {
-                let stub = self.stubs.get_mut(&from).filter(|stub| stub.serial == serial);
+                let stub =
+                    self.stubs.get_mut(&from).into_iter().flatten().find(|it| it.serial == serial);
                 let is_honoured =
                     stub.is_some_and(|it| *it.spent_by.get_or_insert(process) == process);
                 return vec![Effect::Send(from, Message::Spent { process, is_honoured })];
             }
             (Message::Revoke { process }, _) => {
-                if let Some(stub) = self.stubs.get_mut(&from).filter(|it| it.issued_to != process) {
+                let stubs = self.stubs.get_mut(&from).into_iter().flatten();
+                for stub in stubs.filter(|it| it.issued_to != process) {
                     stub.spent_by.get_or_insert(process);
                 }
                 return vec![Effect::Send(from, Message::Revoked { process })];
@@ -234,12 +239,14 @@ impl Receipts {
 
     /// No number is ever issued anew, so a request that is repeated late cannot revive a spent one.
     fn issue(&mut self, to: MemberId, process: u64) -> u64 {
-        if let Some(stub) = self.stubs.get(&to).filter(|stub| stub.issued_to == process) {
+        let stubs = self.stubs.entry(to).or_default();
+        if let Some(stub) = stubs.iter().find(|stub| stub.issued_to == process) {
             return stub.serial;
         }
         self.issued += 1;
         let serial = self.process.wrapping_add(self.issued);
-        self.stubs.insert(to, Stub { issued_to: process, serial, spent_by: None });
+        stubs.push(Stub { issued_to: process, serial, spent_by: None });
+        stubs.drain(..stubs.len().saturating_sub(STUBS));
         serial
     }
 

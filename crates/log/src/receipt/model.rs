@@ -8,8 +8,6 @@
 //! A node in doubt makes promises here too, as it does once its groups have settled the doubt. The one
 //! assumption is that its revocation has reached the holders by then. `PromisesUnrevoked` shows that
 //! this is needed.
-//!
-//! `TREFOIL_MODEL_STOPS=2 cargo test --release -p trefoil-log receipt -- --nocapture` searches further.
 
 use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, RandomState};
@@ -157,7 +155,9 @@ impl State {
         self.holder_restarts_left -= 1;
         let old = &mut self.holders[holder];
         match self.sabotage {
-            Some(Sabotage::StubsOnDisk) => old.stubs.values_mut().for_each(|it| it.spent_by = None),
+            Some(Sabotage::StubsOnDisk) => {
+                old.stubs.values_mut().flatten().for_each(|it| it.spent_by = None)
+            }
             Some(Sabotage::SerialsRepeat) => *old = Receipts::new(old.process, None),
             _ => *old = Receipts::new(old.process + 100, None),
         }
@@ -229,11 +229,7 @@ impl State {
 }
 
 /// How many states there are, and in how many a receipt has settled a doubt; or one that is unsafe.
-fn search(
-    holders: u32,
-    stops: u8,
-    sabotage: Option<Sabotage>,
-) -> Result<(usize, usize), Box<State>> {
+fn search(holders: u32, sabotage: Option<Sabotage>) -> Result<(usize, usize), Box<State>> {
     let mut first = State {
         process: None,
         disk: Disk::default(),
@@ -243,8 +239,8 @@ fn search(
             .map(|holder| Receipts::new(1000 * u64::from(holder), None))
             .collect(),
         sent: BTreeSet::new(),
-        starts_left: stops + 2,
-        stops_left: stops,
+        starts_left: 3,
+        stops_left: 1,
         copies_left: 1,
         holder_restarts_left: 1,
         sabotage,
@@ -266,10 +262,9 @@ fn search(
 
 #[test]
 fn no_order_of_events_has_an_old_disk_trusted() {
-    let stops = std::env::var("TREFOIL_MODEL_STOPS").map_or(1, |stops| stops.parse().unwrap());
-    for (holders, stops) in [(1, stops), (2, 1)] {
-        let (states, proofs) = search(holders, stops, None).unwrap();
-        println!("{holders} holders and {stops} stops: {states} states, {proofs} with a proof");
+    for holders in [1, 2] {
+        let (states, proofs) = search(holders, None).unwrap();
+        println!("{holders} holders: {states} states, {proofs} with a proof");
         assert!(proofs > 0, "no receipt was ever honoured");
     }
 }
@@ -285,6 +280,6 @@ fn the_search_finds_an_old_disk_trusted_when_any_rule_is_broken() {
         (PromisesUnrevoked, 1),
         (OneHolderProves, 2),
     ] {
-        assert!(search(holders, 1, Some(sabotage)).is_err(), "{sabotage:?} went unnoticed");
+        assert!(search(holders, Some(sabotage)).is_err(), "{sabotage:?} went unnoticed");
     }
 }

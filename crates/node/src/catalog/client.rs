@@ -116,6 +116,11 @@ impl CatalogClient {
                     let moved = format!("node {} has yet to give its new address", old.node);
                     return Err(ErrorKind::Unavailable.error(moved));
                 }
+                // The request may be a late one, from an empty disk that has been taken away since.
+                if client.leaders.peers.call(old.node, &Ping).await.is_ok() {
+                    let running = format!("node {} is running on another disk", old.node);
+                    return Err(ErrorKind::Unavailable.error(running));
+                }
                 // After a power cut, the other voters may be waiting for that very disk. One that is
                 // leaving still votes until its group has let it go.
                 let (peers, news) = (&client.leaders.peers, Emptied(old));

@@ -119,6 +119,11 @@ impl Voter {
         self.group.lock().clone()
     }
 
+    /// The version of this node's copy of the catalog, whether or not it has a seat.
+    pub fn catalog_version(&self) -> u64 {
+        self.copy.get().version
+    }
+
     /// Whether this node votes in the catalog's group, and whether it leads it.
     pub fn role(&self) -> (bool, bool) {
         let Some(group) = self.group() else { return (false, false) };

@@ -35,6 +35,8 @@ pub(super) struct Peer {
     pub member: MemberId,
     pub address: String,
     pub suspect: watch::Sender<bool>,
+    /// When it last became a suspect, or ceased to be one.
+    judged_at: Mutex<Instant>,
     /// Has the next ping sent at once.
     pub called: Notify,
     /// Whether anyone has wanted it since this was last cleared.
@@ -59,6 +61,7 @@ impl Peer {
             member,
             address,
             suspect: watch::Sender::new(false),
+            judged_at: Instant::now().into(),
             called: Notify::new(),
             is_used: true.into(),
             is_watched: false.into(),
@@ -77,6 +80,10 @@ impl Peer {
 
     pub fn is_suspect(&self) -> bool {
         *self.suspect.borrow()
+    }
+
+    pub fn has_been_silent_for(&self, time: Duration) -> bool {
+        self.is_suspect() && self.judged_at.lock().elapsed() >= time
     }
 
     pub fn needs_prompt_ping(&self) -> bool {
@@ -134,6 +141,7 @@ impl Peer {
 
     fn set_suspect(&self, silent: bool) {
         if self.suspect.send_if_modified(|suspect| std::mem::replace(suspect, silent) != silent) {
+            *self.judged_at.lock() = Instant::now();
             let news = if silent { "does not answer" } else { "answers again" };
             tracing::info!("node {} {news}", self.member.node);
         }

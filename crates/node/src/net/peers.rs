@@ -250,6 +250,16 @@ impl Peers {
         in_use.iter().filter(|(_, peer)| peer.is_suspect()).map(|(&node, _)| node).collect()
     }
 
+    /// The suspects that have been so for at least this long.
+    pub fn silent_for(&self, time: Duration) -> Vec<NodeId> {
+        let in_use = self.in_use.lock();
+        in_use
+            .iter()
+            .filter(|(_, it)| it.has_been_silent_for(time))
+            .map(|(&node, _)| node)
+            .collect()
+    }
+
     /// The id of this node's epoch, which never changes while it takes part in the cluster.
     pub fn epoch(&self) -> u64 {
         self.catalog.borrow().epoch.id()

@@ -14,9 +14,9 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use trefoil_catalog::{Addresses, Applicant, Catalog, REPLICAS};
+use trefoil_catalog::{Addresses, Applicant, Catalog};
 use trefoil_log::{Log, SimulatedDisk, SteppedLog};
-use trefoil_model::{MemberId, NodeId, Result};
+use trefoil_model::{MemberId, NodeId, PartitionId, Result};
 
 use super::ambient;
 use super::checker::Checker;
@@ -70,6 +70,8 @@ pub(super) struct Condition {
     pub stalled_until: Option<Instant>,
     /// Its jobs are slow, so its replicas trail their logs.
     pub sluggish_until: Option<Instant>,
+    /// Its disk has been put back, perhaps after all on it was replaced. It then starts afresh.
+    pub may_be_written_off: bool,
     is_syncing: bool,
 }
 
@@ -162,6 +164,14 @@ impl Machine {
                     Ok(()) => vitals.failed().await,
                     Err(error) => error,
                 };
+                let was_put_back = std::mem::take(&mut self.condition.lock().may_be_written_off);
+                if was_put_back && error.message.contains("written this disk off") {
+                    return drop(world().spawn(async move {
+                        self.crash(&world().checker);
+                        self.wipe();
+                        self.start(false);
+                    }));
+                }
                 panic!("node {} died: {error}", self.id);
             });
             runtime
@@ -193,11 +203,21 @@ impl Machine {
         std::fs::remove_dir_all(&self.dir).expect("the machine has run");
     }
 
-    /// Whether its log has a group that could not spare `lost`, being short of a voter already.
-    pub(super) fn cannot_spare(&self, lost: NodeId) -> bool {
-        let lost = MemberId { node: lost, incarnation: 0 };
-        let groups = self.log_disk.lock().voters();
-        groups.iter().any(|voters| voters.len() < REPLICAS && voters.contains(&lost))
+    /// Leaves a machine that has crashed with an empty disk, and returns the log of the one that it had.
+    pub(super) fn take_disk_out(&self) -> Arc<SimulatedDisk> {
+        std::fs::rename(&self.dir, self.dir.with_extension("real")).expect("the machine has run");
+        std::mem::take(&mut *self.log_disk.lock())
+    }
+
+    pub(super) fn put_disk_back(&self, log: Arc<SimulatedDisk>) {
+        crate::disk::remove_dir_if_present(&self.dir).expect("it can be removed");
+        std::fs::rename(self.dir.with_extension("real"), &self.dir).expect("it was taken out");
+        *self.log_disk.lock() = log;
+        self.condition.lock().may_be_written_off = true;
+    }
+
+    pub(super) fn voters(&self) -> Vec<(PartitionId, (u64, u64), Vec<MemberId>)> {
+        self.log_disk.lock().voters()
     }
 
     async fn boot(&'static self, may_found: bool, vitals: &Vitals) -> Result<()> {

@@ -22,6 +22,7 @@ use super::faults::{self, Strike};
 use super::laggards::Laggards;
 use super::machine::Machine;
 use super::network::Link;
+use super::replacing;
 use super::weather::{Setup, Weather, ms};
 use crate::report::Report;
 
@@ -128,10 +129,15 @@ impl World {
         *self.weather.lock() = weather;
         self.machines.iter().for_each(|machine| _ = self.spawn(self.keep_watching(machine)));
         let mut tasks = JoinSet::new();
-        self.unleash(faults);
+        if !replacing::is_wanted() {
+            self.unleash(faults);
+        }
         clients.start(&mut tasks);
         clock_storm.inspect(|storm| storm.start(&mut tasks));
-        sleep(STORM).await;
+        match replacing::is_wanted() {
+            true => self.operate(clients).await,
+            false => sleep(STORM).await,
+        }
         tasks.shutdown().await;
 
         tracing::info!("the storm ends");
@@ -165,8 +171,7 @@ impl World {
         for machine in &self.machines {
             tracing::info!("node {}: {:#?}", machine.id, self.report(machine).await);
         }
-        let was_second_loss = |&lost: &NodeId| self.machines.iter().any(|it| it.cannot_spare(lost));
-        assert!(self.wiped.get().is_some_and(was_second_loss), "no recovery: waited for {what}");
+        self.assert_excused(what).await;
         self.checker.count("runs left to an operator", 1);
         None
     }

@@ -11,9 +11,8 @@ use crate::{Cluster, NodeReport};
 
 /// Asks every node how it is, and lists the cluster's problems, the gravest last. It needs no majority.
 pub async fn find_problems(cluster: &dyn Cluster) -> Vec<Problem> {
-    // A later catalog could have a partition that began only after the nodes had answered.
-    let catalog = cluster.catalog();
-    problems(&catalog, &cluster.reports().await)
+    let reports = cluster.reports().await;
+    problems(&cluster.catalog(), &reports)
 }
 
 fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<Problem> {

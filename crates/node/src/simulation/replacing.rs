@@ -1,0 +1,153 @@
+//! A storm of another kind: an operator who acts the moment that the cluster says it can lose a node.
+//!
+//! The weather is as bad as in any storm, and the clients are as busy. But the only faults are the
+//! operator's, one after another, and none of them may leave any group waiting.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use trefoil_model::Severity;
+use trefoil_query::{Cluster, find_problems};
+
+use super::clients::Clients;
+use super::machine::Machine;
+use super::weather::{any, ms, up_to};
+use super::world::World;
+use super::{endure_all, seeds_to_run};
+
+/// Set in a process whose seed is to be such a storm.
+const WANTED: &str = "TREFOIL_SIMULATED_REPLACING";
+const ACTIONS: usize = 6;
+/// How long the cluster may take to be safe again, or to take a write, in the worst weather.
+const TIMEOUT: Duration = Duration::from_secs(180);
+const COVERAGE: [&str; 4] = [
+    "disks replaced",
+    "real disks taken back",
+    "containers restarted with a node down",
+    "drains begun or called off",
+];
+
+#[derive(Clone, Copy, Debug)]
+enum Action {
+    ReplaceDisk,
+    /// Starts a node on an empty folder, and gives it its real disk back soon after.
+    MisplaceDisk,
+    /// Stops a node cleanly and loses its mark, while another is down.
+    RestartContainer,
+    /// So that the next action may come in the middle of moves.
+    Drain,
+}
+
+pub fn is_wanted() -> bool {
+    std::env::var_os(WANTED).is_some()
+}
+
+impl World {
+    pub async fn operate(&'static self, clients: Clients) {
+        use Action::*;
+        for _ in 0..ACTIONS {
+            self.within_timeout("the cluster to say that it is safe", || self.says_it_is_safe())
+                .await;
+            let action = any(&[ReplaceDisk, ReplaceDisk, MisplaceDisk, RestartContainer, Drain]);
+            let victim = self.any_machine();
+            tracing::info!("the operator turns to node {}: {action:?}", victim.id);
+            match action {
+                ReplaceDisk => {
+                    victim.crash(&self.checker);
+                    victim.wipe();
+                    victim.start(false);
+                    self.checker.count("disks replaced", 1);
+                }
+                MisplaceDisk => self.misplace_disk(victim).await,
+                RestartContainer => self.restart_container(victim, clients).await,
+                Drain => self.drain_or_undrain(victim).await,
+            }
+        }
+        self.within_timeout("the cluster to say that it is safe", || self.says_it_is_safe()).await;
+    }
+
+    async fn within_timeout<F: Future<Output = Option<()>>>(
+        &self,
+        what: &str,
+        attempt: impl Fn() -> F,
+    ) {
+        let attempts = async {
+            while attempt().await.is_none() {
+                sleep(ms(10)).await;
+            }
+        };
+        if timeout(TIMEOUT, attempts).await.is_err() {
+            panic!("no recovery: waited for {what}, with {:?}", self.problems().await);
+        }
+    }
+
+    /// What `system.problems` says on any node.
+    async fn problems(&self) -> Option<Vec<trefoil_model::Problem>> {
+        let node = self.any_machine().node()?;
+        let asked = node.clone();
+        node.run(async move { find_problems(&asked.cluster).await }).await
+    }
+
+    async fn says_it_is_safe(&self) -> Option<()> {
+        self.problems().await?.iter().all(|it| it.severity < Severity::AtRisk).then_some(())
+    }
+
+    /// Does what SIGTERM does, and loses the mark as a new container would.
+    async fn stop_cleanly(&self, victim: &Machine) {
+        if let Some(node) = victim.node() {
+            let stopping = node.clone();
+            node.run(async move { crate::step_down(&stopping.log, &stopping.cluster).await }).await;
+        }
+        victim.crash(&self.checker);
+        victim.reboot();
+    }
+
+    async fn misplace_disk(&'static self, victim: &'static Machine) {
+        let name = victim.node().map(|node| node.me);
+        self.stop_cleanly(victim).await;
+        let real = victim.take_disk_out();
+        victim.start(false);
+        sleep(up_to(ms(any(&[1000, 4000])))).await;
+        let was_replaced = victim.node().is_some();
+        victim.crash(&self.checker);
+        victim.put_disk_back(real);
+        victim.start(false);
+        self.within_timeout("the cluster to get over it", || self.says_it_is_safe()).await;
+        let is_back = was_replaced && victim.node().map(|node| node.me) == name;
+        self.checker.count_if(is_back, "real disks taken back");
+    }
+
+    async fn restart_container(&'static self, victim: &'static Machine, clients: Clients) {
+        let others = Vec::from_iter(self.machines.iter().filter(|other| other.id != victim.id));
+        let down = any(&others);
+        down.crash(&self.checker);
+        sleep(up_to(ms(1000))).await;
+        self.stop_cleanly(victim).await;
+        sleep(up_to(ms(1000))).await;
+        victim.start(false);
+        self.within_timeout("a write while a node is down", || clients.write_everywhere()).await;
+        down.start(false);
+        self.checker.count("containers restarted with a node down", 1);
+    }
+
+    async fn drain_or_undrain(&self, victim: &'static Machine) {
+        let Some(node) = victim.node() else { return };
+        let (asked, draining) = (node.clone(), rand::random_bool(0.7));
+        let outcome = node.run(async move { asked.cluster.drain(victim.id, draining).await }).await;
+        self.checker.count_if(outcome == Some(Ok(())), "drains begun or called off");
+        sleep(up_to(ms(2000))).await;
+    }
+}
+
+#[test]
+fn nothing_waits_for_an_operator_who_acts_as_soon_as_the_cluster_says_that_it_is_safe() {
+    let outcomes = endure_all(seeds_to_run(), |command| _ = command.env(WANTED, "1"));
+    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
+    failures.iter().for_each(|failure| println!("{failure}"));
+    assert_eq!(failures.len(), 0, "seeds that failed");
+    for what in COVERAGE {
+        let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
+        println!("{times:>9} {what}");
+        assert!(times * 5 >= outcomes.len() as u64 || outcomes.len() < 60, "too few {what}");
+    }
+}
