@@ -9,7 +9,7 @@ import pytest
 from harness import readings, wait_until
 
 # About as much as replicas will do for a row, and a minute of their processors in all.
-SLOW = ", ".join(f"max({'sin(' * 16}value + {n}{')' * 16})" for n in range(46))
+SLOW = ", ".join(f"max({'sin(' * 12}value + {n}{')' * 12})" for n in range(60))
 QUERIES = {
     "off": f"SELECT {SLOW} FROM readings",
     "on": f"SELECT turbine, {SLOW} FROM readings GROUP BY 1",

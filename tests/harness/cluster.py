@@ -77,7 +77,8 @@ class Node:
 
     def workers(self):
         """The ids of its worker processes."""
-        return [pid for pid, parent in processes() if parent == self.pid]
+        own = self.pid
+        return [pid for pid, parent in processes() if parent == own]
 
     def log(self):
         return text_of(self.dir / "log")

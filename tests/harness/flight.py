@@ -46,12 +46,14 @@ def unfinished_upload(node, table, data):
 
 def upload_frames(table, data):
     """All that a client sends on a new connection for a small bulk ingest. The last frame ends it."""
+    return put_frames(_command(table), [data.schema, *data.to_batches()])
 
-    def flight_data(serialized, descriptor=b""):
-        message = pa.ipc.read_message(serialized)
-        body = descriptor + _field(2, bytes(message.metadata)) + _field(1000, bytes(message.body))
-        return _frame(0, 0, 1, struct.pack("!BI", 0, len(body)) + body)
 
+def put_frames(command, parts=()):
+    """The same for any command, with a schema and batches or with none."""
+    parts = [pa.ipc.read_message(part.serialize()) for part in parts]
+    bodies = [_field(2, bytes(it.metadata)) + _field(1000, bytes(it.body)) for it in parts] or [b""]
+    bodies[0] = _field(1, _field(2, command)) + bodies[0]
     headers = {
         b":method": b"POST",
         b":scheme": b"http",
@@ -61,8 +63,7 @@ def upload_frames(table, data):
     block = b"".join(b"\0%c%s%c%s" % (len(k), k, len(v), v) for k, v in headers.items())
     return [
         b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + _frame(4, 0, 0) + _frame(1, 4, 1, block),
-        flight_data(data.schema.serialize(), _field(1, _field(2, _command(table)))),
-        *(flight_data(batch.serialize()) for batch in data.to_batches()),
+        *(_frame(0, 0, 1, struct.pack("!BI", 0, len(body)) + body) for body in bodies),
         _frame(0, 1, 1),
     ]
 
@@ -71,9 +72,14 @@ def _frame(kind, flags, stream, body=b""):
     return len(body).to_bytes(3, "big") + struct.pack("!BBI", kind, flags, stream) + body
 
 
+def command(name, text, field=1):
+    """One of Flight SQL's commands, with one field of text."""
+    kind = f"type.googleapis.com/arrow.flight.protocol.sql.Command{name}"
+    return _field(1, kind.encode()) + _field(2, _field(field, text.encode()))
+
+
 def _command(table):
-    kind = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementIngest"
-    return _field(1, kind) + _field(2, _field(2, table.encode()))
+    return command("StatementIngest", table, field=2)
 
 
 def _field(number, value):

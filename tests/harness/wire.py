@@ -21,7 +21,7 @@ class Wire:
         if greet:
             body = struct.pack("!I", 3 << 16) + b"user\0trefoil\0\0"
             self.send(message(b"", body))
-            self.until(b"Z")
+            self._key = dict(self.until(b"Z"))[b"K"]
 
     def __enter__(self):
         return self
@@ -32,6 +32,16 @@ class Wire:
 
     def send(self, *messages):
         self.socket.sendall(b"".join(messages))
+
+    def read(self, count):
+        """So many bytes, or fewer if the connection ends."""
+        return self._incoming.read(count)
+
+    def cancel(self):
+        """Asks the node, on another connection, to cancel this one's statement."""
+        with socket.create_connection(self.socket.getpeername(), PATIENCE) as other:
+            other.sendall(message(b"", struct.pack("!I", 80877102) + self._key))
+            other.recv(1)
 
     def until(self, last):
         """The messages up to the next with the tag `last`, as pairs of tag and body."""

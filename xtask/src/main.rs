@@ -27,6 +27,7 @@ usage: cargo xtask test             run every test
        cargo xtask stalls [ROUNDS]  measure the stalls after losing a leader, on 3 and 6 nodes
        cargo xtask differential --queries 100000
                                     try random queries with new seeds (--help lists the rest)
+       cargo xtask hostile ARGS...  try SQL that is made to harm a node, with new seeds (--help)
        cargo xtask regress CHECKOUT compare answers on PostgreSQL's regression files (--help)
        cargo xtask scale --nodes N  measure N nodes on this host, and kill many of them (--help)
        cargo xtask peers ARGS...    measure Trefoil beside ClickHouse and DuckDB (--help)
@@ -61,7 +62,9 @@ fn main() -> ExitCode {
         Some((task, rest)) if task == "faults" => faults(rest),
         Some((task, rest)) if task == "fuzz" => fuzz(rest),
         Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),
-        Some((task, rest)) if ["differential", "regress", "scale"].contains(&task.as_str()) => {
+        Some((task, rest))
+            if ["differential", "hostile", "regress", "scale"].contains(&task.as_str()) =>
+        {
             python_module(task, rest)
         }
         Some((task, rest)) if task == "peers" => peers(rest),

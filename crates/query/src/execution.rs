@@ -32,7 +32,7 @@ use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
 use crate::plan::{native, subqueries, table};
 use crate::stages::Staging;
-use crate::{Answer, Distribute, Snapshot};
+use crate::{Answer, Distribute, Snapshot, bounded};
 
 const MAX_ATTEMPTS: usize = 3;
 
@@ -141,9 +141,9 @@ impl Execution {
             Size::Narrow if table::scans(&plan).map_err(from_datafusion)?.is_empty() => {
                 Kind::Totals
             }
-            Size::Narrow => Kind::Rows,
+            Size::Narrow if self.allows_many_rows(&plan) => Kind::Rows,
             Size::Wide | Size::Staged if self.host.is_worker() => Kind::Shuffle,
-            Size::Wide | Size::Staged => return Err(needs_worker()),
+            _ => return Err(needs_worker()),
         };
         let stamp = self.snapshot.as_ref().map(|snapshot| snapshot.stamp);
         let kind = Some(kind).filter(|_| self.wanted != Wanted::Plan);
@@ -161,6 +161,10 @@ impl Execution {
         let plan = state.query_planner().create_physical_plan(&plan, state).await;
         let plan = if staging.is_some() { plan } else { plan.and_then(with_stand_ins) };
         Ok(Attempt { routes, class, staging, plan: plan.map_err(from_datafusion)?, task })
+    }
+
+    fn allows_many_rows(&self, plan: &LogicalPlan) -> bool {
+        self.host.is_worker() || !bounded::needs_few_rows(plan)
     }
 
     /// Leaves a routed plan's aggregates to the store, unless it is to run in stages even so.
@@ -276,6 +280,9 @@ impl Cursor {
         let plan = self.attempt.plan.clone();
         let fetch = async move { TotalsExec::fetch_all(&plan).await };
         match self.execution.bulk.run_as(self.attempt.class, fetch).await? {
+            Some(groups) if groups > FEW_GROUPS && !self.execution.allows_many_rows(&self.plan) => {
+                return Err(needs_worker());
+            }
             Some(groups) => self.batches = Some(start(&self.attempt, &self.execution, groups)),
             None => {
                 self.execution.native = false;

@@ -113,6 +113,13 @@ fn arrow(error: &ArrowError) -> Error {
     }
 }
 
+/// The error of a query that needs more stack than there is.
+pub(crate) fn too_deep() -> Error {
+    ErrorKind::TooLarge
+        .error("the query is nested too deeply")
+        .with_hint("Write a long chain of ORs as an IN list, or split the query.")
+}
+
 /// Runs a part of one query, so that a panic in it fails that query alone.
 ///
 /// It is no `async fn`, which would hold room for `work` twice, and be copied about at that size.

@@ -14,6 +14,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use datafusion::common::{Result, human_readable_size, resources_datafusion_err};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
+use trefoil_router::Class;
+
+use crate::bulk;
 
 /// About what a merge needs for each run that it reads, if rows are of a usual size.
 const BYTES_PER_SPILLED_RUN: usize = 3 << 20;
@@ -123,7 +126,10 @@ impl MemoryPool for QueryMemory {
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
         let (operator, bytes) = (reservation.consumer(), reservation.size().saturating_add(more));
-        if self.take(more, ceiling(self.capacity, bytes, operator.can_spill())) {
+        // An analyst's query may have hundreds of small operators, which must not crowd out panels.
+        let kept = if bulk::class() == Class::Analyst { self.capacity / 32 } else { 0 };
+        let ceiling = ceiling(self.capacity, bytes, operator.can_spill()).min(self.capacity - kept);
+        if self.take(more, ceiling) {
             return Ok(());
         }
         let (name, bytes) = (operator.name(), human_readable_size(bytes));

@@ -4,7 +4,8 @@
 //! reported at once, and its bytes are then read and thrown away, so the connection stays usable.
 //! Every method can be dropped at any await and called again.
 
-use std::time::Instant;
+use std::os::fd::RawFd;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::AsyncReadExt;
@@ -16,6 +17,7 @@ use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large, unless_sil
 
 const MIN_READ: usize = 8 << 10;
 const MAX_READ: usize = 1 << 20;
+const CLOSE_CHECK: Duration = Duration::from_millis(200);
 /// The type of every message that a client may send after its greeting.
 const TAGS: &[u8] = b"QPBDECSHXdcfF";
 
@@ -27,6 +29,8 @@ pub(super) struct Frame {
 
 pub(super) struct Inbox {
     socket: ReadHalf,
+    /// That of the socket, which is open for as long as this is.
+    descriptor: RawFd,
     buffer: BytesMut,
     /// Bytes still to come of a frame that was refused.
     unwanted: usize,
@@ -37,9 +41,10 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(socket: ReadHalf, memory: Reservation) -> Self {
+    pub fn new(socket: ReadHalf, descriptor: RawFd, memory: Reservation) -> Self {
         Self {
             socket,
+            descriptor,
             buffer: BytesMut::new(),
             unwanted: 0,
             memory,
@@ -92,7 +97,20 @@ impl Inbox {
                 return error;
             }
         }
-        std::future::pending().await
+        // No more is read ahead, so the end of the connection may lie behind what is unread.
+        while !self.is_closed().unwrap_or(false) {
+            tokio::time::sleep(CLOSE_CHECK).await;
+        }
+        hung_up()
+    }
+
+    /// Asks the kernel whether the client has closed its end.
+    fn is_closed(&self) -> std::io::Result<bool> {
+        let (mut poll, mut events) = (mio::Poll::new()?, mio::Events::with_capacity(1));
+        let socket = &mut mio::unix::SourceFd(&self.descriptor);
+        poll.registry().register(socket, mio::Token(0), mio::Interest::READABLE)?;
+        poll.poll(&mut events, Some(Duration::ZERO))?;
+        Ok(events.iter().any(mio::event::Event::is_read_closed))
     }
 
     async fn discard_unwanted(&mut self) -> Result<()> {

@@ -24,6 +24,7 @@ mod startup;
 pub(crate) mod types;
 
 use std::convert::Infallible;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,6 +67,7 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
     else {
         return;
     };
+    let descriptor = stream.socket().as_raw_fd();
     let (mut reader, writer) = stream.split();
     let mut outbox = Outbox::new(writer);
     let converse = async {
@@ -86,7 +88,7 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
         for (name, value) in startup.settings {
             session.configure(&name, &value).await?;
         }
-        let mut inbox = Inbox::new(reader, door.shared.messages.reservation());
+        let mut inbox = Inbox::new(reader, descriptor, door.shared.messages.reservation());
         Connection::new(session, &mut inbox, &mut outbox).run(&registration).await
     };
     let outcome: Result<()> = converse.await;

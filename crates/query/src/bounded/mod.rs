@@ -7,11 +7,13 @@
 //!
 //! The decision errs in one direction. What it does not know is not bounded, and is merely slower.
 //!
-//! [`expression`] has the rules for values, which [`operators`] and [`plan`] apply to whole chains
-//! of operators, before and after physical planning. The state that an operator keeps between
+//! The [`rules`] judge one operation, [`expression`] adds them up, and [`operators`] and [`plan`] do
+//! that for whole chains of operators, after and before physical planning.
+//! The state that an operator keeps between
 //! batches is another matter, and is counted in the memory pool.
 
 mod expression;
+mod rules;
 mod text;
 
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, lit};
@@ -31,6 +34,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use trefoil_model::Filter;
 
 pub(crate) use self::expression::Footprint;
 pub(crate) use self::text::expanded_bytes;
@@ -40,10 +44,21 @@ use crate::leaf::ScanExec;
 const MAX_OPERATORS: usize = 8;
 /// A logical plan has more steps, some of which only rename.
 const MAX_STEPS: usize = 16;
-/// Each row is grouped once for each set.
-const MAX_GROUPING_SETS: usize = 64;
+/// Each row is grouped once for each set, and an operator asks for memory only after it has done so.
+const MAX_GROUPING_SETS: usize = 8;
+/// What a panel does to its groups for a rate, a running total or a moving average.
+const WINDOW_FUNCTIONS: &str = "avg count dense_rank lag lead max min rank row_number sum";
+const MAX_WINDOWS: usize = 8;
 /// The best so many rows are sorted in one step.
 const MAX_TOP_ROWS: usize = 1 << 20;
+/// A node routes by a filter, remembers it and searches its indexes by it, each in one step.
+const MAX_FILTER_BYTES: usize = 2 << 20;
+
+/// Whether a filter is small enough to give to nodes. A parameter's array can make one of any size.
+pub(crate) fn is_small_filter(filter: &Filter) -> bool {
+    let bytes = postcard::experimental::serialized_size(filter);
+    bytes.is_ok_and(|bytes| bytes <= MAX_FILTER_BYTES)
+}
 
 /// What a fragment makes of each row that it scans, if it is bounded.
 pub(crate) fn operators(top: &Arc<dyn ExecutionPlan>) -> Option<Footprint> {
@@ -123,8 +138,30 @@ fn add_step(all: &mut Footprint, step: &LogicalPlan) -> Option<()> {
                 all.add_aggregate(&call.aggregate, call.filter.as_ref(), columns)
             })
         }
+        LogicalPlan::Window(window) if window.window_expr.len() <= MAX_WINDOWS => {
+            let mut inputs = window.window_expr.iter().map(window_inputs);
+            inputs
+                .try_for_each(|it| it?.iter().try_for_each(|it| all.add_key(&lower(it)?, columns)))
+        }
         _ => None,
     }
+}
+
+/// Whether a plan has a window function. That takes all its rows in one step, so it is bounded only
+/// if they are known to be few.
+pub(crate) fn needs_few_rows(plan: &LogicalPlan) -> bool {
+    plan.exists(|step| Ok(matches!(step, LogicalPlan::Window(_)))).unwrap_or(true)
+}
+
+/// All that a call of a window function reads, if it takes a fixed time for each row.
+fn window_inputs(call: &Expr) -> Option<Vec<Expr>> {
+    let Expr::WindowFunction(call) = call.clone().unalias() else { return None };
+    let WindowFunction { fun, params } = *call;
+    let is_plain = !params.distinct && params.null_treatment != Some(NullTreatment::IgnoreNulls);
+    (is_plain && WINDOW_FUNCTIONS.split(' ').any(|name| name == fun.name())).then_some(())?;
+    let order = params.order_by.into_iter().map(|key| key.expr);
+    let keys = params.partition_by.into_iter().chain(order);
+    Some(params.args.into_iter().chain(keys).chain(params.filter.map(|it| *it)).collect())
 }
 
 /// The keys that one item of a `GROUP BY` has, unless they make too many sets.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, Statistics, internal_datafusion_err};
+use datafusion::common::{Result, Statistics, internal_datafusion_err, resources_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::AggregateExec;
@@ -28,6 +28,8 @@ use super::tally::{Tally, TallyId};
 use crate::bounded;
 use crate::failure::into_datafusion;
 use crate::operators::coded;
+
+const MAX_FRAGMENT_BYTES: usize = 4 << 20;
 
 /// The rows and columns that a fragment reads.
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,9 +105,14 @@ impl LeafExec {
             return Ok(Box::pin(EmptyRecordBatchStream::new(schema)));
         }
         let Source { stamp, filter, columns, zone } = &*self.source;
+        // Names are no part of a footprint, and a query can repeat a long one.
+        let operators = fragment::encode(&self.fragment)?;
+        if operators.len() > MAX_FRAGMENT_BYTES {
+            return resources_err!("the query's names are too long to be sent to the replicas");
+        }
         let unbounded = || internal_datafusion_err!("a fragment is not bounded");
         let work = Work::Fragment(Fragment {
-            operators: fragment::encode(&self.fragment)?,
+            operators,
             columns: columns.clone(),
             zone: zone.clone(),
             needs_empty_input: self.needs_empty_input(),

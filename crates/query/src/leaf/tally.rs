@@ -71,7 +71,11 @@ impl Tallies {
     pub fn share(&self, gateway: NodeId, tally: &Arc<Tally>) -> TallyId {
         let id = TallyId { gateway, number: self.last.fetch_add(1, Relaxed) };
         let mut shared = self.shared.lock();
-        shared.retain(|_, tally| tally.strong_count() > 0);
+        if shared.len() == shared.capacity() {
+            shared.retain(|_, tally| tally.strong_count() > 0);
+            let live = shared.len();
+            shared.reserve(live);
+        }
         shared.insert(id, Arc::downgrade(tally));
         id
     }

@@ -20,6 +20,7 @@ use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Grouping, Stamp};
 
 use super::filter;
+use crate::bounded;
 use crate::leaf::{LeafExec, Route, ScanExec, Source, TotalsExec};
 
 /// A table at one stamp. Its time column is in the session's zone, so that days and literals are.
@@ -88,6 +89,10 @@ pub(crate) fn scans(plan: &LogicalPlan) -> Result<Vec<PlannedScan>> {
         {
             let predicates = unnormalize_cols(scan.filters.iter().cloned());
             let (filter, residual) = filter::split(&table.entry.table, &table.zone, &predicates);
+            let (filter, residual) = match bounded::is_small_filter(&filter) {
+                true => (filter, residual),
+                false => (Filter { tags: Default::default(), ..filter }, predicates),
+            };
             scans.push(PlannedScan { table: table.clone(), filter, residual });
         }
         Ok(TreeNodeRecursion::Continue)

@@ -17,6 +17,9 @@ use crate::Query;
 
 const GET: &str = "current_setting";
 const SET: &str = "set_config";
+/// This runs in the node, where many calls must not each copy something long.
+const MAX_ARGUMENT_BYTES: usize = 4096;
+const MAX_ANSWERED_BYTES: usize = 1 << 20;
 /// With any of these words, a `SELECT` may evaluate a column other than exactly once.
 const CONDITIONAL: &[&str] =
     &["from", "where", "having", "case", "union", "intersect", "except", "limit", "offset"];
@@ -105,6 +108,9 @@ impl Calls<'_> {
                 }
                 let result = result?.map(|it| format!("'{}'", it.replace('\'', "''")));
                 text += &format!(" trefoil.{name}({})", result.as_deref().unwrap_or("NULL"));
+                if text.len() > MAX_ANSWERED_BYTES {
+                    return Err(ErrorKind::TooLarge.error("a query asks for too many settings"));
+                }
                 sets |= name == SET;
                 continue;
             }
@@ -170,6 +176,9 @@ impl Calls<'_> {
                 let message = format!("there is no parameter ${}", index + 1);
                 let given = self.parameters.map(|all| all.get(index).ok_or(message)).transpose();
                 let given = given.map_err(|message| ErrorKind::InvalidQuery.error(message))?;
+                if given.is_some_and(|value| value.size() > MAX_ARGUMENT_BYTES) {
+                    return Err(ErrorKind::TooLarge.error("no setting is that long"));
+                }
                 given.filter(|value| !value.is_null()).map(ScalarValue::to_string)
             }
             _ => return Err(not_constant()),

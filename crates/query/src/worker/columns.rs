@@ -18,6 +18,8 @@ use crate::failure::{from_arrow, from_datafusion};
 const PIECE_BYTES: usize = 1 << 20;
 /// The node must hold a whole row, and then its text.
 const MAX_ROW_BYTES: usize = 64 << 20;
+/// Room for the types of as many parameters as a statement can have.
+const MAX_SCHEMA_BYTES: usize = 8 << 20;
 
 /// A batch, with its schema.
 pub(super) fn encode_batch(batch: &RecordBatch) -> Result<Bytes> {
@@ -32,7 +34,11 @@ pub(crate) fn decode_batch(bytes: &[u8]) -> Result<RecordBatch> {
 
 pub(super) fn encode_schema(schema: &Schema) -> Result<Bytes> {
     let writer = StreamWriter::try_new(Vec::new(), schema);
-    writer.and_then(StreamWriter::into_inner).map(Bytes::from).map_err(from_arrow)
+    let bytes = writer.and_then(StreamWriter::into_inner).map_err(from_arrow)?;
+    if bytes.len() > MAX_SCHEMA_BYTES {
+        return Err(ErrorKind::TooLarge.error("a query has too many columns, or too long names"));
+    }
+    Ok(bytes.into())
 }
 
 pub(crate) fn decode_schema(bytes: &[u8]) -> Result<SchemaRef> {

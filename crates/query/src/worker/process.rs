@@ -19,6 +19,7 @@ use super::messages::{SETUP_VARIABLE, Setup};
 use super::service::NodeService;
 use super::sockets;
 use super::watchdog::{Watched, WorkerProcesses, out_of_memory};
+use crate::failure::too_deep;
 
 /// A worker's output goes to the node's log, in lines of at most this length.
 const MAX_LINE_BYTES: u64 = 2000;
@@ -136,10 +137,7 @@ async fn log_output(output: UnixStream, pid: u32) -> Option<Error> {
 /// Rust's runtime says why before it aborts a process.
 fn cause_in(line: &str) -> Option<Error> {
     if line.contains("has overflowed its stack") {
-        let error = ErrorKind::TooLarge.error("the query is nested too deeply");
-        return Some(
-            error.with_hint("Write a long chain of ORs as an IN list, or split the query."),
-        );
+        return Some(too_deep());
     }
     line.contains("memory allocation of").then(out_of_memory)
 }

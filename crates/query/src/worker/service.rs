@@ -54,6 +54,8 @@ struct Served {
     statement: Arc<Statement>,
     snapshot: Mutex<Option<Snapshot>>,
     routes: Mutex<HashMap<TallyId, Arc<Route>>>,
+    /// A query may name any number of system tables, and the node computes one at a time.
+    computing: tokio::sync::Mutex<()>,
 }
 
 impl NodeService {
@@ -68,8 +70,9 @@ impl NodeService {
     }
 
     pub fn begin_statement(&self, number: u64, statement: Option<Arc<Statement>>) {
-        let (snapshot, routes) = Default::default();
-        let served = statement.map(|statement| Arc::new(Served { statement, snapshot, routes }));
+        let (snapshot, routes, computing) = Default::default();
+        let served =
+            statement.map(|statement| Arc::new(Served { statement, snapshot, routes, computing }));
         *self.order.lock() = Some((number, served));
     }
 
@@ -171,9 +174,11 @@ impl NodeService {
                 let gone = || ErrorKind::Internal.error("a system table has vanished");
                 let table = served.system(table)?.ok_or_else(gone)?;
                 let states = engine.states.in_zone(&settings.time_zone)?;
+                let _turn = served.computing.lock().await;
                 let plan = table.scan(&states.narrow, None, &[], None).await;
                 let batches = plan.and_then(|plan| execute_stream(plan, states.task.clone()));
-                many(batches.map_err(from_datafusion)?.map_err(from_datafusion))
+                let batches = batches.map_err(from_datafusion)?.map_err(from_datafusion);
+                many(stream::iter(batches.collect::<Vec<_>>().await))
             }
             Question::StageNodes => one(engine.relay.nodes()),
             Question::Stages(nodes) => self.stages(statement, nodes)?,

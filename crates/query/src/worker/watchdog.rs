@@ -20,7 +20,7 @@ use crate::bulk::NICENESS;
 
 const TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(5);
-/// Threads and disks are looked at this often.
+/// Threads are looked at this often.
 const SLOW_TICK: Duration = Duration::from_millis(100);
 /// What a worker takes by merely existing, which does not count against the limit.
 const OWN_BYTES: u64 = 8 << 20;
@@ -208,7 +208,8 @@ impl Watched {
 
     /// Whether it is alive, and as prompt as a new one.
     pub fn is_sound(&self) -> bool {
-        self.killed.lock().is_none() && !self.is_demoted.load(Relaxed)
+        let is_killed = self.killed.lock().is_some();
+        !is_killed && !self.is_demoted.load(Relaxed) && self.exit_status().is_none()
     }
 
     pub fn private_bytes(&self) -> u64 {

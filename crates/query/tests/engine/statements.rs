@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use arrow::datatypes::DataType;
 use trefoil_model::{ColumnType, ErrorKind, NodeId};
-use trefoil_query::{Distribute, Query, STACK_BYTES, Settings};
+use trefoil_query::{Distribute, Query, Settings};
 
 use crate::cluster::TestCluster;
 
@@ -37,11 +37,8 @@ async fn each_mistake_has_its_kind_and_no_statement_reaches_a_file() {
     }
 }
 
-#[test]
-fn deep_queries_run_or_are_refused_within_a_workers_stack() {
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime =
-        runtime.worker_threads(4).thread_stack_size(STACK_BYTES).enable_all().build().unwrap();
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn deep_queries_run_and_one_that_overflows_its_workers_stack_is_refused() {
     let queries = |depth: usize| {
         let steps =
             (1..depth / 2).map(|n| format!(", t{n} AS (SELECT DISTINCT v + 1 v FROM t{})", n - 1));
@@ -60,22 +57,17 @@ fn deep_queries_run_or_are_refused_within_a_workers_stack() {
             ),
         ]
     };
-    let on_a_worker = runtime.spawn(async move {
-        let cluster = TestCluster::with_readings(3).await;
-        for (fits, too_deep) in queries(190).iter().zip(&queries(1000)) {
-            for distribute in [Distribute::Auto, Distribute::On] {
-                let settings = Settings { distribute, ..Settings::default() };
-                assert_eq!(cluster.try_rows(fits, &settings).await.map(|rows| rows.len()), Ok(1));
-            }
-            assert_eq!(cluster.error(too_deep).await.kind, ErrorKind::TooLarge);
+    let cluster = TestCluster::with_readings(3).await;
+    for sql in queries(190) {
+        for distribute in [Distribute::Auto, Distribute::On] {
+            let settings = Settings { distribute, ..Settings::default() };
+            assert_eq!(cluster.try_rows(&sql, &settings).await.map(|rows| rows.len()), Ok(1));
         }
-        let steps = (1..30)
-            .map(|n| format!(", t{n} AS (SELECT * FROM t{0} UNION ALL SELECT * FROM t{0})", n - 1));
-        let doubling =
-            format!("WITH t0 AS (SELECT 1){} SELECT * FROM t29", String::from_iter(steps));
-        assert_eq!(cluster.error(&doubling).await.kind, ErrorKind::TooLarge);
-    });
-    runtime.block_on(on_a_worker).unwrap();
+    }
+    for (start, step) in [("SELECT 1", " + 1"), ("SELECT ", "("), ("SELECT NULL::int", "[]")] {
+        let sql = format!("{start}{}", step.repeat(200_000));
+        assert_eq!(cluster.error(&sql).await.kind, ErrorKind::TooLarge, "{step}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -67,7 +67,7 @@ impl Batch {
         load.progress.lock().unfinished = Some(Tally::default());
         self.bytes += values.bytes() + bound.0.iter().map(ScalarValue::size).sum::<usize>();
         load.memory.grow_to(self.bytes).await?;
-        insert::build(load, builder, evaluator, columns, values, bound).await?;
+        insert::build((load, &mut self.bytes), builder, evaluator, columns, values, bound).await?;
         let times = &builder.times()[self.rows..];
         load.check_times(times, 0)?;
         load.progress.lock().unfinished = None;

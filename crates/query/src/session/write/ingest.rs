@@ -120,7 +120,9 @@ impl Ingest {
 pub(super) fn batch_bytes(batch: &RecordBatch) -> usize {
     let bytes = |array: &ArrayRef| {
         let own = array.to_data().get_slice_memory_size();
+        // The size of a slice leaves out the texts that its views point to.
         own.unwrap_or_else(|_| array.get_buffer_memory_size())
+            .max(crate::bounded::expanded_bytes(array))
     };
     batch.columns().iter().map(bytes).sum()
 }

@@ -16,7 +16,8 @@ use trefoil_model::{ErrorKind, Result, Table};
 use super::builder::{Field, RowsBuilder, in_column};
 use super::conform::Fields;
 use super::ingest::{Ingest, batch_bytes};
-use super::{Load, find_table, target_columns};
+use super::{BATCH_BYTES, Load, find_table, target_columns};
+use crate::bounded::expanded_bytes;
 use crate::session::sql::{Cell, Plain, Target, Values};
 use crate::session::{coerce, off_the_reactor};
 use crate::{Engine, Query, Settings};
@@ -24,6 +25,28 @@ use crate::{Engine, Query, Settings};
 /// Planning takes more than linear time in a query's columns, so expressions go in groups.
 const EXPRESSIONS_PER_QUERY: usize = 256;
 const MAX_EXPRESSIONS: usize = 100_000;
+/// The most that one statement's expressions and parameters may come to, in results and in rows.
+const MAX_EXPANSION: usize = 2 * BATCH_BYTES;
+/// Parameters that are no larger than this make rows that are not much larger than their text.
+const SHORT_BYTES: usize = 128;
+
+/// A short `INSERT` can make a long value, and put it in any number of rows.
+struct Expansion<'a> {
+    bytes: usize,
+    reserved: &'a mut usize,
+}
+
+impl Expansion<'_> {
+    async fn add(&mut self, load: &mut Load, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        if self.bytes > MAX_EXPANSION {
+            let message = format!("an INSERT's values come to over {} MiB", MAX_EXPANSION >> 20);
+            return Err(ErrorKind::TooLarge.error(message));
+        }
+        *self.reserved += bytes;
+        load.memory.grow_to(*self.reserved).await
+    }
+}
 
 /// The cells that have to be evaluated.
 #[derive(Default)]
@@ -116,9 +139,10 @@ pub(crate) async fn parameter_types(
     Ok(types.into_iter().map(|ty| ty.unwrap_or(DataType::Utf8)).collect())
 }
 
-/// Checks the rows of `INSERT ... VALUES`, and adds them to those in `builder`.
+/// Checks the rows of `INSERT ... VALUES`, and adds them to those in `builder`. What its expressions
+/// and parameters come to is added to the bytes that the load has `reserved`.
 pub(super) async fn build(
-    load: &Load,
+    (load, reserved): (&mut Load, &mut usize),
     builder: &mut RowsBuilder,
     (engine, settings): (&Arc<Engine>, &Settings),
     columns: &[usize],
@@ -129,17 +153,20 @@ pub(super) async fn build(
         let message = format!("there is no parameter ${}", values.parameters);
         return Err(ErrorKind::InvalidQuery.error(message));
     }
-    let (table, zone) = (&load.table, load.zone);
+    let (table, zone) = (&load.table.clone(), load.zone);
     let expressions =
         off_the_reactor(values.bytes(), || Expressions::find(values, table, columns))?;
-    let mut results = Vec::new();
+    let (mut results, mut expansion) = (Vec::new(), Expansion { bytes: 0, reserved });
     for query in expressions.queries() {
         let settings = at_snapshot_of(load, settings);
         let answer = Box::pin(engine.run(&query, coerce(parameters, types)?, &settings)).await?;
         let batches: Vec<_> = answer.batches.try_collect().await?;
         let mut filled = batches.iter().filter(|batch| batch.num_rows() > 0);
         match (filled.next(), filled.next()) {
-            (Some(row), None) if row.num_rows() == 1 => results.extend_from_slice(row.columns()),
+            (Some(row), None) if row.num_rows() == 1 => {
+                expansion.add(load, batch_bytes(row)).await?;
+                results.extend_from_slice(row.columns());
+            }
             _ => {
                 return Err(
                     ErrorKind::InvalidQuery.error("an expression in VALUES is not one value")
@@ -147,6 +174,21 @@ pub(super) async fn build(
             }
         }
     }
+
+    let sizes: Vec<_> = results.iter().map(expanded_bytes).collect();
+    let mut copied: usize = expressions.uses.iter().map(|&place| sizes[place]).sum();
+    if parameters.iter().any(|value| value.size() > SHORT_BYTES) {
+        let count = |cell: Cell| {
+            if let Some(&Plain::Parameter(index)) =
+                cell.plain(table.columns[columns[cell.position]].ty)
+            {
+                copied += parameters[index].size();
+            }
+            Ok(())
+        };
+        off_the_reactor(values.bytes(), || values.for_each(count))?;
+    }
+    expansion.add(load, copied).await?;
 
     let mut uses = expressions.uses.iter();
     let mut push = |cell: &Cell| {
@@ -165,7 +207,7 @@ pub(super) async fn build(
             .map_err(|error| in_column(error, &column.name))?;
         builder.push(cell.position, fields.get(0))
     };
-    off_the_reactor(values.bytes(), || {
+    off_the_reactor(values.bytes() + copied, || {
         values.for_each(|cell| push(&cell).map_err(|error| load.numbering.locate(error, cell.row)))
     })
 }
