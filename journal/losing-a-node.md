@@ -70,6 +70,8 @@ placed on both empty disks. Its partitions hold no row, and wait for an operator
     TREFOIL_SEEDS=0..300 cargo test --release -p trefoil-node replacing -- --nocapture
 
 The other storms used to excuse any run in which some disk showed a group of two voters with the wiped one, in up to 1% of runs.
-`simulation/excuse.rs` has the exact condition that replaces this.
-It excused 1 run in 2,400. One more (seed 1999) failed it, because
-the change to two voters was in the survivor's log and not yet in effect. That is the same exception, so the condition now reads the logs too.
+`simulation/excuse.rs` now requires much more of each such run. The bound of 1% was removed with that, and put back after review: the condition
+cannot tell *why* a voter was demoted, so without the bound it would excuse a leader that demoted sound ones.
+
+It excused 1 run in 2,400. One more (seed 1999, before the last mending shifted its timing) did not recover and is **not** excused. A silent voter's demotion
+was in a rebooted survivor's log and not yet in effect, and the other remaining voter was wiped. We briefly excused that too, which was looser than before, and took it back.

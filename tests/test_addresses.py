@@ -13,7 +13,6 @@ def move(node, port):
     """Gives a stopped node other ports."""
     node.port = port
     node.http_port, node.flight_port, node.peer_port = range(port + 1, port + 4)
-    node.url = f"postgres://trefoil@127.0.0.1:{port}/trefoil"
 
 
 def start(node, seeds, host="127.0.0.1"):

@@ -13,7 +13,6 @@ use trefoil_model::{MemberId, PartitionId, Result};
 
 use crate::disk::{Batch, Disk, Record};
 use crate::driver::{Driver, Input};
-use crate::membership::Membership;
 use crate::memory::MemoryDisk;
 use crate::threads::{Event, Threads};
 use crate::{Log, Options, Transport};
@@ -29,16 +28,11 @@ impl SimulatedDisk {
         disk.reboots = disk.reboots.one_more();
     }
 
-    /// Each group's voters, both those in effect and those of every change in its log. With them comes
-    /// a key by which later ones are greater.
+    /// Each group, with a key by which its later memberships are greater, and its voters.
     pub fn voters(&self) -> Vec<(PartitionId, (u64, u64), Vec<MemberId>)> {
-        let mut all = Vec::new();
-        for (&group, (record, entries)) in &self.0.lock().groups {
-            let changes = entries.values().filter_map(Membership::from_entry);
-            let memberships = changes.chain([record.membership.clone()]);
-            all.extend(memberships.map(|it| (group, it.order(), it.voters)));
-        }
-        all
+        let disk = self.0.lock();
+        let groups = disk.groups.iter().map(|(&group, (record, _))| (group, &record.membership));
+        groups.map(|(group, it)| (group, it.order(), it.voters.clone())).collect()
     }
 }
 

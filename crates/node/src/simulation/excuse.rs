@@ -13,7 +13,7 @@ use trefoil_query::Cluster;
 use super::world::World;
 
 impl World {
-    /// The groups whose latest voters, in any disk's log, are no majority without the disk that was wiped.
+    /// The groups whose latest voters, on any disk, are no majority without the disk that was wiped.
     fn groups_without_a_majority(&self) -> Vec<PartitionId> {
         let Some(&node) = self.wiped.get() else { return Vec::new() };
         let lost = MemberId { node, incarnation: 0 };
