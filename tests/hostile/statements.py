@@ -35,6 +35,11 @@ SLOW_TO_PLAN = {
     "nested between": f"SELECT {nest(30, '(# BETWEEN false AND true)', 'v > 1')} FROM r",
     "backtracking parser": "SELECT " + nest(40, "position(#)", "1"),
     "many windows": f"SELECT {listed(2000, 'sum(v) OVER (ORDER BY v + #)')} FROM r",
+    "doubling unions": "WITH t0 AS (SELECT 1), "
+    + ", ".join(f"t{n + 1} AS (SELECT * FROM t{n} UNION ALL SELECT * FROM t{n})" for n in range(29))
+    + " SELECT * FROM t29",
+    "long chain of queries": chain(500, "x + 1", "v"),
+    "spliced sums": chain(16, "x" + " + 1" * 160, "v"),
     "long list": f"SELECT count(*) FROM r WHERE v IN ({listed(50_000, 'v + #')})",
 }
 

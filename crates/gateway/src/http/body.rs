@@ -35,6 +35,9 @@ pub(super) async fn read(
         }
         memory.grow_to(sent.len()).await?;
     }
+    // The server looks for the end of the connection between turns, and then drops the request. A
+    // client that has hung up may have sent the same write elsewhere, and corrected it since.
+    tokio::task::yield_now().await;
     if !is_gzip {
         return Ok(sent);
     }

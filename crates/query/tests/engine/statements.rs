@@ -64,6 +64,10 @@ async fn deep_queries_run_and_one_that_overflows_its_workers_stack_is_refused() 
             assert_eq!(cluster.try_rows(&sql, &settings).await.map(|rows| rows.len()), Ok(1));
         }
     }
+    // Of these, two have an expression that is too deep. `tests/hostile` has the other kinds.
+    for sql in &queries(1000)[1..3] {
+        assert_eq!(cluster.error(sql).await.kind, ErrorKind::TooLarge);
+    }
     for (start, step) in [("SELECT 1", " + 1"), ("SELECT ", "("), ("SELECT NULL::int", "[]")] {
         let sql = format!("{start}{}", step.repeat(200_000));
         assert_eq!(cluster.error(&sql).await.kind, ErrorKind::TooLarge, "{step}");
