@@ -209,6 +209,30 @@ def test_a_restore_waits_for_every_node_until_one_is_named_and_that_one_then_sta
     assert_everywhere(cluster, rows)
 
 
+def test_recover_is_refused_while_another_node_that_may_have_more_is_silent(cluster):
+    cluster.sql(readings.create())
+    write(cluster, day(0))
+    survivor, silent, lost = cluster.nodes
+    cluster.kill([silent, lost])
+    assert f"node {silent.number} does not answer" in recover(survivor, lost, check=False).stderr
+
+
+def test_nodes_that_are_back_with_empty_disks_can_be_named(up):
+    cluster = up(nodes=5)
+    cluster.sql(readings.create(shards=1))
+    rows = write(cluster, day(0))
+    until_whole(cluster)
+    survivor, *emptied = (cluster.node(replica.node) for replica in cluster.replicas())
+    cluster.kill(emptied)
+    for node in emptied:
+        shutil.rmtree(node.data)
+        node.start()
+    for node in emptied:
+        eventually(lambda: node.value("SELECT trefoil_snapshot()"))
+    recover(survivor, *emptied)
+    assert_everywhere(cluster, rows + write(survivor, day(0, second=1)))
+
+
 def test_nodes_that_were_not_restored_contribute_what_they_have(cluster):
     cluster.sql(readings.create())
     rows = write(cluster, day(0))

@@ -48,10 +48,26 @@ pub enum Event {
         at: Micros,
         detail: String,
     },
+    ForcedRecovery(Recovery),
+    /// After a forced recovery, nodes disagreed on a table's rows, or had some in the wrong window.
+    Forked {
+        at: Micros,
+        detail: String,
+    },
     /// After the last fault, every node served and `trefoil verify` passed.
     Recovered {
         at: Micros,
     },
+}
+
+/// A disaster, and the operator's recovery from it, which was allowed to lose saved writes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Recovery {
+    pub start: Micros,
+    /// When the cluster served again.
+    pub end: Micros,
+    /// The writes that were saved before this were not to be lost.
+    pub kept_before: Micros,
 }
 
 /// One request and how it ended.

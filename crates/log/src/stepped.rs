@@ -34,6 +34,11 @@ impl SimulatedDisk {
         let groups = disk.groups.iter().map(|(&group, (record, _))| (group, &record.membership));
         groups.map(|(group, it)| (group, it.order(), it.voters.clone())).collect()
     }
+
+    /// A copy of all that is synced.
+    pub fn copy(&self) -> Self {
+        Self(self.0.lock().clone().into())
+    }
 }
 
 impl Disk for SimulatedDisk {

@@ -180,7 +180,7 @@ async fn assemble(
     }
     let peers =
         Peers::new(me, identity.cluster, config.tls.clone(), copy.watch(), threads.queries.clone());
-    let mark = renew::mark(&config, applicant.disk)?;
+    let mark = renew::mark(&config, &disk, applicant.disk)?;
     let mut log_options = trefoil_log::Options { mark, new_disk, ..Default::default() };
     if let Some(bytes) = config.log_tail_bytes {
         log_options.tail_bytes = bytes as usize;

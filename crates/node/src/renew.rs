@@ -196,9 +196,13 @@ fn discard_all_but(former: &Path, kept: &HashSet<String>) -> io::Result<()> {
 /// The name depends on the directory's path too, so that a copy which is run elsewhere is not taken
 /// for the original gone back in time. The marks of the last few disks that were at this path are kept,
 /// since one of them may be [put back](crate::reinstate).
-pub(crate) fn mark(config: &Config, disk_id: u128) -> Result<Option<PathBuf>> {
+pub(crate) fn mark(config: &Config, disk: &Disk, disk_id: u128) -> Result<Option<PathBuf>> {
     let Some((dir, prefix)) = marks(config)? else { return Ok(None) };
     let mark = dir.join(format!("{prefix}{disk_id:032x}"));
+    // An operator has said that the disk is old, so its mark has nothing to tell.
+    if recovery::is_restored(disk)? && mark.exists() {
+        fs::remove_file(&mark)?;
+    }
     let mut earlier = entries_named(&dir, &prefix);
     earlier.retain(|other| *other != mark);
     earlier.sort_by_cached_key(|other| fs::metadata(other).and_then(|it| it.modified()).ok());
@@ -223,9 +227,6 @@ pub fn trust_disk(config: &Config) -> Result<()> {
         return Err(ErrorKind::InvalidParameter.error(empty));
     }
     recovery::suspend(&disk)?;
-    if let Some((dir, prefix)) = marks(config)? {
-        entries_named(&dir, &prefix).iter().try_for_each(fs::remove_file)?;
-    }
     disk.forget(FILE)
 }
 

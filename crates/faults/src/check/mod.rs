@@ -4,6 +4,7 @@
 
 mod answers;
 mod calls;
+mod recoveries;
 mod retries;
 mod stalls;
 mod stamps;
@@ -41,6 +42,8 @@ pub enum Violation {
     StampsOutranTime,
     /// A stale read lacks a write from before its bound, or from its own connection.
     TooStale,
+    /// After a forced recovery, answers disagree on what it kept, or have rows in the wrong window.
+    Forked,
     UndocumentedError,
     BadInputAccepted,
     /// A request failed while another node was being restarted gracefully.
@@ -76,8 +79,9 @@ impl Report {
 
 pub fn check(history: &[Event]) -> Report {
     let mut report = Report { stalls: stalls::measure(history), ..Report::default() };
-    answers::check(history, &mut report);
-    calls::check(history, &mut report);
+    let periods = recoveries::Periods::of(history);
+    periods.check(&mut report, answers::check);
+    calls::check(&periods.without_due_refusals(), &mut report);
     retries::check(history, &mut report);
     stamps::check(history, &mut report);
     for event in history {
@@ -86,6 +90,7 @@ pub fn check(history: &[Event]) -> Report {
                 (Violation::NodeDied, at, &format!("node {node}: {how}"))
             }
             Event::Diverged { at, detail } => (Violation::DigestsDiffer, at, detail),
+            Event::Forked { at, detail } => (Violation::Forked, at, detail),
             Event::Stuck { at, detail } => (Violation::NoRecovery, at, detail),
             _ => continue,
         };

@@ -219,3 +219,46 @@ fn stamps_may_run_a_tenth_faster_than_time_and_no_more() {
     assert_eq!(violations([], [first.clone(), later(115)]), []);
     assert_eq!(violations([], [first, later(116)]), [StampsOutranTime]);
 }
+
+/// The same, with a recovery from second 10 to second 20 that must keep what was saved by second 3.
+fn violations_around_recovery<const W: usize, const R: usize>(
+    writes: [Write; W],
+    reads: [Read; R],
+) -> Vec<Violation> {
+    let recovery = Recovery { start: 10 * SECOND, end: 20 * SECOND, kept_before: 3 * SECOND };
+    let events = writes.map(Event::Write).into_iter().chain(reads.map(Event::Read));
+    violations_among(events.chain([Event::ForcedRecovery(recovery)]))
+}
+
+#[test]
+fn a_recovery_may_lose_only_the_writes_since_its_copies_and_only_once() {
+    let writes = || [write(0..1, 0, 0), write(4..5, 0, 1), write(21..22, 1, 0)];
+    let before = || read(6..7, 10, [0b11, 0]);
+    let after = |receipts| read(23..24, 20, receipts);
+    assert_eq!(violations_around_recovery(writes(), [before(), after([0b01, 1])]), []);
+    assert_eq!(violations_around_recovery(writes(), [after([0, 1])]), [MissedWrite, NotACut]);
+    assert_eq!(violations_around_recovery(writes(), [after([0b01, 0])]), [MissedWrite]);
+    assert_eq!(violations_around_recovery(writes(), [read(6..7, 10, [0b01, 0])]), [MissedWrite]);
+    let returns = [after([0b01, 1]), read(25..26, 30, [0b11, 1])];
+    assert_eq!(violations_around_recovery(writes(), returns), [Forked]);
+    let goes_back = [before(), read(23..24, 9, [0b01, 1])];
+    assert_eq!(violations_around_recovery(writes(), goes_back), [WrongStamp]);
+}
+
+#[test]
+fn a_snapshot_from_before_a_recovery_is_refused_or_keeps_its_answer() {
+    let pinned = |time, receipts| at(Snapshot::Pinned(10), read(time, 10, receipts));
+    let refused = |time| {
+        with(pinned(time, [0, 0]), |read| {
+            read.answer = Answer::default();
+            read.call.failure =
+                Some(Failure { code: Some("72000".into()), message: String::new() });
+        })
+    };
+    let after =
+        |again| violations_around_recovery([write(4..5, 0, 0)], [read(6..7, 10, [1, 0]), again]);
+    assert_eq!(after(refused(21..22)), []);
+    assert_eq!(after(pinned(21..22, [1, 0])), []);
+    assert_eq!(after(pinned(21..22, [0, 0])), [TwoAnswers]);
+    assert_eq!(after(refused(8..9)), [UndocumentedError]);
+}

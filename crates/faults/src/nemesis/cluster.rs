@@ -8,6 +8,7 @@
 //! ```
 
 use std::fs::{self, File};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
 use super::disk;
-use super::network::{ADVERTISED, Network};
+use super::network::Network;
 use crate::history::Event;
 use crate::workload::Workload;
 
@@ -78,8 +79,6 @@ impl Cluster {
     }
 
     async fn install(&self, node: usize, seeds: &[usize]) -> Result<()> {
-        let id = self.ids[node - 1];
-        let port = self.plan.port(id);
         for folder in ["disk", "mark"] {
             fs::create_dir_all(self.path(node, folder))?;
         }
@@ -87,12 +86,17 @@ impl Cluster {
             disk::mount_small(&self.path(node, "disk"))?;
         }
         self.set_clock(node, 0)?;
-        let peer =
-            |&seed: &usize| format!("{ADVERTISED}:{}", self.plan.port(self.ids[seed - 1]) + 3);
+        self.configure(node, seeds).await
+    }
+
+    async fn configure(&self, node: usize, seeds: &[usize]) -> Result<()> {
+        let (id, address) = (self.id(node), self.network.advertised());
+        let port = self.plan.port(id);
+        let peer = |&seed: &usize| format!("{address}:{}", self.plan.port(self.ids[seed - 1]) + 3);
         let join: Vec<_> = seeds.iter().map(peer).collect();
         let config = format!(
             "id = {id}\ndata_dir = 'disk/data'\nlisten = '127.0.0.1'\nbase_port = {port}\n\
-             advertise = '{ADVERTISED}'\njoin = {join:?}\n{}\n",
+             advertise = '{address}'\njoin = {join:?}\n{}\n",
             self.plan.settings.join("\n")
         );
         fs::write(self.path(node, "config.toml"), config)?;
@@ -100,6 +104,31 @@ impl Cluster {
             self.network.guard(node, port).await?;
         }
         Ok(())
+    }
+
+    /// Gives all nodes, which must be down, another address and a join list that names it.
+    pub async fn readdress(&self) -> Result<Ipv4Addr> {
+        self.network.readdress();
+        for node in self.workload.nodes() {
+            self.configure(node, &[1, 2, 3]).await?;
+        }
+        Ok(self.network.advertised())
+    }
+
+    pub fn id(&self, node: usize) -> usize {
+        self.ids[node - 1]
+    }
+
+    pub fn has_false_clocks(&self) -> bool {
+        self.plan.faketime.is_some()
+    }
+
+    /// Runs an operator's command on a node's machine, and returns its complaint if it fails.
+    pub async fn command(&self, node: usize, arguments: &[&str]) -> Result<Option<String>> {
+        let mut command = Command::new(&self.plan.binary);
+        command.args(arguments).env("TREFOIL_MARK_DIR", self.path(node, "mark"));
+        let output = command.output().await?;
+        Ok((!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into()))
     }
 
     /// Starts a new node in the place of one that is gone for good.

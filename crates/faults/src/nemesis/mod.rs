@@ -14,6 +14,7 @@ mod disk;
 mod drill;
 mod maintenance;
 mod network;
+mod recoveries;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -106,6 +107,12 @@ pub enum Kind {
     RestartContainer,
     /// The same, and later put back a copy of its disk that was taken while it was stopped
     RestoreStopped,
+    /// Copy each disk in turn, and later restore all the copies with `recover --trust-disk`
+    Restore,
+    /// Lose half of the nodes or more, `recover --lost` without them, and then start them again
+    Recover,
+    /// Stop every node, and start all at new addresses
+    Readdress,
 }
 
 impl Kind {
@@ -118,7 +125,8 @@ impl Kind {
         let corrupts = matches!(self, CorruptSegment | CorruptManifest | CorruptLog);
         let maintains =
             matches!(self, ReplaceDisks | MisplaceDisk | RestartContainer | RestoreStopped);
-        corrupts || maintains || matches!(self, Wipe | RollBack | RollBackReboot | Lose)
+        let loses = matches!(self, Wipe | RollBack | RollBackReboot | Restore | Recover | Lose);
+        corrupts || maintains || loses
     }
 }
 
@@ -129,6 +137,8 @@ pub struct Nemesis<'a> {
     rng: SmallRng,
     /// The faults that have been set as a trap so far.
     traps: Vec<Kind>,
+    /// How many rows it has tried to add to the table of days.
+    days_used: u32,
 }
 
 impl<'a> Nemesis<'a> {
@@ -138,7 +148,14 @@ impl<'a> Nemesis<'a> {
         patience: Duration,
         seed: u64,
     ) -> Self {
-        Self { cluster, workload, patience, rng: SmallRng::seed_from_u64(seed), traps: Vec::new() }
+        Self {
+            cluster,
+            workload,
+            patience,
+            rng: SmallRng::seed_from_u64(seed),
+            traps: Vec::new(),
+            days_used: 0,
+        }
     }
 
     /// Injects faults for `duration` and for at least one round, or until the cluster fails to become
@@ -210,6 +227,7 @@ impl<'a> Nemesis<'a> {
             Kind::KillTwo | Kind::Bridge => &nodes[..2],
             Kind::Split => &nodes[..nodes.len() / 2],
             Kind::KillAll | Kind::Flap | Kind::Outage => nodes,
+            Kind::Restore | Kind::Recover | Kind::Readdress => nodes,
             Kind::Reboot | Kind::FillDisk if heads => nodes,
             Kind::RestartWithWrongClocks => nodes,
             Kind::ReplaceDisks => nodes,
@@ -292,6 +310,9 @@ impl<'a> Nemesis<'a> {
             Kind::MisplaceDisk => self.misplace_disk(node).await?,
             Kind::RestartContainer => self.restart_container(nodes, false).await?,
             Kind::RestoreStopped => self.restart_container(nodes, true).await?,
+            Kind::Restore => self.restore(nodes).await?,
+            Kind::Recover => detail = self.recover(nodes).await?,
+            Kind::Readdress => detail = self.readdress(nodes).await?,
             Kind::FillDisk => self.fill(hit).await?,
             Kind::JumpClocks | Kind::RestartWithWrongClocks => {
                 detail = self.jump_clocks(nodes, hit.len()).await?;

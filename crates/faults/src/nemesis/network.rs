@@ -12,7 +12,7 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -21,8 +21,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-
-pub const ADVERTISED: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 const PACKET_BYTES: usize = 1400;
 /// Long enough for another node to serve a read and a write meanwhile.
@@ -55,6 +53,8 @@ struct Look {
 #[derive(Default)]
 pub struct Network {
     links: watch::Sender<BTreeMap<Link, Condition>>,
+    /// How many times all nodes have been given a new address.
+    moves: AtomicU32,
     pids: Mutex<BTreeMap<usize, u32>>,
     last_look: tokio::sync::Mutex<Look>,
 }
@@ -69,17 +69,30 @@ impl Network {
         self.links.send_replace(BTreeMap::new());
     }
 
+    /// The address that nodes advertise: 127.0.0.2 at first.
+    pub fn advertised(&self) -> Ipv4Addr {
+        Ipv4Addr::from_bits(Ipv4Addr::new(127, 0, 0, 2).to_bits() + self.moves.load(Relaxed))
+    }
+
+    /// Moves on to the next address. The proxies at the last one let no more callers through.
+    pub fn readdress(&self) {
+        self.moves.fetch_add(1, Relaxed);
+    }
+
     pub fn runs_as(&self, node: usize, pid: u32) {
         self.pids.lock().insert(node, pid);
     }
 
-    /// Stands in front of one of `node`'s ports until the process ends.
+    /// Stands in front of one of `node`'s ports, for as long as nodes have this address.
     pub async fn guard(self: &Arc<Self>, node: usize, port: u16) -> Result<()> {
-        let listener = TcpListener::bind((ADVERTISED, port)).await;
-        let listener = listener.with_context(|| format!("cannot listen on {ADVERTISED}:{port}"))?;
+        let address = self.advertised();
+        let listener = TcpListener::bind((address, port)).await;
+        let listener = listener.with_context(|| format!("cannot listen on {address}:{port}"))?;
         let network = self.clone();
         tokio::spawn(async move {
-            while let Ok((caller, from)) = listener.accept().await {
+            while let Ok((caller, from)) = listener.accept().await
+                && network.advertised() == address
+            {
                 tokio::spawn(network.clone().relay(caller, from.port(), node, port));
             }
         });

@@ -214,7 +214,9 @@ impl Voter {
     }
 
     async fn copy_state(&self, group: &Group, at_least: LogIndex) -> Result<()> {
-        for voter in &self.copy.get().voters {
+        // A voter that is leaving may be the only one that has any state yet.
+        let catalog = self.copy.get();
+        for voter in catalog.voters.iter().chain(&catalog.leaving_voters) {
             if let Ok(state) = self.peers.call(voter.node, &CopyState).await
                 && state.applied.index >= at_least.max(self.state.borrow().applied.index)
             {

@@ -27,6 +27,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
+use tokio::time::timeout;
 use trefoil_catalog::{Applicant, Catalog};
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
@@ -47,6 +48,8 @@ use crate::threads::{blocking, finish};
 pub(crate) const FILES: [&str; 2] = [SUSPENSION, PLAN];
 const SUSPENSION: &str = "suspended";
 const PLAN: &str = "recovery";
+/// How long nodes that are not suspended are given to elect leaders, before they are stopped too.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
 /// Lets the plan reach the other nodes, and the answer reach the operator.
 const RESTART_AFTER: Duration = Duration::from_millis(500);
 
@@ -70,6 +73,11 @@ impl Suspension {
 /// Has the node wait for a recovery when it next starts.
 pub(crate) fn suspend(disk: &Disk) -> Result<()> {
     disk.save(SUSPENSION, &Suspension { ticket: rand::random(), is_surveyed: false })
+}
+
+/// Whether [`suspend`] was the last thing to happen to the disk.
+pub(crate) fn is_restored(disk: &Disk) -> Result<bool> {
+    Ok(disk.load::<Suspension>(SUSPENSION)?.is_some_and(|it| !it.is_surveyed))
 }
 
 /// Whom a call by address is meant for. One that arrives late must not begin a second recovery.
@@ -214,8 +222,11 @@ impl Recovery {
         // The first round may only tell of more nodes, or of their new addresses.
         self.gather(&mut search).await?;
         let party = self.gather(&mut search).await?.without(lost, &search.catalog)?;
-        if !party.nodes.iter().any(|node| node.is_suspended) && client.stamp().await.is_ok() {
-            let done = partitions::recover(client, &discovery.peers, lost).await?;
+        let has_leader =
+            async || timeout(ELECTION_PATIENCE, client.stamp()).await.is_ok_and(|it| it.is_ok());
+        if !party.nodes.iter().any(|node| node.is_suspended) && has_leader().await {
+            let silent: Vec<_> = lost.iter().copied().filter(|&node| !party.has(node)).collect();
+            let done = partitions::recover(client, &discovery.peers, &silent).await?;
             if let Some(done) = done {
                 return Ok(done);
             }

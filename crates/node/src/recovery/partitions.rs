@@ -71,8 +71,8 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
     });
 }
 
-/// Returns what it did, a line for each group. If some partition has no replica left it does nothing,
-/// since only a new epoch can begin a group anew.
+/// Returns what it did, a line for each group. It does nothing if some partition has no replica left,
+/// or is stuck in the middle of a move, since only a new epoch can begin a group anew.
 pub(super) async fn recover(
     client: &CatalogClient,
     peers: &Arc<Peers>,
@@ -88,7 +88,7 @@ pub(super) async fn recover(
         match survivors.verdict(partition)? {
             Verdict::Unharmed => {}
             Verdict::Force(node, last) => forced.push((partition, node, last)),
-            Verdict::NothingLeft => return Ok(None),
+            Verdict::NeedsEpoch => return Ok(None),
         }
         let members = partition.replicas.iter().map(|replica| replica.member);
         let gone: Vec<_> = members.filter(|&member| survivors.is_gone(member)).collect();
@@ -125,7 +125,7 @@ enum Verdict {
     Unharmed,
     /// It must carry on from this node, whose log ends here.
     Force(NodeId, LogPosition),
-    NothingLeft,
+    NeedsEpoch,
 }
 
 impl Survivors<'_> {
@@ -147,8 +147,11 @@ impl Survivors<'_> {
                 .error(format!("node {silent} does not answer, and may have the most of {name}"))
                 .with_hint("Start it, or name it too if it is gone for good."));
         }
+        if partition.incoming.is_some() || partition.unsettled {
+            return Ok(Verdict::NeedsEpoch);
+        }
         let logs = left.into_iter().filter_map(|(node, it)| Some((node, it.flatten()?.last)));
         let longest = logs.max_by_key(|(_, last)| (last.term, last.index));
-        Ok(longest.map_or(Verdict::NothingLeft, |(node, last)| Verdict::Force(node, last)))
+        Ok(longest.map_or(Verdict::NeedsEpoch, |(node, last)| Verdict::Force(node, last)))
     }
 }

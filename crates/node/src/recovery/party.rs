@@ -58,12 +58,17 @@ impl Party {
     }
 
     /// Takes an operator's word that these nodes will never return, unless it is plainly wrong.
+    ///
+    /// A node that is back with another disk may be named too. Only its earlier disk is meant then.
     pub fn without(self, lost: &[NodeId], catalog: &Catalog) -> Result<Self> {
+        let members = groups(catalog).flat_map(|(_, members)| members);
+        let former = members.filter(|&member| !catalog.is_current(member));
+        let renewed: BTreeSet<NodeId> = former.map(|member| member.node).collect();
         for &node in lost {
             if !catalog.nodes.contains_key(&node) {
                 return Err(ErrorKind::UndefinedObject.error(format!("there is no node {node}")));
             }
-            if self.has(node) {
+            if self.has(node) && !renewed.contains(&node) {
                 return Err(ErrorKind::InvalidParameter
                     .error(format!("node {node} is answering"))
                     .with_hint("Name only nodes that are gone for good."));
@@ -77,7 +82,7 @@ impl Party {
         at.ok().map(|at| &self.nodes[at])
     }
 
-    fn has(&self, node: NodeId) -> bool {
+    pub fn has(&self, node: NodeId) -> bool {
         self.get(node).is_some()
     }
 
@@ -92,13 +97,14 @@ impl Party {
         holders(catalog).into_iter().find_map(|node| self.get(node)).unwrap_or(&self.nodes[0])
     }
 
-    /// Whether the catalog has a leader, and each of `member`'s groups a majority of running nodes
+    /// Whether the catalog has a leader, and each of `node`'s groups a majority of running nodes
     /// without it. Whatever its disk has forgotten is then on theirs, and no recovery is needed.
-    pub fn can_spare(&self, member: MemberId, catalog: &Catalog) -> bool {
+    pub fn can_spare(&self, node: NodeId, catalog: &Catalog) -> bool {
         let runs = |other: &&MemberId| {
             self.get(other.node).is_some_and(|it| it.member == **other && !it.is_suspended)
         };
-        let mut own = groups(catalog).filter(|(_, members)| members.contains(&member));
+        let mut own =
+            groups(catalog).filter(|(_, members)| members.iter().any(|it| it.node == node));
         self.nodes.iter().any(|node| node.leads_catalog)
             && own.all(|(_, members)| members.iter().filter(runs).count() > members.len() / 2)
     }

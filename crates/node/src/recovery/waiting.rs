@@ -1,22 +1,19 @@
 //! What a suspended node does until it can go on: it looks for the others, again and again.
 //!
-//! There are four ways out. A plan has been made with this disk, and it fetches that. The cluster has
-//! been recovered without it, and it starts afresh. The cluster has a majority of every group without
-//! it, and it simply catches up. Or enough nodes answer, and it has them recover.
+//! There are four ways out. A plan has been made with this disk, and it fetches that. The cluster has a
+//! majority of every group without it, and it catches up, or else starts afresh because the cluster is
+//! in a later epoch. Or enough nodes answer, and it has them recover.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::StreamExt;
 use trefoil_catalog::Catalog;
 use trefoil_model::{Error, ErrorKind, Result};
 
 use super::party::Party;
-use super::{FetchCatalog, FetchPlan, Recovery, Stage, Suspension};
+use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Recovery, Stage, Suspension};
 use crate::discovery::{Introduction, least_pause, superseded_by};
-
-/// How long nodes that are not suspended are given to elect leaders, before they are stopped too.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a node has learnt while looking for the others.
 pub(super) struct Search {
@@ -78,11 +75,12 @@ impl Recovery {
                 return self.clone().accept(plan).await.map(|()| None);
             }
         }
-        if let Some(leader) = later().find(|node| node.leads_catalog) {
-            return Ok(Some(superseded_by(leader)));
-        }
-        if !own.is_surveyed && party.can_spare(self.parts.discovery.peers.me, &search.catalog) {
-            return self.resume().await.map(|()| None);
+        if party.can_spare(self.parts.discovery.peers.me.node, &search.catalog) {
+            match later().next() {
+                Some(successor) => return Ok(Some(superseded_by(successor))),
+                None if !own.is_surveyed => return self.resume().await.map(|()| None),
+                None => {}
+            }
         }
 
         party.check_is_enough_for(&search.catalog)?;

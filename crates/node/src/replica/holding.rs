@@ -35,6 +35,12 @@ impl Host {
         let running = self.running().into_iter().map(|it| (it.id, Some(it.stored())));
         Ok(folders.chain(running).collect())
     }
+
+    /// What a replica has applied, whether or not it may answer queries.
+    #[cfg(all(test, target_os = "linux"))]
+    pub fn view_now(&self, partition: PartitionId) -> Option<trefoil_store::View> {
+        Some(self.member_of(partition).ok()?.store.view())
+    }
 }
 
 impl Replica {

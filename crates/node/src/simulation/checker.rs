@@ -31,6 +31,7 @@ pub struct Content {
     pub register: Option<i64>,
 }
 
+#[derive(Clone)]
 pub struct Answer {
     pub cell: Cell,
     pub stamp: Stamp,
@@ -155,6 +156,45 @@ impl Checker {
             }
         }
         tally.clone()
+    }
+}
+
+/// What clients were told before a disaster, which need no longer be true after it.
+pub struct Past {
+    acknowledged: Vec<Option<Instant>>,
+    answers: Vec<Answer>,
+}
+
+impl Past {
+    /// The numbers of the writes that were acknowledged.
+    pub fn saved(&self) -> impl Iterator<Item = i64> {
+        (0..).zip(&self.acknowledged).filter(|(_, at)| at.is_some()).map(|(number, _)| number)
+    }
+}
+
+impl Checker {
+    pub fn next_write(&self) -> i64 {
+        self.0.lock().writes.len() as i64
+    }
+
+    pub fn answers(&self) -> Vec<Answer> {
+        self.0.lock().answers.clone()
+    }
+
+    /// Forgets all answers, and takes the writes before `first` for ones of unknown outcome.
+    pub fn set_aside(&self, first: i64) -> Past {
+        let History { writes, answers, .. } = &mut *self.0.lock();
+        let acknowledged = writes[..first as usize].iter_mut().map(|it| it.acknowledged.take());
+        Past { acknowledged: acknowledged.collect(), answers: std::mem::take(answers) }
+    }
+
+    /// Holds the cluster to what was set aside after all.
+    pub fn take_up(&self, past: Past) {
+        let History { writes, answers, .. } = &mut *self.0.lock();
+        for (write, earlier) in writes.iter_mut().zip(past.acknowledged) {
+            write.acknowledged = write.acknowledged.or(earlier);
+        }
+        answers.extend(past.answers);
     }
 }
 

@@ -21,6 +21,11 @@ impl Laggards {
         self.0.lock().entry(id).or_default().entry(at.index).or_insert_with(|| (at, receipts()));
     }
 
+    /// For after a forced recovery, when a position may have other entries than before.
+    pub fn forget(&self) {
+        self.0.lock().clear();
+    }
+
     pub fn check(&self, id: PartitionId, fence: Fence, read: &BTreeSet<i64>) {
         let partitions = self.0.lock();
         if let Some((at, held)) = partitions[&id].values().find(|(at, _)| fence.is_passed_by(*at)) {

@@ -18,11 +18,11 @@ use trefoil_catalog::{Addresses, Applicant, Catalog};
 use trefoil_log::{Log, SimulatedDisk, SteppedLog};
 use trefoil_model::{MemberId, NodeId, PartitionId, Result};
 
-use super::ambient;
 use super::checker::Checker;
 use super::network::Socket;
 use super::weather::{any, ms, up_to};
 use super::world::{new_runtime, run_what_is_ready, world};
+use super::{ambient, recoveries};
 use crate::catalog::client::Join;
 use crate::catalog::copy::CatalogCopy;
 use crate::cluster::ClusterHandle;
@@ -51,8 +51,8 @@ pub(crate) struct Machine {
     pub id: NodeId,
     /// The number in its address, which is its own until it moves.
     pub(super) address: AtomicU32,
-    dir: PathBuf,
-    log_disk: Mutex<Arc<SimulatedDisk>>,
+    pub(super) dir: PathBuf,
+    pub(super) log_disk: Mutex<Arc<SimulatedDisk>>,
     process: Mutex<Option<Runtime>>,
     node: Mutex<Option<Arc<RunningNode>>>,
     pub(super) condition: Mutex<Condition>,
@@ -172,7 +172,7 @@ impl Machine {
                         self.start(false);
                     }));
                 }
-                panic!("node {} died: {error}", self.id);
+                assert!(recoveries::start_over(self, &error), "node {} died: {error}", self.id);
             });
             runtime
         });

@@ -15,7 +15,8 @@
 //! | the write-ahead log's files | [`trefoil_log::SimulatedDisk`] |
 //!
 //! So it cannot show a race between two threads, a fault of the connections' own code, or a crash in
-//! the middle of a flush. Old disks are left to the log's own simulation.
+//! the middle of a flush. Old disks that nobody knows of are left to the log's own simulation, and those
+//! that an operator restores are in `recoveries`.
 //!
 //! ```sh
 //! TREFOIL_SEEDS=0..5000 cargo test --release -p trefoil-node promises -- --nocapture
@@ -31,6 +32,7 @@ mod faults;
 mod laggards;
 mod machine;
 mod network;
+mod recoveries;
 mod replacing;
 mod weather;
 mod world;

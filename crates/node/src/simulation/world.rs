@@ -105,6 +105,10 @@ impl World {
         *self.weather.lock()
     }
 
+    pub fn set_weather(&self, weather: Weather) {
+        *self.weather.lock() = weather;
+    }
+
     pub fn machine(&self, node: NodeId) -> &Machine {
         &self.machines[node.0 as usize - 1]
     }
@@ -128,6 +132,10 @@ impl World {
         tracing::info!("a storm begins: {:?}, {weather:?}", self.setup);
         *self.weather.lock() = weather;
         self.machines.iter().for_each(|machine| _ = self.spawn(self.keep_watching(machine)));
+        if super::recoveries::are_wanted() {
+            super::recoveries::tell(self, clients, weather).await;
+            return Some(());
+        }
         let mut tasks = JoinSet::new();
         if !replacing::is_wanted() {
             self.unleash(faults);
@@ -176,7 +184,7 @@ impl World {
         None
     }
 
-    async fn report(&self, machine: &Machine) -> Option<NodeReport> {
+    pub async fn report(&self, machine: &Machine) -> Option<NodeReport> {
         let node = machine.node()?;
         let peers = node.cluster.leaders.peers.clone();
         node.run(async move { peers.call(peers.me.node, &Report).await }).await?.ok()
@@ -213,7 +221,7 @@ impl World {
         }
     }
 
-    async fn digests_agree(&self) -> Option<()> {
+    pub async fn digests_agree(&self) -> Option<()> {
         let node = self.machines[0].node()?;
         let asked = node.clone();
         let verify = async move {
