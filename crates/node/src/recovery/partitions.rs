@@ -21,8 +21,8 @@ use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::replica::host::Host;
 
-/// Time for a woken leader to miss its majority, and for a woken majority to replace its leader.
-const WAKING_UP: Duration = Duration::from_secs(3);
+/// Time for a majority to replace its leader, if the group was asleep or the nodes were only just lost.
+const SETTLING: Duration = Duration::from_secs(3);
 
 /// Asks where each of a node's members stands.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +30,7 @@ struct Survey;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Standing {
+    /// Whether a majority has just confirmed that it leads.
     leading: bool,
     last: LogPosition,
 }
@@ -53,16 +54,14 @@ impl Call for Force {
 
 pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
     handlers.serve(host, |host, Survey| async move {
-        let groups = host.groups().into_iter().map(|(_, group)| group);
-        let sleeping = groups.filter(|it| it.status().borrow().asleep);
-        if sleeping.inspect(Group::wake).count() > 0 {
-            tokio::time::sleep(WAKING_UP).await;
-        }
-        let standing = |(id, group): (PartitionId, Group)| {
-            let status = group.status().borrow().clone();
-            (id, Standing { leading: status.leading, last: status.last })
+        host.groups().iter().for_each(|(_, group)| group.wake());
+        tokio::time::sleep(SETTLING).await;
+        let standing = async |(id, group): (PartitionId, Group)| {
+            let term = group.status().borrow().term;
+            let leading = group.fence(term).await.is_ok();
+            (id, Standing { leading, last: group.status().borrow().last })
         };
-        host.groups().into_iter().map(standing).collect()
+        join_all(host.groups().into_iter().map(standing)).await.into_iter().collect()
     });
     handlers.serve(host, |host, Force { group, revision }| async move {
         let stopped = || ErrorKind::Unavailable.error(format!("group {group} is not running"));

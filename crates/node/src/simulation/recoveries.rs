@@ -39,6 +39,8 @@ use crate::disk::Disk;
 
 /// Set in a process whose seed is to be such a story.
 const WANTED: &str = "TREFOIL_SIMULATED_RECOVERIES";
+/// Fewer than for the storms, since a story is several times as long.
+const SEEDS: std::ops::Range<u64> = 0..30;
 const ROUNDS: usize = 3;
 const STORM: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -469,13 +471,14 @@ fn copy_dir(from: &Path, to: &Path) {
 
 #[test]
 fn nothing_from_before_a_recovery_is_taken_for_something_after_it() {
-    let outcomes = endure_all(seeds_to_run(), |command: &mut Command| _ = command.env(WANTED, "1"));
+    let seeds = if env::var_os("TREFOIL_SEEDS").is_some() { seeds_to_run() } else { SEEDS };
+    let outcomes = endure_all(seeds, |command: &mut Command| _ = command.env(WANTED, "1"));
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     failures.iter().for_each(|failure| println!("{failure}"));
     assert_eq!(failures.len(), 0, "seeds that failed");
     for what in COVERAGE {
         let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
         println!("{times:>9} {what}");
-        assert!(times > 0 || outcomes.len() < 60, "the stories had no {what}");
+        assert!(times > 0 || outcomes.len() < SEEDS.count(), "the stories had no {what}");
     }
 }
