@@ -32,7 +32,7 @@ DEEP = {
 SLOW_TO_PLAN = {
     "nested functions": f"SELECT {nest(40, 'greatest(#, 1.0)', 'v')} FROM r",
     "nested replace": "SELECT " + nest(30, "replace(#, 'a', 'b')", "k") + " FROM r",
-    "nested between": f"SELECT {nest(30, '(# BETWEEN false AND true)', 'v > 1')} FROM r",
+    "nested between": f"SELECT {nest(30, '(# BETWEEN false AND true)', '(v > 1)')} FROM r",
     "backtracking parser": "SELECT " + nest(40, "position(#)", "1"),
     "many windows": f"SELECT {listed(2000, 'sum(v) OVER (ORDER BY v + #)')} FROM r",
     "doubling unions": "WITH t0 AS (SELECT 1), "
