@@ -139,6 +139,8 @@ pub struct Nemesis<'a> {
     traps: Vec<Kind>,
     /// How many rows it has tried to add to the table of days.
     days_used: u32,
+    /// What was saved before this was on all three replicas when the present fault began.
+    all_have_before: crate::history::Micros,
 }
 
 impl<'a> Nemesis<'a> {
@@ -155,6 +157,7 @@ impl<'a> Nemesis<'a> {
             rng: SmallRng::seed_from_u64(seed),
             traps: Vec::new(),
             days_used: 0,
+            all_have_before: 0,
         }
     }
 
@@ -183,6 +186,7 @@ impl<'a> Nemesis<'a> {
                     self.inject(kind, &[node]).await?;
                 }
             } else if kind.destroys() {
+                self.all_have_before = self.workload.recorder.now();
                 if !self.until_whole(false).await? {
                     return Ok(());
                 }

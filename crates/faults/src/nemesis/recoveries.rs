@@ -78,7 +78,9 @@ impl Nemesis<'_> {
         if !persist(self.patience, name_them).await? {
             self.stuck(format!("`trefoil recover` fails: {}", refusal.unwrap_or_default()))?;
         }
-        self.after_recovery(survivors, start, 0).await?;
+        // Three lost nodes may have held all of a partition.
+        let kept_before = if lost.len() < 3 { self.all_have_before } else { 0 };
+        self.after_recovery(survivors, start, kept_before).await?;
 
         let mut wiped = Vec::new();
         for &node in lost {
