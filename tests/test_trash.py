@@ -29,7 +29,8 @@ def fill(cluster, table="t", age="0 days"):
 
 
 def count(cluster, table="t", **settings):
-    """As every layout says."""
+    """As every layout says at one snapshot, since a window may expire at any moment."""
+    settings.setdefault("snapshot", eventually(lambda: stamp(cluster)))
     query = f"SELECT count(*) FROM {table}"
     [rows] = {eventually(lambda: cluster.value(query, layout=it, **settings)) for it in LAYOUTS}
     return rows

@@ -2,7 +2,6 @@
 
 import math
 import random
-import shutil
 import struct
 import subprocess
 
@@ -33,7 +32,6 @@ def test_a_row_written_through_one_node_is_read_at_once_through_another(cluster)
             assert found.fetchall() == [written]
 
 
-@pytest.mark.skipif(not shutil.which("psql"), reason="psql is not on the PATH")
 def test_psql_writes_through_one_node_and_reads_through_another(cluster):
     def psql(node, command, input=None):
         arguments = ["psql", node.url, "-XAtq", "-v", "ON_ERROR_STOP=1", "-c", command]
