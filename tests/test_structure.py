@@ -90,6 +90,9 @@ SELECT count(*) FROM (SELECT WHERE true) AS nothing;
 SELECT count(*) FROM r a JOIN r b ON a.n IS NOT DISTINCT FROM b.n WHERE a.value = b.value;
 SELECT count(*) FROM (SELECT DISTINCT turbine, m FROM (SELECT DISTINCT turbine, n AS m, 1 FROM
   (SELECT turbine FROM r GROUP BY 1) AS a JOIN r USING (turbine) ORDER BY 1, 2 LIMIT 99) AS b) AS c;
+SELECT a.turbine FROM r a CROSS JOIN LATERAL
+  (SELECT count(*) AS c FROM r b WHERE b.time > a.time GROUP BY b.n, b.value) AS l WHERE l.c IS NOT NULL;
+SELECT * FROM (SELECT total FROM r ORDER BY total OFFSET 30) AS s ORDER BY total DESC;
 WITH t AS (SELECT 1 AS x) SELECT * FROM t, (WITH t AS (SELECT 2 AS y) TABLE t) AS u
 """.split(";")
 

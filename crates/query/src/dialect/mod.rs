@@ -44,6 +44,8 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.analyzer().get_or_insert_default().rules.push(Arc::new(rewrite::OneAnswer));
     let rules = &mut builder.optimizer().get_or_insert_default().rules;
     rewrite::guard(rules);
+    // It takes the groups of a join for unique in some of their keys, and then drops their copies.
+    rules.retain(|rule| rule.name() != "eliminate_join");
     let finds_keys = rules.iter().position(|rule| rule.name() == "extract_equijoin_predicate");
     rules.insert(finds_keys.unwrap_or(0), Arc::new(rewrite::NullSafeJoins));
     let prunes = rules.iter().position(|rule| rule.name() == "optimize_projections");
@@ -58,6 +60,8 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let options = builder.config().get_or_insert_default().options_mut();
     // It skips rows that seem not to beat the running min or max, by another order than ours.
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    // It would interleave a union's branches, and then fail when a later rule changes them.
+    options.optimizer.prefer_existing_union = true;
     // Its logical and physical planners disagree on whether `x IS NOT TRUE` can be null.
     options.execution.skip_physical_aggregate_schema_check = true;
     // A LIMIT on a sorted subquery takes the subquery's first rows, as it does in PostgreSQL.

@@ -21,6 +21,7 @@ use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::union::UnionExec;
@@ -59,7 +60,9 @@ impl PhysicalOptimizerRule for Duty {
                 Self::Forget if makes_grouping_sets(&plan) || is_top_k(&plan) => {
                     Transformed::yes(self.below(plan)?)
                 }
-                Self::Forget if is_outer_join(&plan) || plan.is::<UnionExec>() => {
+                Self::Forget
+                    if is_outer_join(&plan) || plan.is::<UnionExec>() || only_skips(&plan) =>
+                {
                     Transformed::yes(self.above(plan))
                 }
                 Self::Reserve if gathers => Transformed::yes(self.below(plan)?),
@@ -95,6 +98,11 @@ fn makes_grouping_sets(plan: &Plan) -> bool {
 /// A sort that is dropped as needless can take its `LIMIT` with it.
 fn is_top_k(plan: &Plan) -> bool {
     plan.is::<SortExec>() && plan.fetch().is_some() && !plan.children()[0].is::<LeafExec>()
+}
+
+/// A later sort would be moved below an `OFFSET` that has no `LIMIT`, and other rows be skipped.
+fn only_skips(plan: &Plan) -> bool {
+    plan.is::<GlobalLimitExec>() && plan.fetch().is_none()
 }
 
 fn is_outer_join(plan: &Plan) -> bool {
