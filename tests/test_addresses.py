@@ -72,6 +72,19 @@ def test_nodes_that_have_exchanged_their_addresses_are_not_taken_for_each_other(
     assert incarnations(cluster) == [0, int(emptied), 0]
 
 
+def test_a_node_comes_back_with_its_number_on_an_empty_disk_at_a_new_address(cluster):
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(5))
+    trefoil("status", "--wait", "--url", cluster.url)
+    node = cluster.node(2)
+    node.kill()
+    shutil.rmtree(node.data)
+    move(node, node.port + 12)
+    start(node, cluster.nodes)
+    assert_serves(cluster, grid(5))
+    assert incarnations(cluster) == [0, 1, 0]
+
+
 def test_copies_can_be_restored_at_new_addresses(up):
     cluster = stopped_with_rows(up, 4)
     for node in cluster.nodes:

@@ -127,17 +127,20 @@ impl CatalogClient {
                 let voters = catalog.voters.iter().chain(&catalog.leaving_voters);
                 join_all(voters.map(|voter| peers.call(voter.node, &news))).await;
             }
-            let wanted = applicant.node;
-            match (client.change(Change::Join(applicant)).await, wanted) {
-                // The number may yet become free: another node may be about to announce its address.
-                (Err(taken), Some(node))
+            let holder = applicant.node.and_then(|node| catalog.nodes.get(&node));
+            match (client.change(Change::Join(applicant.clone())).await, holder) {
+                // A replaced machine or container has its number, an empty disk and a new address. The
+                // node's entry is moved there, so that the next attempt is that of any emptied disk.
+                (Err(taken), Some(holder))
                     if taken.kind == ErrorKind::InvalidParameter
-                        && client.leaders.peers.call(node, &Ping).await.is_err() =>
+                        && client.leaders.peers.call(holder.member.node, &Ping).await.is_err() =>
                 {
-                    return Err(ErrorKind::Unavailable.error(format!(
-                        "{taken}, and does not answer; if it is gone for good, run `trefoil recover \
-                         --lost {node}`"
-                    )));
+                    client
+                        .change(Change::Join(Applicant { disk: holder.disk, ..applicant }))
+                        .await?;
+                    let silent =
+                        format!("{taken}, and does not answer, so this one will replace it");
+                    return Err(ErrorKind::Unavailable.error(silent));
                 }
                 (outcome, _) => outcome?,
             }

@@ -18,7 +18,7 @@ async fn a_flood_is_refused_and_the_node_recovers_by_itself() {
     let outcomes = join_all(flood).await;
     let refusals: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     assert!((5_000..10_000).contains(&refusals.len()), "{}", refusals.len());
-    assert!(refusals.iter().all(|error| error.kind == ErrorKind::Overloaded));
+    assert_eq!(refusals.iter().find(|error| error.kind != ErrorKind::Overloaded), None);
     drop(outcomes);
     assert_eq!(cluster.rows(COUNT).await, ["720"]);
 }
