@@ -15,10 +15,11 @@ FROM, UNTIL = at(1800), at(2100)
 EPOCH = FROM.timestamp()
 BERLIN = ZoneInfo("Europe/Berlin")
 MINUTES = "floor(extract(epoch from time) / 60) * 60"
+TOKYO = ZoneInfo("Asia/Tokyo")
 
 
-def wall(time):
-    return time.astimezone(BERLIN).replace(tzinfo=None)
+def wall(time, zone=BERLIN):
+    return time.astimezone(zone).replace(tzinfo=None)
 
 
 #: Each of these selects the five minutes from FROM. `{ago}` is how long ago that is.
@@ -29,7 +30,7 @@ TIMES = [
     f"time >= '{wall(FROM)}' AND time < '{wall(UNTIL)}'",
     f"time >= timestamp '{wall(FROM)}' AND time < timestamp '{wall(UNTIL)}'",
     f"time >= timestamp '{wall(FROM)}' AT TIME ZONE 'Europe/Berlin' AND time < '{UNTIL}'",
-    f"time AT TIME ZONE 'Europe/Berlin' >= '{wall(FROM)}' AND time AT TIME ZONE 'Europe/Berlin' < '{wall(UNTIL)}'",
+    f"time AT TIME ZONE 'Asia/Tokyo' >= '{wall(FROM, TOKYO)}' AND time AT TIME ZONE 'Asia/Tokyo' < '{wall(UNTIL, TOKYO)}'",
     f"time >= to_timestamp({EPOCH:.0f}) AND time < to_timestamp({EPOCH + 300})",
     "time >= now() - interval '{ago}' AND time < now() - interval '{ago}' + interval '5 minutes'",
     f"NOT (time < '{FROM}' OR time >= '{UNTIL}')",

@@ -83,9 +83,7 @@ class _Maker(Calls):
         columns = [replace(column, sql=f"{alias}.{column}") for column in select.columns]
         # A sorted subquery's order breaks the ties of the query around it, but not in DuckDB. A join
         # has no order.
-        if select.ordered and self.chance(0.1):
-            self.has_oracle = False
-        elif select.ordered:
+        if select.ordered:
             select = replace(select, sql=f"SELECT sorted.* FROM ({select}) AS sorted, (SELECT 1) AS one")
         if self.chance(0.4):
             self.ctes.append(f"{alias} AS ({select})")

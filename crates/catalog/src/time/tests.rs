@@ -138,3 +138,19 @@ fn the_first_three_voters_overrule_the_founder_once() {
     leader.run(5, &[0; 3]);
     assert_eq!(leader.errors(), [0, -100 * DAY, -100 * DAY]);
 }
+
+#[test]
+fn no_minority_of_wild_clocks_moves_the_time_however_many_voters_there_are() {
+    for (errors, voters) in [
+        (&[0][..], 1),
+        (&[0, 0, 0, 200, 200], 5),
+        (&[0, 0, DAY, DAY], 5),
+        (&[-DAY, -200, 0, 0, 0], 5),
+    ] {
+        let Leader { time, running, .. } = Leader::of_three();
+        let clocks =
+            Clocks::new(errors.iter().map(|error| running.0 + error * SECOND).collect(), voters);
+        let correction = time.correction(running, false, &clocks, Duration::from_secs(1));
+        assert_eq!(correction, Correction::Adjust(0), "{errors:?}");
+    }
+}

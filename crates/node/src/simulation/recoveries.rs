@@ -389,9 +389,10 @@ impl Story {
         }
         for machine in self.present(absent).filter(|_| pin.is_some()) {
             let read =
-                |node: Arc<RunningNode>| async move { node.cluster.snapshot(pin).await.ok() };
-            let snapshot = self.clients.on(machine.id, read).await;
-            assert!(snapshot.is_none(), "a snapshot from before a recovery was read: {pin:?}");
+                |node: Arc<RunningNode>| async move { node.cluster.snapshot(pin).await.err() };
+            let refusal = self.clients.on(machine.id, read).await.map(|error| error.kind);
+            let too_old = Some(ErrorKind::SnapshotTooOld);
+            assert_eq!(refusal, too_old, "a snapshot from before a recovery: {pin:?}");
         }
         Baseline { receipts, first_write: checker.next_write(), stamp }
     }

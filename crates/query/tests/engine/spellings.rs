@@ -43,6 +43,8 @@ async fn a_column_shared_by_using_comes_from_the_side_that_has_a_row() {
     ] {
         check(&cluster, &[(&format!("{with} {sql}"), want)]).await;
     }
+    let twice = format!("{with} SELECT x FROM a JOIN b ON p = q RIGHT JOIN c USING (x)");
+    assert_eq!(cluster.error(&twice).await.kind.sqlstate(), "42702");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
