@@ -97,16 +97,24 @@ impl Party {
         holders(catalog).into_iter().find_map(|node| self.get(node)).unwrap_or(&self.nodes[0])
     }
 
-    /// Whether the catalog has a leader, and each of `node`'s groups a majority of running nodes
-    /// without it. Whatever its disk has forgotten is then on theirs, and no recovery is needed.
-    pub fn can_spare(&self, node: NodeId, catalog: &Catalog) -> bool {
-        let runs = |other: &&MemberId| {
-            self.get(other.node).is_some_and(|it| it.member == **other && !it.is_suspended)
+    /// Whether the catalog has a leader, and each of `node`'s groups a majority without it, of running
+    /// nodes that `can_vote` there. Whatever its disk has forgotten is then on theirs, and no recovery is needed.
+    pub fn can_spare(
+        &self,
+        node: NodeId,
+        catalog: &Catalog,
+        can_vote: impl Fn(NodeId, PartitionId) -> bool,
+    ) -> bool {
+        let has_majority = |(group, members): (PartitionId, Vec<MemberId>)| {
+            let counts = |other: &&MemberId| {
+                self.get(other.node).is_some_and(|it| it.member == **other && !it.is_suspended)
+                    && can_vote(other.node, group)
+            };
+            members.iter().filter(counts).count() > members.len() / 2
         };
         let mut own =
             groups(catalog).filter(|(_, members)| members.iter().any(|it| it.node == node));
-        self.nodes.iter().any(|node| node.leads_catalog)
-            && own.all(|(_, members)| members.iter().filter(runs).count() > members.len() / 2)
+        self.nodes.iter().any(|node| node.leads_catalog) && own.all(has_majority)
     }
 
     /// Fails if a node is missing that may have more than those that are here.

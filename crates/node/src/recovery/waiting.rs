@@ -4,16 +4,19 @@
 //! majority of every group without it, and it catches up, or else starts afresh because the cluster is
 //! in a later epoch. Or enough nodes answer, and it has them recover.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use trefoil_catalog::Catalog;
 use trefoil_model::{Error, ErrorKind, Result};
 
 use super::party::Party;
 use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Recovery, Stage, Suspension};
 use crate::discovery::{Introduction, least_pause, superseded_by};
+use crate::report::Report;
 
 /// What a node has learnt while looking for the others.
 pub(super) struct Search {
@@ -75,10 +78,14 @@ impl Recovery {
                 return self.clone().accept(plan).await.map(|()| None);
             }
         }
-        if party.can_spare(self.parts.discovery.peers.me.node, &search.catalog) {
+        if party.can_spare(self.parts.discovery.peers.me.node, &search.catalog, |_, _| true) {
             match later().next() {
                 Some(successor) => return Ok(Some(superseded_by(successor))),
-                None if !own.is_surveyed => return self.resume().await.map(|()| None),
+                None if !own.is_surveyed
+                    && self.others_can_elect(&party, &search.catalog).await =>
+                {
+                    return self.resume().await.map(|()| None);
+                }
                 None => {}
             }
         }
@@ -89,6 +96,20 @@ impl Recovery {
             self.carry_out(party, &search.catalog).await?;
         }
         Ok(None)
+    }
+
+    /// Whether each of this node's groups can elect a leader without it. A running node may not be enough: after a
+    /// reboot it waits to hear from this one, which cannot answer for a group that its copy is too old to know.
+    async fn others_can_elect(&self, party: &Party, catalog: &Catalog) -> bool {
+        let report = async |node: &Introduction| {
+            Some((node.member.node, self.ask(node, &Report).await.ok()?.memberships))
+        };
+        let reports: HashMap<_, _> =
+            join_all(party.nodes.iter().map(report)).await.into_iter().flatten().collect();
+        party.can_spare(self.parts.discovery.peers.me.node, catalog, |node, group| {
+            let member = reports.get(&node).and_then(|report| report.groups.get(&group));
+            member.is_some_and(|member| member.doubt.is_none())
+        })
     }
 
     /// Finds the nodes that could take part in a recovery, and the latest catalog among them.
