@@ -32,6 +32,10 @@ SELECT substring('abc123' similar '%#"[0-9]+#"' escape '#'), 1e23::float8, 12163
 SELECT x FROM (VALUES (ARRAY['-0'::float8, 1]), (ARRAY[0::float8, 0]), (ARRAY[-'NaN'::float8])) AS v(x) ORDER BY x
 SELECT current_date - interval '12 hours' < current_date, 'today'::date = current_date, 'yesterday' < now()
 SELECT 99.9::int, 2.5::int, 2.5::float8::int, 1799056801::float, 1.50::text, 12345678901234567890, 1 / 3::numeric
+SELECT to_char(0.5::float8, 'RN'), to_char(2.5::real, 'RN'), to_char(2.5, 'RN')
+SELECT sum(x::float8)::int, sum(x)::int, (SELECT 2.5)::int, (SELECT 2.5)::float8::int FROM (VALUES (2.5)) AS v(x)
+SELECT sind('-0')::text, sind(-360)::text, 'infinity'::timestamp AT TIME ZONE 'Mars/Olympus'
+SELECT 1000000000000161.25::float8::text, (-0.000012)::float8::text, 1e15::float8::text, 2e6::real::text, 5e-324::float8::text
 SELECT mod(7, 2), sign(-2), -2 ^ 2, 5 % 2.5, 'power' SIMILAR TO 'p%', 1 IS DISTINCT FROM 2 AND false, 1 ISNULL
 SELECT interval '1' day, interval '1:30' minute to second, interval(0) '1.5 s', '1'::interval day
 SELECT trim(leading from '  a'), trim(both 'x' from 'xax'), substring('foobar' similar '%#"o_b#"%' escape '#')

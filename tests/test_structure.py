@@ -93,6 +93,12 @@ SELECT count(*) FROM (SELECT DISTINCT turbine, m FROM (SELECT DISTINCT turbine, 
 SELECT a.turbine FROM r a CROSS JOIN LATERAL
   (SELECT count(*) AS c FROM r b WHERE b.time > a.time GROUP BY b.n, b.value) AS l WHERE l.c IS NOT NULL;
 SELECT * FROM (SELECT total FROM r ORDER BY total OFFSET 30) AS s ORDER BY total DESC;
+SELECT (SELECT count(*) FROM r b WHERE b.turbine < x OR b.n = 1) FROM
+  (SELECT (SELECT turbine FROM r WHERE n = 9 LIMIT 1) AS x) AS s;
+SELECT x FROM (SELECT (SELECT g FROM generate_series(1, 2) AS g WHERE g > 2) AS x FROM r) AS s
+  WHERE EXISTS (SELECT count(*) FROM r b WHERE b.n < x);
+SELECT s, c FROM (SELECT b.time, a.sensor AS s, CASE WHEN b.n <> a.n THEN a.value END AS c
+  FROM r a RIGHT JOIN r b ON a.value = b.value WHERE a.time IS NULL ORDER BY c, 2, 1) AS t;
 WITH t AS (SELECT 1 AS x) SELECT * FROM t, (WITH t AS (SELECT 2 AS y) TABLE t) AS u
 """.split(";")
 
@@ -115,6 +121,7 @@ REFUSED = [
     "SELECT count(*) FROM r a JOIN r b JOIN r c ON b.n = c.n ON a.n = b.n",
     "SELECT count(*) OVER (ORDER BY t RANGE '1 day' PRECEDING) FROM (SELECT '2024-04-01 02:30'::timestamptz) v(t)",
     "WITH RECURSIVE t AS (SELECT n FROM r UNION ALL TABLE t) SELECT * FROM t LIMIT 3",
+    "SELECT to_timestamp('2011-12-18 11:38 MSK', 'YYYY-MM-DD HH24:MI TZ')",
     "SELECT string_agg('a'::bytea, '')",
     "SELECT lag(value, n) OVER () FROM r",
     "WITH t AS (SELECT random() AS x) SELECT a.x = b.x FROM t a, t b",
@@ -152,6 +159,18 @@ def test_what_is_not_supported_is_refused_with_advice(both, sql):
     with pytest.raises(psycopg.errors.FeatureNotSupported) as refusal:
         ours.execute(sql)
     assert refusal.value.diag.message_hint
+
+
+def test_groups_that_arrive_in_order_can_be_sorted_further_in_stages(shared_cluster, both):
+    sql = """SELECT mode() WITHIN GROUP (ORDER BY coalesce(k, k)), k FROM
+        (SELECT dense_rank() OVER (PARTITION BY time, n) AS k FROM (SELECT DISTINCT time, n FROM r) AS a
+         ORDER BY 1 DESC LIMIT 1) AS b
+        GROUP BY k HAVING mode() WITHIN GROUP (ORDER BY coalesce(k, k)) IS NOT DISTINCT FROM k
+        ORDER BY 2 DESC NULLS LAST, 1 DESC NULLS LAST"""
+    with shared_cluster.connect() as ours:
+        ours.execute("SET trefoil.distribute = 'on'")
+        verdict = judge(reply(ours, sql), reply(both[1], sql), True)
+    assert verdict.kind == EQUAL, verdict
 
 
 def test_a_correlated_subquery_with_two_rows_is_an_error(both):

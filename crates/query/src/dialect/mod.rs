@@ -56,6 +56,11 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     physical.rules.retain(|rule| rule.name() != "LimitAggregation");
     // It mistakes one aggregate for another that lies below it, and no table has exact statistics.
     physical.rules.retain(|rule| rule.name() != "aggregate_statistics");
+    for at in (0..physical.rules.len()).rev() {
+        if physical.rules[at].name() == "ProjectionPushdown" {
+            physical.rules.insert(at, Arc::new(rewrite::SplitFilterColumns));
+        }
+    }
 
     let options = builder.config().get_or_insert_default().options_mut();
     // It skips rows that seem not to beat the running min or max, by another order than ours.

@@ -61,7 +61,10 @@ impl PhysicalOptimizerRule for Duty {
                     Transformed::yes(self.below(plan)?)
                 }
                 Self::Forget
-                    if is_outer_join(&plan) || plan.is::<UnionExec>() || only_skips(&plan) =>
+                    if is_outer_join(&plan)
+                        || plan.is::<UnionExec>()
+                        || only_skips(&plan)
+                        || makes_groups_in_order(&plan) =>
                 {
                     Transformed::yes(self.above(plan))
                 }
@@ -92,6 +95,14 @@ pub(crate) fn only_forgets(plan: &Plan) -> bool {
 fn makes_grouping_sets(plan: &Plan) -> bool {
     plan.downcast_ref::<AggregateExec>().is_some_and(|aggregate| {
         *aggregate.mode() == AggregateMode::Partial && aggregate.group_expr().has_grouping_set()
+    })
+}
+
+/// Rows in the order of a unique key need no sort by further keys. DataFusion drops that sort, loses
+/// track of the unique key when it moves columns, and then rejects its own plan.
+fn makes_groups_in_order(plan: &Plan) -> bool {
+    plan.downcast_ref::<AggregateExec>().is_some_and(|aggregate| {
+        *aggregate.mode() != AggregateMode::Partial && plan.properties().output_ordering().is_some()
     })
 }
 

@@ -162,7 +162,7 @@ fn angles(table: &mut Table) {
         "sinh", ALL => f64::sinh;
         "cosh", ALL => f64::cosh;
         "tanh", ALL => f64::tanh;
-        "sind", FINITE => |it| sine_and_cosine(it).0;
+        "sind", FINITE => sine;
         "cosd", FINITE => |it| sine_and_cosine(it).1;
         "tand", FINITE => |it| ratio(sine_and_cosine(it));
         "asind", (-1.0..=1.0) => |it: f64| arcsine(it.abs()).copysign(it);
@@ -181,6 +181,12 @@ fn angles(table: &mut Table) {
     table.batch("radians(float8) float8", |a, _| {
         try_each(&a[0], |it| in_range(it * DEGREE, false, it != 0.0))
     });
+}
+
+/// Of an angle in degrees. Whole turns give a zero that has the angle's sign.
+fn sine(degrees: f64) -> f64 {
+    let within_turn = degrees % 360.0;
+    if within_turn == 0.0 { within_turn } else { sine_and_cosine(degrees).0 }
 }
 
 /// Of an angle in degrees. Each is scaled so that it is exact at 0, 30, 60 and 90 degrees.

@@ -52,11 +52,11 @@ pub(super) fn add_to(table: &mut Table) {
     });
     table.strict(
         "timezone(text, timestamptz) timestamp; timezone(interval, timestamptz) timestamp",
-        |a, _| Ok(zone_named(&a[0])?.to_local(a[1].int()).into()),
+        |a, _| Ok(zone_for(&a[0], a[1].int())?.to_local(a[1].int()).into()),
     );
     table.strict(
         "timezone(text, timestamp) timestamptz; timezone(interval, timestamp) timestamptz",
-        |a, _| Ok(zone_named(&a[0])?.to_instant(a[1].int())?.into()),
+        |a, _| Ok(zone_for(&a[0], a[1].int())?.to_instant(a[1].int())?.into()),
     );
 
     table.strict("to_char(timestamp, text) text; to_char(timestamptz, text) text", |a, cx| {
@@ -90,6 +90,11 @@ fn zone_named(name: &Value) -> Result<Zone> {
         }
         _ => Zone::named(name.text()),
     }
+}
+
+/// An infinite time is the same in every zone, so PostgreSQL does not look at the zone's name.
+fn zone_for(name: &Value, time: i64) -> Result<Zone> {
+    if is_finite(time) { zone_named(name) } else { Ok(Zone::UTC) }
 }
 
 fn operators(table: &mut Table) {

@@ -110,7 +110,7 @@ where
         let digits = buffer.format_finite(value);
         out.write_str(digits.strip_suffix(".0").unwrap_or(digits))
     } else {
-        let mut text = format!("{value:e}");
+        let mut text = with_exponent(ryu::Buffer::new().format_finite(value));
         while let Some(digits) = digits_if_half_way(&text, wide.abs(), size_of::<F>()) {
             text = format!("{value:.digits$e}");
         }
@@ -118,6 +118,22 @@ where
         let (is_negative, exponent) = split_sign(exponent);
         write!(out, "{digits}e{}{exponent:0>2}", if is_negative { '-' } else { '+' })
     }
+}
+
+/// Ryu's text of a float other than zero, with one digit before the point and an exponent. Of two
+/// shortest texts that are equally near, Ryu and PostgreSQL take the even one, and `{:e}` does not.
+fn with_exponent(text: &str) -> String {
+    let (is_negative, text) = split_sign(text);
+    let (mantissa, exponent) = text.split_once('e').unwrap_or((text, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let padded = [whole, fraction].concat();
+    let digits = padded.trim_start_matches('0');
+    let shift = digits.len() as i32 - fraction.len() as i32 - 1;
+    let exponent = exponent.parse::<i32>().expect("Ryu wrote it") + shift;
+    let (first, rest) = digits.trim_end_matches('0').split_at(1);
+    let (sign, point) =
+        (if is_negative { "-" } else { "" }, if rest.is_empty() { "" } else { "." });
+    format!("{sign}{first}{point}{rest}e{exponent}")
 }
 
 /// How many digits a float's text has, if it lies just half-way to the next float. Such a text does

@@ -231,7 +231,9 @@ pub(crate) fn write_by_picture(
                 out += &ordinal(whole, is_lower);
             }
             Item::Pattern("RN", is_lower) => {
-                let number = number.to_integer().filter(|it| (1..4000).contains(it));
+                let rounded = float.map(|(float, _)| float.round_ties_even() as i64);
+                let number = rounded.or_else(|| number.to_integer());
+                let number = number.filter(|it| (1..4000).contains(it));
                 let numeral = number.map_or("#".repeat(15), roman);
                 let numeral = if is_lower { numeral.to_lowercase() } else { numeral };
                 out += &format!("{numeral:>width$}", width = if fills { 0 } else { 15 });

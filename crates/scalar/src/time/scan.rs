@@ -201,6 +201,9 @@ impl Scan<'_> {
     fn offset(&mut self, pattern: &str) -> Result<()> {
         let letters = self.rest.bytes().take_while(u8::is_ascii_alphabetic).count();
         if pattern == "TZ" && letters > 0 {
+            if Zone::has_meant_several(&self.rest[..letters].to_lowercase()) {
+                return Err(Zone::unsupported(&self.rest[..letters]));
+            }
             let named = |length: usize| {
                 Some((length, Zone::abbreviation(&self.rest[..length].to_lowercase())?))
             };

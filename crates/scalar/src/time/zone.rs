@@ -64,9 +64,7 @@ impl Zone {
         match clock_offset(standard.trim_end()) {
             Some(westwards) if summer.is_empty() => Ok(Self::Fixed(-westwards)),
             None if !ABBREVIATIONS.contains_key(&*lower) => Err(Self::unknown(name)),
-            _ => Err(ErrorKind::Unsupported
-                .error(format!("time zone \"{}\" is not supported", excerpt(name)))
-                .with_hint("Name a place, such as 'Europe/Berlin'.")),
+            _ => Err(Self::unsupported(name)),
         }
     }
 
@@ -81,6 +79,16 @@ impl Zone {
 
     pub(super) fn place(lower: &str) -> Option<Self> {
         BY_NAME.get(lower).copied().map(Self::Place)
+    }
+
+    /// Whether it is an abbreviation that has had different offsets over the years.
+    pub(super) fn has_meant_several(lower: &str) -> bool {
+        ABBREVIATIONS.get(lower).is_some_and(Option::is_none)
+    }
+
+    pub(super) fn unsupported(name: &str) -> trefoil_model::Error {
+        let message = format!("time zone \"{}\" is not supported", excerpt(name));
+        ErrorKind::Unsupported.error(message).with_hint("Name a place, such as 'Europe/Berlin'.")
     }
 
     fn unknown(name: &str) -> trefoil_model::Error {

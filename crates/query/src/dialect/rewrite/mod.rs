@@ -10,6 +10,7 @@
 mod aggregates;
 mod by_position;
 mod epoch;
+mod filter_columns;
 mod floats;
 mod guards;
 mod keys;
@@ -33,6 +34,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
+pub use filter_columns::SplitFilterColumns;
 pub use guards::{KeepGroupKeys, guard};
 pub use null_safe_joins::NullSafeJoins;
 pub use repeated_keys::DropRepeatedKeys;

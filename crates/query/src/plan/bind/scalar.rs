@@ -2,8 +2,8 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::{Column, Result, internal_datafusion_err};
-use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
+use datafusion::logical_expr::{Expr, cast};
 use datafusion::sql::sqlparser::ast;
 use trefoil_scalar::Type;
 
@@ -42,6 +42,14 @@ impl Binder<'_> {
             self.typed(bound(&name.value).ok_or_else(unbound)?.clone())
         };
         let Typed { expr, ty, .. } = self.typer.bind(&syntax, &names)?;
+        // Casting a decimal to a double changes nothing in the plan, but the two must be told apart.
+        let is_named = matches!(
+            expr,
+            Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)
+        );
+        if ty == Type::Float8 && is_named && self.decimals.borrow().contains(&expr) {
+            return Ok(cast(expr, DataType::Float64));
+        }
         self.decimals.borrow_mut().extend((ty == Type::Decimal).then(|| expr.clone()));
         Ok(expr)
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::{Column, JoinType, Result, ScalarValue};
 use datafusion::logical_expr::{
-    self, BinaryExpr, Expr, Limit, LogicalPlan, Operator, SubqueryAlias, lit,
+    self, BinaryExpr, Expr, ExprSchemable, Limit, LogicalPlan, Operator, SubqueryAlias, lit, when,
 };
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
@@ -146,6 +146,13 @@ impl Binder<'_> {
 
     fn only_value(&mut self, query: &ast::Query) -> Result<Expr> {
         let (Relation { plan, .. }, value) = self.one_column(query)?;
+        let is_decimal = self.decimals.get_mut().contains(&value);
+        let result = self.value_in_only_row(plan, value)?;
+        self.decimals.get_mut().extend(is_decimal.then(|| result.clone()));
+        Ok(result)
+    }
+
+    fn value_in_only_row(&mut self, plan: LogicalPlan, value: Expr) -> Result<Expr> {
         if outer_columns(&plan)?.is_empty() {
             return constant(plan, value);
         }
@@ -436,7 +443,11 @@ impl Binder<'_> {
 }
 
 /// A subquery that depends on no row.
-fn constant(plan: LogicalPlan, value: Expr) -> Result<Expr> {
+fn constant(plan: LogicalPlan, mut value: Expr) -> Result<Expr> {
+    // Without a row the subquery is null, but DataFusion says that it can be only if its column can.
+    if !value.nullable(plan.schema())? {
+        value = when(lit(true), value).end()?;
+    }
     let subquery = Arc::new(project(plan, vec![value.alias("value")])?);
     Ok(Expr::ScalarSubquery(logical_expr::Subquery {
         subquery,
