@@ -57,6 +57,43 @@ Of the first 16,000 queries, six had wrong rows, for three causes, all beneath t
 The regression files found what the generator's author had not thought of: an aggregate that belongs to an outer query
 only through a subquery, `'1 year'::interval PRECEDING`, and a sort above a union that DataFusion planned and then rejected.
 
+## The last large run
+
+At commit 6e3fe8c we ran everything on new seeds.
+
+| run | equal | refused | differing |
+| --- | --- | --- | --- |
+| 112,000 queries of structure | 111,774 | 111 | 14, and 2 more that failed only in stages |
+| 80,000 expressions | 70,272 | 165 | 64 |
+| 20 regression files | 1,547 | 592 | 20, and 27 more by listed exceptions |
+
+The rest of the random queries were errors on PostgreSQL. All 16 findings of structure now give PostgreSQL's answer, on
+each of three layouts, with stages forced and without. Ten went away with these three changes to DataFusion's optimiser:
+
+- Its rule for needless joins took a join's groups for unique, and dropped their copies. The rule is removed.
+- It moved a sort below an `OFFSET` that had no `LIMIT`. The order is now forgotten there.
+- It interleaved a union's branches, and failed when a later rule changed them. That is turned off.
+
+The other six had three causes:
+
+- **Two wrong answers.** We suspected the optimiser again, but the plans showed a plain `=` where the binder joins a
+  subquery to its outer values. It does that for values that cannot be null, and DataFusion says that a scalar subquery
+  cannot be null if its column cannot, although it is null when it has no row. The binder now makes that column nullable.
+- **One internal error.** DataFusion moved a projection below a filter that also chose columns, and mixed up positions in
+  the filter's input and output. With columns of the same names that could have been a wrong answer, though we saw none.
+  Such a filter is now split in two just before that rule.
+- **Three plans that DataFusion rejected in stages.** It dropped a sort above groups that came in order, and then could not
+  prove that it had been right to. We reasoned that it loses track of the unique key. The groups' order is now forgotten.
+
+Many of the findings among expressions and regression files had been mended by the time we looked at them, the `MMT` zone
+(refused) and `TZM` among them. Half of the expressions' seeds, run again, still gave 15 differences. Of those we mended
+`to_char` of a float as a Roman numeral, `sind(-0)`, an infinite time in an invalid zone, and a float that lies half-way
+between two shortest texts. `to_timestamp` now refuses a zone such as `MSK` as unsupported. One `to_char` of the regression
+files showed a wider fault: a cast to `double precision` inside an aggregate left a decimal a decimal, so `sum(x::float8)::int`
+rounded 2.5 to 3. Trying its neighbours showed the reverse in `(SELECT 2.5)::int`, which gave 2. Both are mended.
+`docs/sql.md` names the differences that are left. Besides those, `make_timestamptz` with both a wrong date and a wrong zone
+complains of the zone, and PostgreSQL of the date.
+
 ## Wrong guesses
 
 - We expected the parser to be the sound part. It does not see a query in `((SELECT ...) UNION ...)` within an expression,

@@ -83,7 +83,7 @@ match as little as it can. These were mended.
 - `array_agg(DISTINCT x)` and `sum(DISTINCT x)` of numerics or intervals show the canonical form, so `1.50` becomes `1.5`.
 - A test in one query level does not guard a division in the `WHERE` clause of the next, once the optimiser has merged them.
 - Comparing a date beyond the range of timestamps with a timestamp fails with `22008`, where PostgreSQL answers.
-- The last run, of 24,000 expressions on new seeds, found four differences. `to_char(0.5::float8, 'RN')` gives `I` where
-  PostgreSQL rounds to zero. The other three are errors about an invalid pattern, zone or origin, which PostgreSQL
-  did not reach for the values in question. The run of 100,000 has not been made.
+- The last run, of 24,000 expressions on new seeds, found four differences. `to_char(0.5::float8, 'RN')` gave `I` where
+  PostgreSQL rounds to zero, which is mended. The other three are errors about an invalid pattern, zone or origin, which PostgreSQL
+  did not reach for the values in question. [binder.md](binder.md#the-last-large-run) has a later run of 80,000.
 - Nothing here has been timed. The tests show that panels still have cached plans, are pruned, and are worked out by the store.

@@ -58,7 +58,11 @@ fn every_window_function_is_known_to_the_rewrite() {
 fn the_rules_that_are_removed_still_have_those_names() {
     let plain = datafusion::prelude::SessionContext::new().state();
     let ours = context(SessionConfig::new()).state();
-    assert_eq!(plain.physical_optimizers().len(), ours.physical_optimizers().len() + 2);
+    // One is added before each of the two rules that move projections, which are also found by name.
+    let added = ours.physical_optimizers().iter().filter(|it| it.name() == "split_filter_columns");
+    assert_eq!(added.count(), 2);
+    let kept = ours.physical_optimizers().len() - 2;
+    assert_eq!(plain.physical_optimizers().len(), kept + 2);
 }
 
 fn arguments(name: &str) -> &'static str {
