@@ -68,11 +68,13 @@ We also removed one rule at a time from the simulated nodes, for seeds 0 to 19:
 | no connection between epochs | 1 | a log contradicts its state machine |
 | a sealed partition gets a new fence | **0** | so that rule rests on argument alone |
 
-Two more outages were found once all of this had been put together.
+Three more outages were found once all of this had been put together.
 
 - **Seed 29 of the simulation.** One node was restored from a copy older than its place in a group, while another voter of that group had just rebooted. The
   restored node saw two others running, decided that no recovery was needed, and resumed. But the rebooted one could not vote until it had heard from the restored one, which
   does not answer for a group that it is new to. A restored node now resumes only if the others report that they can vote.
+- **Seed 93.** The recovery dismissed lost replicas with steps that it had planned before it forced the groups. The catalog ignores a step for a partition that has changed
+  since, and a repair had changed two. They kept their lost members and never grew back to three. The recovery now plans the steps again until none is left.
 - **A wipe followed at once by new addresses**, in the independent fault run. The empty node asked for its number at a new address, and waited for an operator. That is
   what every replaced container does, so it now takes the place of a node that does not answer.
 

@@ -24,6 +24,9 @@ use crate::replica::host::Host;
 /// Time for a majority to replace its leader, if the group was asleep or the nodes were only just lost.
 const SETTLING: Duration = Duration::from_secs(3);
 
+/// How often to plan the dismissal of lost replicas before giving up.
+const ATTEMPTS: usize = 10;
+
 /// Asks where each of a node's members stands.
 #[derive(Serialize, Deserialize)]
 struct Survey;
@@ -82,17 +85,12 @@ pub(super) async fn recover(
     let standings = join_all(catalog.nodes.keys().map(ask)).await.into_iter().flatten().collect();
     let survivors = Survivors { catalog: &catalog, lost, standings };
 
-    let (mut forced, mut steps) = (Vec::new(), Vec::new());
+    let mut forced = Vec::new();
     for partition in catalog.partitions() {
         match survivors.verdict(partition)? {
             Verdict::Unharmed => {}
             Verdict::Force(node, last) => forced.push((partition, node, last)),
             Verdict::NeedsEpoch => return Ok(None),
-        }
-        let members = partition.replicas.iter().map(|replica| replica.member);
-        let gone: Vec<_> = members.filter(|&member| survivors.is_gone(member)).collect();
-        if !gone.is_empty() && gone.len() < partition.replicas.len() {
-            steps.push(partition.step(Action::WriteOff(gone)));
         }
     }
     if !forced.is_empty() {
@@ -107,9 +105,20 @@ pub(super) async fn recover(
             last.index
         ));
     }
+    let mut steps = survivors.write_offs(&catalog);
     steps.extend(lost.iter().map(|node| Step::WriteOff(catalog.nodes[node].member)));
-    client.change(Change::Repair(steps)).await?;
-    Ok(Some(done))
+    // The catalog ignores a step for a partition that has changed since the step was planned, and
+    // repairs go on meanwhile. Nothing else would dismiss a majority of a group.
+    for _ in 0..ATTEMPTS {
+        client.change(Change::Repair(steps)).await?;
+        steps = survivors.write_offs(&client.copy.get());
+        if steps.is_empty() {
+            return Ok(Some(done));
+        }
+    }
+    Err(ErrorKind::Unavailable
+        .error("partitions kept changing while the lost nodes were being written off")
+        .with_hint("Run the recovery again."))
 }
 
 struct Survivors<'a> {
@@ -130,6 +139,23 @@ enum Verdict {
 impl Survivors<'_> {
     fn is_gone(&self, member: MemberId) -> bool {
         self.lost.contains(&member.node) || !self.catalog.is_current(member)
+    }
+
+    /// A step for each partition of `catalog` that lists both a lost replica and a surviving one.
+    fn write_offs(&self, catalog: &Catalog) -> Vec<Step> {
+        // A disk that has taken a lost node's place since the survey is not itself lost.
+        let is_gone = |member: MemberId| {
+            let surveyed = self.catalog.nodes.get(&member.node);
+            self.is_gone(member)
+                && surveyed.is_some_and(|it| member.incarnation <= it.member.incarnation)
+        };
+        let step = |partition: &Arc<Partition>| {
+            let members = partition.replicas.iter().map(|replica| replica.member);
+            let gone: Vec<_> = members.filter(|&member| is_gone(member)).collect();
+            let partly = !gone.is_empty() && gone.len() < partition.replicas.len();
+            partly.then(|| partition.step(Action::WriteOff(gone)))
+        };
+        catalog.partitions().filter_map(step).collect()
     }
 
     fn verdict(&self, partition: &Partition) -> Result<Verdict> {
