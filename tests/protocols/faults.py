@@ -1,0 +1,88 @@
+"""The faults. Each leaves every node running, and only those that need a whole cluster wait for one."""
+
+import contextlib
+import os
+import shutil
+import signal
+import time
+
+from harness import wait_until
+
+from .clients import Failure, Http
+
+
+def wait_until_ready(url):
+    def is_ready():
+        with contextlib.suppress(Failure), contextlib.closing(Http(url)) as client:
+            return client.is_ready()
+
+    wait_until(is_ready, "/ready says that the cluster can lose any one node")
+
+
+def _restart(cluster, rng, nodes, how=signal.SIGKILL, keeps_marks=True, seconds=4):
+    cluster.kill(nodes, how)
+    if not keeps_marks:
+        for node in nodes:
+            node.forget_mark()
+    time.sleep(rng.uniform(0, seconds))
+    for node in nodes:
+        node.start()
+
+
+def kill(cluster, rng):
+    _restart(cluster, rng, rng.sample(cluster.nodes, 1))
+
+
+def kill_all_but_one(cluster, rng):
+    """Long enough, as a rule, for the one that is left to refuse writes."""
+    _restart(cluster, rng, rng.sample(cluster.nodes, len(cluster.nodes) - 1), seconds=15)
+
+
+def reboot(cluster, rng):
+    _restart(cluster, rng, rng.sample(cluster.nodes, rng.choice([1, len(cluster.nodes)])), keeps_marks=False)
+
+
+def stop_and_lose_marks(cluster, rng):
+    nodes = rng.sample(cluster.nodes, rng.randint(1, len(cluster.nodes)))
+    _restart(cluster, rng, nodes, signal.SIGTERM, keeps_marks=False)
+
+
+def stop_while_one_is_down(cluster, rng):
+    """The cluster must serve again after each clean stop, although marks are lost and one node stays down."""
+    down, *others = rng.sample(cluster.nodes, 3)
+    wait_until_ready(down.url)
+    down.kill()
+    for node in others:
+        _restart(cluster, rng, [node], signal.SIGTERM, keeps_marks=False, seconds=2)
+        wait_until(lambda: node.sql("SELECT count(*) FROM readings"), f"{node} serves while {down} is down")
+    down.start()
+
+
+def pause(cluster, rng):
+    with rng.choice(cluster.nodes).paused():
+        time.sleep(rng.uniform(0.2, 6))
+
+
+def wipe_two_in_turn(cluster, rng):
+    """Each disk is emptied the moment that `/ready` allows it."""
+    for node in rng.sample(cluster.nodes, 2):
+        wait_until_ready(rng.choice(cluster.nodes).url)
+        node.kill()
+        shutil.rmtree(node.data)
+        node.start()
+    wait_until_ready(rng.choice(cluster.nodes).url)
+
+
+def kill_workers(cluster, rng):
+    """As the kernel does when memory runs out. The nodes must live, and say truly what became of each write."""
+    for _ in range(30):
+        for worker in rng.choice(cluster.nodes).workers():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(worker, signal.SIGKILL)
+        time.sleep(rng.uniform(0, 0.2))
+
+
+FAULTS = [
+    *(kill, kill_all_but_one, reboot, stop_and_lose_marks),
+    *(stop_while_one_is_down, pause, wipe_two_in_turn, kill_workers),
+]
