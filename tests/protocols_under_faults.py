@@ -25,9 +25,8 @@ import psycopg
 from harness import Cluster, ports, readings, wait_until
 from protocols import faults, history
 from protocols.clients import BROKEN, PROTOCOLS, UNSENT, Failure, Postgres
-from protocols.history import SEQUENCE, SITES, Read, Write
+from protocols.history import SEQUENCE, SITES, TABLE, Read, Write
 
-TABLE = f"protocols_{int(time.time())}"
 LAYOUTS = ["by_time", "by_site", "by_line"]
 CREATE = f"""
     CREATE TABLE {TABLE} (
@@ -70,6 +69,11 @@ class Run:
         self.numbers, self.newest = itertools.count(), 0
         self.writes, self.reads = {}, []
         self.counts, self.violations = collections.Counter(), collections.Counter()
+        #: For each error that rows in the trash give, the time until which they were there.
+        self.trashed_until = {}
+
+    def trash_errors(self, since):
+        return {code for code, until in list(self.trashed_until.items()) if until > since}
 
     def note(self, what, **details):
         with self.lock:
@@ -130,12 +134,13 @@ class Client:
                 raise Failure("57P03", "planted")
         except Failure as failure:
             outcome, done, message = failure.code, failure.done, str(failure)
-        possible = done if outcome in REFUSED | {NULL_KEY} else acceptable
+        refused = REFUSED | run.trash_errors(began)
+        possible = done if outcome in refused | {NULL_KEY} else acceptable
         write = run.writes[number] = Write(number, name, node + 1, began, now(), outcome, done, possible, is_one_statement)
         run.note(f"write {name}: {outcome}", **write._asdict(), message=message)
         if done > acceptable or (outcome == NULL_KEY and is_bad and done != acceptable):
             run.violation("BadInputMishandled", (write, acceptable, message))
-        if outcome not in REFUSED | UNKNOWN | {"saved"} and not (is_bad and outcome == NULL_KEY):
+        if outcome not in refused | UNKNOWN | {"saved"} and not (is_bad and outcome == NULL_KEY):
             run.violation("UndocumentedError", (write, message))
         return write
 
@@ -158,10 +163,12 @@ class Client:
             rows = self.call(protocol, node, "query", sql, settings)
         except Failure as failure:
             run.note(f"{what}: {failure.code}", how=how, began=began, message=str(failure))
-            if failure.code not in QUERY_ERRORS:
+            if failure.code not in QUERY_ERRORS | (set() if pinned_to else run.trash_errors(began)):
                 run.violation("UndocumentedError", (how, failure.code, str(failure)))
             return None
         ended, seen = now(), {}
+        if not pinned_to and faults.TRASHING[faults.expire_and_restore] in run.trash_errors(began):
+            return None
         for _, number, count, total in rows:
             earlier = seen.get(number, (0, 0))
             seen[number] = (earlier[0] + count, earlier[1] + int(total))
@@ -203,7 +210,11 @@ def keep_breaking(run, cluster, rng, seconds):
         time.sleep(rng.choice([0, rng.uniform(1, 6), rng.uniform(1, 6)]))
         assert cluster.running() == cluster.nodes, f"a node has died: only {cluster.running()} run"
         run.note(f"fault {fault.__name__}")
+        if error := faults.TRASHING.get(fault):
+            run.trashed_until[error] = float("inf")
         fault(cluster, rng)
+        if error:
+            run.trashed_until[error] = now()
 
 
 def play(run, admin_url, seed, meanwhile):
@@ -217,7 +228,7 @@ def play(run, admin_url, seed, meanwhile):
         try:
             meanwhile(rng)
             faults.wait_until_ready(admin_url)
-        except (TimeoutError, AssertionError) as error:
+        except (TimeoutError, AssertionError, psycopg.Error) as error:
             run.violation("NoRecovery", repr(error))
         finally:
             run.over.set()

@@ -9,6 +9,7 @@ import time
 from harness import wait_until
 
 from .clients import Failure, Http
+from .history import TABLE
 
 
 def wait_until_ready(url):
@@ -82,7 +83,29 @@ def kill_workers(cluster, rng):
         time.sleep(rng.uniform(0, 0.2))
 
 
+def drop_and_restore(cluster, rng):
+    """The table goes to the trash while it is being written, and waits there through another fault."""
+    wait_until_ready(cluster.url)
+    cluster.sql(f"DROP TABLE {TABLE}")
+    rng.choice([kill, reboot, wipe_two_in_turn])(cluster, rng)
+    wait_until_ready(cluster.url)
+    cluster.sql(f"RESTORE TABLE {TABLE}")
+
+
+def expire_and_restore(cluster, rng):
+    """The same for all of its windows, which a short retention expires and a long one brings back."""
+    count = f"SELECT count(*) FROM {TABLE}"
+    wait_until_ready(cluster.url)
+    cluster.sql(f"ALTER TABLE {TABLE} SET (retention = '1 day')")
+    wait_until(lambda: cluster.value(count) == 0, "every window has expired")
+    rng.choice([kill, reboot, wipe_two_in_turn])(cluster, rng)
+    wait_until_ready(cluster.url)
+    cluster.sql(f"ALTER TABLE {TABLE} SET (retention = '90 days')")
+
+
+#: While one of these lasts, a fresh query may lack rows, and a call may be refused with this error.
+TRASHING = {drop_and_restore: "42P01", expire_and_restore: "22008"}
 FAULTS = [
     *(kill, kill_all_but_one, reboot, stop_and_lose_marks),
-    *(stop_while_one_is_down, pause, wipe_two_in_turn, kill_workers),
+    *(stop_while_one_is_down, pause, wipe_two_in_turn, kill_workers, *TRASHING),
 ]

@@ -8,7 +8,9 @@ row that is there twice. A write first gives row 0 the value of a *decoy*, which
 import bisect
 import collections
 import itertools
+import time
 
+TABLE = f"protocols_{int(time.time())}"
 ROWS, SITES = 24, 4
 EVERY_ROW, DECOY = (1 << ROWS) - 1, 1 << ROWS
 ROWS_OF_SITES = [sum(1 << row for row in range(site, ROWS, SITES)) for site in range(SITES)]
