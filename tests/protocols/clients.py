@@ -55,6 +55,9 @@ class Postgres:
 
     @contextlib.contextmanager
     def _cursor(self):
+        # It may have broken just after it reported another error.
+        if self._connection.closed:
+            raise Failure(BROKEN, "the connection is closed")
         with self._connection.cursor() as cursor:
             try:
                 yield cursor
