@@ -69,7 +69,7 @@ class Run:
         self.numbers, self.newest = itertools.count(), 0
         self.writes, self.reads = {}, []
         self.counts, self.violations = collections.Counter(), collections.Counter()
-        #: For each error that rows in the trash give, the time until which they were there.
+        #: For each error of `faults.TRASHING`, the time until which it was to be expected.
         self.trashed_until = {}
 
     def trash_errors(self, since):
@@ -136,7 +136,8 @@ class Client:
             outcome, done, message = failure.code, failure.done, str(failure)
         refused = REFUSED | run.trash_errors(began)
         possible = done if outcome in refused | {NULL_KEY} else acceptable
-        write = run.writes[number] = Write(number, name, node + 1, began, now(), outcome, done, possible, is_one_statement)
+        write = Write(number, name, node + 1, began, now(), outcome, done, possible, is_one_statement)
+        run.writes[number] = write
         run.note(f"write {name}: {outcome}", **write._asdict(), message=message)
         if done > acceptable or (outcome == NULL_KEY and is_bad and done != acceptable):
             run.violation("BadInputMishandled", (write, acceptable, message))
@@ -157,7 +158,8 @@ class Client:
         # A query that asks for its stamp is planned anew each time, so not all of them do.
         stamp = "0 AS stamp" if pinned_to or rng.random() < 0.3 else "trefoil_snapshot()"
         where = f"time >= '{time_of(first)}' AND time < '{time_of(end)}'"
-        sql, how = QUERIES[shape].format(stamp=stamp, table=TABLE, where=where), (protocol.__name__, node + 1, shape, settings)
+        sql = QUERIES[shape].format(stamp=stamp, table=TABLE, where=where)
+        how = (protocol.__name__, node + 1, shape, settings)
         what, began = f"{'pinned' if pinned_to else 'fresh'} read {protocol.__name__}", now()
         try:
             rows = self.call(protocol, node, "query", sql, settings)
@@ -167,6 +169,7 @@ class Client:
                 run.violation("UndocumentedError", (how, failure.code, str(failure)))
             return None
         ended, seen = now(), {}
+        # While windows are expired, only a snapshot from before must still have their rows.
         if not pinned_to and faults.TRASHING[faults.expire_and_restore] in run.trash_errors(began):
             return None
         for _, number, count, total in rows:
@@ -250,7 +253,7 @@ def play(run, admin_url, seed, meanwhile):
     for violation in history.check(run.writes, run.reads):
         run.violation(*violation)
     successes = [f"write {protocol.__name__} {way}: saved" for protocol, way in WAYS]
-    successes += [f"{kind} read {protocol.__name__}: answered" for protocol in PROTOCOLS for kind in ["fresh", "pinned"]]
+    successes += [f"{kind} read {it.__name__}: answered" for it in PROTOCOLS for kind in ["fresh", "pinned"]]
     if rare := [what for what in successes if run.counts[what] < LEAST_SUCCESSES]:
         run.violation("Vacuous", rare)
 
@@ -282,7 +285,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument("--url", help="an admin's way to each node of a cluster that someone else breaks, with commas between")
+    parser.add_argument("--url", help="the nodes of a cluster that someone else breaks, with commas between")
     parser.add_argument("--plant", choices=PLANTS, help="have the clients lie in this way, and inject no fault")
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
