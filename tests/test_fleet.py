@@ -2,9 +2,10 @@
 
 import json
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import trefoil
+from harness import trefoil, wait_until
 from harness.readings import LAYOUTS
 
 
@@ -17,6 +18,39 @@ def test_a_tiny_benchmark_checks_its_answers_and_finds_none_wrong(cluster):
     assert report["panels"]["checked"] > 0 and report["table_rows"] > 0
     assert report["studies"]["checked"] > 0
     cluster.verify()
+
+
+VARIED = ["--panels=varied", "--turbines=12", "--sites=6", "--shards=3", "--history=7m"]
+VARIED += ["--panel-rate=40", "--warmup=0s", "--duration=10s", "--json"]
+
+
+def test_varied_panels_are_all_answered_and_pass_both_checks(cluster):
+    done = trefoil("bench", "--url", cluster.url, *VARIED, "--analyst-rate=2")
+    report = json.loads(done.stdout)
+    assert report["valid"] and report["setup"]["clocks"] == "uneven"
+    assert report["misses"] == [] and "not compared" not in done.stderr, done.stderr
+    assert report["panels"]["checked"] > 0 and report["panels"]["compared_with_scan"] > 0
+    classes = {row["class"] for row in report["classes"] if row["count"] > 0}
+    assert classes == {"turbine", "site", "region", "model", "fleet", "drop_down"}
+    offsets = "SELECT count(DISTINCT time - date_trunc('second', time)) FROM readings"
+    assert cluster.value(offsets) > 100
+
+
+def test_varied_panels_void_the_run_when_somebody_changes_the_assets_behind_its_back(cluster):
+    with ThreadPoolExecutor() as threads:
+        run = threads.submit(trefoil, "bench", "--url", cluster.url, *VARIED, "--seed=1", check=False)
+
+        def has_assets():
+            exists = "SELECT count(*) FROM pg_tables WHERE tablename = 'fleet_assets'"
+            return cluster.value(exists) and cluster.value("SELECT count(*) FROM fleet_assets")
+
+        wait_until(has_assets, "the benchmark has saved its assets")
+        unlabelled = "SELECT registered, turbine, '', '', '', '' FROM fleet_assets"
+        cluster.sql(f"INSERT INTO fleet_assets {unlabelled}")
+        done = run.result()
+    report = json.loads(done.stdout)
+    assert done.returncode != 0 and not report["valid"]
+    assert all("fleet_assets" in example for example in report["wrong_examples"])
 
 
 def test_answers_stay_right_through_a_backfill_and_on_a_node_that_lags(cluster):

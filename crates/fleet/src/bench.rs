@@ -14,10 +14,11 @@ use crate::conductor::Conductor;
 use crate::data::Fleet;
 use crate::load::Desk;
 use crate::monitor;
-use crate::options::{BenchOptions, Setup};
+use crate::options::{BenchOptions, Clocks, Panels, Setup};
 use crate::pace::Pace;
 use crate::report::{Phase, Report, Run, Sent, Write};
 use crate::scenario::Scenario;
+use crate::traffic::varied::{ASSETS, Grammar, asset_statements};
 use crate::writers::{Receipt, Writers};
 
 const OTHER_CONNECTIONS: usize = 32;
@@ -25,7 +26,11 @@ const OTHER_CONNECTIONS: usize = 32;
 /// Runs the benchmark. Progress goes to standard error; the caller prints the report.
 pub async fn bench(options: BenchOptions) -> Result<Report> {
     let setup = Setup::new(&options)?;
-    let fleet = Arc::new(Fleet::new(setup.seed, setup.turbines, setup.sites)?);
+    let fleet = Fleet::new(setup.seed, setup.turbines, setup.sites)?;
+    let fleet = Arc::new(match setup.clocks {
+        Clocks::Even => fleet,
+        Clocks::Uneven => fleet.with_uneven_clocks(setup.seed),
+    });
     let cluster = Cluster::discover(&options.url).await?;
     let pool = Pool::new(cluster.clone(), OTHER_CONNECTIONS);
     for setting in setup.settings.iter().chain(&setup.versus) {
@@ -40,6 +45,13 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         "the table readings exists, and answers can be checked only on a new one; \
          --replace drops it first"
     );
+    let is_varied = setup.panels == Panels::Varied;
+    if is_varied {
+        let drop = options.replace.then(|| format!("DROP TABLE IF EXISTS {ASSETS}"));
+        for statement in drop.into_iter().chain(asset_statements(&fleet, clock::now())) {
+            pool.ask(&statement).await?;
+        }
+    }
 
     let length = humantime::format_duration(setup.history);
     eprintln!("seed {}: loading {length} of history", setup.seed);
@@ -72,6 +84,7 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         cluster: &cluster,
         pool: &pool,
         desk: Desk { fleet: fleet.clone(), seed: setup.seed, since, asked },
+        grammar: is_varied.then(|| Grammar::new(fleet.clone(), setup.seed, since).into()),
         ingester: &ingester,
         ledger: &ledger,
         pace: &pace,
@@ -98,7 +111,7 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         (ledger.into_inner(), writes.into_inner(), samples.into_inner());
     let report = spawn_blocking(move || {
         let mut wrong = check_census(&fleet, &ledger, &census);
-        wrong.extend(check_answers(&fleet, &ledger, &trials, options.check_time));
+        wrong.extend(check_answers(&fleet, &ledger, &trials, setup.check_time));
         Report::new(Run {
             setup,
             sent: Sent { first_second, until },

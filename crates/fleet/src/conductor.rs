@@ -20,6 +20,7 @@ use crate::pace::{Outage, Pace};
 use crate::report::{StageReport, Write};
 use crate::routing::{self, Choice};
 use crate::scenario::{self, Event, FLAT_OUT, Role, Scenario, Stage};
+use crate::traffic::varied::{self, Grammar};
 use crate::traffic::{Class, Dashboard, Mix, dashboards_of, look_back};
 
 const ANALYST_CONNECTIONS: usize = 300;
@@ -27,6 +28,7 @@ const ANALYST_CONNECTIONS: usize = 300;
 /// About the most answers that a run keeps for the checker: some 400 MB of each kind.
 const PANELS_KEPT: f64 = 60_000.0;
 const STUDIES_KEPT: f64 = 600.0;
+const VARIED_PANELS_KEPT: f64 = 3_000.0;
 
 /// A probe's misses are not worth a long wait: it has failed by then.
 const PROBE_TIMEOUT: Micros = 12 * SECOND;
@@ -44,6 +46,8 @@ pub struct Conductor<'a> {
     /// For all that is not measured.
     pub pool: &'a Pool,
     pub desk: Desk,
+    /// None if the panels are the fixed ones.
+    pub grammar: Option<Arc<Grammar>>,
     pub ingester: &'a Ingester,
     pub ledger: &'a Mutex<Ledger>,
     pub pace: &'a Pace,
@@ -110,7 +114,8 @@ impl Conductor<'_> {
         let settings = [&setup.settings[..], versus.as_slice()].concat();
         eprintln!("{} {}", scenario.name(), settings.join(" "));
         let clients = Clients {
-            viewers: Viewers::new(fleet.clone(), cluster, setup.connections, &settings)?,
+            viewers: Viewers::new(fleet.clone(), cluster, setup.connections, &settings)?
+                .with_pages(self.grammar.clone(), setup.pools),
             analysts: Pool::new(cluster.clone(), ANALYST_CONNECTIONS)
                 .with_settings(&settings)
                 .into(),
@@ -123,7 +128,9 @@ impl Conductor<'_> {
             *capacity = Some(self.search(&clients, Mix::Usual, &mut trial).await?.max(LOWEST));
         }
         for act in scenario.acts(setup, *capacity) {
-            trial.stages.extend(self.act(&clients, &act).await?);
+            let played = self.act(&clients, &act).await?;
+            self.rescan(&played).await;
+            trial.stages.extend(played);
         }
         if scenario == Scenario::Skew {
             self.search(&clients, Mix::Even, &mut trial).await?;
@@ -138,6 +145,16 @@ impl Conductor<'_> {
             self.pace.interrupt(Outage { until: clock::now(), ..outage });
         }
         Ok(trial)
+    }
+
+    /// Gives each stage's varied panels its share of the time for checking.
+    async fn rescan(&self, stages: &[Played]) {
+        let pool = Pool::new(self.cluster.clone(), ANALYST_CONNECTIONS);
+        for Played { stage, outcomes, .. } in stages.iter().filter(|_| self.grammar.is_some()) {
+            let allowed = self.setup.check_time.mul_f64(self.share_of_checking(stage.role));
+            let deadline = clock::now() + clock::micros(allowed);
+            load::rescan(&self.desk.fleet, &pool, outcomes, deadline).await;
+        }
     }
 
     /// Returns zero if not even the lowest rate holds.
@@ -164,7 +181,11 @@ impl Conductor<'_> {
         let (fleet, seed) = (self.desk.fleet.clone(), self.setup.seed);
         let loads: Vec<_> = stages.iter().map(|stage| (stage.mix, stage.panel_rate)).collect();
         let looks_back = self.setup.profile == Profile::Deep;
+        let grammar = self.grammar.clone();
         let draw = move |(mix, rate)| {
+            if let Some(grammar) = &grammar {
+                return grammar.dashboards(rate).into();
+            }
             let mut dashboards = dashboards_of(mix, &fleet, seed, rate);
             if looks_back {
                 look_back(&mut dashboards);
@@ -201,16 +222,15 @@ impl Conductor<'_> {
         let is_probe = stage.role == Role::Probe;
         let outcomes =
             Arc::new(Outcomes::new(if is_probe { timeout.min(PROBE_TIMEOUT) } else { timeout }));
-        let panels = dashboards.iter().flat_map(|dashboard| &dashboard.panels);
-        let filled = period.start - self.desk.since;
-        let unfilled =
-            panels.filter(|(_, q)| q.window.is_some_and(|w| w.seconds * SECOND > filled));
-        let unfilled = unfilled.map(|(class, _)| *class).collect();
+        let unfilled = self.unfilled(&dashboards, period.start);
 
         let share = |most: f64, rate: f64| {
             most * self.share_of_checking(stage.role) / (rate * clock::seconds(stage.length))
         };
-        let kept = share(PANELS_KEPT, stage.panel_rate);
+        let kept = match self.grammar {
+            Some(_) => share(VARIED_PANELS_KEPT, stage.panel_rate * varied::SHARE_SAMPLED),
+            None => share(PANELS_KEPT, stage.panel_rate),
+        };
         let watching = clients.viewers.watch(dashboards, period.clone(), outcomes.clone(), kept);
         let asking = async {
             let (desk, rate) = ((&self.desk, &clients.analysts), stage.analyst_rate);
@@ -229,6 +249,23 @@ impl Conductor<'_> {
             tokio::try_join!(watching, asking, metering, self.stage_event(stage, &period))?;
         let (start, end) = (period.start, period.end());
         Ok(Played { stage, start, end, outcomes, usage, unfilled, aftermath })
+    }
+
+    /// The classes that have a panel whose window begins before the history does.
+    fn unfilled(&self, dashboards: &[Dashboard], now: Micros) -> BTreeSet<Class> {
+        let fixed = dashboards.iter().flat_map(|dashboard| &dashboard.panels);
+        let fixed =
+            fixed.filter_map(|(class, query)| Some((*class, now - query.window?.seconds * SECOND)));
+        let pages =
+            dashboards.iter().filter_map(|d| Some(self.grammar.as_ref()?.page(d.number, now)));
+        let varied = pages
+            .flatten()
+            .filter_map(|panel| Some((panel.class, panel.window?.literal_bounds(now).0)));
+        fixed
+            .chain(varied)
+            .filter(|&(_, from)| from < self.desk.since)
+            .map(|(class, _)| class)
+            .collect()
     }
 
     /// How much of the run's room for answers a stage may take.

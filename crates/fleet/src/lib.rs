@@ -43,7 +43,7 @@ mod writers;
 
 pub use bench::bench;
 pub use demo::{Demo, DemoOptions, Example};
-pub use options::{BenchOptions, Ingest, Profile};
+pub use options::{BenchOptions, Clocks, Ingest, Panels, Profile};
 pub use report::Report;
 pub use scenario::Scenario;
 pub use tape::{TapeOptions, tape};

@@ -10,6 +10,9 @@ use crate::capacity::HIGHEST;
 use crate::scenario::{ANALYST_RATE, Scenario};
 use crate::traffic::Layout;
 
+/// That of 500 dashboards.
+const PANEL_RATE_PER_POOL: f64 = 300.0;
+
 /// The options of `trefoil bench`. A profile sets every size; the other flags override it.
 #[derive(Clone, Debug, clap::Args)]
 pub struct BenchOptions {
@@ -33,6 +36,12 @@ pub struct BenchOptions {
     /// What happens during the run: one scenario, or several in a row on the same table
     #[arg(long, value_enum, value_delimiter = ',', default_value = "steady")]
     pub scenario: Vec<Scenario>,
+    /// What the dashboards ask
+    #[arg(long, value_enum, default_value_t = Panels::Fixed)]
+    pub panels: Panels,
+    /// How turbines time their readings [default: uneven for varied panels, otherwise even]
+    #[arg(long, value_enum)]
+    pub clocks: Option<Clocks>,
     /// Decides the fleet, its readings and the panels [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -84,6 +93,9 @@ pub struct BenchOptions {
     /// Connections for panels. More panels than this wait in the driver, on the clock
     #[arg(long, default_value_t = 2_048)]
     pub connections: usize,
+    /// Pools of 100 connections that varied panels share [default: one for each 300 panels a second]
+    #[arg(long)]
+    pub pools: Option<usize>,
     /// How rows are sent
     #[arg(long, value_enum, default_value_t = Ingest::Flight)]
     pub ingest: Ingest,
@@ -93,7 +105,7 @@ pub struct BenchOptions {
     /// How long to spend checking answers after the run
     #[arg(long, value_parser = humantime::parse_duration, default_value = "1m")]
     pub check_time: Duration,
-    /// Drop the table `readings` first, if there is one
+    /// Drop the table `readings` first, if there is one, and for varied panels `fleet_assets`
     #[arg(long)]
     pub replace: bool,
 }
@@ -108,6 +120,26 @@ pub enum Profile {
     Wide,
     /// 40 turbines, 90 days of history, 300 panels a second, some over a day, a week or 90 days
     Deep,
+}
+
+/// What the dashboards ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Panels {
+    /// Nine kinds of panel, the same in every version
+    Fixed,
+    /// Panels drawn from a grammar, on pages that are also opened and zoomed
+    Varied,
+}
+
+/// How turbines time their readings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Clocks {
+    /// All of a site's readings of a second have one time
+    Even,
+    /// At two sites in five, each turbine has a millisecond of its own; a few sensors are dead
+    Uneven,
 }
 
 /// How rows are sent.
@@ -125,6 +157,8 @@ pub enum Ingest {
 pub struct Setup {
     pub profile: Profile,
     pub scenarios: Vec<Scenario>,
+    pub panels: Panels,
+    pub clocks: Clocks,
     pub seed: u64,
     pub turbines: usize,
     pub sites: usize,
@@ -139,6 +173,8 @@ pub struct Setup {
     #[serde(skip)]
     pub fault_command: Option<String>,
     pub connections: usize,
+    /// None for fixed panels, which are limited only by `connections`.
+    pub pools: Option<usize>,
     pub ingest: Ingest,
     #[serde(rename = "history_seconds", serialize_with = "as_seconds")]
     pub history: Duration,
@@ -150,6 +186,8 @@ pub struct Setup {
     pub step: Duration,
     #[serde(rename = "timeout_seconds", serialize_with = "as_seconds")]
     pub timeout: Duration,
+    #[serde(skip)]
+    pub check_time: Duration,
 }
 
 impl Setup {
@@ -160,7 +198,15 @@ impl Setup {
             Profile::Deep => (40, 24, 4, 300.0, 0.0, 90 * 24),
         };
         let turbines = options.turbines.unwrap_or(turbines);
+        let panel_rate = options.panel_rate.unwrap_or(panel_rate);
+        let is_varied = options.panels == Panels::Varied;
+        ensure!(is_varied || options.pools.is_none(), "--pools is for --panels varied");
+        let pools = ((panel_rate / PANEL_RATE_PER_POOL).ceil() as usize).max(1);
         let setup = Self {
+            panels: options.panels,
+            clocks: options.clocks.unwrap_or(if is_varied { Clocks::Uneven } else { Clocks::Even }),
+            pools: is_varied.then(|| options.pools.unwrap_or(pools)),
+            check_time: options.check_time,
             profile: options.profile,
             scenarios: options.scenario.clone(),
             // Short enough to type, and for any reader of JSON to hold.
@@ -168,7 +214,7 @@ impl Setup {
             turbines,
             sites: options.sites.unwrap_or(sites.min(turbines)),
             shards: options.shards.unwrap_or(shards),
-            panel_rate: options.panel_rate.unwrap_or(panel_rate),
+            panel_rate,
             analyst_rate: options.analyst_rate.unwrap_or(analyst_rate),
             layouts: options.only_layout.map_or(Layout::ALL.to_vec(), |layout| vec![layout]),
             capacity: options.capacity,
@@ -194,6 +240,15 @@ impl Setup {
         ensure!(self.capacity.is_none_or(is_a_rate), "--capacity is from 0 to {HIGHEST}");
         ensure!((0.0..=1e3).contains(&self.analyst_rate), "--analyst-rate is from 0 to 1000");
         ensure!(self.connections > 0, "--connections is at least 1");
+        ensure!(
+            self.pools.is_none_or(|pools| (1..=10_000).contains(&pools)),
+            "--pools is from 1 to 10000"
+        );
+        let needs_layouts = |scenario| matches!(scenario, &Scenario::Skew | &Scenario::Routing);
+        ensure!(
+            self.panels == Panels::Fixed || !self.scenarios.iter().any(needs_layouts),
+            "skew and routing are played only with --panels fixed"
+        );
         ensure!(self.duration.min(self.step).as_secs() > 0, "--duration and --step are 1s or more");
         if let Some(scenario) = self.scenarios.iter().find(|scenario| scenario.needs_faults()) {
             ensure!(self.fault_command.is_some(), "{} needs --fault-command", scenario.name());
@@ -233,6 +288,8 @@ mod tests {
             &["--scenario=loss", faults, "--versus=trefoil.shortcuts=off"],
             &["--panel-rate=NaN"],
             &["--step=0s"],
+            &["--panels=varied", "--scenario=skew"],
+            &["--panels=varied", "--pools=0"],
         ] {
             assert!(Setup::parse(arguments).is_err(), "{arguments:?}");
         }

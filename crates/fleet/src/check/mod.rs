@@ -6,7 +6,7 @@
 //!
 //! `ledger` is the record of writes, `reference` works out what each choice would give, `claim`
 //! holds one group against the answer, and `search` looks for the choice. `studies` checks the
-//! analysts' answers, from the same `scan` of what was sent.
+//! analysts' answers and `varied` those of the varied panels, from the same `scan` of what was sent.
 //!
 //! Not checked here: that two answers at one stamp are equal, and whether a write that was refused
 //! stays invisible, since the driver sends every write until it is saved.
@@ -22,6 +22,7 @@ mod studies;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod varied;
 
 use std::ops::RangeInclusive;
 
@@ -29,6 +30,7 @@ pub use self::answer::Answer;
 pub use self::cell::Cell;
 pub use self::ledger::{Ledger, Span};
 pub use self::studies::Inquiry;
+pub use self::varied::{Sample, Table};
 use crate::clock::{self, Micros, SECOND};
 use crate::data::Fleet;
 use crate::traffic::{Edges, Query};
@@ -56,7 +58,7 @@ pub enum Verdict {
     /// Right in every group that no write in flight touches. For the others there were too many
     /// choices to try.
     Undecided,
-    /// Of a study: too many writes in flight touched it for anything to be said.
+    /// Of a study or a varied panel: nothing can be said, as when too many writes in flight touched it.
     Skipped,
     Wrong(String),
 }
@@ -78,10 +80,13 @@ fn times(exchange: &Exchange, answer: &Answer) -> Result<RangeInclusive<Micros>,
         let (from, to) = window.literal_bounds(exchange.due);
         return Ok(from..=to);
     }
-    let Span { sent, done } = exchange.span;
-    let now = answer.now.unwrap_or(done + CLOCK_LEAD);
+    let now = plausible_now(answer.now.unwrap_or(exchange.span.done + CLOCK_LEAD), exchange.span)?;
+    Ok(now - window.seconds * SECOND + 1..=Micros::MAX)
+}
+
+fn plausible_now(now: Micros, Span { sent, done }: Span) -> Result<Micros, String> {
     if !(sent - CLOCK_TOLERANCE..=done + CLOCK_TOLERANCE).contains(&now) {
         return Err(format!("its now() is {}, at {}", clock::iso(now), clock::iso(sent)));
     }
-    Ok(now - window.seconds * SECOND + 1..=Micros::MAX)
+    Ok(now)
 }

@@ -46,23 +46,29 @@ pub fn reference(
         for second in scan.seconds(&times, open.end) {
             let version = scan.version(second, open.start);
             if open.is_empty() || version == scan.version(second, open.end) {
-                tally(query, &scan, second, version, &mut reference.settled);
+                tally(query, &scan, second, &times, version, &mut reference.settled);
             } else {
                 in_doubt.push(second);
             }
         }
         if !in_doubt.is_empty() {
-            reference.unsettled.push(unsettled(query, &scan, &in_doubt, open));
+            reference.unsettled.push(unsettled(query, &scan, &in_doubt, &times, open));
         }
     }
     reference
 }
 
-fn unsettled(query: &Query, scan: &SiteScan, seconds: &[i64], open: Range<usize>) -> Unsettled {
+fn unsettled(
+    query: &Query,
+    scan: &SiteScan,
+    seconds: &[i64],
+    times: &RangeInclusive<Micros>,
+    open: Range<usize>,
+) -> Unsettled {
     let outcome = |writes| {
         let mut groups = Groups::default();
         for &second in seconds {
-            tally(query, scan, second, scan.version(second, writes), &mut groups);
+            tally(query, scan, second, times, scan.version(second, writes), &mut groups);
         }
         groups
     };
@@ -77,13 +83,20 @@ fn unsettled(query: &Query, scan: &SiteScan, seconds: &[i64], open: Range<usize>
     unsettled
 }
 
-fn tally(query: &Query, scan: &SiteScan, second: i64, version: Option<Version>, all: &mut Groups) {
+fn tally(
+    query: &Query,
+    scan: &SiteScan,
+    second: i64,
+    times: &RangeInclusive<Micros>,
+    version: Option<Version>,
+    all: &mut Groups,
+) {
     let counts_turbines = query.measures.contains(&Measure::DistinctTurbines);
     let bucket = query.keys.iter().find_map(|key| match key {
         Key::Time(width, _) => Some((second - second % width) * SECOND),
         _ => None,
     });
-    scan.rows(second, version, |time, turbine, sensor, value| {
+    scan.rows(second, times, version, |time, turbine, sensor, value| {
         let mut group = Group::default();
         for (cell, key) in group.iter_mut().zip(&query.keys) {
             *cell = match key {

@@ -20,27 +20,52 @@ impl<'a> SiteScan<'a> {
     /// One for each site that has a turbine in the scope.
     pub fn all(fleet: &'a Fleet, ledger: &'a Ledger, scope: &Scope) -> Vec<Self> {
         let allows = |wanted: Option<usize>, found| wanted.is_none_or(|wanted| wanted == found);
+        let covers = |index: usize| {
+            let turbine = &fleet.turbines[index];
+            allows(scope.turbine, index)
+                && allows(scope.model, turbine.model)
+                && allows(scope.site, turbine.site)
+                && allows(scope.region, fleet.sites[turbine.site].region)
+        };
+        let sensors = scope.sensors.clone().unwrap_or_else(|| (0..SENSORS).collect());
+        Self::of(fleet, ledger, covers, &sensors)
+    }
+
+    /// One for each site that has a turbine which is covered.
+    pub fn of(
+        fleet: &'a Fleet,
+        ledger: &'a Ledger,
+        covers: impl Fn(usize) -> bool,
+        sensors: &[usize],
+    ) -> Vec<Self> {
         let scan = |(site, written): (usize, &'a SiteLedger)| {
-            if !allows(scope.site, site) || !allows(scope.region, fleet.sites[site].region) {
-                return None;
-            }
-            let turbines = fleet.sites[site].turbines.clone().filter(|&turbine| {
-                allows(scope.model, fleet.turbines[turbine].model) && allows(scope.turbine, turbine)
-            });
+            let turbines = fleet.sites[site].turbines.clone().filter(|&turbine| covers(turbine));
             let (turbines, first_second) = (turbines.collect::<Vec<_>>(), ledger.first_second);
-            let sensors = scope.sensors.clone().unwrap_or_else(|| (0..SENSORS).collect());
-            let scan = Self { fleet, site, written, first_second, turbines, sensors };
-            (!scan.turbines.is_empty()).then_some(scan)
+            (!turbines.is_empty()).then(|| Self {
+                fleet,
+                site,
+                written,
+                first_second,
+                turbines,
+                sensors: sensors.to_vec(),
+            })
         };
         ledger.sites.iter().enumerate().filter_map(scan).collect()
     }
 
-    /// The seconds within these times that so many of the site's writes may have delivered.
+    pub fn series(&self) -> usize {
+        self.turbines.len() * self.sensors.len()
+    }
+
+    /// The seconds with rows in these times that so many of the site's writes may have delivered.
     pub fn seconds(&self, times: &RangeInclusive<Micros>, writes: usize) -> RangeInclusive<i64> {
         let newest = self.written.last_delivery(writes).map_or(0, |delivery| delivery.due);
-        let offset = self.fleet.sites[self.site].clock_offset;
+        let site = &self.fleet.sites[self.site];
+        let offset = site.clock_offset;
+        let least_offset = if site.has_uneven_clocks { 0 } else { offset };
         let first = (times.start() - offset + SECOND - 1).div_euclid(SECOND);
-        first.max(self.first_second)..=(newest.min(*times.end()) - offset).div_euclid(SECOND)
+        first.max(self.first_second)
+            ..=(newest - offset).min(times.end() - least_offset).div_euclid(SECOND)
     }
 
     /// What the table holds of this second after so many of the site's writes.
@@ -52,10 +77,12 @@ impl<'a> SiteScan<'a> {
         self.written.has(writes, plan.batch).then_some(Version::Original)
     }
 
-    /// Shows `visit` the time, turbine, sensor and value of each row, a turbine at a time.
+    /// Shows `visit` the time, turbine, sensor and value of each row of a second that is within these
+    /// times, a turbine at a time.
     pub fn rows(
         &self,
         second: i64,
+        times: &RangeInclusive<Micros>,
         version: Option<Version>,
         mut visit: impl FnMut(Micros, usize, usize, f64),
     ) {
@@ -65,9 +92,12 @@ impl<'a> SiteScan<'a> {
             Some(Version::Original) => 0..0,
             Some(Version::Corrected) => site.plan(second).corrected,
         };
-        let (time, moment) = (site.time(second), self.fleet.moment(self.site, second));
+        let moment = self.fleet.moment(self.site, second);
         for &turbine in &self.turbines {
-            let Some(moment) = moment.turbine(turbine) else { continue };
+            let time = self.fleet.time(turbine, second);
+            let Some(moment) = moment.turbine(turbine).filter(|_| times.contains(&time)) else {
+                continue;
+            };
             for &sensor in &self.sensors {
                 let series = (turbine - site.turbines.start) * SENSORS + sensor;
                 let version = match corrected.contains(&series) {

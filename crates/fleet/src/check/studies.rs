@@ -108,7 +108,12 @@ impl Inquiry {
                     let writes = prefixes[choice % prefixes.len()];
                     choice /= prefixes.len();
                     for second in scan.seconds(&self.study.times, writes) {
-                        scan.rows(second, scan.version(second, writes), &mut *visit);
+                        scan.rows(
+                            second,
+                            &self.study.times,
+                            scan.version(second, writes),
+                            &mut *visit,
+                        );
                     }
                 }
             };
@@ -133,7 +138,7 @@ impl Inquiry {
             let mut rows = vec![];
             for &second in &in_doubt {
                 let version = scan.version(second, writes);
-                scan.rows(second, version, |_, _, _, value| rows.push(value));
+                scan.rows(second, &self.study.times, version, |_, _, _, value| rows.push(value));
             }
             rows
         };

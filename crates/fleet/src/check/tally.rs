@@ -76,7 +76,7 @@ fn fixed(value: f64) -> i128 {
 }
 
 /// `sum / count`, rounded once to the nearest double, ties to even.
-fn quotient(sum: i128, count: u64) -> f64 {
+pub fn quotient(sum: i128, count: u64) -> f64 {
     if sum == 0 {
         return 0.0;
     }

@@ -35,8 +35,11 @@ pub struct World {
 impl World {
     /// Sites that write as the driver's do, to a cluster that takes `latency` to acknowledge.
     fn new(turbines: usize, sites: usize, latency: Micros) -> Self {
-        let fleet = Fleet::new(5, turbines, sites).unwrap();
-        let mut ledger = Ledger::new(FIRST_SECOND, sites);
+        Self::of(Fleet::new(5, turbines, sites).unwrap(), latency)
+    }
+
+    fn of(fleet: Fleet, latency: Micros) -> Self {
+        let mut ledger = Ledger::new(FIRST_SECOND, fleet.sites.len());
         let mut writes = vec![];
         for (index, site) in fleet.sites.iter().enumerate() {
             let (mut outbox, mut free) = (Outbox::new(FIRST_SECOND), 0);
@@ -60,6 +63,10 @@ impl World {
 
     pub fn small() -> Self {
         Self::new(12, 4, 600 * MILLISECOND)
+    }
+
+    pub fn uneven() -> Self {
+        Self::of(Fleet::new(5, 12, 4).unwrap().with_uneven_clocks(5), 600 * MILLISECOND)
     }
 
     /// The rows of a table that has applied these writes: the last value of each key.

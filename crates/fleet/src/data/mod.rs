@@ -30,6 +30,10 @@ pub const MODELS: [&str; 12] = [
 const SITE_SPREAD: f64 = 400.0 / 10.0;
 const SHARE_OF_CLOCKS_OFF: f64 = 0.25;
 
+/// These two apply only to a fleet [with uneven clocks](Fleet::with_uneven_clocks).
+const SITES_IN_FIVE_WITH_UNEVEN_CLOCKS: usize = 2;
+const SHARE_OF_SENSORS_DEAD: f64 = 0.01;
+
 /// Sites, turbines and sensors are each numbered in the order of their names.
 pub struct Fleet {
     pub sites: Vec<Site>,
@@ -41,8 +45,10 @@ pub struct Site {
     pub name: String,
     pub region: usize,
     pub turbines: Range<usize>,
-    /// How far past the whole second its readings are timed.
+    /// How far past the whole second its readings are timed. With uneven clocks, the most that it is.
     pub clock_offset: Micros,
+    /// Whether each turbine stamps each second's readings with a millisecond of its own.
+    pub has_uneven_clocks: bool,
     /// How long after a reading its batch leaves, when it is not late.
     send_delay: Micros,
     weather: Chance,
@@ -54,6 +60,8 @@ pub struct Turbine {
     pub site: usize,
     pub model: usize,
     chance: Chance,
+    /// A bit for each sensor that never sends anything.
+    dead_sensors: u128,
 }
 
 impl Fleet {
@@ -76,6 +84,7 @@ impl Fleet {
                 site,
                 model: models[(turbine - first) * models.len() / size],
                 chance: chance.named("turbine").at(turbine as i64),
+                dead_sensors: 0,
             }));
             let is_off = dice.happens(SHARE_OF_CLOCKS_OFF);
             fleet.sites.push(Site {
@@ -83,12 +92,40 @@ impl Fleet {
                 region: site % REGIONS.len(),
                 turbines: first..first + size,
                 clock_offset: if is_off { dice.within(1..1000) * MILLISECOND } else { 0 },
+                has_uneven_clocks: false,
                 send_delay: dice.within(0..SECOND),
                 weather: chance.named("weather").at(site as i64),
                 network: chance.named("network").at(site as i64),
             });
         }
         Ok(fleet)
+    }
+
+    /// The same fleet, in which the turbines of two sites in five keep their own time, and a few
+    /// sensors are dead. The other readings keep their values.
+    pub fn with_uneven_clocks(mut self, seed: u64) -> Self {
+        let mut dice = Chance::new(seed).named("uneven clocks").dice();
+        let mut sites: Vec<&mut Site> = self.sites.iter_mut().collect();
+        dice.shuffle(&mut sites);
+        let uneven = (sites.len() * SITES_IN_FIVE_WITH_UNEVEN_CLOCKS).div_ceil(5);
+        for site in &mut sites[..uneven] {
+            (site.has_uneven_clocks, site.clock_offset) = (true, SECOND - MILLISECOND);
+        }
+        for turbine in &mut self.turbines {
+            let dead = (0..SENSORS).filter(|_| dice.happens(SHARE_OF_SENSORS_DEAD));
+            turbine.dead_sensors = dead.map(|sensor| 1 << sensor).sum();
+        }
+        self
+    }
+
+    /// The time on a turbine's readings of that second.
+    pub fn time(&self, turbine: usize, second: i64) -> Micros {
+        let Turbine { site, chance, .. } = self.turbines[turbine];
+        match self.sites[site].has_uneven_clocks {
+            // The sensors' sources are those from zero up, and `sensors` has two more.
+            true => second * SECOND + (chance.at(-3).bits(second) % 1_000) as i64 * MILLISECOND,
+            false => self.sites[site].time(second),
+        }
     }
 
     /// Rows a second, were no reading missing.
@@ -98,7 +135,7 @@ impl Fleet {
 }
 
 impl Site {
-    /// The time on its readings of that second.
+    /// The time on its readings of that second, or the latest that they can have.
     pub fn time(&self, second: i64) -> Micros {
         second * SECOND + self.clock_offset
     }
@@ -157,6 +194,19 @@ mod tests {
         };
         let counts: BTreeSet<_> = fleet.sites.iter().map(|site| models(site).len()).collect();
         assert_eq!(counts, BTreeSet::from([1, 2, 3]));
+    }
+
+    #[test]
+    fn uneven_clocks_are_at_two_sites_in_five_and_change_every_second() {
+        let fleet = Fleet::new(1, 1_000, 70).unwrap().with_uneven_clocks(1);
+        let offsets = |site: &Site| {
+            let times = (0..50).map(|second| fleet.time(site.turbines.start, second));
+            times.map(|time| time % SECOND).collect::<BTreeSet<_>>().len()
+        };
+        assert_eq!(fleet.sites.iter().filter(|site| offsets(site) > 40).count(), 28);
+        assert_eq!(fleet.sites.iter().filter(|site| offsets(site) == 1).count(), 42);
+        let dead: u32 = fleet.turbines.iter().map(|t| t.dead_sensors.count_ones()).sum();
+        assert!((1_000..1_400).contains(&dead));
     }
 
     #[test]

@@ -151,8 +151,9 @@ impl Fleet {
                     }
                 }
                 rows.turbines.resize(rows.values.len(), local as u16);
+                rows.times
+                    .resize(rows.values.len(), self.time(site.turbines.start + local, second));
             }
-            rows.times.resize(rows.values.len(), site.time(second));
         }
         rows
     }

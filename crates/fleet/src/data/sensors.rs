@@ -153,7 +153,7 @@ impl TurbineMoment<'_> {
         let chance = self.turbine.chance.at(sensor as i64);
         // Curves and states read their sources at positive indexes, so this is independent of them.
         let bits = chance.bits(!self.second);
-        if bits & 0xffff < LOST_OF_65536 {
+        if bits & 0xffff < LOST_OF_65536 || self.turbine.dead_sensors >> sensor & 1 == 1 {
             return None;
         }
         let noise = f64::from(i32::from((bits >> 16) as u16) - i32::from((bits >> 32) as u16));

@@ -41,7 +41,7 @@ pub async fn ask_studies(
         tasks.spawn(async move {
             let (subject, sql) = (Subject::Study(study.kind()), study.sql(&fleet));
             let request = Request::Simple(&sql);
-            let (timed, reply) = outcomes.ask((&pool, number), subject, request, due).await;
+            let (timed, reply) = outcomes.ask((&pool, number), None, subject, request, due).await;
             if let Some(reply) = reply.filter(|_| Chance::new(0).unit(due) < share_kept) {
                 let inquiry = Inquiry::new(&fleet, study, timed.span(), reply.rows());
                 outcomes.keep(subject, Evidence::Study(inquiry));

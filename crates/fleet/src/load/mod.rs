@@ -4,6 +4,7 @@ mod analysts;
 mod backfill;
 mod fault;
 mod outcomes;
+mod rescan;
 mod viewers;
 
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -12,6 +13,7 @@ pub use self::analysts::{Desk, ask_studies};
 pub use self::backfill::{Resent, backfill};
 pub use self::fault::{Fault, inflict, victim};
 pub use self::outcomes::{Ending, Evidence, Kept, Outcomes, Subject, Timed};
+pub use self::rescan::rescan;
 pub use self::viewers::Viewers;
 use crate::clock::{self, Micros, SECOND};
 

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::check::{Exchange, Inquiry, Span, Verdict};
+use crate::check::{Exchange, Inquiry, Sample, Span, Verdict};
 use crate::client::{Failure, Pool, Reply, Request, Trip};
 use crate::clock::{self, Micros};
 use crate::traffic::{Class, Kind, STUDY_TARGET};
@@ -54,6 +56,7 @@ pub struct Kept {
 pub enum Evidence {
     Panel(Exchange),
     Study(Inquiry),
+    Varied(Sample),
 }
 
 pub struct Outcomes {
@@ -87,6 +90,14 @@ impl Subject {
     }
 }
 
+impl Kept {
+    /// How a varied panel compared with a scan at its snapshot, if one was made.
+    pub fn against_scan(&self) -> Option<(&Sample, &Verdict)> {
+        let Evidence::Varied(sample) = &self.evidence else { return None };
+        Some((sample, sample.against_scan.as_ref()?))
+    }
+}
+
 impl Timed {
     /// A query that the driver had no room even to queue.
     pub fn dropped(subject: Subject, due: Micros) -> Self {
@@ -114,17 +125,23 @@ impl Outcomes {
         if query.ending == Ending::Answered { query.done - query.due } else { self.timeout }
     }
 
-    /// Sends a query that is due, and records how it went.
+    /// Sends a query that is due, and records how it went. If it has to share a limited number of
+    /// connections, the wait for one is part of its own.
     pub async fn ask(
         &self,
         (pool, client): (&Pool, usize),
+        shared: Option<&Semaphore>,
         subject: Subject,
         request: Request<'_>,
         due: Micros,
     ) -> (Timed, Option<Reply>) {
         let (begun, mut trip) = (clock::now(), Trip::default());
         let patience = clock::until(due + self.timeout);
-        let reply = timeout(patience, pool.query(client, request, &mut trip)).await;
+        let asking = async {
+            let _connection = OptionFuture::from(shared.map(Semaphore::acquire)).await;
+            pool.query(client, request, &mut trip).await
+        };
+        let reply = timeout(patience, asking).await;
         let done = clock::now();
         let (ending, reply) = match reply {
             Ok(Ok(reply)) => (Ending::Answered, Ok(reply)),

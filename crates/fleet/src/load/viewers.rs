@@ -18,11 +18,12 @@ use tokio_util::task::TaskTracker;
 
 use super::{Evidence, Outcomes, Period, Subject, Timed};
 use crate::chance::Chance;
-use crate::check::{Answer, Exchange};
+use crate::check::{Answer, Exchange, Sample, Table};
 use crate::client::{Cluster, Pool, Request};
 use crate::clock::{self, Micros};
 use crate::data::Fleet;
-use crate::traffic::{Dashboard, Protocol, REFRESH};
+use crate::traffic::varied::{Grammar, Panel};
+use crate::traffic::{Class, Dashboard, Protocol, Query, REFRESH};
 
 /// One for each so many cores of the driver's machine.
 const CORES_PER_LANE: usize = 8;
@@ -30,8 +31,14 @@ const CORES_PER_LANE: usize = 8;
 /// Refreshes that may be under way in one lane. The panels of any more are missed at once.
 const MOST_REFRESHING: usize = 5_000;
 
+/// How many connections a dashboard server has open to a database at most.
+const POOL_CONNECTIONS: usize = 100;
+
 pub struct Viewers {
     fleet: Arc<Fleet>,
+    grammar: Option<Arc<Grammar>>,
+    /// Each is a limit on the connections that its dashboards use at once, whatever their lanes.
+    pools: Arc<[Semaphore]>,
     lanes: Arc<[Lane]>,
 }
 
@@ -45,6 +52,8 @@ struct Lane {
 
 /// The dashboards of one stage.
 struct Audience {
+    grammar: Option<Arc<Grammar>>,
+    pools: Arc<[Semaphore]>,
     fleet: Arc<Fleet>,
     lanes: Arc<[Lane]>,
     dashboards: Arc<[Dashboard]>,
@@ -53,6 +62,12 @@ struct Audience {
     /// Where answers are read for the checker, so that no lane's clock waits for that.
     readers: Handle,
     tasks: TaskTracker,
+}
+
+#[derive(Clone, Copy)]
+enum Shown<'a> {
+    Fixed(&'a Query),
+    Varied(&'a Panel),
 }
 
 impl Viewers {
@@ -72,7 +87,14 @@ impl Viewers {
             spawn_punctual("lane", move || drop(runtime.block_on(stopped)))?;
             Ok(lane)
         };
-        Ok(Self { fleet, lanes: (0..lanes).map(lane).collect::<Result<_>>()? })
+        let lanes = (0..lanes).map(lane).collect::<Result<_>>()?;
+        Ok(Self { fleet, grammar: None, pools: Arc::default(), lanes })
+    }
+
+    /// The same, with any grammar that draws the dashboards' pages, and any pools that they share.
+    pub fn with_pages(self, grammar: Option<Arc<Grammar>>, pools: Option<usize>) -> Self {
+        let pools = (0..pools.unwrap_or(0)).map(|_| Semaphore::new(POOL_CONNECTIONS)).collect();
+        Self { grammar, pools, ..self }
     }
 
     /// Makes every refresh that is due in the period, and returns once all have ended. About this
@@ -86,7 +108,18 @@ impl Viewers {
     ) -> Result<()> {
         let (fleet, lanes, tasks) = (self.fleet.clone(), self.lanes.clone(), TaskTracker::new());
         let readers = Handle::current();
-        let audience = Audience { fleet, lanes, dashboards, outcomes, share_kept, readers, tasks };
+        let (grammar, pools) = (self.grammar.clone(), self.pools.clone());
+        let audience = Audience {
+            grammar,
+            pools,
+            fleet,
+            lanes,
+            dashboards,
+            outcomes,
+            share_kept,
+            readers,
+            tasks,
+        };
         let audience = Arc::new(audience);
         let tasks = audience.tasks.clone();
         // The runtime's timers are good to a millisecond, which would be added to every panel.
@@ -146,15 +179,18 @@ impl Audience {
     }
 
     async fn refresh(self: Arc<Self>, index: usize, due: Micros) {
-        let panels = &self.dashboards[index].panels;
+        let Dashboard { number, panels, .. } = &self.dashboards[index];
+        let page = self.grammar.as_ref().map_or(vec![], |grammar| grammar.page(*number, due));
+        let fixed = panels.iter().map(|(class, query)| (*class, Shown::Fixed(query)));
+        let panels = fixed.chain(page.iter().map(|panel| (panel.class, Shown::Varied(panel))));
         let slowest = match self.lane(index).0.room.try_acquire() {
             Ok(_room) => {
-                let waits = join_all((0..panels.len()).map(|panel| self.show(index, panel, due)));
+                let waits = join_all(panels.map(|panel| self.show(index, panel, due)));
                 waits.await.into_iter().max().unwrap_or_default()
             }
             Err(_) => {
                 for (class, _) in panels {
-                    let panel = Timed::dropped(Subject::Panel(*class), due);
+                    let panel = Timed::dropped(Subject::Panel(class), due);
                     self.outcomes.record(panel, Some("too many were waiting in the driver"));
                 }
                 self.outcomes.timeout
@@ -164,31 +200,61 @@ impl Audience {
     }
 
     /// Returns its wait.
-    async fn show(self: &Arc<Self>, index: usize, panel: usize, due: Micros) -> Micros {
-        let Dashboard { protocol, panels, .. } = &self.dashboards[index];
-        let (subject, query) = (Subject::Panel(panels[panel].0), &panels[panel].1);
-        let (sql, times) = match protocol {
-            Protocol::Simple => (query.sql(&self.fleet, due), vec![]),
-            Protocol::Extended => query.statement(&self.fleet, due),
+    async fn show(
+        self: &Arc<Self>,
+        index: usize,
+        (class, panel): (Class, Shown<'_>),
+        due: Micros,
+    ) -> Micros {
+        let Dashboard { number, protocol, .. } = self.dashboards[index];
+        let subject = Subject::Panel(class);
+        let (sql, times) = match (protocol, panel) {
+            (Protocol::Simple, Shown::Fixed(query)) => (query.sql(&self.fleet, due), vec![]),
+            (Protocol::Simple, Shown::Varied(panel)) => (panel.sql(&self.fleet, due), vec![]),
+            (Protocol::Extended, Shown::Fixed(query)) => query.statement(&self.fleet, due),
+            (Protocol::Extended, Shown::Varied(panel)) => panel.statement(&self.fleet, due),
         };
         let request = match protocol {
             Protocol::Simple => Request::Simple(&sql),
             Protocol::Extended => Request::Extended(&sql, &times),
         };
         let (lane, client) = self.lane(index);
-        let (timed, reply) = self.outcomes.ask((&lane.pool, client), subject, request, due).await;
+        let shared = number.checked_rem(self.pools.len()).map(|pool| &self.pools[pool]);
+        let asking = self.outcomes.ask((&lane.pool, client), shared, subject, request, due);
+        let (timed, reply) = asking.await;
         if let Some(reply) = reply
             && Chance::new(index as u64).unit(due) < self.share_kept
         {
-            let (audience, query) = (self.clone(), query.clone());
-            let read = async move {
-                let answer = Answer::parse(&audience.fleet, &query, reply.rows());
-                let exchange = Exchange { query, due, span: timed.span(), answer };
-                audience.outcomes.keep(subject, Evidence::Panel(exchange));
-            };
-            self.tasks.spawn_on(read, &self.readers);
+            let span = timed.span();
+            match panel {
+                Shown::Fixed(query) => {
+                    let query = query.clone();
+                    self.keep(subject, move |fleet| {
+                        let answer = Answer::parse(fleet, &query, reply.rows());
+                        Evidence::Panel(Exchange { query, due, span, answer })
+                    });
+                }
+                Shown::Varied(panel) if panel.is_sampled => {
+                    let panel = panel.clone();
+                    self.keep(subject, move |fleet| {
+                        let answer = Table::parse(fleet, &panel, reply.rows());
+                        Evidence::Varied(Sample { panel, due, span, answer, against_scan: None })
+                    });
+                }
+                Shown::Varied(_) => {}
+            }
         }
         self.outcomes.wait(&timed)
+    }
+
+    fn keep(
+        self: &Arc<Self>,
+        subject: Subject,
+        read: impl FnOnce(&Fleet) -> Evidence + Send + 'static,
+    ) {
+        let audience = self.clone();
+        let keeping = async move { audience.outcomes.keep(subject, read(&audience.fleet)) };
+        self.tasks.spawn_on(keeping, &self.readers);
     }
 }
 

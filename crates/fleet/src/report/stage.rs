@@ -88,6 +88,8 @@ pub struct Queries {
     pub checked: usize,
     /// Answers that could be checked only where no write in flight touched them.
     pub partly_checked: usize,
+    /// Varied panels that were compared with a scan at the same snapshot.
+    pub compared_with_scan: usize,
     /// `checked`, of those answered.
     pub share_checked: f64,
 }
@@ -155,7 +157,11 @@ impl StageReport {
         };
         let is_shown = |&long: &Class| panels().any(|panel| panel.subject == Subject::Panel(long));
         let long = Class::LONG.map(|(long, ..)| long).into_iter().filter(is_shown);
-        let classes = Class::MIX.map(|(own, _)| own).into_iter().chain(long);
+        let varied = Class::SCOPES.map(|(own, _)| own).into_iter().chain([Class::Choices]);
+        let classes: Vec<Class> = match varied.clone().any(|class| is_shown(&class)) {
+            true => varied.collect(),
+            false => Class::MIX.map(|(own, _)| own).into_iter().chain(long).collect(),
+        };
         let refused = panels().filter(|panel| panel.ending == Ending::Refused);
         let mut misses: Vec<_> = outcomes.reasons.lock().clone().into_iter().collect();
         misses.sort_by_key(|&(_, count)| Reverse(count));
@@ -169,7 +175,7 @@ impl StageReport {
             holds_targets: [Class::SiteSensor, Class::FleetSensor].into_iter().all(holds)
                 && studies.waits.p95_ms <= milliseconds(STUDY_TARGET)
                 && write_waits.p99_ms <= milliseconds(WRITE_TARGET),
-            classes: classes.map(|own| class(Subject::Panel(own))).collect(),
+            classes: classes.into_iter().map(|own| class(Subject::Panel(own))).collect(),
             dashboards: outcomes.dashboards.lock().iter().copied().collect(),
             kinds: Kind::ALL.map(|kind| class(Subject::Study(kind))).to_vec(),
             goodput: panels().filter(|panel| panel.is_on_target()).count() as f64
@@ -206,6 +212,10 @@ impl Queries {
             worst_window_p99_ms: worst_window(played.start..played.end, waits()),
             checked,
             partly_checked: verdicts().filter(|&verdict| *verdict == Verdict::Undecided).count(),
+            compared_with_scan: kept
+                .iter()
+                .filter(|k| includes(k.subject) && k.against_scan().is_some())
+                .count(),
             share_checked: checked as f64 / answered.max(1) as f64,
         }
     }

@@ -8,6 +8,7 @@ use super::figures::{Bar, Figure};
 use super::stage::Queries;
 use super::{Report, StageReport, TrialReport};
 use crate::monitor::Sample;
+use crate::options::Clocks;
 use crate::scenario::Role;
 
 /// A summary that would be longer leaves out the stages that are only there to compare with, and
@@ -43,6 +44,12 @@ impl Report {
             setup.analyst_rate,
             format_duration(setup.duration),
         );
+        if let Some(pools) = setup.pools {
+            text += &format!(", varied panels in {pools} x 100 connections");
+        }
+        if setup.clocks == Clocks::Uneven {
+            text += ", uneven clocks";
+        }
         if let [only] = setup.layouts[..] {
             text += &format!(", only {}", only.name());
         }
@@ -96,8 +103,12 @@ impl Report {
         };
         let (panels, studies) = (checked(|stage| &stage.panels), checked(|stage| &stage.studies));
         let partly: usize = stages().map(|stage| stage.panels.partly_checked).sum();
+        let scanned = match stages().map(|stage| stage.panels.compared_with_scan).sum::<usize>() {
+            0 => String::new(),
+            count => format!("; {count} beside a scan"),
+        };
         let checked = format!(
-            "checked {} of {} panels ({partly} more in part), {} of {} studies, all {} rows: {} wrong",
+            "checked {} of {} panels ({partly} more in part{scanned}), {} of {} studies, all {} rows: {} wrong",
             panels.0,
             panels.1,
             studies.0,

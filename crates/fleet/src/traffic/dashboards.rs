@@ -11,7 +11,7 @@ use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::data::Fleet;
 
 pub const REFRESH: Micros = 10 * SECOND;
-const PANELS: usize = 6;
+pub(super) const PANELS: usize = 6;
 const DASHBOARDS_PER_DECK: usize = 50;
 
 const MINUTE: i64 = 60;
@@ -19,6 +19,7 @@ const HOUR: i64 = 3_600;
 const DAY: i64 = 86_400;
 
 /// The nine kinds of panel, and the three that some of them become when they [look back](look_back).
+/// Varied panels have the last six: their five scopes, and the drop-downs of a newly opened page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "&'static str")]
 pub enum Class {
@@ -34,6 +35,12 @@ pub enum Class {
     Day,
     Week,
     Quarter,
+    OfTurbine,
+    OfSite,
+    OfRegion,
+    OfModel,
+    OfFleet,
+    Choices,
 }
 
 impl Class {
@@ -50,6 +57,15 @@ impl Class {
         (Self::DropDown, 1),
     ];
 
+    /// Each scope of the varied pages, and its percentage of them: the same as in [`Self::MIX`].
+    pub const SCOPES: [(Self, usize); 5] = [
+        (Self::OfTurbine, 20),
+        (Self::OfSite, 51),
+        (Self::OfRegion, 10),
+        (Self::OfModel, 10),
+        (Self::OfFleet, 9),
+    ];
+
     /// Each class of long panel, with its window and its buckets in seconds.
     pub const LONG: [(Self, i64, i64); 3] = [
         (Self::Day, DAY, 10 * MINUTE),
@@ -60,17 +76,21 @@ impl Class {
     pub fn name(self) -> &'static str {
         match self {
             Self::SiteSensor => "site_sensor",
-            Self::Turbine => "turbine",
+            Self::Turbine | Self::OfTurbine => "turbine",
             Self::Latest => "latest",
             Self::SiteOverview => "site_overview",
             Self::RegionModel => "region_model",
             Self::TopTen => "top_ten",
             Self::FleetSensor => "fleet_sensor",
             Self::Reporting => "reporting",
-            Self::DropDown => "drop_down",
+            Self::DropDown | Self::Choices => "drop_down",
             Self::Day => "day",
             Self::Week => "week",
             Self::Quarter => "90_days",
+            Self::OfSite => "site",
+            Self::OfRegion => "region",
+            Self::OfModel => "model",
+            Self::OfFleet => "fleet",
         }
     }
 
@@ -86,7 +106,12 @@ impl Class {
     /// The p99 that it should keep within.
     pub fn target(self) -> Micros {
         match self {
-            Self::FleetSensor | Self::Reporting | Self::Day | Self::Week | Self::Quarter => SECOND,
+            Self::FleetSensor
+            | Self::Reporting
+            | Self::Day
+            | Self::Week
+            | Self::Quarter
+            | Self::OfFleet => SECOND,
             _ => 100 * MILLISECOND,
         }
     }
@@ -121,9 +146,13 @@ pub fn dashboards(fleet: &Fleet, seed: u64, panel_rate: f64) -> Vec<Dashboard> {
     dashboards_of(Mix::Usual, fleet, seed, panel_rate)
 }
 
+pub(super) fn dashboard_count(panel_rate: f64) -> usize {
+    (panel_rate * (REFRESH / SECOND) as f64 / PANELS as f64).ceil() as usize
+}
+
 /// [`dashboards`], of any mix.
 pub fn dashboards_of(mix: Mix, fleet: &Fleet, seed: u64, panel_rate: f64) -> Vec<Dashboard> {
-    let count = (panel_rate * (REFRESH / SECOND) as f64 / PANELS as f64).ceil() as usize;
+    let count = dashboard_count(panel_rate);
     let dice = Chance::new(seed).named("dashboards").dice();
     let mut author = Author { fleet, dice, popularity: Popularity::new(fleet, seed) };
     let mut deck = vec![];
@@ -226,7 +255,7 @@ impl Author<'_> {
             Class::DropDown => {
                 Query { scope: Scope { site, ..all }, keys: vec![Key::Turbine], ..Query::default() }
             }
-            Class::Day | Class::Week | Class::Quarter => unreachable!("no deck has a long panel"),
+            _ => unreachable!("a deck has only the nine"),
         }
     }
 

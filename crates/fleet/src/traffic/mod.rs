@@ -5,6 +5,7 @@ mod dashboards;
 mod mix;
 mod popularity;
 mod query;
+pub(crate) mod varied;
 
 pub use self::analysts::{Analysts, Kind, Question, STUDY_TARGET, Study, WORST_TURBINES};
 pub use self::dashboards::{

@@ -156,7 +156,7 @@ impl Scope {
 }
 
 impl Key {
-    fn sql(self) -> String {
+    pub(super) fn sql(self) -> String {
         match self {
             Self::Time(seconds, Bucket::DateBin) => format!(
                 "date_bin({}, time, timestamptz '1970-01-01T00:00:00Z') AS bucket",
@@ -190,7 +190,7 @@ impl Measure {
     }
 }
 
-fn interval(seconds: i64) -> String {
+pub(super) fn interval(seconds: i64) -> String {
     let (size, unit) = [(86_400, "day"), (3_600, "hour"), (60, "minute")]
         .into_iter()
         .find(|(size, _)| seconds % size == 0)
