@@ -62,7 +62,7 @@ minutes before df04234, and "after" is that commit.
 | with ingest | 476 | 440 | 440 |
 | with ingest stopped | 480 | 442 | 433 |
 
-So a cached panel costs 0 to 2% more. The 8% between the first two columns came with other changes, and has not been traced.
+So a cached panel costs 0 to 2% more. The 8% between the first two columns came with other changes. The next section looks into it.
 
 | milliseconds of processor time for one | before | after |
 | --- | --- | --- |
@@ -81,6 +81,68 @@ rows pass through two nodes on their way between workers. Passing replies on und
 
 An idle node has no worker. One that is waiting for work holds 6 to 7 MiB of its own, or up to about 27 MiB after running
 stages, and ends after 20 s.
+
+## What all the changes since 6e7019f cost
+
+Users and rights, workers, our own binder and scalar functions, and the cluster's time were together allowed to make a panel
+5% dearer. We compared 6e7019f with 16d3b8f, both at `opt-level = 1`, on three nodes. The clusters ran one after the other, on a
+shared machine whose load kept changing, so the same build's figures vary by a quarter from run to run. **We did not show
+that the limit is met.** The nodes' own time rose by 4 to 5%, and the short benchmark's figures by 9 to 13%.
+
+**No panel has left its fast path.** We sent all nine kinds, with both spellings of buckets, both kinds of window and both
+protocols. Once warm, those that we looked up in `system.queries` were `cached` and read about as many blocks as before, and
+the workers used no processor time. Nor did they for a prepared `INSERT`. `EXPLAIN ANALYZE` shows `Totals` with shortcuts for both
+spellings. Under the benchmark itself, no panel among each node's last 1,000 queries had a new plan.
+
+These are the means of four runs of each build, with `perf record -e cpu-clock` on the nodes for about seven seconds of the stage without ingest.
+
+    trefoil bench --seed 7 --turbines 100 --sites 12 --history 30m --panel-rate 300 --warmup 8s --duration 10s --scenario cost
+
+| | 6e7019f | 16d3b8f | dearer by |
+| --- | --- | --- | --- |
+| panels per CPU-second, with ingest | 361 | 331 | 9% |
+| the same with ingest stopped | 365 | 322 | 13% |
+| CPU-seconds of the nodes around the profile | 7.70 | 8.04 | 4.5% |
+| CPU-seconds of their workers meanwhile | | 0.29 | 3.8% more |
+| samples in the nodes | 17,354 | 18,013 | 3.8% |
+| of those, in the gateway, the query crate and scalar functions | 1,428 | 1,729 | 1.7% of the whole |
+| in the kernel | 3,818 | 4,183 | 2.1% of the whole |
+| in the store | 1,637 | 1,523 | |
+
+**The workers' part is a cost of starting, which a short run counts.** With empty plan caches, the first five seconds of panels
+started 47 workers, which used 2.7 CPU-seconds. They ended 20 s later, which took another 0.4, and that falls in the stage without
+ingest. In a run with `--warmup 45s`, workers took about 0.4% of the cluster's time after that, which we put down to the driver's
+queries of `system.nodes` and `system.replicas`. So use a warm-up of at least 30 s. This does not explain the stage with ingest.
+
+**The nodes' part has no one cause.** No function of ours grew by more than 0.5% of the whole. The largest are the futures that
+supervise and cancel a statement, PostgreSQL's reading and writing of times (0.5% together), and the search of each text for
+`current_setting` and `set_config` (0.2%). The kernel's part was not traced: there are no more context switches for a panel than before, and
+an idle cluster uses about as much as it did (64 ms a second against 62). We changed no code, since no single gain could have been measured here.
+
+The next table has milliseconds of processor time for one query, each the median of five rounds in a single run. The panels'
+figures are mostly noise: the two spellings of `site_sensor` run much the same plan, and differ by a factor of two.
+
+| query | 6e7019f | 16d3b8f | of that, in workers |
+| --- | --- | --- | --- |
+| `site_sensor`, by `date_bin` and by `floor` | 2.1, 2.2 | 2.7, 1.3 | 0 |
+| `turbine`, likewise | 3.2, 3.2 | 3.4, 2.1 | 0 |
+| `fleet_sensor`, likewise | 4.7, 4.9 | 3.4, 3.6 | 0 |
+| `latest` | 2.1 | 2.3 | 0 |
+| `site_overview` | 3.4 | 3.4 | 0 |
+| `region_model` | 3.9 | 4.2 | 0 |
+| `top_ten` | 4.0 | 2.8 | 0 |
+| `reporting` | 3.3 | 3.8 | 0 |
+| `drop_down` | 1.1 | 1.6 | 0 |
+| prepared `INSERT` of one row | 4.8 | 4.2 | 0 |
+| analyst's `power_curve` | 19 | 24 | 10 |
+| `threshold` | 27 | 29 | 8 |
+| `correlation` | 22 | 28 | 12 |
+| `steps` | 27 | 46 | 24 |
+| `percentiles` | 17 | 20 | 7 |
+| `export` | 7.0 | 8.3 | 0 |
+
+An earlier run of 6e7019f gave 36 for `steps`, and was within 7% for the other analysts' queries. All of those but `export` now run in a
+worker, and so pay for the copies that were described above. A longer comparison of release builds on a quiet machine is still needed.
 
 ## What went wrong on the way
 
