@@ -88,3 +88,8 @@ it asks the seed for its disk's id instead.
 A file of an unknown version was treated as damage. A checksum in the header would tell the two apart, but only between
 versions that all have one, and the earlier ones do not. Version numbers that differ in two bits or more need no help from
 the other version. The price is that damage to several bits of that one byte stops a node that could have repaired itself.
+
+That check brought in an outage of its own, which only power cuts on real machines showed. raft-engine does not sync the header of
+its first `.rewrite` file. When a cut leaves the file empty, the next start writes the header again with raft-engine's *default*
+version, 1, and not the one that it was configured with. The start after that took the file for another version's and refused to go on,
+14 times out of 14. No data was lost. The check now accepts both of raft-engine's versions; our own `log/format` speaks for the contents.

@@ -65,6 +65,25 @@ def test_a_file_of_another_version_stops_the_node_before_it_changes_anything(clu
     assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
 
 
+def test_a_log_file_that_a_power_cut_left_empty_is_not_taken_for_another_version(cluster):
+    cluster.sql(readings.create(shards=1))
+    rows = grid(10)
+    node = cluster.node(2)
+    node.kill()
+    # raft-engine makes this file at the first start, and does not sync its header.
+    (node.data / "log/0000000000000001.rewrite").write_bytes(b"")
+    node.start()
+    readings.copy(cluster, rows)
+    cluster.verify()
+
+    # The start before this one gave the file a header.
+    node.kill()
+    node.start()
+    assert eventually(lambda: readings.read(node)) == sorted(rows)
+    cluster.verify()
+    assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
+
+
 def test_a_running_node_that_comes_upon_such_a_file_stops_and_does_not_replace_it(up):
     cluster = up(scrub_interval="200ms")
     replica = load(cluster, ROWS)

@@ -14,6 +14,8 @@ const FILE: &str = "format";
 /// raft-engine's files begin with this and their version, as eight bytes with the lowest last.
 const ENGINE_NAME: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
 const ENGINE_VERSION: u8 = 2;
+/// What raft-engine puts in a header that it writes again, because a power cut left the file empty.
+const ENGINE_DEFAULT_VERSION: u8 = 1;
 
 /// Fails if the log in `dir` is of another version, and changes nothing. Damage is left for opening to find.
 pub fn check_format(dir: &Path) -> Result<()> {
@@ -24,6 +26,7 @@ pub fn check_format(dir: &Path) -> Result<()> {
         let read = File::open(&path).and_then(|mut file| file.read_exact(&mut header));
         if let (Ok(()), Some(&[0, 0, 0, 0, 0, 0, 0, found])) =
             (read, header.strip_prefix(ENGINE_NAME))
+            && found != ENGINE_DEFAULT_VERSION
         {
             // raft-engine counts its versions in ones, so the next is only one bit away.
             if found == ENGINE_VERSION + 1 || (found ^ ENGINE_VERSION).count_ones() > 1 {
