@@ -46,7 +46,8 @@ def folders(cluster):
 
 def test_a_dropped_table_is_restored_and_every_snapshot_keeps_its_answer(cluster):
     create(cluster, ", trash_retention = '3 days'")
-    fill(cluster)
+    # Shortly before midnight, a table with current rows has tomorrow's partitions too.
+    fill(cluster, age="2 days")
     before = stamp(cluster)
     cluster.sql("DROP TABLE t")
     dropped = stamp(cluster)
