@@ -390,3 +390,61 @@ The fault test, the panels' check and the nodes' simulation have not changed sin
 | The store's random tests doze, shard by their first tag, and draw the first layout at random | As strict: the same assertions, over more states. Old seeds do other things. |
 | The memory pool's test has 2,400 and 3,200 the other way round (3a921a1) | As strict: it follows a changed limit, and is still exact. |
 | The engine tests gain a replica that lags; repair's stories open successive windows; the harness names at most eight seeds | As strict: no assertion changed. |
+
+## After recovery epochs, receipts, workers, TLS and new ways to write
+
+Another checker, who had written none of it and did not read the server, listed the promises from the documents again. The fault test
+had gained faults for restores, recoveries, new addresses, receipts, misplaced disks and clocks. No recorded history covered batches of
+inserts, Flight SQL's `executemany`, line protocol, SQL by HTTP, TLS, killed workers or the trash, so
+[`tests/protocols_under_faults.py`](../tests/protocols_under_faults.py) was written for those.
+
+That it can fail was shown in two ways. With `--plant`, its clients lie about one call in twenty: writes that were never sent, false
+refusals, stale reads and ignored pins gave 515, 334, 32 and 26 violations, in 8 to 15 s each. And servers whose `fsync` was replaced by one
+that does nothing, for 11 s before a power cut of all three, gave 4,408 of `MissedWrite`.
+
+### What it found
+
+1. **After a power cut, a node's next restart failed for good.** The node said that a file of its write-ahead log "has format version 1".
+   The library behind the log writes a new header, with its own default version, into a file that it finds without one, and the new check of
+   format versions refused that. (The header was seen on disk; that the power cut had emptied the file is inferred, and emptying it by hand has the same
+   effect.) All 14 clean restarts among the power cuts of seed 9060 ended so. **The three recorders passed all the same**, because
+   with `--url` they cannot see a node die, and each next power cut dropped the bad header again. Only the nodes' logs showed it. An earlier run had had
+   power cuts alone, and no clean restart between them. The fault test met the same bug with seed 9061, when `corrupt-log` cut that header short.
+   Fixed in c6aec6a. There seed 9061 met the same damage and passed, and under seed 9060 each of 134 starts served, with no error in any log.
+2. **An emptied node that came back at a new address waited for an operator** (seed 9023, `wipe` and at once `readdress`). A replaced container does
+   just that. Fixed in 8718580, where the same seed passed.
+3. **A rolling restart fails queries that run in stages.** In 24 restarts with SIGTERM, 7 queries with `trefoil.distribute = on` failed with `57P03` on other
+   nodes. The documents promised otherwise, and now state this limit. The server was not changed.
+4. **Rebalancing makes more moves than it needs.** With seed 9014, on five nodes at a load average of up to 310 on 32 cores, a restart outlasted the grace of 5 s,
+   and replicas were still moving 90 s later, which is `NoRecovery`. There had been 42 moves, five of them of one partition. That run stands as failed, and the
+   server was not changed. On a quiet VM the same seed passed, which shows little, since no restart there outlasted the grace.
+
+Apart from the planted errors, no run lost a write or gave a wrong answer. Three early runs ended by mistakes of the check itself. Two had their nodes' ports in the VM's ephemeral range, so a node could
+not listen again. In the third, the new recorder crashed on a connection that broke just after another error. With those mended, the same seeds passed.
+
+### The runs
+
+These were on VMs of eight cores. The power cuts had three nodes and the clients on four VMs of four cores, with a plain and a secured cluster side by side.
+
+| server | test | nodes | seed | faults | saved | answers | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8718580 | all faults | 3 | 9062 | 54 | 133,519 | 85,652 | passed |
+| 8718580 | all faults | 5 | 9061 | 36 | 185,832 | 122,517 | **`NodeDied`, `NoRecovery`**: finding 1 |
+| 8718580 | restores, recoveries, addresses, wipes and clocks | 3 | 9023 | 24 | 56,637 | 39,362 | passed |
+| 8718580 | panels | 3 | 9065 | 58 | 34,731 | 59,323 | passed |
+| 8718580 | protocols | 3 | 9063 | 70 | 23,493 | 19,154 | passed |
+| 8718580 | protocols | 5 | 9064 | 84 | 18,656 | 14,386 | passed |
+| 8718580 | all three, under 31 power cuts, 7 clean stops and 10 partitions | 3 | 9060 | 48 | 118,598 | 106,661 | **nodes died**: finding 1 |
+| c6aec6a | all faults | 3 | 9082 | 41 | 52,413 | 34,995 | passed |
+| c6aec6a | all faults | 5 | 9061 | 44 | 199,716 | 120,315 | passed |
+| c6aec6a | restores, recoveries, addresses, receipts and damaged logs | 5 | 9083 | 28 | 90,473 | 73,837 | passed |
+| c6aec6a | panels | 3 | 9086 | 55 | 29,955 | 49,284 | passed |
+| c6aec6a | protocols | 3 | 9084 | 67 | 17,304 | 13,455 | passed |
+| c6aec6a | protocols | 5 | 9085 | 70 | 16,215 | 12,738 | passed |
+| c6aec6a | all three, under the same schedule of power cuts, with some on other nodes | 3 | 9060 | 48 | 112,425 | 99,251 | passed |
+
+A power cut while the log moves to a new file was imitated by hand, with a new last file that was empty or had half a header. On c6aec6a the nodes restarted twice
+with every row. If the file before it still ends in its preallocated zeros, they take the log for damaged. The library is believed to trim and sync that file first, and
+no real power cut left it so.
+
+Not covered by any recorded history: `ACCEPT CLOCKS`, purging the trash, salvaging, the limit on replicas, changes of users and certificates, draining and zones.
