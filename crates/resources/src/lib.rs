@@ -1,0 +1,19 @@
+//! What a process has only one of: its memory, and the metrics that describe it.
+//!
+//! - [`Budget`] cuts the one `--memory` setting into a [`Share`] for each thing that holds memory.
+//! - [`Cache`] is the one type of cache. Each has a name, is bounded by its bytes, and counts its hits.
+//! - [`metrics`] lists everything that is counted or timed, and writes it out for Prometheus.
+//!
+//! The budget and the metrics are process-wide, since a node is a process and the kernel limits its memory
+//! as one. Nothing here starts a thread or knows what a row is.
+
+mod budget;
+mod cache;
+mod machine;
+pub mod metrics;
+mod usage;
+
+pub use budget::{Budget, Share};
+pub use cache::{Cache, CacheReport, cache_reports, scale_caches};
+pub use machine::available_memory;
+pub use usage::usage;
