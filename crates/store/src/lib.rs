@@ -62,3 +62,4 @@ pub use options::Options;
 pub use replica::Replica;
 pub use salvage::Damage;
 pub use scan::{Morsel, View};
+pub use segment::{Price, Reads};

@@ -50,6 +50,8 @@ pub struct RowSet {
     pub lives: Vec<Life>,
     /// All the table's values, or those that a scan wants.
     pub values: Vec<Cells>,
+    /// Stretches of rows, ascending, that are known to be of one series each, with rising times.
+    pub long_runs: Vec<Range<u32>>,
 }
 
 impl RowSet {
@@ -60,7 +62,8 @@ impl RowSet {
 
     /// No rows, with these values.
     pub fn of(values: Vec<Cells>) -> Self {
-        Self { series: Vec::new(), times: Vec::new(), life: Vec::new(), lives: Vec::new(), values }
+        let (series, times, life, lives, long_runs) = Default::default();
+        Self { series, times, life, lives, values, long_runs }
     }
 
     /// No rows, with the same values as these.
@@ -77,6 +80,7 @@ impl RowSet {
         self.times.clear();
         self.life.clear();
         self.lives.clear();
+        self.long_runs.clear();
         self.values.iter_mut().for_each(Cells::clear);
     }
 
@@ -170,6 +174,23 @@ impl RowSet {
         remove_at(&mut self.series, rows);
         remove_at(&mut self.times, rows);
         self.values.iter_mut().for_each(|cells| cells.remove(rows));
+        let moved = |row: u32| row - rows.partition_point(|&gone| gone < row as usize) as u32;
+        self.long_runs.iter_mut().for_each(|run| *run = moved(run.start)..moved(run.end));
+        self.long_runs.retain(|run| !run.is_empty());
+    }
+
+    /// All the rows in order, as *runs*: rows of one series with rising times. Any row that is not
+    /// known to be part of a longer one is a run by itself.
+    #[allow(dead_code, reason = "the aggregates are about to use it")]
+    pub fn runs(&self) -> impl Iterator<Item = Range<usize>> + '_ {
+        let (mut long, mut end) = (self.long_runs.iter().peekable(), 0);
+        std::iter::from_fn(move || {
+            let start = end;
+            end = long
+                .next_if(|run| run.start as usize == start)
+                .map_or(start + 1, |run| run.end as usize);
+            (start < self.len()).then_some(start..end)
+        })
     }
 
     /// The runs of rows that have one time and life.

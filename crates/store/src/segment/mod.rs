@@ -24,6 +24,7 @@ mod page;
 mod periods;
 mod picks;
 mod read;
+mod reads;
 mod roll;
 mod skim;
 mod slots;
@@ -52,6 +53,7 @@ use bounds::Bounds;
 use lazy::Lazy;
 pub use periods::Periods;
 pub use read::Reader;
+pub use reads::{Price, Reads};
 pub use roll::roll_up;
 pub use skim::Skimmed;
 pub use sort::Ranks;
@@ -98,7 +100,7 @@ fn read_into(bytes: &mut Vec<u8>, (file, path): (&File, &Path), range: Range<u64
         return Err(malformed(path));
     }
     bytes.resize((range.end - range.start) as usize, 0);
-    file.read_exact_at(bytes, range.start).map_err(unreadable(path))
+    reads::read_counted(file, bytes, range.start).map_err(unreadable(path))
 }
 
 /// All that is known of a segment without reading it.

@@ -1,7 +1,6 @@
 //! Reading blocks: keys first, and then the values of only those rows that pass.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use trefoil_model::{Error, Result, Stamp};
@@ -183,7 +182,8 @@ impl Reader {
             let len = (end - extent.offset) as usize;
             self.window.resize(len + PADDING, 0);
             self.window_offset = extent.offset;
-            let read = self.file.read_exact_at(&mut self.window[..len], extent.offset);
+            let read =
+                super::reads::read_counted(&self.file, &mut self.window[..len], extent.offset);
             read.map_err(unreadable(&self.path))?;
         }
         Ok((extent.offset - self.window_offset) as usize)

@@ -1,0 +1,153 @@
+//! Counting what is read from segments and rollups, and foreseeing it.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::io;
+use std::ops::{Add, AddAssign, Range, Sub};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::TimeRange;
+
+use super::{Extent, Segment, Tier};
+use crate::series::SelectedRanks;
+
+/// Pieces of a file that are no further apart than this are read in one request.
+pub(super) const MAX_GAP: u64 = 8 << 10;
+/// No request takes in another piece if that would make it longer than this.
+pub(super) const MAX_REQUEST: u64 = 256 << 10;
+
+/// An amount of reading from files, whether the operating system had it cached or not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reads {
+    /// The bytes that were asked for.
+    pub bytes: u64,
+    /// The calls that asked for them.
+    pub requests: u64,
+}
+
+thread_local! {
+    static OF_THREAD: Cell<Reads> = const { Cell::new(Reads { bytes: 0, requests: 0 }) };
+}
+static OF_PROCESS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+
+impl Reads {
+    /// All that this thread has read so far. The difference of two of these is what it read between.
+    pub fn of_this_thread() -> Self {
+        OF_THREAD.get()
+    }
+
+    /// All that this process has read so far, merges and audits included.
+    pub fn of_process() -> Self {
+        let [bytes, requests] = OF_PROCESS.each_ref().map(|it| it.load(Ordering::Relaxed));
+        Self { bytes, requests }
+    }
+
+    /// What it takes to read some pieces of a file, in this order.
+    pub(super) fn of_pieces(extents: impl IntoIterator<Item = Extent>) -> Self {
+        let (mut extents, mut reads) = (extents.into_iter().peekable(), Self::default());
+        while let Some(first) = extents.next() {
+            let mut request = first.offset..first.end();
+            while extents.next_if(|next| try_extend(&mut request, *next)).is_some() {}
+            reads += Self { bytes: request.end - request.start, requests: 1 };
+        }
+        reads
+    }
+}
+
+impl Add for Reads {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { bytes: self.bytes + other.bytes, requests: self.requests + other.requests }
+    }
+}
+
+impl AddAssign for Reads {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Sub for Reads {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self { bytes: self.bytes - earlier.bytes, requests: self.requests - earlier.requests }
+    }
+}
+
+/// Makes a request take in the `next` piece if that follows closely enough, and says whether it did.
+pub(super) fn try_extend(request: &mut Range<u64>, next: Extent) -> bool {
+    let follows = (request.end..=request.end.saturating_add(MAX_GAP)).contains(&next.offset);
+    let fits = follows && next.end() - request.start <= MAX_REQUEST;
+    if fits {
+        request.end = next.end();
+    }
+    fits
+}
+
+/// Fills `bytes` from a file, and counts that.
+pub(super) fn read_counted(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    let reads = Reads { bytes: bytes.len() as u64, requests: 1 };
+    OF_THREAD.set(OF_THREAD.get() + reads);
+    OF_PROCESS[0].fetch_add(reads.bytes, Ordering::Relaxed);
+    OF_PROCESS[1].fetch_add(reads.requests, Ordering::Relaxed);
+    file.read_exact_at(bytes, offset)
+}
+
+/// What some reading of one file would take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Price {
+    /// Blocks of rows, or pages of summaries.
+    pub blocks: u64,
+    /// The rows or the summaries in those, wanted or not.
+    pub rows: u64,
+    /// The reading of those from the file. It leaves out the indexes, which are mostly cached.
+    pub reads: Reads,
+}
+
+#[allow(dead_code, reason = "the estimates are about to use these")]
+impl Segment {
+    /// The price of these `values` of the rows in `time` and, if given, with one of some ranks.
+    pub fn price(
+        &self,
+        time: TimeRange,
+        ranks: Option<&SelectedRanks>,
+        _values: &[usize],
+    ) -> Price {
+        let matching = self.blocks_matching(time, ranks);
+        let list = matching.first().and_then(|_| self.index.blocks.list(&self.file.path).ok());
+        let blocks = || list.iter().flat_map(|list| matching.iter().map(|&at| &list[at as usize]));
+        Price {
+            blocks: matching.len() as u64,
+            rows: blocks().map(|block| u64::from(block.rows)).sum(),
+            reads: Reads::of_pieces(blocks().map(|block| block.extent)),
+        }
+    }
+
+    /// The price of a tier's summaries of some periods and, if given, of some ranks.
+    pub fn price_of_summaries(
+        &self,
+        tier: Tier,
+        periods: Range<usize>,
+        ranks: Option<&SelectedRanks>,
+    ) -> Price {
+        let (rosters, count) = (self.rosters_matching(tier, ranks), periods.len() as u64);
+        let mut extents: Vec<Extent> = Vec::new();
+        if let Ok(contents) = self.contents() {
+            let places = &contents.tiers[tier.number];
+            let pages =
+                periods.flat_map(|it| rosters.iter().map(move |at| it * tier.rosters() + at));
+            extents.extend(pages.filter_map(|at| places.pages.get(at)));
+            extents.extend(rosters.iter().map(|&at| places.rosters[at]));
+            extents.sort_unstable_by_key(|extent| extent.end());
+        }
+        Price {
+            blocks: count * rosters.len() as u64,
+            rows: count * rosters.iter().map(|&at| tier.ranks_in(at) as u64).sum::<u64>(),
+            reads: Reads::of_pieces(extents),
+        }
+    }
+}
