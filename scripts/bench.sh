@@ -26,7 +26,14 @@ dir=$(mktemp -d)
 "$server" up --nodes "$nodes" --dir "$dir/cluster" --base-port "$port" --grace "${GRACE:-10s}" \
     >"$dir/up.out" 2>&1 &
 cluster=$!
-trap 'kill "$cluster" 2>/dev/null || true; wait "$cluster" || true; rm -rf "$dir"' EXIT
+clean_up() {
+    kill "$cluster" 2>/dev/null || true
+    wait "$cluster" || true
+    # Nodes that `cold` has started again are not the children of `up`.
+    [[ ! -e $dir/cluster/restarted ]] || "$scripts/cold.sh" "$dir/cluster" stop || true
+    rm -rf "$dir"
+}
+trap clean_up EXIT
 
 until grep -q '^ready' "$dir/up.out"; do
     if ! kill -0 "$cluster" 2>/dev/null || ((SECONDS > 120)); then

@@ -2,9 +2,12 @@
 # Does harm to one node of a cluster that `trefoil up` runs, for `trefoil bench --fault-command`.
 #
 #     scripts/fault.sh DIR lose|lag|slow NODE
+#     scripts/fault.sh DIR restart-cold|reads|cpu all
 #
 # `lag` and `slow` last until standard input ends.
 set -euo pipefail
+
+[[ $3 != all ]] || exec "$(dirname "$0")/cold.sh" "$1" "$2"
 
 node=$1/node-$3
 pid=$(cat "$node/pid")

@@ -10,6 +10,7 @@ use crate::audit::{check_answers, check_census, take_census};
 use crate::check::Ledger;
 use crate::client::{self, Cluster, Ingester, Pool, system};
 use crate::clock::{self, SECOND};
+use crate::cold;
 use crate::conductor::Conductor;
 use crate::data::Fleet;
 use crate::load::Desk;
@@ -107,16 +108,23 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
 
     eprintln!("checking the table and the answers");
     let census = take_census(&fleet, &pool).await?;
+    let cold = match setup.scenarios.contains(&Scenario::Cold) {
+        true => cold::measure((&fleet, &cluster), &setup, since..until).await?,
+        false => vec![],
+    };
     let (ledger, writes, samples) =
         (ledger.into_inner(), writes.into_inner(), samples.into_inner());
     let report = spawn_blocking(move || {
         let mut wrong = check_census(&fleet, &ledger, &census);
         wrong.extend(check_answers(&fleet, &ledger, &trials, setup.check_time));
+        let differing = cold.iter().filter(|draw| !draw.answers_agree);
+        wrong.extend(differing.map(|draw| format!("the layouts disagree on {}", draw.sql)));
         Report::new(Run {
             setup,
             sent: Sent { first_second, until },
             history,
             trials,
+            cold,
             writes,
             samples,
             nodes,

@@ -12,6 +12,7 @@
 //! | `load` | the rest of the load: dashboards, analysts, a backfill and faults |
 //! | `scenario`, `capacity` | the stages of each scenario, and the search for a rate, as pure plans |
 //! | `conductor`, `monitor`, `routing` | playing those, and asking the cluster how it is doing |
+//! | `cold` | what new queries read from an idle cluster's disks, on each layout |
 //! | `check`, `audit` | whether one answer is right; checking all those of a run |
 //! | `report` | what was measured |
 //! | `bench`, `demo` | the two commands |
@@ -24,6 +25,7 @@ mod chance;
 mod check;
 mod client;
 mod clock;
+mod cold;
 mod conductor;
 // For benchmarks of single crates, so that they too run on these rows.
 #[doc(hidden)]

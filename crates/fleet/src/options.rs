@@ -90,6 +90,10 @@ pub struct BenchOptions {
     /// A command that causes faults, given `lose`, `lag` or `slow` and a node: see scripts/fault.sh
     #[arg(long, value_name = "COMMAND")]
     pub fault_command: Option<String>,
+
+    /// How many queries of each shape `cold` tries
+    #[arg(long, default_value_t = 3)]
+    pub draws: usize,
     /// Connections for panels. More panels than this wait in the driver, on the clock
     #[arg(long, default_value_t = 2_048)]
     pub connections: usize,
@@ -172,6 +176,7 @@ pub struct Setup {
     pub versus: Vec<String>,
     #[serde(skip)]
     pub fault_command: Option<String>,
+    pub draws: usize,
     pub connections: usize,
     /// None for fixed panels, which are limited only by `connections`.
     pub pools: Option<usize>,
@@ -221,6 +226,7 @@ impl Setup {
             favour: options.favour,
             settings: options.set.clone(),
             versus: options.versus.clone(),
+            draws: options.draws,
             fault_command: options.fault_command.clone(),
             connections: options.connections,
             step: options.step,

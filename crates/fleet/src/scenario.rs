@@ -50,6 +50,8 @@ pub enum Scenario {
     Cost,
     /// How near the router's choice comes to the fewest blocks, on an idle cluster
     Routing,
+    /// What new queries read from disk on each layout, once the writes have ended
+    Cold,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -122,7 +124,7 @@ impl Scenario {
     }
 
     pub(crate) fn needs_faults(self) -> bool {
-        matches!(self, Self::Lag | Self::Slow | Self::Loss)
+        matches!(self, Self::Lag | Self::Slow | Self::Loss | Self::Cold)
     }
 
     /// Its acts, apart from any search. `capacity` is in panels a second.
@@ -185,7 +187,7 @@ impl Scenario {
                 let quiet = Stage { role: Role::Measured, ..quiet };
                 vec![vec![warm_up, main("steady"), quiet], vec![merged]]
             }
-            Self::Routing => vec![vec![warm_up, briefly(10, main("steady"))]],
+            Self::Routing | Self::Cold => vec![vec![warm_up, briefly(10, main("steady"))]],
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The messages that answered one statement, read only if someone asks.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::str::FromStr;
 
 use bytes::Buf;
@@ -40,6 +41,12 @@ impl Reply {
     /// The first cell of a reply in text, unless it is null or there is none.
     pub fn scalar(&self) -> Option<&str> {
         self.rows().next()?.first()?.text()
+    }
+
+    /// Equal for replies that have the same rows, in any order.
+    pub fn digest(&self) -> u64 {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        self.bodies(ROW).map(|row| hasher.hash_one(row)).fold(0, u64::wrapping_add)
     }
 
     fn bodies(&self, wanted: u8) -> impl Iterator<Item = &[u8]> {

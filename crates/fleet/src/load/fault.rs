@@ -23,6 +23,13 @@ pub enum Fault {
     Slow,
 }
 
+/// The user's command, with its two arguments.
+pub fn fault_command(command: &str, fault: &str, node: &str) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!("{command} \"$@\""), "sh", fault, node]);
+    shell
+}
+
 /// Returns once the period has ended and the command has.
 pub async fn inflict(command: &str, fault: Fault, node: &str, period: &Period) -> Result<()> {
     let fault = match fault {
@@ -30,8 +37,7 @@ pub async fn inflict(command: &str, fault: Fault, node: &str, period: &Period) -
         Fault::Lag => "lag",
         Fault::Slow => "slow",
     };
-    let mut shell = Command::new("sh");
-    shell.args(["-c", &format!("{command} \"$@\""), "sh", fault, node]);
+    let mut shell = fault_command(command, fault, node);
     let child = shell.stdin(Stdio::piped()).stdout(Stdio::null()).spawn();
     let mut child = child.context("starting --fault-command")?;
     let input = child.stdin.take();

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 pub use self::analysts::{Desk, ask_studies};
 pub use self::backfill::{Resent, backfill};
-pub use self::fault::{Fault, inflict, victim};
+pub use self::fault::{Fault, fault_command, inflict, victim};
 pub use self::outcomes::{Ending, Evidence, Kept, Outcomes, Subject, Timed};
 pub use self::rescan::rescan;
 pub use self::viewers::Viewers;

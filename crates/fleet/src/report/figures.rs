@@ -36,7 +36,7 @@ pub enum Bar {
 }
 
 impl Figure {
-    fn new(name: &'static str, value: impl Into<Option<f64>>) -> Self {
+    pub fn new(name: &'static str, value: impl Into<Option<f64>>) -> Self {
         Self { name, value: value.into().filter(|value| value.is_finite()), bar: None }
     }
 
@@ -44,7 +44,7 @@ impl Figure {
         Self { bar: Some(Bar::AtMost(most)), ..self }
     }
 
-    fn at_least(self, least: f64) -> Self {
+    pub fn at_least(self, least: f64) -> Self {
         Self { bar: Some(Bar::AtLeast(least)), ..self }
     }
 
@@ -83,6 +83,7 @@ pub fn figures(
 
     match trial.scenario {
         Scenario::Steady => vec![],
+        Scenario::Cold => super::cold::figures(&run.cold),
         Scenario::Burst => vec![slowdown(), recovery(named("after").0)],
         Scenario::Slow => vec![victim, slowdown()],
         Scenario::Lag => {

@@ -1,5 +1,6 @@
 //! What a run measured, as figures. The names of the fields are those of the JSON.
 
+mod cold;
 mod figures;
 mod stage;
 mod summary;
@@ -12,10 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
+use self::cold::ColdReport;
 use self::figures::{Figure, figures};
 pub use self::stage::{Phase, StageReport, Write};
 use crate::client::system::{NodeUsage, Replica};
 use crate::clock::Micros;
+use crate::cold::Draw;
 use crate::conductor::Trial;
 use crate::load::Subject;
 use crate::monitor::Sample;
@@ -32,6 +35,7 @@ pub struct Run {
     pub sent: Sent,
     pub history: Phase,
     pub trials: Vec<Trial>,
+    pub cold: Vec<Draw>,
     /// All since history was loaded.
     pub writes: Vec<Write>,
     pub samples: Vec<Sample>,
@@ -62,6 +66,7 @@ pub struct Report {
     #[serde(flatten)]
     headline: StageReport,
     trials: Vec<TrialReport>,
+    cold: Option<ColdReport>,
     history: Phase,
     samples: Vec<Sample>,
     nodes: Vec<NodeUsage>,
@@ -126,6 +131,7 @@ impl Report {
             panel_p99_ms: headline.panels.waits.p99_ms,
             headline,
             trials,
+            cold: ColdReport::new(&run.cold),
             bytes_per_row: layouts.values().map(|size| size.bytes_per_row * copies_of_each).sum(),
             layouts,
             wrong_answers: run.wrong.len(),

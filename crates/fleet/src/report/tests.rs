@@ -55,6 +55,7 @@ fn run(scenarios: &[Scenario], fate: impl Fn(Micros) -> Option<Micros>) -> Run {
         setup,
         sent: Sent { first_second: 0, until: 0 },
         history: Phase::new(&[], &[0, SECOND].map(usage)),
+        cold: vec![],
         writes: vec![],
         samples: vec![],
         nodes: vec![],

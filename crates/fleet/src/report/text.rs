@@ -13,6 +13,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         writeln!(f, "history: {}\n", self.history)?;
         self.trials.iter().try_for_each(|trial| trial.fmt(f))?;
+        self.cold.iter().try_for_each(|cold| cold.fmt(f))?;
         for example in &self.wrong_examples {
             writeln!(f, "wrong: {example}\n")?;
         }
