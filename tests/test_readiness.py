@@ -101,7 +101,7 @@ def test_status_waits_for_a_node_that_is_down_even_if_that_is_the_one_it_asks(cl
     assert [waiter.wait(PATIENCE) for waiter in waiters] == [0, 0]
 
 
-def test_a_drained_node_that_is_stopped_is_neither_up_nor_missed(up):
+def test_a_drained_node_that_is_stopped_is_neither_up_nor_missed_and_can_be_removed(up):
     cluster = up(nodes=4)
     first, drained = cluster.node(1), cluster.node(4)
     cluster.sql(readings.create())
@@ -110,6 +110,24 @@ def test_a_drained_node_that_is_stopped_is_neither_up_nor_missed(up):
     drained.kill(signal.SIGTERM)
     text = lambda: trefoil("status", "--url", first.url).stdout
     assert "healthy: 3 nodes up" in wait_until(lambda: "healthy:" in (said := text()) and said, "all is well")
+
+    listed = lambda: [tuple(row) for row in first.sql("SELECT node, state FROM system.nodes WHERE node > 3")]
+    assert "still running" in trefoil("remove", 3, "--url", first.url, check=False).stderr
+    trefoil("remove", 4, "--url", first.url)
+    assert listed() == [] and "drained" not in text()
+    cluster.verify()
+
+    drained.start()
+    wait_until(lambda: listed() == [(4, "drained")], "it is listed again")
+    drained.kill()
+    trefoil("remove", 4, "--url", first.url)
+    shutil.rmtree(drained.data)
+    drained.start()
+    wait_until(lambda: any(replica.node == 4 for replica in cluster.replicas()), "a new disk takes its share")
+
+    cluster.settle()
+    cluster.node(2).kill()
+    assert "has not been drained" in trefoil("remove", 2, "--url", first.url, check=False).stderr
 
 
 def test_two_nodes_pass_verify_and_are_never_ready(up):

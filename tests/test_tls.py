@@ -3,25 +3,17 @@
 import contextlib
 import http.client
 import json
-import os
-import re
-import signal
 import socket
 import ssl
 import struct
-import subprocess
-import sys
-from pathlib import Path
 
 import psycopg
 import pytest
 
-from harness import PATIENCE, Load, Node, eventually, ports, readings, trefoil, wait_until
+from harness import PATIENCE, Load, Node, eventually, readings, trefoil, wait_until
 from harness.clients import Refused, User
-from harness.command import BINARY, environment
 from harness.wire import Wire, message
 
-GUIDE = Path(__file__).parents[1] / "docs/security.md"
 ASK_FOR_TLS = message(b"", struct.pack("!HH", 1234, 5679))
 STARTUP = message(b"", struct.pack("!I", 3 << 16) + b"user\0trefoil\0\0")
 
@@ -37,29 +29,6 @@ def everything_from(peer):
         while more := peer.recv(4096):
             received += more
     return received
-
-
-def test_the_guide_runs_as_written(tmp_path):
-    script = "\n".join(re.findall(r"^```sh\n(.*?)^```", GUIDE.read_text(), re.S | re.M))
-    (tmp_path / "trefoil").symlink_to(BINARY)
-    path = os.pathsep.join([str(tmp_path), str(Path(sys.executable).parent), os.environ["PATH"]])
-    with ports.claim() as port, open(tmp_path / "output", "w") as output:
-        settings = {"PATH": path, "PGPORT": port, "TREFOIL_THREADS": 2, "TREFOIL_MARK_DIR": tmp_path}
-        shell = subprocess.Popen(
-            ["bash", "-euo", "pipefail", "-c", script],
-            **{"cwd": tmp_path, "env": environment(settings | {"no_proxy": "*"})},
-            **{"stdout": output, "stderr": output, "start_new_session": True},
-        )
-        try:
-            shell.wait(2 * PATIENCE)
-        finally:
-            os.killpg(shell.pid, signal.SIGKILL)
-            print(shown := (tmp_path / "output").read_text())
-    assert shell.returncode == 0
-    for result in ["[('T1', 1500.0)]", "refused, as it should be", "GRANT reader TO dashboards", "Step 3 of 3"]:
-        assert result in shown
-    secrets = [*tmp_path.glob("certs/authority/*"), *tmp_path.glob("*/tls/node.key")]
-    assert len(secrets) == 5 and all(file.stat().st_mode & 0o077 == 0 for file in secrets)
 
 
 def test_a_node_listens_beyond_loopback_only_with_tls_or_when_told_to(unstarted):

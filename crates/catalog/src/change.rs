@@ -82,6 +82,8 @@ pub enum Change {
     Recover,
     /// Takes back a disk that an empty one had replaced.
     Reinstate(Applicant),
+    /// Takes a drained node off the list of nodes.
+    RemoveNode(NodeId),
 }
 
 /// A node that asks to be in the cluster.
@@ -139,6 +141,7 @@ impl Catalog {
                 self.forget_former_disks();
             }
             Change::Reinstate(applicant) => self.reinstate(applicant)?,
+            Change::RemoveNode(node) => self.remove_node(*node)?,
             Change::OpenWindow { table, time, shards } => {
                 self.open_window(stamp, *table, *time, shards)?;
             }
@@ -204,7 +207,8 @@ impl Catalog {
 
     fn drain(&mut self, node: NodeId, draining: bool) -> Result<()> {
         let others = self.nodes.values().filter(|e| e.member.node != node && !e.draining).count();
-        let Some(entry) = self.nodes.get_mut(&node) else {
+        let is_removed = self.is_removed(node);
+        let Some(entry) = self.nodes.get_mut(&node).filter(|_| !is_removed) else {
             return Err(ErrorKind::UndefinedObject.error(format!("there is no node {node}")));
         };
         if draining && others < REPLICAS {

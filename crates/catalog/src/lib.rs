@@ -14,6 +14,7 @@ mod ledger;
 mod placement;
 mod redundancy;
 mod reinstate;
+mod removal;
 mod repair;
 mod retention;
 mod seal;

@@ -1,12 +1,14 @@
 //! Asking a running cluster, over the PostgreSQL protocol like any other client.
 
+use std::future::poll_fn;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use futures::{Stream, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::types::Type;
+use tokio_postgres::{AsyncMessage, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use trefoil_auth::Login;
 
@@ -43,7 +45,7 @@ pub struct Answer {
 }
 
 /// A connection to one node.
-pub struct Client(tokio_postgres::Client);
+pub struct Client(tokio_postgres::Client, MakeRustlsConnect);
 
 impl Client {
     /// Connects, as user `trefoil` unless the URL names another.
@@ -52,14 +54,39 @@ impl Client {
         // The URL may hold a password, so errors name only the place.
         let place = login.address()?;
         let tls = MakeRustlsConnect::new((*login.tls).clone());
-        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, login.postgres.connect(tls));
-        let (client, connection) = connecting
+        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, login.postgres.connect(tls.clone()));
+        let (client, mut connection) = connecting
             .await
             .map_err(|_| anyhow!("no answer in {CONNECT_TIMEOUT:?}"))
             .and_then(|connected| connected.map_err(explain))
             .with_context(|| format!("cannot reach a node at {place}"))?;
-        tokio::spawn(connection);
-        Ok(Self(client))
+        tokio::spawn(async move {
+            while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await
+            {
+                if let AsyncMessage::Notice(notice) = message {
+                    eprintln!("{}: {}", notice.severity().to_lowercase(), notice.message());
+                }
+            }
+        });
+        Ok(Self(client, tls))
+    }
+
+    /// Sends statements, and gives their answers as they arrive.
+    pub async fn stream(
+        &self,
+        sql: &str,
+    ) -> Result<impl Stream<Item = Result<SimpleQueryMessage>>> {
+        Ok(self.0.simple_query_raw(sql).await.map_err(explain)?.map_err(explain))
+    }
+
+    /// Asks the node to stop the statement that is running, which then fails.
+    pub async fn cancel(&self) -> Result<()> {
+        self.0.cancel_token().cancel_query(self.1.clone()).await.map_err(explain)
+    }
+
+    /// Whether the connection has been lost.
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed()
     }
 
     /// Runs one statement.

@@ -188,7 +188,7 @@ fn invite(cluster: &LocalCluster, dir: &Path) {
     let victim = cluster.nodes.last().and_then(|node| node.pid());
     say!("\n{}", style("Your turn. In another terminal:").bold());
     let ideas = [
-        ("Send your own SQL to the table readings", Some(format!("psql {url}"))),
+        ("Send your own SQL to the table readings", Some(format!("trefoil sql --url {url}"))),
         ("See the nodes and replicas", Some(format!("{trefoil} status --url {url}"))),
         ("Check that the three orders agree", Some(format!("{trefoil} verify --url {url}"))),
         ("Look at the rows as stored", Some(format!("{trefoil} inspect {} | less", dir.display()))),

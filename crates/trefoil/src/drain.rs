@@ -36,7 +36,10 @@ pub async fn run(Options { node, undo, client: options }: Options) -> Result<()>
     } else if undo {
         say!("{} node {node} takes its share again", style("ok:").green().bold());
     } else {
-        say!("{} node {node} holds nothing, and can be stopped", style("ok:").green().bold());
+        say!(
+            "{} node {node} holds nothing, and can be stopped and removed",
+            style("ok:").green().bold()
+        );
     }
     Ok(())
 }

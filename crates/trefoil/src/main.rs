@@ -17,7 +17,9 @@ mod local;
 mod node;
 mod problems;
 mod recover;
+mod remove;
 mod settings;
+mod shell;
 mod signal;
 mod status;
 mod up;
@@ -26,7 +28,7 @@ mod verify;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use console::style;
 
 #[global_allocator]
@@ -50,6 +52,8 @@ enum Command {
     Node(Box<node::Options>),
     /// Make or renew the certificates and the first password of a cluster.
     Certs(certs::Options),
+    /// Run SQL: typed at a prompt, given with -c, or read from a file.
+    Sql(shell::Options),
     /// Show a cluster's nodes, tables and replicas, and whether it can lose any one node.
     Status(status::Options),
     /// Have every replica recompute its digest, and compare them. Exits 0 only if all agree, and
@@ -57,12 +61,19 @@ enum Command {
     Verify(client::Options),
     /// Move everything off a node, so that it can be stopped for good.
     Drain(drain::Options),
+    /// Forget a node that has been drained and stopped.
+    Remove(remove::Options),
     /// Carry on after losing two replicas for good. Saved writes may be lost.
     Recover(recover::Options),
     /// Load a cluster with a generated fleet and its dashboards, and check the answers.
     Bench(Box<trefoil_fleet::BenchOptions>),
     /// Show the order, blocks and rows of segments as they are stored.
     Inspect(inspect::Options),
+    /// Print the script that completes these commands in a shell.
+    Completions {
+        /// For bash, add `source <(trefoil completions bash)` to ~/.bashrc
+        shell: clap_complete::Shell,
+    },
     /// Run queries for the node that started this process.
     #[command(hide = true)]
     Worker,
@@ -88,9 +99,17 @@ fn run(command: Command) -> Result<()> {
         Command::Status(options) => on_this_thread(status::run(options)),
         Command::Verify(options) => on_this_thread(verify::run(options)),
         Command::Drain(options) => on_this_thread(drain::run(options)),
+        Command::Remove(options) => on_this_thread(remove::run(options)),
+        Command::Sql(options) => on_all_cores(shell::run(options)),
         Command::Recover(options) => on_this_thread(recover::run(options)),
         Command::Bench(options) => on_all_cores(bench::run(*options)),
         Command::Inspect(options) => inspect::run(options),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "trefoil", &mut script);
+            say!("{}", String::from_utf8(script)?.trim_end());
+            Ok(())
+        }
         Command::Worker => node::work(),
     }
 }

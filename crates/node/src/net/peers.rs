@@ -287,8 +287,12 @@ impl Peers {
 
     fn locate<T>(&self, node: NodeId, found: impl FnOnce(&NodeEntry, &str) -> T) -> Option<T> {
         let entry = self.catalog.borrow().nodes.get(&node).cloned()?;
-        let moved = self.moved.lock();
-        let elsewhere = moved.get(&node).filter(|(was, _)| *was == entry);
+        let mut moved = self.moved.lock();
+        // It is forgotten, or it would hold again if the entry were ever changed back.
+        if moved.get(&node).is_some_and(|(was, _)| *was != entry) {
+            moved.remove(&node);
+        }
+        let elsewhere = moved.get(&node);
         Some(found(&entry, elsewhere.map_or(&entry.addresses.peer, |(_, address)| address)))
     }
 

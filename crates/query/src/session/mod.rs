@@ -23,7 +23,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use trefoil_catalog::{Change, EventKind};
-use trefoil_model::{Client, Error, ErrorKind, Result, Table};
+use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Table};
 
 use rights::Access;
 pub(crate) use rights::require;
@@ -394,6 +394,10 @@ impl Session {
                 self.define(engine.cluster().drain(*node, *draining), None).await?;
                 Outcome::Done(if *draining { "DRAIN NODE" } else { "UNDRAIN NODE" })
             }
+            Command::RemoveNode(node) => {
+                self.define(self.remove_node(*node), None).await?;
+                Outcome::Done("REMOVE NODE")
+            }
             Command::Recover { lost } => {
                 self.check_writable()?;
                 Outcome::Rows(recovered(&engine.cluster().recover(lost).await?))
@@ -515,6 +519,18 @@ impl Session {
         progress.defining = false;
         progress.changed |= matches!(kind, None | Some(ErrorKind::OutcomeUnknown));
         if kind == harmless { Ok(()) } else { outcome }
+    }
+
+    async fn remove_node(&self, node: NodeId) -> Result<()> {
+        let cluster = self.engine.cluster();
+        if cluster.reports().await.iter().any(|(other, report)| *other == node && report.is_ok()) {
+            return Err(ErrorKind::InvalidParameter
+                .error(format!("node {node} is still running"))
+                .with_hint("Drain it, and stop it."));
+        }
+        cluster.change(Change::RemoveNode(node)).await?;
+        cluster.spread_catalog().await;
+        Ok(())
     }
 
     async fn drop_tables(&self, names: &[String], if_exists: bool) -> Result<()> {

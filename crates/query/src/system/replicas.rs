@@ -24,7 +24,7 @@ pub(super) async fn nodes(cluster: Arc<dyn Cluster>, catalog: Arc<Catalog>) -> V
         max_replicas: catalog.capacity_of(entry.member.node),
         is_drained: entry.draining && catalog.is_empty_handed(entry.member.node),
     };
-    catalog.nodes.iter().map(row).collect()
+    catalog.nodes.iter().filter(|(node, _)| !catalog.is_removed(**node)).map(row).collect()
 }
 
 pub(super) fn node_columns(columns: &mut Columns<'_, NodeRow>) {

@@ -84,6 +84,7 @@ pub(super) enum Command {
         node: NodeId,
         draining: bool,
     },
+    RemoveNode(NodeId),
     Recover {
         lost: Vec<NodeId>,
     },
@@ -279,6 +280,7 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "restore" => Command::Trash(trash::restore(lexer)?),
         "purge" => Command::Trash(trash::purge(lexer)?),
         "drain" if lexer.keywords("node") => Command::Drain { node: node(lexer)?, draining: true },
+        "remove" if lexer.keywords("node") => Command::RemoveNode(node(lexer)?),
         "undrain" if lexer.keywords("node") => {
             Command::Drain { node: node(lexer)?, draining: false }
         }

@@ -1,0 +1,117 @@
+//! Gathers lines into whole statements, and reads the commands that begin with a backslash.
+
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, Tokenizer};
+
+pub const HELP: &str = "\
+End a statement with a semicolon. Ctrl-C cancels it, and Ctrl-D leaves.
+  \\d          list the tables, with their layouts
+  \\d TABLE    list a table's columns
+  \\x          show each row as a list, or stop that
+  \\timing     show how long each statement took, or stop that
+  \\?          show this
+  \\q          leave";
+
+/// Something that the user has asked for.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Request {
+    /// One or more whole statements.
+    Sql(String),
+    ToggleExpanded,
+    ToggleTiming,
+    Help,
+    Quit,
+    /// What cannot be done, and why.
+    Refused(String),
+}
+
+/// The lines of a statement that has not ended yet.
+#[derive(Default)]
+pub struct Pending(String);
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds a line, and returns what it completes.
+    pub fn push(&mut self, line: &str) -> Option<Request> {
+        if self.is_empty() {
+            match line.trim().trim_end_matches(';') {
+                command if command.starts_with('\\') => return Some(backslash(command)),
+                "help" => return Some(Request::Help),
+                "exit" | "quit" => return Some(Request::Quit),
+                _ if tokens(line).is_some_and(|tokens| tokens.is_empty()) => return None,
+                _ => {}
+            }
+        }
+        self.0.push_str(line);
+        self.0.push('\n');
+        // Looking at every line would take quadratic time over a long INSERT.
+        let ends = line.contains(';') && tokens(&self.0)?.last() == Some(&Token::SemiColon);
+        ends.then(|| self.finish())?
+    }
+
+    /// At the end of the input, the last statement needs no semicolon.
+    pub fn finish(&mut self) -> Option<Request> {
+        let sql = std::mem::take(&mut self.0);
+        let is_copy = |statement: &[Token]| matches!(statement.first(), Some(Token::Word(word)) if word.keyword == Keyword::COPY);
+        match tokens(&sql) {
+            Some(tokens) if tokens.is_empty() => None,
+            Some(tokens) if tokens.split(|token| *token == Token::SemiColon).any(is_copy) => {
+                let instead = "use `trefoil import`, `trefoil export` or psql";
+                Some(Request::Refused(format!("this shell cannot COPY: {instead}")))
+            }
+            _ => Some(Request::Sql(sql)),
+        }
+    }
+}
+
+/// Without spaces and comments. None inside a quotation or a comment that is still open.
+fn tokens(sql: &str) -> Option<Vec<Token>> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().ok()?;
+    Some(tokens.into_iter().filter(|token| !matches!(token, Token::Whitespace(_))).collect())
+}
+
+fn backslash(command: &str) -> Request {
+    match command.split_once(' ').map_or((command, ""), |(name, rest)| (name, rest.trim())) {
+        ("\\d" | "\\dt", "") => Request::Sql("SELECT * FROM system.tables ORDER BY 1".into()),
+        ("\\d", table) => Request::Sql(format!(
+            "SELECT attname AS \"column\", format_type(atttypid, atttypmod) AS type \
+             FROM pg_attribute WHERE attrelid = '{}'::regclass AND attnum > 0 ORDER BY attnum",
+            table.replace('\'', "''")
+        )),
+        ("\\x", "") => Request::ToggleExpanded,
+        ("\\timing", "") => Request::ToggleTiming,
+        ("\\?", "") => Request::Help,
+        ("\\q", "") => Request::Quit,
+        _ => Request::Refused(format!("there is no command {command}: \\? lists them")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_statement_ends_at_a_semicolon_outside_quotations_and_comments() {
+        for (text, lines_of_each) in [
+            ("SELECT 1;\nSELECT 2;", vec![1, 1]),
+            ("SELECT\n1\n; -- done", vec![3]),
+            ("SELECT 'a;\n\\q\nb';", vec![3]),
+            ("SELECT $$;\n$$; SELECT\n2;", vec![3]),
+            ("-- first;\n\nSELECT /* ;\n*/ 1", vec![2]),
+            ("SELECT 1 -- ;\n;", vec![2]),
+        ] {
+            let mut pending = Pending::default();
+            let mut requests = Vec::from_iter(text.lines().filter_map(|line| pending.push(line)));
+            requests.extend(pending.finish());
+            let lines = requests.iter().map(|request| match request {
+                Request::Sql(sql) => sql.lines().count(),
+                other => panic!("{other:?}"),
+            });
+            assert_eq!(Vec::from_iter(lines), lines_of_each, "{text}");
+        }
+    }
+}

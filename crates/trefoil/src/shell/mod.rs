@@ -1,0 +1,227 @@
+//! `trefoil sql`: a small shell, so that trying Trefoil needs no other client.
+//!
+//! At a terminal it edits lines, keeps a history and carries on after an error. From a file, a pipe
+//! or `-c` it stops at the first error, and fails.
+
+mod input;
+mod output;
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, IsTerminal, Write};
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use console::style;
+use futures::future::join;
+use futures::{FutureExt, TryStreamExt};
+use rustyline::DefaultEditor;
+use rustyline::error::ReadlineError;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio_postgres::SimpleQueryMessage;
+
+use self::input::{HELP, Pending, Request};
+use self::output::{Format, Listing};
+use crate::client::{self, Client};
+use crate::display::{self, counted};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Run these statements, and exit
+    #[arg(short, long, value_name = "SQL", conflicts_with = "file")]
+    command: Vec<String>,
+
+    /// Run the statements in this file, and exit
+    #[arg(short, long)]
+    file: Option<PathBuf>,
+
+    /// Print CSV instead of tables
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+
+    #[command(flatten)]
+    client: client::Options,
+}
+
+struct Shell {
+    client: Client,
+    format: Format,
+    shows_times: bool,
+    interrupts: Signal,
+}
+
+pub async fn run(Options { command, file, csv, client: options }: Options) -> Result<()> {
+    let format = match (csv, options.json) {
+        (true, _) => Format::Csv,
+        (_, true) => Format::Json,
+        _ => Format::Table,
+    };
+    let client = Client::connect(&options.url).await?;
+    let is_interactive = file.is_none() && command.is_empty() && io::stdin().is_terminal();
+    // The editor comes first, since it replaces any handler of SIGINT that is there already.
+    let editor = is_interactive.then(DefaultEditor::new).transpose()?;
+    let interrupts = signal(SignalKind::interrupt())?;
+    let mut shell = Shell { client, format, shows_times: false, interrupts };
+    let outcome = match (editor, file) {
+        (Some(editor), _) => shell.converse(editor, &options.url).await,
+        (_, Some(path)) => {
+            let name = path.display().to_string();
+            let file = File::open(&path).with_context(|| format!("cannot read {name}"))?;
+            shell.run_script(BufReader::new(file), Some(&name)).await
+        }
+        _ if !command.is_empty() => shell.run_each(&command).await,
+        _ => shell.run_script(BufReader::new(io::stdin()), Some("standard input")).await,
+    };
+    // A reader such as `head` has seen enough.
+    let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    outcome
+        .or_else(|it| if it.downcast_ref().is_some_and(is_broken_pipe) { Ok(()) } else { Err(it) })
+}
+
+impl Shell {
+    async fn run_each(&mut self, scripts: &[String]) -> Result<()> {
+        for script in scripts {
+            self.run_script(script.as_bytes(), None).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_script(&mut self, script: impl BufRead, name: Option<&str>) -> Result<()> {
+        let (mut pending, mut first_line) = (Pending::default(), 0);
+        for (line, number) in script.lines().map(Some).chain([None]).zip(1..) {
+            if pending.is_empty() {
+                first_line = number;
+            }
+            let request = match line {
+                Some(line) => pending.push(&line?),
+                None => pending.finish(),
+            };
+            let Some(request) = request else { continue };
+            let outcome = self.serve(request).await.map_err(|error| match name {
+                Some(name) => error.context(format!("{name}, line {first_line}")),
+                None => error,
+            });
+            if outcome?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn converse(&mut self, mut editor: DefaultEditor, url: &str) -> Result<()> {
+        let history = std::env::home_dir().map(|home| home.join(".trefoil_history"));
+        // There is none at first, and a shell without one is still of use.
+        history.iter().for_each(|file| _ = editor.load_history(file));
+        say!("Connected. End statements with a semicolon; \\? shows the other commands.");
+        self.shows_times = true;
+
+        let mut pending = Pending::default();
+        loop {
+            let prompt = if pending.is_empty() { "trefoil=> " } else { "trefoil-> " };
+            let line = match editor.readline(prompt) {
+                Err(ReadlineError::Interrupted) => {
+                    pending = Pending::default();
+                    continue;
+                }
+                Err(ReadlineError::Eof) => return Ok(()),
+                line => line?,
+            };
+            // A paste arrives as one text of many lines.
+            for line in line.lines() {
+                let is_alone = pending.is_empty();
+                let Some(request) = pending.push(line) else { continue };
+                let typed = match &request {
+                    Request::Sql(sql) if !is_alone => sql.trim_end(),
+                    _ => line,
+                };
+                if !typed.to_lowercase().contains("password") {
+                    editor.add_history_entry(typed)?;
+                    history.iter().for_each(|file| _ = editor.append_history(file));
+                }
+                match self.serve_or_reconnect(request, url).await {
+                    Ok(ControlFlow::Break(())) => return Ok(()),
+                    Ok(ControlFlow::Continue(())) => {}
+                    Err(error) => {
+                        let label = style("error:").for_stderr().red().bold();
+                        eprintln!("{label} {}", display::failure(&error));
+                    }
+                }
+            }
+        }
+    }
+
+    /// A statement is never sent over a new connection unannounced: its `SET`s would be missing.
+    async fn serve_or_reconnect(&mut self, request: Request, url: &str) -> Result<ControlFlow<()>> {
+        if matches!(request, Request::Sql(_)) && self.client.is_closed() {
+            self.client = Client::connect(url).await?;
+            bail!(
+                "the connection was lost. There is a new one, with the default settings: try again"
+            );
+        }
+        self.serve(request).await
+    }
+
+    async fn serve(&mut self, request: Request) -> Result<ControlFlow<()>> {
+        match request {
+            Request::Sql(sql) => self.run_until_interrupted(&sql).await?,
+            Request::ToggleExpanded if self.format == Format::Expanded => {
+                self.format = Format::Table
+            }
+            Request::ToggleExpanded => self.format = Format::Expanded,
+            Request::ToggleTiming => self.shows_times = !self.shows_times,
+            Request::Help => say!("{HELP}"),
+            Request::Quit => return Ok(ControlFlow::Break(())),
+            Request::Refused(why) => bail!(why),
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// The first Ctrl-C asks the node to cancel, and the second stops waiting for it. A script
+    /// ends even if Ctrl-C came between two statements, or too late to cancel one.
+    async fn run_until_interrupted(&mut self, sql: &str) -> Result<()> {
+        ensure!(self.interrupts.recv().now_or_never().is_none(), "interrupted");
+        let began = Instant::now();
+        let mut printing = pin!(print_answers(&self.client, sql, self.format));
+        tokio::select! {
+            outcome = &mut printing => outcome?,
+            _ = self.interrupts.recv() => {
+                tokio::select! {
+                    (outcome, _) = join(printing, self.client.cancel()) => outcome?,
+                    _ = self.interrupts.recv() => bail!("interrupted; the statement may still be running"),
+                }
+                bail!("interrupted, but the statement had finished");
+            }
+        }
+        if self.shows_times {
+            eprintln!("{}", style(display::duration(began.elapsed())).for_stderr().dim());
+        }
+        Ok(())
+    }
+}
+
+async fn print_answers(client: &Client, sql: &str, format: Format) -> Result<()> {
+    let (mut out, mut listing) = (BufWriter::new(io::stdout()), None);
+    let mut messages = pin!(client.stream(sql).await?);
+    while let Some(message) = messages.try_next().await? {
+        match message {
+            SimpleQueryMessage::RowDescription(columns) => {
+                let names = columns.iter().map(|column| column.name().into()).collect();
+                listing = Some(Listing::begin(format, names, &mut out)?);
+            }
+            SimpleQueryMessage::Row(row) => {
+                let cells = Vec::from_iter((0..row.len()).map(|column| row.get(column)));
+                listing.as_mut().context("a row has no columns")?.row(&cells, &mut out)?;
+            }
+            SimpleQueryMessage::CommandComplete(rows) => match listing.take() {
+                Some(listing) => listing.end(&mut out)?,
+                None if !format.is_for_people() => {}
+                None if rows == 0 => writeln!(out, "ok")?,
+                None => writeln!(out, "ok: {}", counted(rows as usize, "row"))?,
+            },
+            _ => {}
+        }
+    }
+    Ok(out.flush()?)
+}

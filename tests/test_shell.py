@@ -1,0 +1,97 @@
+"""`trefoil sql`, from scripts and at a terminal, and the shells' completions."""
+
+import csv
+import io
+import json
+import os
+import pty
+import select
+import subprocess
+
+from harness import PATIENCE, trefoil, wait_until
+from harness.command import BINARY, environment
+
+ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000) AS g (n) WHERE n % 7 = 8"
+
+
+def sql(cluster, *arguments, check=True):
+    return trefoil("sql", "--url", cluster.url, *arguments, check=check)
+
+
+def test_a_script_runs_until_its_first_error_and_names_the_line(shared_cluster, tmp_path):
+    script = tmp_path / "script.sql"
+    script.write_text(
+        "-- A table;\n"
+        "CREATE TABLE notes (time timestamptz, who text, said text, PRIMARY KEY (time, who));\n"
+        "INSERT INTO notes VALUES\n"
+        "  (now(), 'a', 'one;\n\"two\", three'), (now(), 'b', ''), (now(), 'c', NULL);\n"
+        "\\d notes\n"
+        "SELECT nothing\n"
+        "FROM notes;\n"
+        "DROP TABLE notes;\n"
+    )
+    done = sql(shared_cluster, "-f", script, check=False)
+    assert done.returncode == 1 and "script.sql, line 7" in done.stderr and "42703" in done.stderr
+    assert "ok: 3 rows" in done.stdout and "timestamp with time zone" in done.stdout
+
+    query = "SELECT who, said FROM notes ORDER BY who"
+    rows = [{"who": "a", "said": 'one;\n"two", three'}, {"who": "b", "said": ""}, {"who": "c", "said": None}]
+    assert [json.loads(line) for line in sql(shared_cluster, "--json", "-c", query).stdout.splitlines()] == rows
+    text = sql(shared_cluster, "--csv", "-c", query).stdout
+    assert next(csv.DictReader(io.StringIO(text))) == rows[0] and text.endswith('b,""\nc,\n')
+    assert "by_time" in sql(shared_cluster, "-c", "\\d").stdout
+    assert "trefoil import" in sql(shared_cluster, "-c", "COPY notes FROM STDIN", check=False).stderr
+
+
+def test_a_table_has_every_row_and_no_command_for_the_terminal(shared_cluster):
+    text = sql(shared_cluster, "-c", "SELECT n, chr(27) || '[2J' FROM generate_series(1, 2500) AS g (n)").stdout
+    assert text.count("[2J") == 2500 and "\x1b" not in text and text.endswith("(2,500 rows)\n")
+
+
+def test_at_a_terminal_ctrl_c_cancels_a_statement_and_the_shell_goes_on(shared_cluster, tmp_path):
+    terminal, other_end = pty.openpty()
+    shell = subprocess.Popen(
+        ["setsid", "--ctty", "--wait", BINARY, "sql", "--url", shared_cluster.url],
+        stdin=other_end,
+        stdout=other_end,
+        stderr=other_end,
+        env=environment({"HOME": str(tmp_path), "TERM": "xterm"}),
+    )
+
+    def type_and_see(keys, *expected):
+        os.write(terminal, keys.encode())
+        shown = ""
+        for text in expected:
+            while text not in shown:
+                assert select.select([terminal], [], [], PATIENCE)[0], f"no {text!r} in {shown!r}"
+                shown += os.read(terminal, 4096).decode()
+            shown = shown.split(text, 1)[1]
+
+    try:
+        type_and_see("", "trefoil=> ")
+        type_and_see("SELECT 6 *\r", "trefoil-> ")
+        type_and_see("700;\r", "4200", "(1 row)", "trefoil=> ")
+        type_and_see(f"{ENDLESS};\r")
+        running = "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql NOT LIKE '%system%'"
+        wait_until(lambda: shared_cluster.value(running), "it runs")
+        type_and_see("\x03", "57014", "trefoil=> ")
+        type_and_see("ALTER USER nobody PASSWORD 'secret';\r", "error", "trefoil=> ")
+        type_and_see("\x04")
+        assert shell.wait(PATIENCE) == 0
+    finally:
+        shell.kill()
+        os.close(terminal)
+        os.close(other_end)
+    history = (tmp_path / ".trefoil_history").read_text()
+    assert "700" in history and "secret" not in history
+
+
+def test_bash_completes_commands_and_flags():
+    def completions(*words):
+        script = f"""source <({BINARY} completions bash)
+            COMP_WORDS=(trefoil {" ".join(words)}) COMP_CWORD={len(words)}
+            _trefoil trefoil {words[-1]} "${{COMP_WORDS[-2]}}"; echo "${{COMPREPLY[@]}}" """
+        return subprocess.run(["bash", "-c", script], capture_output=True, text=True, check=True).stdout.split()
+
+    assert completions("ver") == ["verify"]
+    assert completions("status", "--wa") == ["--wait"]
