@@ -4,6 +4,7 @@ import re
 from datetime import timedelta
 from zoneinfo import ZoneInfo
 
+import psycopg
 import pytest
 
 from harness import readings
@@ -64,6 +65,13 @@ TAGS = [
     "sensor ~ '^x011?'",
     "sensor SIMILAR TO 'x01%'",
     "sensor NOT LIKE 'x00%'",
+    "sensor ~ '01[0-9]$'",
+    "sensor ILIKE '%X01_'",
+    "upper(sensor) >= 'X010'",
+    "substr(sensor, 2)::int >= 10",
+    "(sensor, length(turbine) > 0) IN (('x010', true), ('x011', true), ('x012', true))",
+    "sensor >= 'x010' OR turbine = 'no such'",
+    "right(sensor, 2) >= '10' AND repeat(value::text, 2) IS DISTINCT FROM 'no number'",
     "sensor > 'x' || lpad('9', 3, '0')",
     ("sensor IN (%s, %s, %s)", ["x010", "x011", "x012"]),
     ("sensor = ANY (%s)", [["x010", "x011", "x012"]]),
@@ -131,3 +139,17 @@ def test_a_join_of_two_sensors_prunes_both_by_a_condition_on_one(ask):
         SELECT corr(a.value, b.value) FROM readings a JOIN readings b ON a.turbine = b.turbine AND a.time = b.time
         WHERE a.sensor = 'x001' AND b.sensor = 'x002' AND a.time >= '{FROM}' AND a.time < '{UNTIL}'"""
     assert ask("by_time", join)[1] == [blocks, blocks]
+
+
+def test_a_condition_on_tags_fails_only_for_a_series_whose_rows_are_read(shared_cluster):
+    shared_cluster.sql(
+        "CREATE TABLE parts (time timestamptz, kind text, name text, v int, PRIMARY KEY (time, kind, name))"
+    )
+    rows = [(at(0), "number", "7", 1), (at(0), "word", "seven", 2), (at(9), "number", "eight", 4)]
+    values = ", ".join(f"('{time}', '{kind}', '{name}', {v})" for time, kind, name, v in rows)
+    shared_cluster.sql(f"INSERT INTO parts VALUES {values}")
+    for shown in ["sum(v)", "v"]:
+        query = f"SELECT {shown} FROM parts WHERE name::int > 5 AND upper(kind) = 'NUMBER'"
+        assert shared_cluster.sql(f"{query} AND time < '{at(9)}'") == [(1,)]
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="eight"):
+            shared_cluster.sql(query)

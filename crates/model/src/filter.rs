@@ -5,9 +5,9 @@ use std::ops::{Bound, RangeBounds};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Tag;
+use crate::{Tag, TagTest};
 
-/// Selects the rows that lie in `time` and whose tags are all in their sets.
+/// Selects the rows that lie in `time`, and whose tags are all in their sets and pass the tests.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Filter {
     /// The times wanted.
@@ -16,6 +16,15 @@ pub struct Filter {
     pub tags: BTreeMap<usize, TagSet>,
     /// Limits on values. These only prune: a scan may still give rows that lie outside them.
     pub bands: Vec<Band>,
+    /// The conditions on tags that are not sets of intervals.
+    pub tests: Vec<TagTest>,
+}
+
+impl Filter {
+    /// The positions in the table of all the tags that it reads. One may come more than once.
+    pub fn tag_columns(&self) -> impl Iterator<Item = usize> + '_ {
+        self.tags.keys().chain(self.tests.iter().flat_map(TagTest::columns)).copied()
+    }
 }
 
 /// Says that a row is wanted only if one of its values is not null, and lies between two *keys*.

@@ -12,6 +12,7 @@ mod report;
 mod rows;
 mod stamp;
 mod table;
+mod tag_test;
 mod untrusted;
 mod user;
 
@@ -28,5 +29,6 @@ pub use report::{
 pub use rows::{EncodedRows, Rows, Tag, TagColumn};
 pub use stamp::Stamp;
 pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableChanges, TableDefinition};
+pub use tag_test::{Evaluator, TagTest};
 pub use untrusted::{decode_untrusted, is_decoding_untrusted};
 pub use user::{Client, FIRST_USER, Protocol, Role, UserId, Verifier};

@@ -112,6 +112,7 @@ fn describe_filter(table: &Table, filter: &Filter) -> String {
     for (&column, set) in &filter.tags {
         terms.push(describe_set(&table.columns[column].name, set));
     }
+    terms.extend(filter.tests.iter().map(|test| test.description().to_owned()));
     if terms.is_empty() { "none".into() } else { terms.join(" and ") }
 }
 

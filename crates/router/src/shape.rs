@@ -36,6 +36,7 @@ impl Shape {
                 None => (column, set).hash(&mut general),
             }
         }
+        filter.tests.hash(&mut general);
         let mut exact = general.clone();
         filter.tags.hash(&mut exact);
         (Self(exact.finish()), Self(general.finish()))

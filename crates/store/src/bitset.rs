@@ -29,6 +29,12 @@ impl BitSet {
         Self(words)
     }
 
+    /// Adds a member, and raises the bound if it must.
+    pub fn insert(&mut self, member: u32) {
+        self.0.resize(self.0.len().max(member as usize / 64 + 1), 0);
+        self.0[member as usize / 64] |= 1 << (member % 64);
+    }
+
     #[inline]
     pub fn contains(&self, member: u32) -> bool {
         self.0.get(member as usize / 64).is_some_and(|word| word >> (member % 64) & 1 == 1)

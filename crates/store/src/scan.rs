@@ -146,7 +146,13 @@ impl View {
     pub fn scan(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Result<Vec<Morsel>> {
         self.0.check_readable(stamp)?;
         let awake = Self(self.0.awake()?);
-        let scan = Arc::new(Scan::new(&awake.0, Sieve::new(&awake.0, stamp, filter), columns)?);
+        awake.0.check_tests(stamp, filter)?;
+        awake.morsels(Sieve::new(&awake.0, stamp, filter), columns)
+    }
+
+    /// Plans a scan of a view that is awake.
+    pub(crate) fn morsels(&self, sieve: Sieve, columns: &[usize]) -> Result<Vec<Morsel>> {
+        let scan = Arc::new(Scan::new(&self.0, sieve, columns)?);
 
         let mut morsels: Vec<Morsel> = Vec::new();
         let mut add = |piece: Piece, blocks: usize| {
@@ -164,7 +170,7 @@ impl View {
             morsel.blocks += blocks;
             morsel.pieces.push_back(piece);
         };
-        for piece in awake.pieces(&scan.sieve) {
+        for piece in self.pieces(&scan.sieve) {
             match piece {
                 Piece::Chunk(_) => add(piece, 1),
                 Piece::Segment(at, blocks) => {

@@ -106,6 +106,12 @@ impl Footprint {
         self.make(if expr.is::<Literal>() { size } else { Size::default() })
     }
 
+    /// The same, but says whether it could, and changes nothing if not.
+    pub fn try_add(&mut self, expr: &Expression, input: &Schema) -> bool {
+        let mut grown = *self;
+        grown.add(expr, input).map(|()| *self = grown).is_some()
+    }
+
     /// The same for a key of a sort or a grouping, which is copied once more.
     pub fn add_key(&mut self, key: &Expression, input: &Schema) -> Option<()> {
         let size = self.value(key, input, MAX_DEPTH)?;

@@ -16,7 +16,7 @@ mod expression;
 mod rules;
 mod text;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -27,7 +27,7 @@ use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, lit};
 use datafusion::physical_expr::aggregate::LoweredAggregateBuilder;
-use datafusion::physical_expr::create_physical_expr;
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -106,6 +106,16 @@ pub(crate) fn plan(top: &LogicalPlan) -> Option<Footprint> {
     Some(footprint)
 }
 
+/// An expression as it is run, and judged. Making that evaluates nothing.
+pub(crate) fn lower(expr: &Expr, input: &DFSchema) -> Option<Arc<dyn PhysicalExpr>> {
+    // Each new one builds a whole set of options.
+    static PROPS: LazyLock<ExecutionProps> = LazyLock::new(|| ExecutionProps {
+        config_options: Some(Arc::default()),
+        ..ExecutionProps::new()
+    });
+    create_physical_expr(expr, input, &PROPS, &PhysicalPlanningContext::default()).ok()
+}
+
 fn add_step(all: &mut Footprint, step: &LogicalPlan) -> Option<()> {
     let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
     let input = match (step, &step.inputs()[..]) {
@@ -113,7 +123,7 @@ fn add_step(all: &mut Footprint, step: &LogicalPlan) -> Option<()> {
         (_, [input]) => Arc::clone(input.schema()),
         _ => return None,
     };
-    let lower = |expr: &Expr| create_physical_expr(&filled(expr)?, &input, &props, &context).ok();
+    let lower = |expr: &Expr| lower(&filled(expr)?, &input);
     let columns = input.as_arrow();
     match step {
         LogicalPlan::TableScan(scan) => {

@@ -11,6 +11,8 @@
 //!
 //! A plan that runs in a worker reaches all of this through its node, behind the trait in [`replicas`].
 //!
+//! A condition on tags travels in the filter, as one of its [`tag_tests`] if it is not a set of intervals.
+//!
 //! A scan of many windows is estimated from a [`sample`] of them, and treats the [`past`] apart.
 
 mod aggregations;
@@ -29,6 +31,7 @@ mod replicas;
 mod route;
 mod sample;
 mod scanner;
+pub(crate) mod tag_tests;
 mod tally;
 mod totals;
 mod weather;

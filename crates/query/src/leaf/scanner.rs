@@ -28,9 +28,9 @@ use trefoil_router::{Class, Load, Loads, Starvation};
 use trefoil_store::{Cache, Totals, View};
 
 use super::aggregations::{self, Turnstiles};
-use super::fragment;
 use super::morsels::{Backlog, Morsels};
 use super::past::{self, Begun, Question};
+use super::{fragment, tag_tests};
 use crate::Cluster;
 use crate::bounded::Footprint;
 use crate::bulk::{self, Bulk};
@@ -193,9 +193,11 @@ impl Scanner {
     }
 
     pub(super) async fn estimate(&self, partitions: &[PartitionId], filter: &Filter) -> Estimates {
+        tag_tests::prepare(filter, &self.states);
         let views = join_all(partitions.iter().map(|&id| self.cluster.view(id, None))).await;
         let estimate = |view: Result<View>| async move {
             let view = view.ok()?;
+            tag_tests::evaluate(filter, &view).await;
             if view.is_at_hand() {
                 return view.estimate(filter).ok();
             }
@@ -207,6 +209,7 @@ impl Scanner {
 
     /// Runs a scan, until it ends or the stream is dropped.
     pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
+        tag_tests::prepare(&read.scan.filter, &self.states);
         match read.scan.work.clone() {
             Work::Totals { grouping, shortcuts } => {
                 stream::once(async move { self.end(self.total(&read, grouping, shortcuts)).await })
@@ -341,6 +344,9 @@ impl Scanner {
                     continue;
                 }
             };
+            if let Ok(view) = &view {
+                tag_tests::evaluate(&read.scan.filter, view).await;
+            }
             match view.and_then(&begin) {
                 Ok(part) => all.push((partition, part)),
                 Err(error) => failure.get_or_insert(error.into()).partitions.push(partition),

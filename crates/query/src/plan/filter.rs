@@ -4,25 +4,36 @@
 //! holds every row that passes the predicate. It is *exact* if it holds no other, and then the
 //! predicate is dropped, since the store applies a filter exactly. Otherwise the predicate stays as
 //! a residual, and its box only prunes. Keys are never null, so two-valued logic is enough.
+//!
+//! A residual that reads only tags then becomes one of the filter's [`tag_tests`], if it can.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Like, Operator, TryCast};
 use trefoil_model::{Filter, Table, Tag, TimeRange};
 
 use super::tag_set::{Cut, Intervals, Side};
 use super::{band, monotone};
 use crate::dialect::called;
+use crate::leaf::tag_tests;
 
 const NO_TIME: TimeRange = TimeRange { first: i64::MAX, last: i64::MIN };
 
 /// Splits predicates, which must all hold, into a filter and those that remain to be checked.
 pub(crate) fn split(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, Vec<Expr>) {
+    let (filter, residual) = boxed(table, zone, predicates);
+    let (tests, residual) = tag_tests::split(table, zone, residual);
+    (Filter { tests, ..filter }, residual)
+}
+
+/// The same, but leaves among the residuals what could be tests.
+pub(crate) fn boxed(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, Vec<Expr>) {
     let (mut all, mut residual) = (Cover::everything(), Vec::new());
-    for predicate in predicates {
+    for predicate in predicates.iter().flat_map(split_conjunction) {
         let cover = Keys { table, zone }.cover(predicate);
         if !cover.exact {
             residual.push(predicate.clone());
@@ -31,7 +42,7 @@ pub(crate) fn split(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, 
     }
     let tags = all.tags.into_iter().map(|(column, set)| (column, set.into())).collect();
     let bands = residual.iter().filter_map(|predicate| band::of(table, predicate)).collect();
-    (Filter { time: all.time, tags, bands }, residual)
+    (Filter { time: all.time, tags, bands, tests: Vec::new() }, residual)
 }
 
 /// A box that holds all the rows which pass a predicate.
@@ -177,6 +188,9 @@ impl Keys<'_> {
                 plain => plain,
             });
         }
+        if rest.peek().is_none() {
+            return Some(Cover::tag(column, Intervals::points([prefix.as_str().into()])));
+        }
         Some(Cover {
             exact: rest.eq(['%']),
             ..Cover::tag(column, Intervals::starting_with(&prefix))
@@ -191,14 +205,12 @@ impl Keys<'_> {
             return Some(Cover::tag(column, Intervals::starting_with(pattern)));
         }
         let rest = pattern.strip_prefix('^').filter(|_| matches!(name, "~" | "!~"))?;
-        let is_plain = |it: char| it.is_alphanumeric() || "_- /,:".contains(it);
         let group = rest
             .strip_prefix("(?:")
             .or(rest.strip_prefix('('))
             .and_then(|it| it.strip_suffix(")$"));
         let listed = group.or(rest.strip_suffix('$').filter(|it| !it.contains('|')));
-        if let Some(listed) = listed.filter(|it| it.chars().all(|it| is_plain(it) || it == '|')) {
-            let tags: Vec<_> = listed.split('|').map(Tag::from).collect();
+        if let Some(tags) = listed.and_then(alternatives) {
             return Some(Cover::tag(column, Intervals::points(tags)).negated_if(name == "!~"));
         }
         let rest = group.filter(|it| !it.contains(['(', ')'])).unwrap_or(rest);
@@ -234,6 +246,25 @@ impl Keys<'_> {
                 )
         })
     }
+}
+
+/// Whether a character stands for itself in a regular expression.
+fn is_plain(character: char) -> bool {
+    character.is_alphanumeric() || "_- /,:".contains(character)
+}
+
+/// The texts that `a|b\.c` lists, if it does nothing else. Dashboards escape all punctuation so.
+fn alternatives(pattern: &str) -> Option<Vec<Tag>> {
+    let is_escaped = |it: &char| it.is_ascii_punctuation() && !"<>".contains(*it);
+    let (mut texts, mut rest) = (vec![String::new()], pattern.chars());
+    while let Some(next) = rest.next() {
+        match next {
+            '|' => texts.push(String::new()),
+            '\\' => texts.last_mut()?.push(rest.next().filter(is_escaped)?),
+            plain => texts.last_mut()?.push(Some(plain).filter(|&it| is_plain(it))?),
+        }
+    }
+    Some(texts.iter().map(|text| text.as_str().into()).collect())
 }
 
 fn column_under_cast(expr: &Expr) -> Option<(&str, Option<&DataType>)> {

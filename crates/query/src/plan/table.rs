@@ -10,17 +10,17 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, internal_datafusion_err};
 use datafusion::datasource::{DefaultTableSource, provider_as_source};
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
-use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType,
 };
+use datafusion::physical_expr::conjunction_opt;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExecBuilder;
 use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Grouping, Stamp};
 
 use super::filter;
-use crate::bounded;
+use crate::bounded::{self, Footprint};
 use crate::leaf::{LeafExec, Route, ScanExec, Source, TotalsExec};
 
 /// A table at one stamp. Its time column is in the session's zone, so that days and literals are.
@@ -91,7 +91,7 @@ pub(crate) fn scans(plan: &LogicalPlan) -> Result<Vec<PlannedScan>> {
             let (filter, residual) = filter::split(&table.entry.table, &table.zone, &predicates);
             let (filter, residual) = match bounded::is_small_filter(&filter) {
                 true => (filter, residual),
-                false => (Filter { tags: Default::default(), ..filter }, predicates),
+                false => (Filter { time: filter.time, ..Filter::default() }, predicates),
             };
             scans.push(PlannedScan { table: table.clone(), filter, residual });
         }
@@ -170,7 +170,6 @@ impl TableProvider for UserTable {
         let all = || (0..self.schema.fields().len()).collect();
         let mut columns = projection.cloned().unwrap_or_else(all);
         let wanted = columns.len();
-        let residual = conjunction(residual.iter().cloned());
         for column in residual.iter().flat_map(Expr::column_refs) {
             let position = self.schema.index_of(&column.name)?;
             if !columns.contains(&position) {
@@ -191,10 +190,23 @@ impl TableProvider for UserTable {
             route,
             state.config().target_partitions(),
         );
-        let Some(residual) = residual else { return Ok(Arc::new(leaf)) };
-        let predicate = state.create_physical_expr(residual, &DFSchema::try_from(schema)?)?;
-        let filter = FilterExecBuilder::new(predicate, Arc::new(leaf));
-        Ok(Arc::new(filter.apply_projection(Some((0..wanted).collect()))?.build()?))
+
+        // Those that the replicas may run have a filter of their own, which can move there.
+        let (mut footprint, mut groups) = (Footprint::default(), [Vec::new(), Vec::new()]);
+        let fields = DFSchema::try_from(schema.clone())?;
+        for predicate in residual {
+            let predicate = state.create_physical_expr(predicate.clone(), &fields)?;
+            let is_bounded = footprint.try_add(&predicate, &schema);
+            groups[usize::from(!is_bounded)].push(predicate);
+        }
+        let mut groups = groups.into_iter().filter_map(conjunction_opt).peekable();
+        let mut plan: Arc<dyn ExecutionPlan> = Arc::new(leaf);
+        while let Some(predicate) = groups.next() {
+            let projection = groups.peek().is_none().then(|| (0..wanted).collect());
+            let filter = FilterExecBuilder::new(predicate, plan).apply_projection(projection)?;
+            plan = Arc::new(filter.build()?);
+        }
+        Ok(plan)
     }
 }
 

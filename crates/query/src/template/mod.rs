@@ -142,7 +142,7 @@ impl Template {
             None => None,
         };
         let (filter, residual) =
-            filter::split(&entry.table, self.scope.zone(), predicate.as_slice());
+            filter::boxed(&entry.table, self.scope.zone(), predicate.as_slice());
         residual.is_empty().then(|| Bound { entry, snapshot: snapshot.clone(), predicate, filter })
     }
 

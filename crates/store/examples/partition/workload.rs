@@ -110,7 +110,7 @@ fn queries(fleet: &Fleet, now: i64) -> Vec<Query> {
         let filter = Filter {
             time: TimeRange { first: now - seconds * SECOND, last: now },
             tags,
-            bands: Vec::new(),
+            ..Filter::default()
         };
         let (has, value) = (|name| columns.contains(&name), position("value"));
         let columns: Vec<usize> = columns.iter().map(|&name| position(name)).collect();

@@ -9,7 +9,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use quick_cache::Weighter;
-use trefoil_model::{Filter, Grid, Grouping, Stamp, TagSet, TimeRange};
+use trefoil_model::{Filter, Grid, Grouping, Stamp, TagSet, TagTest, TimeRange};
 
 use super::excerpt::{Excerpt, Label};
 use super::groups::Groups;
@@ -44,7 +44,7 @@ pub struct Cache {
 }
 
 /// A replica, the series that it had, a filter on their tags, and the tags that group them.
-type CrowdKey = (u64, usize, BTreeMap<usize, TagSet>, Vec<usize>);
+type CrowdKey = (u64, usize, BTreeMap<usize, TagSet>, Vec<TagTest>, Vec<usize>);
 /// The series that pass a filter, unless all do, and their groups.
 pub type Resolved = (Option<Selection>, Arc<Groups>);
 
@@ -85,7 +85,13 @@ impl Cache {
             return resolve();
         }
         let series = version.dictionary.len();
-        let key = (version.changes.id, series, filter.tags.clone(), grouping.tags.clone());
+        let key = (
+            version.changes.id,
+            series,
+            filter.tags.clone(),
+            filter.tests.clone(),
+            grouping.tags.clone(),
+        );
         self.crowds.get(&key).unwrap_or_else(|| {
             let resolved = resolve();
             if resolved.0.as_ref().map_or(series, Selection::len) >= CROWD {
@@ -131,6 +137,7 @@ impl Cache {
 pub struct Key {
     replica: u64,
     filter: BTreeMap<usize, TagSet>,
+    tests: Vec<TagTest>,
     tags: Vec<usize>,
     grid: Option<Grid>,
     parts: Vec<Part>,
@@ -149,6 +156,7 @@ impl Key {
         Self {
             replica: version.changes.id,
             filter: filter.tags.clone(),
+            tests: filter.tests.clone(),
             tags: grouping.tags.clone(),
             grid: grouping.grid.map(|grid| Grid { origin: grid.origin % grid.width, ..grid }),
             parts: parts.to_vec(),
@@ -195,7 +203,7 @@ impl Weighter<Key, Arc<Slabs>> for ByBytes {
 }
 
 impl Weighter<CrowdKey, Resolved> for ByBytes {
-    fn weight(&self, (_, series, filter, _): &CrowdKey, (selection, groups): &Resolved) -> u64 {
+    fn weight(&self, (_, series, filter, ..): &CrowdKey, (selection, groups): &Resolved) -> u64 {
         let selection = selection.as_ref().map_or(0, |some| 4 * some.len() + series / 8);
         (key_bytes(filter) + selection + groups.bytes()) as u64
     }

@@ -112,6 +112,7 @@ impl View {
             parts: Part::all_for(&self.0.table, grouping)?,
             cache: cache.cloned(),
         };
+        question.version.check_tests(stamp, filter)?;
         let only_last = grouping
             .measures
             .iter()
@@ -134,8 +135,8 @@ impl Question {
     fn shortcuts(&self) -> Shortcuts {
         let summaries = self.cache.is_some() && self.parts.iter().all(|it| it.kind != Kind::Last);
         let keeps = |grain: Grain| {
-            let mut tags = self.filter.tags.keys().chain(&self.grouping.tags);
-            summaries && tags.all(|&tag| grain.keeps(&self.version.table, tag))
+            let mut tags = self.filter.tag_columns().chain(self.grouping.tags.iter().copied());
+            summaries && tags.all(|tag| grain.keeps(&self.version.table, tag))
         };
         Shortcuts {
             summaries,

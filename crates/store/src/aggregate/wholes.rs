@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_model::{Filter, Grouping, Stamp, TagSet};
+use trefoil_model::{Filter, Grouping, Stamp, TagSet, TagTest};
 
 use super::times_held;
 use crate::View;
@@ -16,6 +16,7 @@ pub struct Whole {
     replica: u64,
     write: Stamp,
     pub(super) filter: BTreeMap<usize, TagSet>,
+    tests: Vec<TagTest>,
     grouping: Grouping,
 }
 
@@ -32,6 +33,7 @@ impl View {
             replica,
             write,
             filter: filter.tags.clone(),
+            tests: filter.tests.clone(),
             grouping: grouping.clone(),
         })
     }

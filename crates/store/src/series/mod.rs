@@ -10,8 +10,10 @@ mod posting;
 mod ranking;
 mod selection;
 mod stems;
+mod verdicts;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, DictionaryArray, Int64Array, StringViewArray, UInt32Array};
@@ -42,6 +44,8 @@ const VALUE_BYTES: usize = 160;
 
 /// The series of one replica, shared between its writer and its readers.
 pub struct Dictionary {
+    /// No other dictionary of this process has had the same.
+    id: u64,
     table: Arc<Table>,
     series: RwLock<Series>,
     /// The latest ranking in each order that has been asked for.
@@ -82,7 +86,8 @@ impl Dictionary {
         let tags = table.tags.iter().map(|_| TagValues::default()).collect();
         let (stems, cohorts) = (Stems::new(table.tags.len()), Cohorts::new(&table));
         let series = RwLock::new(Series { tags, stems, cohorts, hashes: Vec::new() });
-        Self { table, series, rankings: Mutex::default() }
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self { id: NEXT_ID.fetch_add(1, Relaxed), table, series, rankings: Mutex::default() }
     }
 
     /// Reads a series file.
@@ -310,17 +315,22 @@ impl TagValues {
     }
 
     fn array(&self, ty: ColumnType) -> Result<ArrayRef, ArrowError> {
-        let build = || -> Result<ArrayRef, String> {
-            if ty == ColumnType::Text {
-                let texts = self.values.iter().map(Tag::to_string);
-                return Ok(Arc::new(StringViewArray::from_iter_values(texts)));
-            }
-            let integers = self.values.iter().map(|value| match value {
-                Tag::Integer(integer) => Some(*integer),
-                Tag::Text(_) => None,
-            });
-            cast(&integers.collect::<Int64Array>(), &ty.arrow()).map_err(|error| error.to_string())
-        };
+        let build = || array_of(self.values.iter(), ty).map_err(|error| error.to_string());
         self.array.get_or_init(build).clone().map_err(ArrowError::CastError)
     }
+}
+
+/// Some values of a tag, as a column of its type.
+fn array_of<'a>(
+    values: impl Iterator<Item = &'a Tag>,
+    ty: ColumnType,
+) -> Result<ArrayRef, ArrowError> {
+    if ty == ColumnType::Text {
+        return Ok(Arc::new(StringViewArray::from_iter_values(values.map(Tag::to_string))));
+    }
+    let integers = values.map(|value| match value {
+        Tag::Integer(integer) => Some(*integer),
+        Tag::Text(_) => None,
+    });
+    cast(&integers.collect::<Int64Array>(), &ty.arrow())
 }

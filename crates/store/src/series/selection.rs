@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use trefoil_model::{ColumnRole, Filter, TagSet};
 
+use super::verdicts::Failures;
 use super::{Dictionary, Ranking, TagValues};
 use crate::bitset::{BitSet, IndexedBitSet};
 
@@ -23,25 +24,52 @@ pub struct Selection {
 
 impl Selection {
     /// The series that pass `filter`, or `None` if all do.
-    ///
+    pub fn matching(dictionary: &Dictionary, filter: &Filter) -> Option<Self> {
+        Self::matching_with(dictionary, filter, Failures::Exclude)
+    }
+
+    /// The series on whose tags a test of `filter` fails with an error, and which nothing else in it
+    /// rules out, if there are any.
+    pub fn failing(dictionary: &Dictionary, filter: &Filter) -> Option<Self> {
+        let verdicts: Vec<_> = filter.tests.iter().map(|it| dictionary.verdicts(it)).collect();
+        verdicts.iter().any(|it| it.has_failures()).then_some(())?;
+        let allowed = Self::matching_with(dictionary, filter, Failures::Include);
+        let series = dictionary.read();
+        let mut ids = allowed.map_or_else(|| (0..series.len() as u32).collect(), |it| it.ids);
+        ids.retain(|&id| verdicts.iter().any(|it| it.fails_on(&series, id)));
+        (!ids.is_empty()).then(|| Self::of(series.len(), ids))
+    }
+
     /// Walks the postings of the most selective tag. Looking up a code misses the cache, so another
     /// tag is checked by its own postings if those are short.
-    pub fn matching(dictionary: &Dictionary, filter: &Filter) -> Option<Self> {
-        let series = dictionary.read();
+    fn matching_with(dictionary: &Dictionary, filter: &Filter, failures: Failures) -> Option<Self> {
+        let (verdicts, series) = dictionary.read_with_verdicts(&filter.tests);
         let restriction = |(&column, set): (&usize, &TagSet)| match dictionary.table.role(column) {
             ColumnRole::Tag(tag) => (tag, codes_in(&series.tags[tag], set)),
             _ => panic!("a filter restricts column {column}, which is not a tag"),
         };
         let mut allowed: Vec<(usize, BitSet)> = filter.tags.iter().map(restriction).collect();
+        let mut allowed_series = Vec::new();
+        for verdicts in verdicts {
+            match verdicts.tag {
+                Some(tag) => allowed.push((tag, verdicts.passing(failures))),
+                None => allowed_series.push(verdicts.passing(failures)),
+            }
+        }
         let postings = |tag: usize, code: u32| &series.tags[tag].postings[code as usize];
         allowed.sort_by_cached_key(|(tag, codes)| {
             codes.iter().map(|code| postings(*tag, code).len()).sum::<usize>()
         });
 
-        let ((tag, codes), others) = allowed.split_first()?;
         let mut ids: Vec<u32> = Vec::new();
-        codes.iter().for_each(|code| ids.extend(postings(*tag, code).runs().flatten()));
-        for (tag, codes) in others {
+        match allowed.first() {
+            Some((tag, codes)) => {
+                codes.iter().for_each(|code| ids.extend(postings(*tag, code).runs().flatten()))
+            }
+            None => ids.extend(allowed_series.pop()?.iter()),
+        }
+        allowed_series.iter().for_each(|passing| ids.retain(|&id| passing.contains(id)));
+        for (tag, codes) in allowed.iter().skip(1) {
             let runs = || codes.iter().map(|code| postings(*tag, code).runs());
             if runs().map(|runs| runs.len()).sum::<usize>() <= RUNS_PER_LOOKUP * ids.len() {
                 let having = BitSet::of_runs(series.len(), runs().flatten());
