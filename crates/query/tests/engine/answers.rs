@@ -243,7 +243,7 @@ async fn a_condition_that_fits_no_filter_is_checked_on_the_groups_if_it_can_be()
         (&format!("{each}, count(*), count(value), min(value)"), present, "1, 2, 3", true),
         (&format!("{each}, count(DISTINCT site)"), present, "1, 2, 3", true),
         ("count(*), sum(value)", present, "()", true),
-        ("turbine, avg(value)", "sensor ~ '[135]$'", "1", false),
+        ("turbine, avg(value)", "sensor ~ '[135]$'", "1", true),
         ("turbine, sensor, last(value, time)", present, "1, 2", false),
         ("turbine, avg(value)", "turbine < 3 OR value IS NOT NULL", "1", false),
         ("turbine, count(*)", "value IS NULL", "1", false),
