@@ -1,7 +1,16 @@
-//! The part of a `GROUP BY` that a replica can answer by itself: tags, a grid of time, and plain
-//! aggregates of values.
+//! An aggregate as a replica is asked for it: a condition, keys and measures, without its window.
+//!
+//! Its parts are sorted by what they depend on, because that decides how often they are worked out.
+//! What depends only on tags is worked out once for each series, what depends only on time once for
+//! each bucket, and the rest for each row. Anything that the store cannot compute by itself is a
+//! [`Formula`], which the SQL layer encodes and runs for it.
+//!
+//! Equal groupings give equal answers, so a grouping is also the key under which tiles are cached.
+
+use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::TimeRange;
@@ -9,15 +18,54 @@ use crate::TimeRange;
 /// The type of a sum of `bigint`s, which no number of rows can overflow.
 pub const WHOLE_NUMBER: DataType = DataType::Decimal128(38, 0);
 
-/// Groups rows by some of their tags and perhaps by time, and measures each group.
+/// Groups the rows that pass a condition, and measures each group.
+///
+/// Its answer has the start of the bucket if there is a grid, the tags, the row keys and the measures.
+/// Where `tag_keys` or `time_keys` join several groups, it has the bucket and tags of one of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grouping {
+    /// What a row must pass, besides the filter on time and tags.
+    pub condition: Condition,
     /// The tags to group by, as positions in the table.
     pub tags: Vec<usize>,
+    /// Formulas of those tags. If there are any, groups that agree in all of them are one.
+    pub tag_keys: Vec<usize>,
     /// The buckets of time to group by.
     pub grid: Option<Grid>,
+    /// Formulas of the time, each of which changes at most once within a bucket. If there are any,
+    /// buckets that agree in all of them are one. If one does change, the grouping is declined.
+    pub time_keys: Vec<usize>,
+    /// Formulas of any columns, to group by as well.
+    pub row_keys: Vec<usize>,
     /// What to find for each group. With none, the answer is just the groups that have rows.
     pub measures: Vec<Measure>,
+    /// The conditions that measures name. There are at most [`Self::MAX_CONDITIONS`].
+    pub conditions: Vec<Condition>,
+    /// The formulas that all the other fields name, by their positions here.
+    pub formulas: Vec<Formula>,
+}
+
+impl Grouping {
+    /// The most conditions that the measures of one grouping may have.
+    pub const MAX_CONDITIONS: usize = 63;
+
+    /// Its own condition, and then those of its measures.
+    pub fn all_conditions(&self) -> impl Iterator<Item = &Condition> + Clone {
+        [&self.condition].into_iter().chain(&self.conditions)
+    }
+
+    /// Whether a count, a sum, a least and a greatest value can tell all that it asks about a series,
+    /// provided that the last two settle its conditions on values.
+    pub fn fits_summaries(&self) -> bool {
+        let fits = |measure: &Measure| {
+            use Function::{Count, Distinct, Max, Mean, Min, Sum};
+            matches!(measure.function, Count | Sum | Mean | Min | Max | Distinct)
+                && !matches!(measure.of, Operand::Formula(_))
+        };
+        self.row_keys.is_empty()
+            && self.measures.iter().all(fits)
+            && self.all_conditions().all(|condition| condition.on_rows.is_none())
+    }
 }
 
 /// Buckets of time of one width.
@@ -41,25 +89,98 @@ impl Grid {
     }
 }
 
-/// An aggregate, of the numeric value column at some position in the table.
+/// An aggregate function of one operand, over the rows of a group that pass a condition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Measure {
+pub struct Measure {
+    /// What is found.
+    pub function: Function,
+    /// What it is found of. It is worked out only for the rows that pass.
+    pub of: Operand,
+    /// Which of [`Grouping::conditions`] a row must pass, as in SQL's `FILTER`.
+    pub only: Option<usize>,
+}
+
+impl Measure {
     /// `count(*)`.
-    Rows,
-    /// `count(column)`.
-    Count(usize),
-    /// `sum(column)`.
-    Sum(usize),
-    /// `avg(column)`.
-    Mean(usize),
-    /// `min(column)`.
-    Min(usize),
-    /// `max(column)`.
-    Max(usize),
-    /// `last(column, time)`.
-    Last(usize),
-    /// `max(time)`, which comes with the last value of any column.
-    LastTime(usize),
+    pub const ROWS: Self = Self { function: Function::Count, of: Operand::Row, only: None };
+
+    /// A function of the column at this position in the table, over all of a group's rows.
+    pub fn of(function: Function, column: usize) -> Self {
+        Self { function, of: Operand::Column(column), only: None }
+    }
+}
+
+/// What a [`Measure`] finds. Unless it says otherwise, its operand is a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Function {
+    /// `count`.
+    Count,
+    /// `sum`.
+    Sum,
+    /// `avg`.
+    Mean,
+    /// `min`.
+    Min,
+    /// `max`.
+    Max,
+    /// `first(operand, time)`. Of the time column, that is `min(time)`.
+    First,
+    /// `last(operand, time)`. Of the time column, that is `max(time)`.
+    Last,
+    /// `count(DISTINCT operand)`, of a tag.
+    Distinct,
+    /// Any other aggregate. Its operand is a formula that holds the whole call.
+    Call {
+        /// Whether its result is that for the group's rows of the latest time alone.
+        needs_only_latest: bool,
+    },
+}
+
+/// What a [`Measure`] is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Operand {
+    /// The row itself, as in `count(*)`.
+    Row,
+    /// The column at this position in the table.
+    Column(usize),
+    /// The formula at this position in [`Grouping::formulas`].
+    Formula(usize),
+}
+
+/// A row passes if it passes each part. The default has none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Condition {
+    /// A formula of tags that must be true.
+    pub on_tags: Option<usize>,
+    /// Sets that values must be in.
+    pub on_values: Vec<ValueSet>,
+    /// A formula that must be true. It is worked out only for the rows that pass the other parts.
+    pub on_rows: Option<usize>,
+}
+
+/// Some of the values that a numeric column can have. Null is never among them.
+///
+/// A series' least and greatest value in a period often show that all its rows are in a set, or none.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ValueSet {
+    /// The column's position in the table.
+    pub column: usize,
+    /// The least and the greatest key of each range, as in a [`Band`](crate::Band). The ranges are in
+    /// order, and do not meet.
+    pub keys: Vec<[i64; 2]>,
+}
+
+/// A deterministic expression, or a call of an aggregate function, in the SQL layer's encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Formula {
+    /// The columns that it reads, as positions in the table.
+    pub columns: Vec<usize>,
+    /// The encoding. It holds no name that the query chose.
+    pub code: Bytes,
+    /// The time zone in which its functions are found.
+    pub zone: Arc<str>,
+    /// As `EXPLAIN` shows it.
+    pub text: Arc<str>,
 }
 
 #[cfg(test)]

@@ -18,7 +18,9 @@ mod user;
 
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Band, Filter, TagRange, TagSet, TimeRange};
-pub use grouping::{Grid, Grouping, Measure, WHOLE_NUMBER};
+pub use grouping::{
+    Condition, Formula, Function, Grid, Grouping, Measure, Operand, ValueSet, WHOLE_NUMBER,
+};
 pub use id::{
     Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold, WriteId,
 };

@@ -169,7 +169,7 @@ impl Execution {
 
     /// Leaves a routed plan's aggregates to the store, unless it is to run in stages even so.
     fn size(&self, plan: LogicalPlan) -> datafusion::common::Result<(LogicalPlan, Size)> {
-        let native = native::rewrite(plan.clone(), |table, _, grouping| {
+        let native = native::rewrite(plan.clone(), &self.states, |table, _, grouping| {
             let holds = |route: &Route| native::holds_for(grouping, route.times);
             self.native && table.route().is_some_and(holds)
         })?;

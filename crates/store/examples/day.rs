@@ -10,12 +10,12 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use arrow::array::Float64Array;
 use cpu_time::ThreadTime;
 use trefoil_model::{
-    Column, ColumnType, Filter, Grid, Grouping, LogIndex, LogPosition, Measure, Rows, Stamp, Table,
-    TableDefinition, Tag, TagColumn, TagSet, Term, WriteId,
+    Column, ColumnType, Filter, Function, Grid, Grouping, LogIndex, LogPosition, Measure, Rows,
+    Stamp, Table, TableDefinition, Tag, TagColumn, TagSet, Term, WriteId,
 };
 use trefoil_store::{Cache, Options, Replica, Write};
 
@@ -58,12 +58,17 @@ fn main() -> Result<()> {
     println!("the first estimate: {:.2} ms", timed(|| replica.view().estimate(&filter))?.1);
     for minutes in [1, 10, 60, 360, 1_440] {
         let grid = Some(Grid { width: minutes * 60 * SECOND, origin: 0 });
-        let grouping = Grouping { tags: Vec::new(), grid, measures: vec![Measure::Mean(3)] };
+        let grouping = Grouping {
+            grid,
+            measures: vec![Measure::of(Function::Mean, 3)],
+            ..Grouping::default()
+        }
+        .into();
         let replica = open()?;
         let panel = || {
             let (view, cache) = (replica.view(), Cache::new(0));
-            let planned = view.aggregate(Stamp(i64::MAX - 1), &filter, &grouping, Some(&cache))?;
-            let mut aggregation = planned.context("a panel has too many cells")?;
+            let mut aggregation =
+                view.aggregate(Stamp(i64::MAX - 1), &filter, &grouping, Some(&cache))?;
             while aggregation.step()?.is_none() {}
             anyhow::Ok(())
         };

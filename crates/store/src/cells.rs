@@ -52,6 +52,11 @@ impl Cells {
         Self { value, ty, bits: Vec::new(), nulls: Vec::new(), text: Vec::new() }
     }
 
+    /// An empty column for values that are computed, and so are none of a table's.
+    pub fn of_type(ty: ColumnType) -> Self {
+        Self { value: usize::MAX, ty, bits: Vec::new(), nulls: Vec::new(), text: Vec::new() }
+    }
+
     /// An empty column like this one.
     pub fn emptied(&self) -> Self {
         Self { bits: Vec::new(), nulls: Vec::new(), text: Vec::new(), ..*self }

@@ -10,9 +10,11 @@ use crate::rowset::{RowSet, range_of, runs};
 use crate::series::Selection;
 
 /// The touches that are remembered: some minutes of a busy partition.
-const REMEMBERED: usize = 2048;
+const REMEMBERED: usize = 8192;
 /// A write is described by at most so many touches.
-const TOUCHES_PER_WRITE: usize = 8;
+const TOUCHES_PER_WRITE: usize = 32;
+/// Rows whose times are within so many microseconds of a touch join it.
+const NEAR: u64 = 2_000_000;
 
 /// A box around some rows of a write. The rows that they replace have the same keys, so it is around
 /// those too.
@@ -35,16 +37,18 @@ impl Touch {
 pub struct Touches(Vec<Touch>);
 
 impl Touches {
-    /// Each time gets a box of its own while there are few, so that a correction which comes with
-    /// fresh rows does not seem to touch all that lies between them.
+    /// Times that lie apart get boxes of their own while there are few, so that a correction which comes
+    /// with fresh rows does not seem to touch all that lies between them. Fresh rows share a box even
+    /// if each machine has its own clock.
     pub fn add(&mut self, rows: &RowSet) {
         for run in runs(&rows.times) {
             let (time, ids) = (rows.times[run.start], &rows.series[run]);
             let ends = ids.iter().fold([u32::MAX, 0], |[a, b], &id| [a.min(id), b.max(id)]);
-            let touch = Touch { time: range_of([time]), series: ends };
+            let touch = Touch { time: TimeRange { first: time, last: time }, series: ends };
+            let distance = |it: &Touch| time.abs_diff(time.clamp(it.time.first, it.time.last));
             let is_full = self.0.len() == TOUCHES_PER_WRITE;
-            match self.0.last_mut() {
-                Some(last) if is_full || last.time == touch.time => last.widen(touch),
+            match self.0.iter_mut().min_by_key(|it| distance(it)) {
+                Some(nearest) if is_full || distance(nearest) <= NEAR => nearest.widen(touch),
                 _ => self.0.push(touch),
             }
         }

@@ -52,7 +52,9 @@ mod version;
 mod wire;
 mod writers;
 
-pub use aggregate::{Aggregation, Cache, Totals, Whole};
+pub use aggregate::{
+    Accumulator, Aggregate, Aggregation, Cache, Compiled, Totals, Whole, declined,
+};
 pub use apply::Write;
 pub use audit::Scrub;
 pub use checkpoint::{Checkpoint, MANIFEST_NAME, still_to_copy};

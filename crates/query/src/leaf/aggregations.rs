@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, MutexGuard};
-use trefoil_model::{Error, ErrorKind, PartitionId};
+use trefoil_model::{Error, PartitionId};
 use trefoil_store::{Aggregation, Totals};
 
 use super::morsels::{Backlog, TURN};
@@ -19,11 +19,6 @@ use crate::failure::from_datafusion;
 const TURNSTILES: usize = 1 << 12;
 /// The query ahead may be one that its client has stopped reading.
 const MAX_WAIT: Duration = Duration::from_secs(2);
-
-/// The error that has a query planned again without the store's help. No client sees it.
-pub(super) fn too_many() -> Error {
-    ErrorKind::TooLarge.error("an aggregate has too many groups for the store")
-}
 
 /// Lets aggregations that would fill the same tiles through one at a time.
 ///

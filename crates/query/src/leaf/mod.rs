@@ -6,7 +6,8 @@
 //! leaf ([`exec`]) sends that to each chosen node ([`fetch`], over the [`wire`]), whose [`scanner`]
 //! runs it over its replicas' [`morsels`]. A request that is overdue gets a [`hedge`].
 //!
-//! An aggregate that the store can work out by itself needs no fragment. Its leaf ([`totals`]) takes
+//! An aggregate over a scan is left to the store, which caches its tiles. Whatever the store cannot
+//! compute by itself goes with it as a [`formula`]. Its leaf ([`totals`]) takes
 //! the same route and the same fetch, and the scanner runs the store's [`aggregations`] for it.
 //!
 //! A plan that runs in a worker reaches all of this through its node, behind the trait in [`replicas`].
@@ -21,6 +22,7 @@ mod cancellation;
 mod estimates;
 mod exec;
 mod fetch;
+mod formula;
 mod fragment;
 mod hedge;
 mod inquiry;
@@ -39,6 +41,7 @@ mod wire;
 
 pub(crate) use cancellation::CancellationId;
 pub(crate) use exec::{LeafCodec, LeafExec, Source};
+pub(crate) use formula::encode as encode_formula;
 pub(crate) use morsels::ScanExec;
 pub(crate) use pushdown::PushIntoLeaves;
 pub(crate) use replicas::Replicas;

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use trefoil_model::{Error, Grouping, PartitionId, Result};
-use trefoil_store::{Aggregation, Cache, Totals, View, Whole};
+use trefoil_model::{Error, PartitionId, Result};
+use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
 
 use super::aggregations::{self, Turnstiles};
 use super::morsels::Backlog;
@@ -17,7 +17,7 @@ use super::scanner::{Failure, Scan, Scanner};
 #[derive(Clone)]
 pub(super) struct Question {
     pub scan: Arc<Scan>,
-    pub grouping: Arc<Grouping>,
+    pub aggregate: Aggregate,
     pub cache: Option<Cache>,
 }
 
@@ -31,7 +31,7 @@ pub(super) enum Begun {
 impl Question {
     pub fn begin(&self, view: View) -> Result<Begun> {
         let (Scan { stamp, filter, .. }, cache) = (&*self.scan, self.cache.as_ref());
-        let whole = cache.and_then(|_| view.whole(*stamp, filter, &self.grouping));
+        let whole = cache.and_then(|_| view.whole(*stamp, filter, &self.aggregate.grouping));
         match cache.zip(whole.as_ref()).and_then(|(cache, whole)| cache.recall(whole)) {
             Some(totals) => Ok(Begun::Recalled(totals)),
             None if whole.is_some() || !view.is_at_hand() => Ok(Begun::PutOff(view, whole)),
@@ -41,8 +41,7 @@ impl Question {
 
     fn plan(&self, view: &View) -> Result<Aggregation> {
         let Scan { stamp, filter, .. } = &*self.scan;
-        let planned = view.aggregate(*stamp, filter, &self.grouping, self.cache.as_ref())?;
-        planned.ok_or_else(aggregations::too_many)
+        view.aggregate(*stamp, filter, &self.aggregate, self.cache.as_ref())
     }
 }
 

@@ -68,10 +68,12 @@ impl Replicas for Dispatcher {
         memory.try_grow(totals.iter().map(Totals::bytes).sum()).map_err(from_datafusion)?;
 
         let are_few = totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
-        let (table, grouping) = (route.entry.table.clone(), grouping.clone());
-        let finish = async move { Totals::merge(totals).into_batch(&table, &grouping) };
-        let batch = if are_few { finish.await } else { scanner.bulk().run(finish).await }?;
-        Ok(Some(Groups::new(batch, memory)))
+        let (table, aggregate) = (route.entry.table.clone(), scanner.compile(grouping)?);
+        let finish = async move { Totals::merge(totals).into_batch(&table, &aggregate) };
+        match if are_few { finish.await } else { scanner.bulk().run(finish).await } {
+            Err(error) if error.kind == ErrorKind::TooLarge => Ok(None),
+            batch => Ok(Some(Groups::new(batch?, memory))),
+        }
     }
 
     fn fetch(

@@ -25,9 +25,10 @@ use trefoil_model::{
     Error, ErrorKind, Estimate, Filter, Grouping, PartitionId, Result, Stamp, Threshold,
 };
 use trefoil_router::{Class, Load, Loads, Starvation};
-use trefoil_store::{Cache, Totals, View};
+use trefoil_store::{Aggregate, Cache, Totals, View};
 
 use super::aggregations::{self, Turnstiles};
+use super::formula::Formulas;
 use super::morsels::{Backlog, Morsels};
 use super::past::{self, Begun, Question};
 use super::{fragment, tag_tests};
@@ -139,6 +140,7 @@ pub(crate) struct Scanner {
     turnstiles: [Arc<Turnstiles>; 2],
     starvation: Mutex<Starvation>,
     cache: Cache,
+    formulas: Formulas,
 }
 
 impl Scanner {
@@ -148,12 +150,17 @@ impl Scanner {
         bulk: Arc<Bulk>,
         cache: Cache,
     ) -> Self {
-        let (backlogs, turnstiles, starvation) = Default::default();
-        Self { cluster, states, bulk, backlogs, turnstiles, starvation, cache }
+        let (backlogs, turnstiles, starvation, formulas) = Default::default();
+        Self { cluster, states, bulk, backlogs, turnstiles, starvation, cache, formulas }
     }
 
     pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
         &self.states.runtime.memory_pool
+    }
+
+    /// A grouping, with its formulas ready to run.
+    pub(super) fn compile(&self, grouping: &Arc<Grouping>) -> Result<Aggregate> {
+        self.formulas.compile(grouping, &self.states)
     }
 
     pub(super) fn bulk(&self) -> &Bulk {
@@ -249,7 +256,8 @@ impl Scanner {
         shortcuts: bool,
     ) -> Result<Summary, Failure> {
         let cache = shortcuts.then(|| self.cache.clone());
-        let question = Question { scan: read.scan.clone(), grouping, cache };
+        let aggregate = self.compile(&grouping)?;
+        let question = Question { scan: read.scan.clone(), aggregate, cache };
         let (mut begun, mut put_off, mut done) = (Vec::new(), Vec::new(), Vec::new());
         for (partition, share) in self.open(read, |view| question.begin(view)).await? {
             match share {
@@ -267,7 +275,7 @@ impl Scanner {
         done.extend(past::run(put_off, &question, lanes, shared).await?);
         let blocks = done.iter().map(|(_, blocks)| blocks).sum();
         let totals = Totals::merge(done.into_iter().map(|(totals, _)| totals).collect());
-        Ok(self.summary(blocks, Some(totals)))
+        Ok(self.summary(blocks, Some(totals.compacted(&question.aggregate)?)))
     }
 
     async fn run(

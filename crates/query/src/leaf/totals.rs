@@ -2,7 +2,7 @@
 //!
 //! Each node sends the totals of its partitions, and the gateway merges them into finished groups.
 //! That is done before the plan above starts. So if the store declines, because there would be too
-//! many groups, no row has left yet, and the query can still be planned again without its help.
+//! many groups or a formula has failed, no row has left yet, and the query can still be planned again without its help.
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
@@ -20,7 +20,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
-use trefoil_model::{Grouping, Measure, Result};
+use trefoil_model::{Condition, Function, Grouping, Measure, Operand, Result, Table};
 
 use super::morsels::{relabel, unordered};
 use super::route::{Route, Routing};
@@ -97,24 +97,51 @@ impl DisplayAs for TotalsExec {
         nodes.dedup();
         write!(f, "LeafExec: table={}, partitions={partitions}, nodes={nodes:?}", table.name)?;
 
-        let name = |column: usize| &table.columns[column].name;
-        let grid = grouping.grid.map(|grid| format!("every {} s", grid.width as f64 / 1e6));
-        let tags = grouping.tags.iter().map(|&tag| name(tag).clone());
-        let keys: Vec<_> = grid.into_iter().chain(tags).collect();
-        let measure = |measure: &Measure| match *measure {
-            Measure::Rows => "count(*)".into(),
-            Measure::Count(column) => format!("count({})", name(column)),
-            Measure::Sum(column) => format!("sum({})", name(column)),
-            Measure::Mean(column) => format!("avg({})", name(column)),
-            Measure::Min(column) => format!("min({})", name(column)),
-            Measure::Max(column) => format!("max({})", name(column)),
-            Measure::Last(column) => format!("last({})", name(column)),
-            Measure::LastTime(_) => format!("max({})", name(table.time)),
-        };
-        let measures: Vec<String> = grouping.measures.iter().map(measure).collect();
-        let (keys, measures) = (keys.join(", "), measures.join(", "));
         let shortcuts = if *shortcuts { "on" } else { "off" };
-        write!(f, "\n  | Totals: by=[{keys}], measures=[{measures}], shortcuts={shortcuts}")
+        write!(f, "\n  | Totals: {}, shortcuts={shortcuts}", describe(table, grouping))
+    }
+}
+
+/// A grouping, as `EXPLAIN` shows it.
+fn describe(table: &Table, grouping: &Grouping) -> String {
+    let name = |column: usize| table.columns[column].name.clone();
+    let formula = |&at: &usize| grouping.formulas[at].text.to_string();
+    let condition = |condition: &Condition| {
+        let sets = condition.on_values.iter().map(|set| format!("{} in ranges", name(set.column)));
+        let parts = condition.on_tags.iter().map(formula).chain(sets);
+        Vec::from_iter(parts.chain(condition.on_rows.iter().map(formula))).join(" AND ")
+    };
+    let measure = |measure: &Measure| {
+        let of = match measure.of {
+            Operand::Row => "*".into(),
+            Operand::Column(column) => name(column),
+            Operand::Formula(at) => formula(&at),
+        };
+        let is_of_time = measure.of == Operand::Column(table.time);
+        let call = match measure.function {
+            Function::Count => format!("count({of})"),
+            Function::Sum => format!("sum({of})"),
+            Function::Mean => format!("avg({of})"),
+            Function::First if !is_of_time => format!("first({of})"),
+            Function::Last if !is_of_time => format!("last({of})"),
+            Function::Min | Function::First => format!("min({of})"),
+            Function::Max | Function::Last => format!("max({of})"),
+            Function::Distinct => format!("count(DISTINCT {of})"),
+            Function::Call { .. } => of,
+        };
+        match measure.only {
+            Some(at) => format!("{call} where {}", condition(&grouping.conditions[at])),
+            None => call,
+        }
+    };
+    let grid = grouping.grid.map(|grid| format!("every {} s", grid.width as f64 / 1e6));
+    let computed = [&grouping.time_keys, &grouping.tag_keys, &grouping.row_keys];
+    let keys = grid.into_iter().chain(grouping.tags.iter().copied().map(name));
+    let keys = Vec::from_iter(keys.chain(computed.into_iter().flatten().map(formula))).join(", ");
+    let measures = Vec::from_iter(grouping.measures.iter().map(measure)).join(", ");
+    match condition(&grouping.condition) {
+        none if none.is_empty() => format!("by=[{keys}], measures=[{measures}]"),
+        some => format!("by=[{keys}], measures=[{measures}], where=[{some}]"),
     }
 }
 

@@ -74,9 +74,12 @@ impl UserTable {
         self.routed.as_ref().map(|(route, _)| &**route)
     }
 
-    /// Those of its predicates that do not fit its route's filter, once it has one.
-    pub fn residual(&self) -> &[Expr] {
-        self.routed.as_ref().map_or(&[], |(_, residual)| residual)
+    /// Those of its scan's predicates that do not fit its route's filter, or all until it has one.
+    pub fn residual(&self, scan: &TableScan) -> Vec<Expr> {
+        match &self.routed {
+            Some((_, residual)) => residual.clone(),
+            None => unnormalize_cols(scan.filters.iter().cloned()),
+        }
     }
 }
 

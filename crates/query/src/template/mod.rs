@@ -111,7 +111,7 @@ impl Template {
         if scans_of(&plan).iter().flat_map(|scan| &scan.filters).any(has_now) {
             return None;
         }
-        let native = native::rewrite(plan.clone(), |_, scan, _| scan.filters.is_empty()).ok()?;
+        let native = native::rewrite(plan.clone(), states, |_, _, _| true).ok()?;
         let tail = Tail::of(&native.data, &states.narrow)
             .map(|it| (Arc::new(it), bounded::plan(&native.data)));
         let (schema, is_bounded) = (Wanted::Rows.schema(&plan), bounded::plan(&plan).is_some());

@@ -107,7 +107,7 @@ async fn filters_partial_aggregates_and_top_k_run_on_the_replicas() {
     let cluster = TestCluster::with_readings(5).await;
     for (sql, operators) in [
         (
-            "SELECT sensor, avg(value) FROM readings WHERE value > 1 GROUP BY 1",
+            "SELECT sensor, median(value) FROM readings WHERE value > 1 GROUP BY 1",
             ["AggregateExec: mode=Partial", "FilterExec"],
         ),
         (
@@ -202,18 +202,64 @@ async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
         ),
         ("site", "(array_agg(value ORDER BY time DESC))[1]", "+00:00", true),
         ("site", "(array_agg(value ORDER BY time DESC))[2]", "+00:00", false),
-        ("site", "first_value(value ORDER BY time)", "+00:00", false),
-        ("site", "last_value(value ORDER BY time) IGNORE NULLS", "+00:00", false),
-        ("site", "last(value, time) FILTER (WHERE value > 9)", "+00:00", false),
-        ("site", "count(value) FILTER (WHERE sensor = 's7')", "+00:00", false),
-        ("date_trunc('hour', time)", "max(value)", "Europe/Berlin", false),
-        ("time_bucket('1 day', time, 'Europe/Berlin')", "count(*)", "+00:00", false),
-        (&format!("({epoch})::real"), "count(*)", "+00:00", false),
-        ("turbine / 2", "count(*)", "+00:00", false),
-        ("site", "count(DISTINCT turbine), count(*)", "+00:00", false),
-        ("site", "sum(value::real)", "+00:00", false),
-        ("site", "last(value, turbine)", "+00:00", false),
-        ("site", "avg(value) FILTER (WHERE turbine < 2)", "+00:00", false),
+        ("site", "median(value), avg(value)", "+00:00", false),
+        ("site", "string_agg(sensor, ',' ORDER BY time, turbine)", "+00:00", false),
+        ("repeat(site, turbine)", "count(*)", "+00:00", false),
+        ("site", "first_value(value ORDER BY time), first(value, time), min(time)", "+00:00", true),
+        ("site", "last_value(value ORDER BY time) IGNORE NULLS", "+00:00", true),
+        ("site", "last(value, time) FILTER (WHERE value > 9)", "+00:00", true),
+        ("site", "count(value) FILTER (WHERE sensor = 's7'), max(sensor)", "+00:00", true),
+        ("date_trunc('hour', time)", "max(value)", "Europe/Berlin", true),
+        ("date_trunc('month', time)", "max(value)", "Asia/Kathmandu", true),
+        ("time_bucket('1 day', time, 'Europe/Berlin')", "count(*)", "+00:00", true),
+        ("extract(minute from time)::int % 2", "stddev(value)", "America/St_Johns", true),
+        ("extract(second from time) < 30", "avg(value)", "+00:00", true),
+        ("time", "count(DISTINCT turbine), sum(value)", "Europe/Berlin", true),
+        (&format!("({epoch})::real"), "count(*)", "+00:00", true),
+        ("turbine / 2", "count(*), count(DISTINCT site)", "+00:00", true),
+        ("upper(right(sensor, 1)) < '2'", "count(DISTINCT turbine)", "+00:00", true),
+        ("floor(value / 10)", "count(*), max(turbine), max(time)", "+00:00", true),
+        ("CASE WHEN value > 60 THEN site END", "avg(value * 1.8 + 32)", "+00:00", true),
+        ("value > turbine * 9", "count(DISTINCT sensor)", "+00:00", true),
+        ("site", "count(DISTINCT turbine), count(*)", "+00:00", true),
+        (epoch, "count(DISTINCT turbine), min(value)", "+00:00", true),
+        (epoch, "count(DISTINCT value)", "+00:00", true),
+        ("site", "count(DISTINCT turbine) FILTER (WHERE value > 120), count(*)", "+00:00", true),
+        (
+            "site",
+            "sum(value::real), sum(turbine), sum(turbine::bigint), avg(turbine)",
+            "+00:00",
+            true,
+        ),
+        ("site", "sum(round(value::numeric, 1)), max(value::text)", "+00:00", true),
+        ("site", "last(value, turbine), last(sensor, time), last(value > 9, time)", "+00:00", true),
+        ("site", "avg(value) FILTER (WHERE turbine < 2), bool_or(value > 125)", "+00:00", true),
+        (
+            "site",
+            "corr(value, turbine), regr_count(value, turbine), bit_or(turbine)",
+            "+00:00",
+            true,
+        ),
+        (
+            "site",
+            "var_pop(value) FILTER (WHERE turbine = 1), approx_distinct(sensor)",
+            "+00:00",
+            true,
+        ),
+        (
+            epoch,
+            "approx_percentile_cont(0.9) WITHIN GROUP (ORDER BY CASE WHEN value > 5 THEN value END)",
+            "+00:00",
+            true,
+        ),
+        (
+            "sensor",
+            "sum(CASE WHEN value BETWEEN 20 AND 80 THEN 1 ELSE 0 END),
+             sum(CASE WHEN turbine = 2 THEN value ELSE 0 END),
+             avg(CASE WHEN value <> 0 THEN 1 / value END), count(*) FILTER (WHERE value < -1)",
+            "+00:00",
+            true,
+        ),
     ] {
         let sql = format!(
             "SELECT * FROM (SELECT {key}, {function} FROM readings r WHERE sensor < 's4' GROUP BY 1) a
@@ -229,7 +275,7 @@ async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_condition_that_fits_no_filter_is_checked_on_the_groups_if_it_can_be() {
+async fn a_condition_that_fits_no_filter_is_checked_by_the_store_if_it_is_bounded() {
     let cluster = TestCluster::with_readings(20).await;
     let (each, present) = ("date_bin('1 second', time), turbine, sensor", "value IS NOT NULL");
     let pivot = "site, avg(value) FILTER (WHERE sensor = 's1')";
@@ -244,9 +290,14 @@ async fn a_condition_that_fits_no_filter_is_checked_on_the_groups_if_it_can_be()
         (&format!("{each}, count(DISTINCT site)"), present, "1, 2, 3", true),
         ("count(*), sum(value)", present, "()", true),
         ("turbine, avg(value)", "sensor ~ '[135]$'", "1", true),
-        ("turbine, sensor, last(value, time)", present, "1, 2", false),
-        ("turbine, avg(value)", "turbine < 3 OR value IS NOT NULL", "1", false),
-        ("turbine, count(*)", "value IS NULL", "1", false),
+        ("turbine, sensor, last(value, time)", present, "1, 2", true),
+        ("turbine, avg(value)", "turbine < 3 OR value IS NOT NULL", "1", true),
+        ("turbine, count(*)", "value IS NULL", "1", true),
+        ("turbine, count(*)", "value NOT BETWEEN 5 AND 90 AND value <> 100", "1", true),
+        ("turbine, stddev(value)", "value IN (1, 2, 3.5) OR NOT value <= 70", "1", true),
+        ("turbine, max(value)", "value < 'NaN' AND value >= -0.0 AND abs(value) < 50", "1", true),
+        ("count(*), stddev(value), bool_and(value > 0)", "value > 1e9", "()", true),
+        ("turbine, count(*)", "length(repeat(site, value::int)) > 90", "1", false),
     ] {
         let keys = format!("GROUP BY {keys}").replace("GROUP BY ()", "");
         let sql = format!("SELECT {items} FROM readings r WHERE ({condition}) {keys} ORDER BY 1");
@@ -258,6 +309,17 @@ async fn a_condition_that_fits_no_filter_is_checked_on_the_groups_if_it_can_be()
             assert_eq!(cluster.rows(&sql).await, expected, "{sql}");
         }
     }
+}
+
+/// A formula of tags is worked out for every series that the filter leaves, rows or no rows.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_formula_fails_a_query_only_if_one_of_its_rows_fails_it() {
+    let cluster = TestCluster::with_readings(20).await;
+    let sql = |condition| {
+        format!("SELECT 6 / (turbine - 3), count(*) FROM readings WHERE {condition} GROUP BY 1")
+    };
+    assert!(cluster.rows(&sql("value > 1e9")).await.is_empty());
+    assert_eq!(cluster.error(&sql("value < 1e9")).await.kind, ErrorKind::DivisionByZero);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

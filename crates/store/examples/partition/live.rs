@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use trefoil_fleet::data::{Fleet, MODELS, REGIONS};
 use trefoil_fleet::traffic::{self, Class, Key, Query, REFRESH};
-use trefoil_model::{Filter, Grid, Grouping, Measure, Stamp, TagSet, TimeRange};
-use trefoil_store::{Cache, Replica};
+use trefoil_model::{Filter, Function, Grid, Grouping, Measure, Stamp, TagSet, TimeRange};
+use trefoil_store::{Aggregate, Cache, Replica};
 
 use crate::timed;
 use crate::workload::{SECOND, position};
@@ -31,7 +31,7 @@ struct Panel {
     phase: i64,
     window: Option<i64>,
     filter: Filter,
-    grouping: Grouping,
+    grouping: Aggregate,
 }
 
 impl Live {
@@ -49,7 +49,7 @@ impl Live {
                     _ => shards,
                 };
                 if dashboard.number % share == 0 && class.name().starts_with(only) {
-                    let (filter, grouping) = (filter(fleet, query), grouping(query));
+                    let (filter, grouping) = (filter(fleet, query), grouping(query).into());
                     let window = query.window.map(|window| window.seconds * SECOND);
                     panels.push(Panel {
                         class: *class,
@@ -80,9 +80,8 @@ impl Live {
                 &mut self.costs.entry(*class).or_default()[usize::from(is_warm)];
             *count += 1;
             *blocks += timed(time, || -> Result<u64> {
-                let planned =
+                let mut aggregation =
                     replica.view().aggregate(Stamp(due), &filter, grouping, Some(&self.cache))?;
-                let mut aggregation = planned.context("a panel has too many cells")?;
                 while aggregation.step()?.is_none() {}
                 Ok(aggregation.blocks_read())
             })?;
@@ -138,12 +137,12 @@ fn grouping(query: &Query) -> Grouping {
     }
     for measure in &query.measures {
         match measure {
-            traffic::Measure::Count => grouping.measures.push(Measure::Rows),
-            traffic::Measure::Sum => grouping.measures.push(Measure::Sum(value)),
-            traffic::Measure::Avg => grouping.measures.push(Measure::Mean(value)),
-            traffic::Measure::Min => grouping.measures.push(Measure::Min(value)),
-            traffic::Measure::Max => grouping.measures.push(Measure::Max(value)),
-            traffic::Measure::Last => grouping.measures.push(Measure::Last(value)),
+            traffic::Measure::Count => grouping.measures.push(Measure::ROWS),
+            traffic::Measure::Sum => grouping.measures.push(Measure::of(Function::Sum, value)),
+            traffic::Measure::Avg => grouping.measures.push(Measure::of(Function::Mean, value)),
+            traffic::Measure::Min => grouping.measures.push(Measure::of(Function::Min, value)),
+            traffic::Measure::Max => grouping.measures.push(Measure::of(Function::Max, value)),
+            traffic::Measure::Last => grouping.measures.push(Measure::of(Function::Last, value)),
             traffic::Measure::DistinctTurbines => grouping.tags.push(position("turbine")),
         }
     }

@@ -11,7 +11,7 @@ mod workload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use clap::Parser;
@@ -226,8 +226,7 @@ fn measure(view: &View, query: &Query, repeats: usize) -> Result<()> {
         let shift = refreshes_ago * REFRESH + REFRESH / 2;
         let time = TimeRange { first: first - shift, last: last - shift };
         let filter = Filter { time, ..query.filter.clone() };
-        let planned = view.aggregate(Stamp(i64::MAX), &filter, &query.grouping, cache)?;
-        let mut aggregation = planned.context("a panel has too many cells")?;
+        let mut aggregation = view.aggregate(Stamp(i64::MAX), &filter, &query.grouping, cache)?;
         while aggregation.step()?.is_none() {}
         Ok(())
     };

@@ -6,10 +6,10 @@ use anyhow::Result;
 use arrow::array::Float64Array;
 use trefoil_fleet::data::{Fleet, MODELS, Outbox, REGIONS};
 use trefoil_model::{
-    Column, ColumnType, Filter, Grid, Grouping, Measure, Rows, Stamp, Table, TableDefinition, Tag,
-    TagColumn, TagSet, TimeRange, WriteId,
+    Column, ColumnType, Filter, Function, Grid, Grouping, Measure, Rows, Stamp, Table,
+    TableDefinition, Tag, TagColumn, TagSet, TimeRange, WriteId,
 };
-use trefoil_store::Write;
+use trefoil_store::{Aggregate, Write};
 
 use crate::Arguments;
 
@@ -23,7 +23,7 @@ pub struct Query {
     pub filter: Filter,
     pub columns: Vec<usize>,
     /// What its panel makes of the rows.
-    pub grouping: Grouping,
+    pub grouping: Aggregate,
 }
 
 pub struct Workload {
@@ -115,13 +115,18 @@ fn queries(fleet: &Fleet, now: i64) -> Vec<Query> {
         let (has, value) = (|name| columns.contains(&name), position("value"));
         let columns: Vec<usize> = columns.iter().map(|&name| position(name)).collect();
         let width = if has("sensor") { 10 * SECOND } else { 60 * SECOND };
-        let measures = [Measure::Mean(value), Measure::Min(value), Measure::Max(value)];
+        let measures = [
+            Measure::of(Function::Mean, value),
+            Measure::of(Function::Min, value),
+            Measure::of(Function::Max, value),
+        ];
         let grouping = Grouping {
             tags: columns.iter().copied().filter(|column| (1..value).contains(column)).collect(),
             grid: has("time").then_some(Grid { width, origin: 0 }),
             measures: measures.into_iter().filter(|_| has("value")).collect(),
+            ..Grouping::default()
         };
-        Query { name, filter, columns, grouping }
+        Query { name, filter, columns, grouping: grouping.into() }
     };
     let one = &fleet.turbines[fleet.turbines.len() / 2];
     let home = &fleet.sites[one.site];

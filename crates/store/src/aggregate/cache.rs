@@ -1,30 +1,28 @@
 //! The cells of tiles that earlier queries worked out.
 //!
-//! Nothing is ever invalidated, so writing pays nothing for the cache. An entry says at which stamp
-//! it was true, and a query asks the replica's [changes](crate::changes) which of its slabs a write
-//! has touched between that stamp and its own.
+//! Nothing is ever invalidated, so writing pays nothing for the cache. Cached tiles say at which stamp
+//! they were true, and a query asks the replica's [changes](crate::changes) which times a write has
+//! touched between that stamp and its own.
+//!
+//! An entry is for one aggregate of one replica, and holds the tiles of the last few *windows* that it
+//! was asked over. A query may take tiles from all of them, and replaces only the one that it follows.
 
-use std::collections::BTreeMap;
-use std::hash::Hash;
 use std::sync::Arc;
 
-use quick_cache::Weighter;
-use trefoil_model::{Filter, Grid, Grouping, Stamp, TagSet, TagTest, TimeRange};
+use foldhash::HashSet;
+use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_resources::Share;
 
 use super::excerpt::{Excerpt, Label};
-use super::groups::Groups;
-use super::packed::Packed;
-use super::sheet::Part;
+use super::groups::Resolved;
+use super::partial::Slab;
+use super::tiles::SECOND;
 use super::{Totals, Whole};
-use crate::series::Selection;
-use crate::shelf::{ByBytes, Shelf, shelf};
 use crate::version::Version;
 
-/// What an entry is expected to weigh, and what it weighs besides its cells and its filter.
+/// What an entry is expected to weigh, and what it weighs besides its cells and its key's texts.
 const USUAL_BYTES: u64 = 16 << 10;
 const KEY_BYTES: usize = 1 << 10;
-/// An entry must fit in one, so there are few.
-const SHARDS: usize = 4;
 /// Finding the groups of so many series takes longer than the rest of a refresh, so they are kept,
 /// in this share of the cache.
 const CROWD: usize = 4096;
@@ -33,102 +31,134 @@ const CROWDS_SHARE: u64 = 16;
 const EXCERPTS_SHARE: u64 = 8;
 /// The share of the cache for the totals of [whole replicas](super::wholes).
 const WHOLES_SHARE: u64 = 16;
+/// An entry has at most so many windows, and drops one that has not been asked for in so long.
+const MAX_WINDOWS: usize = 4;
+const MAX_IDLE: i64 = 900 * SECOND;
+/// A window follows another if both its ends are as far from the present, to within this.
+const DRIFT: u64 = 30 * SECOND as u64;
+
+type Named<K, V> = trefoil_resources::Cache<K, V>;
 
 /// Partial aggregates, for any number of replicas, in bounded memory. Clones share them.
 #[derive(Clone)]
 pub struct Cache {
-    slabs: Arc<Shelf<Key, Arc<Slabs>>>,
-    crowds: Arc<Shelf<CrowdKey, Resolved>>,
-    excerpts: Arc<Shelf<u64, Arc<Excerpt>>>,
-    wholes: Arc<Shelf<Whole, Totals>>,
+    tiles: Named<Key, Entry>,
+    /// Each with the number of series that the replica had.
+    crowds: Named<Key, (usize, Arc<Resolved>)>,
+    excerpts: Named<u64, Arc<Excerpt>>,
+    wholes: Named<Whole, Totals>,
+    has_tiles: bool,
 }
 
-/// A replica, the series that it had, a filter on their tags, and the tags that group them.
-type CrowdKey = (u64, usize, BTreeMap<usize, TagSet>, Vec<TagTest>, Vec<usize>);
-/// The series that pass a filter, unless all do, and their groups.
-pub type Resolved = (Option<Selection>, Arc<Groups>);
+/// The windows of one key, the most recently used first.
+pub type Entry = Arc<[Arc<Window>]>;
 
 impl Cache {
     /// A cache of about so many bytes at most.
     pub fn new(bytes: u64) -> Self {
-        let (crowds, excerpts) = (bytes / CROWDS_SHARE, bytes / EXCERPTS_SHARE);
-        let wholes = bytes / WHOLES_SHARE;
-        let slabs = shared(bytes - crowds - excerpts - wholes);
-        Self { slabs, crowds: shared(crowds), excerpts: shared(excerpts), wholes: shared(wholes) }
+        let [crowds, excerpts, wholes] =
+            [CROWDS_SHARE, EXCERPTS_SHARE, WHOLES_SHARE].map(|share| bytes / share);
+        let tiles = bytes - crowds - excerpts - wholes;
+        Self {
+            tiles: Named::new("tiles", Share::Tiles, tiles, USUAL_BYTES),
+            crowds: Named::new("selections", Share::Tiles, crowds, USUAL_BYTES),
+            excerpts: Named::new("edge_rows", Share::Tiles, excerpts, USUAL_BYTES),
+            wholes: Named::new("partition_totals", Share::Tiles, wholes, USUAL_BYTES),
+            has_tiles: true,
+        }
+    }
+
+    /// The same cache, for aggregates that use summaries but neither use nor make tiles.
+    pub fn without_tiles(&self) -> Self {
+        Self { has_tiles: false, ..self.clone() }
+    }
+
+    pub(super) fn has_tiles(&self) -> bool {
+        self.has_tiles
     }
 
     /// The bytes that it holds.
     pub fn bytes(&self) -> u64 {
-        self.slabs.weight() + self.crowds.weight() + self.excerpts.weight() + self.wholes.weight()
+        self.tiles.bytes() + self.crowds.bytes() + self.excerpts.bytes() + self.wholes.bytes()
     }
 
     /// Keeps the totals of a whole replica.
     pub fn remember(&self, whole: Whole, totals: Totals) {
-        self.wholes.insert(whole, totals);
+        let bytes = whole.key.bytes() + totals.bytes();
+        self.wholes.insert(whole, totals, bytes as u64);
     }
 
     /// Those totals, if it still has them.
     pub fn recall(&self, whole: &Whole) -> Option<Totals> {
-        self.wholes.get(whole)
+        self.wholes.get(whole).filter(|_| self.has_tiles)
     }
 
-    /// What `resolve` gives for a grouping and a filter that at `most` so many series pass, or gave
-    /// since the last new series came.
+    /// What `resolve` gives for a key whose filter at `most` so many series pass, or what it gave since
+    /// the last new series came.
     pub(super) fn resolved(
         &self,
-        version: &Version,
-        (filter, grouping): (&Filter, &Grouping),
+        (version, key): (&Version, &Key),
         most: usize,
-        resolve: impl FnOnce() -> Resolved,
-    ) -> Resolved {
+        resolve: impl FnOnce() -> Result<Resolved>,
+    ) -> Result<Arc<Resolved>> {
         if most < CROWD {
-            return resolve();
+            return resolve().map(Arc::new);
         }
         let series = version.dictionary.len();
-        let key = (
-            version.changes.id,
-            series,
-            filter.tags.clone(),
-            filter.tests.clone(),
-            grouping.tags.clone(),
-        );
-        self.crowds.get(&key).unwrap_or_else(|| {
-            let resolved = resolve();
-            if resolved.0.as_ref().map_or(series, Selection::len) >= CROWD {
-                self.crowds.insert(key, resolved.clone());
-            }
-            resolved
-        })
+        if let Some((_, known)) = self.crowds.get(key).filter(|known| known.0 == series) {
+            return Ok(known);
+        }
+        let resolved = Arc::new(resolve()?);
+        if resolved.len() >= CROWD {
+            let bytes = key.bytes() + resolved.bytes();
+            self.crowds.insert(key.clone(), (series, Arc::clone(&resolved)), bytes as u64);
+        }
+        Ok(resolved)
     }
 
-    pub(super) fn get(&self, key: &Key) -> Option<Arc<Slabs>> {
-        self.slabs.get(key)
+    pub(super) fn get(&self, key: &Key) -> Option<Entry> {
+        self.tiles.get(key)
+    }
+
+    /// The same, without counting as a use.
+    pub(super) fn peek(&self, key: &Key) -> Option<Entry> {
+        self.tiles.peek(key).filter(|_| self.has_tiles)
     }
 
     pub(super) fn excerpt(&self, label: Label) -> Option<Arc<Excerpt>> {
         self.excerpts.get(&label.id)
     }
 
-    /// Keeps `slabs` and the excerpts that they name, in place of what was `found`.
-    pub(super) fn put(
-        &self,
-        key: Key,
-        slabs: Slabs,
-        excerpts: &[Arc<Excerpt>],
-        found: Option<&Slabs>,
-    ) {
-        if slabs.slabs.is_empty() {
+    /// Keeps a window and the excerpts that it names, in place of any that it follows.
+    pub(super) fn put(&self, key: Key, window: Window, excerpts: &[Arc<Excerpt>]) {
+        if window.slabs.is_empty() && window.excerpts.is_empty() {
             return;
         }
-        let before = found.map_or(&[][..], |found| &found.excerpts);
-        for gone in before.iter().filter(|label| !slabs.excerpts.contains(label)) {
+        let before = self.tiles.peek(&key).unwrap_or_default();
+        let stays = |old: &&Arc<Window>| {
+            !window.follows(old) && window.now.saturating_sub(old.now) < MAX_IDLE
+        };
+        let mut windows: Vec<_> =
+            before.iter().filter(stays).take(MAX_WINDOWS - 1).cloned().collect();
+        windows.insert(0, Arc::new(window));
+
+        let names = |windows: &[Arc<Window>], label: &Label| {
+            windows.iter().any(|window| window.excerpts.contains(label))
+        };
+        for gone in before.iter().flat_map(|it| &it.excerpts).filter(|it| !names(&windows, it)) {
             self.excerpts.remove(&gone.id);
         }
-        for new in excerpts.iter().filter(|it| !before.contains(&it.label) && it.bytes().is_some())
-        {
-            self.excerpts.insert(new.label.id, Arc::clone(new));
+        for new in excerpts.iter().filter(|it| !names(&before, &it.label)) {
+            if let Some(bytes) = new.bytes() {
+                self.excerpts.insert(new.label.id, Arc::clone(new), (KEY_BYTES + bytes) as u64);
+            }
         }
-        self.slabs.insert(key, Arc::new(slabs));
+
+        let mut seen = HashSet::default();
+        let slabs = windows.iter().flat_map(|window| &window.slabs);
+        let slabs = slabs.filter(|slab| windows.len() == 1 || seen.insert(Arc::as_ptr(slab)));
+        let bytes = key.bytes() + slabs.map(|slab| slab.bytes).sum::<usize>();
+        self.tiles.insert(key, windows.into(), bytes as u64);
     }
 }
 
@@ -136,99 +166,43 @@ impl Cache {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Key {
     replica: u64,
-    filter: BTreeMap<usize, TagSet>,
-    tests: Vec<TagTest>,
-    tags: Vec<usize>,
-    grid: Option<Grid>,
-    parts: Vec<Part>,
-    /// Keeps a day's tiles from taking the place of an hour's.
-    rungs: usize,
+    filter: Filter,
+    grouping: Arc<Grouping>,
 }
 
 impl Key {
-    pub fn new(
-        version: &Version,
-        filter: &Filter,
-        grouping: &Grouping,
-        parts: &[Part],
-        rungs: usize,
-    ) -> Self {
-        Self {
-            replica: version.changes.id,
-            filter: filter.tags.clone(),
-            tests: filter.tests.clone(),
-            tags: grouping.tags.clone(),
-            grid: grouping.grid.map(|grid| Grid { origin: grid.origin % grid.width, ..grid }),
-            parts: parts.to_vec(),
-            rungs,
-        }
+    pub fn new(version: &Version, filter: &Filter, grouping: &Arc<Grouping>) -> Self {
+        // Bands only prune. The grouping has the conditions that they came from.
+        let filter = Filter { time: TimeRange::default(), bands: Vec::new(), ..filter.clone() };
+        Self { replica: version.changes.id, filter, grouping: Arc::clone(grouping) }
+    }
+
+    fn bytes(&self) -> usize {
+        let texts = postcard::experimental::serialized_size(&self.filter).unwrap_or(0);
+        let ranges = self.filter.tags.values().map(|set| size_of_val(&set.0[..]));
+        let formulas = self.grouping.formulas.iter().map(|it| it.code.len() + it.text.len());
+        KEY_BYTES + texts + ranges.chain(formulas).sum::<usize>()
     }
 }
 
-/// The cells of one tile: those of each group in its first bucket, then in the next, and so on.
-pub struct Slab {
-    pub time: TimeRange,
-    /// How many there then were.
-    pub groups: usize,
-    pub cells: Packed,
-    pub bytes: usize,
-}
-
-/// The slabs that the last query with some key used, in order of time, as they were at its stamp.
-#[derive(Default)]
-pub struct Slabs {
+/// The slabs that one query used, in order of time, as they were at its stamp.
+pub struct Window {
     pub stamp: Stamp,
+    /// The time of that stamp, and the times that the query asked for.
+    pub now: i64,
+    pub wanted: TimeRange,
     pub slabs: Vec<Arc<Slab>>,
     /// Those for its edges. If the cache lacks one, no other is made until the edge has passed it.
     pub excerpts: Vec<Label>,
 }
 
-impl Slabs {
-    /// Those that are just as true at `stamp`, up to which `version` has applied its log.
-    pub fn valid_at(&self, stamp: Stamp, version: &Version, series: Option<&Selection>) -> Self {
-        let Some(touched) = version.changes.between(self.stamp, stamp, series) else {
-            return Self::default();
+impl Window {
+    /// Whether it looks like a later refresh of the dashboard that asked for `other`.
+    fn follows(&self, other: &Self) -> bool {
+        let keeps = |end: fn(TimeRange) -> i64| {
+            let age = |it: &Self| it.now.saturating_sub(end(it.wanted).min(it.now));
+            end(self.wanted) == end(other.wanted) || age(self).abs_diff(age(other)) <= DRIFT
         };
-        let untouched = |own: TimeRange| !touched.iter().any(|time| time.overlaps(own));
-        let slabs = self.slabs.iter().filter(|slab| untouched(slab.time)).cloned().collect();
-        let excerpts = self.excerpts.iter().filter(|it| untouched(it.time)).copied().collect();
-        Self { stamp, slabs, excerpts }
+        keeps(|time| time.first) && keeps(|time| time.last)
     }
-}
-
-impl Weighter<Key, Arc<Slabs>> for ByBytes {
-    fn weight(&self, key: &Key, entry: &Arc<Slabs>) -> u64 {
-        (key_bytes(&key.filter) + entry.slabs.iter().map(|slab| slab.bytes).sum::<usize>()) as u64
-    }
-}
-
-impl Weighter<CrowdKey, Resolved> for ByBytes {
-    fn weight(&self, (_, series, filter, ..): &CrowdKey, (selection, groups): &Resolved) -> u64 {
-        let selection = selection.as_ref().map_or(0, |some| 4 * some.len() + series / 8);
-        (key_bytes(filter) + selection + groups.bytes()) as u64
-    }
-}
-
-impl Weighter<u64, Arc<Excerpt>> for ByBytes {
-    fn weight(&self, _: &u64, excerpt: &Arc<Excerpt>) -> u64 {
-        (KEY_BYTES + excerpt.bytes().unwrap_or(0)) as u64
-    }
-}
-
-impl Weighter<Whole, Totals> for ByBytes {
-    fn weight(&self, whole: &Whole, totals: &Totals) -> u64 {
-        (key_bytes(&whole.filter) + totals.bytes()) as u64
-    }
-}
-
-fn key_bytes(filter: &BTreeMap<usize, TagSet>) -> usize {
-    let texts = postcard::experimental::serialized_size(filter).unwrap_or(0);
-    KEY_BYTES + texts + filter.values().map(|set| size_of_val(&set.0[..])).sum::<usize>()
-}
-
-fn shared<K: Eq + Hash, V: Clone>(bytes: u64) -> Arc<Shelf<K, V>>
-where
-    ByBytes: Weighter<K, V>,
-{
-    shelf(bytes, USUAL_BYTES, SHARDS).into()
 }

@@ -1,6 +1,6 @@
 //! The rows just ahead of a window's edge, kept for its next refreshes.
 //!
-//! An edge falls inside a tile, so no [slab](super::cache::Slab) serves it, and each refresh has a
+//! An edge falls inside a tile, so no [slab](super::partial::Slab) serves it, and each refresh has a
 //! few seconds of rows to read there. For a few series, those lie in blocks that hold minutes of them,
 //! and finding any row in a block costs nearly as much as decoding all. So the rows that the edge will
 //! pass next are taken along. Like a slab, an excerpt is true until a write touches its time.

@@ -1,10 +1,18 @@
-//! Which group each series belongs to.
+//! Which group each series belongs to, and all else about a question that depends only on tags.
+//!
+//! A formula of tags is worked out once for each combination of them that the wanted series have.
 
+use arrow::array::{ArrayRef, AsArray};
+use arrow::row::{RowConverter, SortField};
 use foldhash::HashMap;
-use trefoil_model::ColumnRole;
+use trefoil_model::{ColumnRole, Operand, Result};
 
+use super::formulas::declined;
 use super::names::Names;
+use super::parts::{Kind, Part};
+use super::question::Question;
 use crate::bitset::{BitSet, CountedBitSet};
+use crate::scan::bug;
 use crate::series::Selection;
 use crate::version::Version;
 
@@ -13,6 +21,93 @@ const MAX_TABLE: usize = 1 << 16;
 /// A table has at most so many places for each series.
 const MAX_SPARSENESS: usize = 8;
 const UNSEEN: u32 = u32::MAX;
+
+/// A question's series, and what it makes of each.
+pub struct Resolved {
+    /// Those that pass its filter and its condition on tags, unless all do.
+    pub series: Option<Selection>,
+    pub groups: Groups,
+    /// For each of the measures' conditions, its part on tags.
+    pub tests: Vec<Option<TagMask>>,
+    /// For each part that counts the values of a tag, those values.
+    members: Vec<Option<Groups>>,
+}
+
+impl Resolved {
+    /// `series` are those that pass the question's filter.
+    pub fn new(question: &Question, mut series: Option<Selection>) -> Result<Self> {
+        let (version, grouping) = (&*question.version, question.grouping());
+        if let Some(formula) = grouping.condition.on_tags {
+            let bound = version.dictionary.len();
+            let all = series.unwrap_or_else(|| Selection::of(bound, (0..bound as u32).collect()));
+            let test = TagMask::new(question, Some(&all), formula)?;
+            series = Some(all.only(|&id| test.passes(id)));
+        }
+        let test = |formula| TagMask::new(question, series.as_ref(), formula);
+        let tests = grouping.conditions.iter().map(|it| it.on_tags.map(test).transpose());
+        let members = |part: &Part| match (part.kind, part.of) {
+            (Kind::Members, Operand::Column(tag)) => {
+                Some(Groups::new(version, series.as_ref(), &[tag]))
+            }
+            _ => None,
+        };
+        Ok(Self {
+            groups: Groups::new(version, series.as_ref(), &grouping.tags)
+                .joined_by_keys(question)?,
+            tests: tests.collect::<Result<_>>()?,
+            members: question.parts.iter().map(members).collect(),
+            series,
+        })
+    }
+
+    /// How many series it is of.
+    pub fn len(&self) -> usize {
+        self.series.as_ref().map_or(self.groups.series_bound, Selection::len)
+    }
+
+    /// The values that the part at this position counts.
+    pub fn members(&self, part: usize) -> &Groups {
+        self.members[part].as_ref().expect("it counts the values of a tag")
+    }
+
+    /// The names of the values that each such part counts.
+    pub fn names_of_members(&self, version: &Version) -> Vec<Names> {
+        let names = |all: &Groups| all.names_of(version, 0..all.len() as u32);
+        self.members.iter().flatten().map(names).collect()
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let tests = self.tests.iter().flatten().map(|test| &test.classes);
+        let all = tests.chain(self.members.iter().flatten()).chain([&self.groups]);
+        let selection = self.series.as_ref().map_or(0, |some| 4 * some.len());
+        selection + self.groups.series_bound / 8 + all.map(Groups::bytes).sum::<usize>()
+    }
+}
+
+/// Whether a formula of tags is true of each series.
+pub struct TagMask {
+    classes: Groups,
+    results: Vec<bool>,
+}
+
+impl TagMask {
+    fn new(question: &Question, series: Option<&Selection>, formula: usize) -> Result<Self> {
+        let columns = &question.grouping().formulas[formula].columns;
+        let classes = Groups::new(&question.version, series, columns);
+        if classes.len() == 0 {
+            return Ok(Self { classes, results: Vec::new() });
+        }
+        let results = classes.evaluate(question, formula)?;
+        let results = results.as_boolean_opt().ok_or_else(|| declined("no truth values"))?;
+        Ok(Self { classes, results: results.iter().map(|it| it == Some(true)).collect() })
+    }
+
+    #[inline]
+    pub fn passes(&self, series: u32) -> bool {
+        self.results[self.classes.of(series) as usize]
+    }
+}
 
 /// The distinct values that some tags take among some series.
 ///
@@ -89,6 +184,33 @@ impl Groups {
         Self { tags, leaders, of, series_bound: series.len() }
     }
 
+    /// A formula of the tags, for each group.
+    fn evaluate(&self, question: &Question, formula: usize) -> Result<ArrayRef> {
+        let version = &question.version;
+        let tag = |column: &usize| {
+            let tag = version.table.tags.iter().position(|tag| tag == column);
+            let tag = tag.expect("it was checked to read only tags");
+            version.dictionary.gather(tag, &self.leaders, false).map_err(bug)
+        };
+        let columns = question.grouping().formulas[formula].columns.iter().map(tag);
+        question.aggregate.formulas[formula].evaluate(columns.collect::<Result<_>>()?, self.len())
+    }
+
+    /// Makes one group of those that agree in the question's keys of tags, if it has any.
+    fn joined_by_keys(mut self, question: &Question) -> Result<Self> {
+        let keys = &question.grouping().tag_keys;
+        if keys.is_empty() || self.len() < 2 {
+            return Ok(self);
+        }
+        let keys = keys.iter().map(|&key| self.evaluate(question, key));
+        let (numbers, firsts) = number_alike(&keys.collect::<Result<Vec<_>>>()?)?;
+        self.leaders = firsts.iter().map(|&first| self.leaders[first as usize]).collect();
+        if let Lookup::Table(_, groups) | Lookup::Members(_, groups) = &mut self.of {
+            groups.iter_mut().for_each(|group| *group = numbers[*group as usize]);
+        }
+        Ok(self)
+    }
+
     pub fn len(&self) -> usize {
         self.leaders.len()
     }
@@ -113,12 +235,27 @@ impl Groups {
         }
     }
 
-    pub fn names_of(&self, version: &Version, groups: &[u32]) -> Names {
+    pub fn names_of(&self, version: &Version, groups: impl Iterator<Item = u32>) -> Names {
         let (series, mut names) = (version.dictionary.read(), Names::default());
-        for &group in groups {
+        for group in groups {
             let leader = self.leaders[group as usize];
             names.push_tags(self.tags.iter().map(|&tag| series.value(leader, tag)));
         }
         names
     }
+}
+
+/// Numbers the distinct rows of some columns as they first come. Returns the number of each row, and
+/// the first row of each number.
+pub fn number_alike(columns: &[ArrayRef]) -> Result<(Vec<u32>, Vec<u32>)> {
+    let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
+    let rows = RowConverter::new(fields.collect()).and_then(|it| it.convert_columns(columns));
+    let (rows, mut known, mut firsts) = (rows.map_err(declined)?, HashMap::default(), Vec::new());
+    let number = |(row, at)| {
+        *known.entry(row).or_insert_with(|| {
+            firsts.push(at);
+            firsts.len() as u32 - 1
+        })
+    };
+    Ok((rows.iter().zip(0..).map(number).collect(), firsts))
 }

@@ -1,28 +1,41 @@
-//! Grouped aggregates, answered inside the replica.
+//! Grouped aggregates, answered inside the replica, and incrementally.
 //!
-//! Tags are constant within a series, so a filter and a grouping are resolved once, to a
-//! [group](groups) for each series. A row then costs two lookups, which find its *cell* in a
-//! [sheet](sheet) of intervals of time by groups. No tag is ever made into a column.
+//! Every aggregate of ours is exact, so rows can be added in any order and in any portions, and still
+//! give the bits of a plain scan. A window is therefore cut into [tiles] on a fixed grid, and each
+//! tile's partial result is [cached](cache). When the window has moved on, only its edges are new, and
+//! whatever a write has [touched](crate::changes) since. That holds for any
+//! [`Grouping`], since what the store cannot compute it leaves to [formulas].
 //!
-//! Sums are exact, so rows can be added in any order and in any portions, and still give the bits of
-//! a plain scan. The shortcuts all rest on that:
+//! Tags are constant within a series, so all that depends on them is [resolved](groups) once. A row
+//! then costs two lookups, which find its *cell* in a [partial] aggregate of intervals by groups.
 //!
-//! - A segment has a summary of each series in each minute, which [stands in](summaries) for its
-//!   rows wherever the whole minute falls in one cell. Rollups do [the same](sources) for hours and days.
+//! A [sweep] fills the tiles that are missing, from the cheapest source that will do:
+//!
+//! - A segment has [summaries] of each series, which stand in for its rows wherever a whole period
+//!   falls in one cell and its least and greatest value settle the conditions. Rollups do
+//!   [the same](sources) for hours and days.
 //! - A question that does not tell the series of a [cohort](crate::series::Grain) apart takes one
 //!   summary for them all, from a segment or from the buffer.
-//! - A window is cut into [tiles](tiles) on a fixed grid, and each tile's cells are
-//!   [cached](cache). When the window has moved on, only its edges are new, and those tiles that a
-//!   write has [touched](crate::changes) since.
-//! - The rows that an edge is about to pass are kept as an [excerpt](excerpt), if they are few.
-//! - A question about the last row of each group, or about which groups there are, is asked of the
-//!   most recent times first, and ends when every group has been found.
+//! - The rows that an edge is about to pass are kept as an [excerpt], if they are few.
+//! - Anything else is added [row by row](rows).
+//!
+//! A question about the last row of each group, or about which groups there are, is asked of the
+//! most recent times first, and ends when every group has been found.
 
 mod cache;
+mod calls;
 mod excerpt;
+mod finish;
+mod formulas;
 mod groups;
+mod members;
 mod names;
 mod packed;
+mod partial;
+mod parts;
+mod question;
+mod reuse;
+mod rows;
 mod sheet;
 mod sources;
 mod summaries;
@@ -35,45 +48,39 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use trefoil_model::{Filter, Grid, Grouping, Measure, Result, Stamp, TimeRange};
+use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
 
 use crate::View;
 use crate::rowset::range_of;
-use crate::scan::Sieve;
-use crate::series::{Grain, Selection};
+use crate::series::Selection;
 use crate::version::Version;
 pub use cache::Cache;
-use cache::{Key, Slab, Slabs};
+use cache::{Entry, Key, Window};
 use excerpt::{Excerpt, Label};
-use groups::Groups;
-use sheet::{Kind, Part, Sheet};
-use sweep::{Shortcuts, Sweep};
+pub use formulas::{Accumulator, Aggregate, Compiled, declined};
+use groups::Resolved;
+use partial::{Partial, Slab, count_intervals, intervals};
+use question::Question;
+use reuse::Reusable;
+use sweep::Sweep;
 use tiles::{SECOND, Tile};
 pub use totals::Totals;
 pub use wholes::Whole;
 
-/// The most cells that one replica works on at once.
+/// The most cells that one replica works on at once, and the most memory that they may take.
 const MAX_CELLS: u64 = 1 << 18;
+const MAX_BYTES: usize = 64 << 20;
 /// The time that each round of a search backwards takes in. If those do not find every group, some
 /// series has fallen silent or reports seldom, and tiles are better than searching on every refresh.
 const ROUNDS: [i64; 4] = [SECOND, 3 * SECOND, 16 * SECOND, 160 * SECOND];
 
 /// One replica's share of a grouped aggregate, as work to be done in steps.
 pub struct Aggregation {
-    question: Question,
+    question: Arc<Question>,
     sweep: Sweep,
     strategy: Strategy,
     /// By a search that was given up.
     blocks_wasted: u64,
-}
-
-struct Question {
-    version: Arc<Version>,
-    stamp: Stamp,
-    filter: Filter,
-    grouping: Grouping,
-    parts: Vec<Part>,
-    cache: Option<Cache>,
 }
 
 enum Strategy {
@@ -81,154 +88,134 @@ enum Strategy {
     Whole,
     /// The sweep has covered the times after `earlier`, in so many rounds.
     Backwards { earlier: TimeRange, rounds: usize },
-    /// The sweep covers those of the tiles that were not among the slabs `found` in the cache.
-    Tiled {
-        key: Key,
-        found: Option<Arc<Slabs>>,
-        tiles: Vec<(Tile, Option<Arc<Slab>>)>,
-        edges: (Vec<Label>, Vec<Arc<Excerpt>>),
-    },
+    /// The sweep covers those of the tiles that had no slab in the entry that was `found`.
+    Tiled { key: Key, found: Option<Entry>, tiles: Tiles, edges: Edges },
 }
 
 impl View {
-    /// Plans an aggregate of the rows that were live at `stamp` and pass `filter`. Without a
-    /// `cache` it takes no shortcut, and reads every one of those rows.
+    /// Plans an aggregate of the rows that were live at `stamp` and pass `filter`, but for its bands.
+    /// Without a `cache` it takes no shortcut, and reads every one of those rows.
     ///
-    /// Gives nothing if that would take too many cells, and so had better be done by a scan.
-    /// Refuses a stamp below the horizon.
+    /// This or any step may be [`declined`], for instance if it would take too many cells, and then
+    /// had better be done by a scan. Refuses a stamp below the horizon.
     pub fn aggregate(
         &self,
         stamp: Stamp,
         filter: &Filter,
-        grouping: &Grouping,
+        aggregate: &Aggregate,
         cache: Option<&Cache>,
-    ) -> Result<Option<Aggregation>> {
+    ) -> Result<Aggregation> {
         self.0.check_readable(stamp)?;
-        let question = Question {
-            version: self.0.awake()?,
-            stamp,
-            filter: filter.clone(),
-            grouping: grouping.clone(),
-            parts: Part::all_for(&self.0.table, grouping)?,
-            cache: cache.cloned(),
-        };
+        let question = Arc::new(Question::new(self.0.awake()?, stamp, (filter, aggregate), cache)?);
         question.version.check_tests(stamp, filter)?;
-        let only_last = grouping
-            .measures
-            .iter()
-            .all(|measure| matches!(measure, Measure::Last(_) | Measure::LastTime(_)));
-        let planned = question.plan(cache.is_some() && only_last && grouping.grid.is_none());
-        Ok(planned.map(|(sweep, strategy)| {
-            let mut aggregation = Aggregation { question, sweep, strategy, blocks_wasted: 0 };
-            aggregation.search_further();
-            aggregation
-        }))
+        let (sweep, strategy) = plan(&question, cache.is_some() && question.needs_only_latest())?;
+        let mut aggregation = Aggregation { question, sweep, strategy, blocks_wasted: 0 };
+        aggregation.search_further();
+        Ok(aggregation)
+    }
+
+    /// The parts of the filter's time that may have rows and that no cached tile of this aggregate
+    /// covers, whatever has been written since. It is far quicker than planning, and reads nothing.
+    pub fn uncached(
+        &self,
+        filter: &Filter,
+        grouping: &Arc<Grouping>,
+        cache: &Cache,
+    ) -> Vec<TimeRange> {
+        let time = filter.time.intersect(times_held(&self.0));
+        let entry = cache.peek(&Key::new(&self.0, filter, grouping)).unwrap_or_default();
+        let reusable = Reusable(entry.iter().map(|window| (&**window, Vec::new())).collect());
+        let mut gaps = Vec::new();
+        if !time.is_empty() {
+            let pieces = reusable.pieces_of(filter.time, grouping.grid);
+            let covered = pieces.iter().map(|piece| piece.time.intersect(time));
+            tiles::add_gaps(time, covered.filter(|it| !it.is_empty()), &mut gaps);
+        }
+        gaps
     }
 }
 
-impl Question {
-    /// No write of the replica is stamped between the two, so the answer is the same at either.
-    fn effective_stamp(&self) -> Stamp {
-        self.stamp.min(self.version.applied.stamp)
-    }
+fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
+    let Question { version, stamp, filter, aggregate, cache, .. } = &**question;
+    let (now, grid) = (version.time_of(*stamp), aggregate.grouping.grid);
+    // Most replicas that are asked about one value of a tag do not have it.
+    let most = Selection::most_matching(&version.dictionary, filter);
+    // The slabs are taken before the series are, so that they hold no series unknown to us.
+    let cached = cache.as_ref().filter(|_| most > 0).map(|cache| {
+        let key = Key::new(version, filter, &aggregate.grouping);
+        (if searches { None } else { cache.get(&key) }, key, cache)
+    });
+    let resolve = || match most {
+        0 => Resolved::new(question, Some(Selection::of(0, Vec::new()))),
+        _ => Resolved::new(question, Selection::matching(&version.dictionary, filter)),
+    };
+    let resolved = match &cached {
+        Some((_, key, cache)) => cache.resolved((version, key), most, resolve)?,
+        None => Arc::new(resolve()?),
+    };
+    let (mut sweep, groups) = (Sweep::new(question, &resolved), resolved.groups.len());
+    let time = (groups > 0).then(|| filter.time.intersect(times_held(version)));
+    let Some(time) = time.filter(|time| !time.is_empty()) else {
+        return Ok((sweep, Strategy::Whole));
+    };
 
-    fn shortcuts(&self) -> Shortcuts {
-        let summaries = self.cache.is_some() && self.parts.iter().all(|it| it.kind != Kind::Last);
-        let keeps = |grain: Grain| {
-            let mut tags = self.filter.tag_columns().chain(self.grouping.tags.iter().copied());
-            summaries && tags.all(|tag| grain.keeps(&self.version.table, tag))
-        };
-        Shortcuts {
-            summaries,
-            stems: self.parts.is_empty() && keeps(Grain::Stem),
-            cohorts: keeps(Grain::Cohort),
-        }
+    let most_intervals = MAX_CELLS / groups as u64;
+    if count_intervals(time, grid) > most_intervals {
+        return Err(declined("it has too many groups"));
     }
-
-    fn plan(&self, searches: bool) -> Option<(Sweep, Strategy)> {
-        let Self { version, stamp, filter, grouping, parts, cache } = self;
-        let now = version.time_of(*stamp);
-        // Most replicas that are asked about one value of a tag do not have it.
-        let most = Selection::most_matching(&version.dictionary, filter);
-        // The slabs are taken before the series are, so that they hold no series unknown to us.
-        let cached = cache.as_ref().filter(|_| !searches && most > 0).map(|cache| {
-            let key = Key::new(version, filter, grouping, parts, tiles::rungs(filter.time, now));
-            (cache.get(&key), key, cache)
+    if let Some((found, key, cache)) = cached.filter(|it| !searches && it.2.has_tiles())
+        && let tiles =
+            tiles::cover(filter.time, time, now, tiles::is_crowded(resolved.len(), groups))
+        && count_intervals(tiles::span(tiles.iter().copied()), grid)
+            .saturating_add(tiles.len() as u64)
+            <= most_intervals
+    {
+        let windows = found.iter().flat_map(|entry| entry.iter()).filter_map(|window| {
+            let (stamp, series) = (question.effective_stamp(), resolved.series.as_ref());
+            Some((&**window, version.changes.between(window.stamp, stamp, series)?))
         });
-        let resolve = || {
-            let series = match most {
-                0 => Some(Selection::of(0, Vec::new())),
-                _ => Selection::matching(&version.dictionary, filter),
-            };
-            let groups = Groups::new(version, series.as_ref(), &grouping.tags);
-            (series, Arc::new(groups))
-        };
-        let (series, groups) = match cache {
-            Some(cache) => cache.resolved(version, (filter, grouping), most, resolve),
-            None => resolve(),
-        };
-        let sieve = Sieve { stamp: *stamp, time: filter.time, series, ..Sieve::ALL };
-        let series = sieve.series.as_ref().map_or(groups.series_bound, Selection::len);
-        let is_crowded = tiles::is_crowded(series, groups.len());
-        let mut sweep = Sweep::new(version, sieve, groups, parts.clone(), self.shortcuts());
-        let time = (sweep.groups() > 0).then(|| filter.time.intersect(times_held(version)));
-        let (Some(time), grid) = (time.filter(|time| !time.is_empty()), grouping.grid) else {
-            return Some((sweep, Strategy::Whole));
-        };
-
-        let most_intervals = MAX_CELLS / sweep.groups() as u64;
-        if buckets_in(time, grid) > most_intervals {
-            return None;
-        }
-        if let Some((found, key, cache)) = cached
-            && let tiles = tiles::cover(filter.time, time, now, is_crowded)
-            && buckets_in(tiles::span(tiles.iter().copied()), grid)
-                .saturating_add(tiles.len() as u64)
-                <= most_intervals
-        {
-            let valid = |slabs: &Arc<Slabs>| {
-                slabs.valid_at(self.effective_stamp(), version, sweep.series())
-            };
-            let valid = found.as_ref().map(valid).unwrap_or_default();
-            let edges = tiles.iter().filter(|tile| !tile.lasts).map(|tile| tile.time);
-            let edges = sweep.excerpts_for(edges, &valid.excerpts, cache);
-            let tiles = plan_tiles(&mut sweep, grid, tiles, &valid.slabs, &edges.1);
-            return Some((sweep, Strategy::Tiled { key, found, tiles, edges }));
-        }
-        sweep.add_intervals(intervals(time, grid));
-        if searches {
-            return Some((sweep, Strategy::Backwards { earlier: time, rounds: 0 }));
-        }
-        sweep.cover(&[time]);
-        Some((sweep, Strategy::Whole))
+        let reusable = Reusable(windows.collect());
+        let (tiles, edges) = plan_tiles(&mut sweep, tiles, &reusable, cache);
+        return Ok((sweep, Strategy::Tiled { key, found, tiles, edges }));
     }
+    sweep.partial.add_intervals(intervals(time, grid));
+    if searches {
+        return Ok((sweep, Strategy::Backwards { earlier: time, rounds: 0 }));
+    }
+    sweep.cover(&[time]);
+    Ok((sweep, Strategy::Whole))
 }
 
-/// Takes from `slabs` what they hold of each tile, and has `sweep` cover the rest.
+/// Each with its slab, if that was cached.
+type Tiles = Vec<(Tile, Option<Arc<Slab>>)>;
+/// The excerpts for a window's edges: the labels of all, and those that there are.
+type Edges = (Vec<Label>, Vec<Arc<Excerpt>>);
+
+/// Takes from the cache what it holds of each tile, and has `sweep` cover the rest.
 fn plan_tiles(
     sweep: &mut Sweep,
-    grid: Option<Grid>,
     tiles: Vec<Tile>,
-    slabs: &[Arc<Slab>],
-    excerpts: &[Arc<Excerpt>],
-) -> Vec<(Tile, Option<Arc<Slab>>)> {
-    let mut gaps = Vec::new();
+    reusable: &Reusable,
+    cache: &Cache,
+) -> (Tiles, Edges) {
+    let (grid, mut gaps) = (sweep.question.grouping().grid, Vec::new());
+    let edges = tiles.iter().filter(|tile| !tile.lasts).map(|tile| tile.time);
+    let edges = sweep.excerpts_for(edges, &reusable.excerpts(), cache);
     let plan = |tile: Tile| {
-        let from = &slabs[slabs.partition_point(|slab| slab.time.first < tile.time.first)..];
-        let within = &from[..from.partition_point(|slab| slab.time.last <= tile.time.last)];
-        if let [slab] = within
-            && slab.time == tile.time
-        {
+        if let Some(slab) = reusable.slab_of(tile.time) {
             return (tile, Some(Arc::clone(slab)));
         }
-        sweep.add_intervals(intervals(tile.time, grid));
-        within.iter().for_each(|slab| sweep.add_slab(slab, grid));
-        tiles::add_gaps(tile.time, within.iter().map(|slab| slab.time), &mut gaps);
+        sweep.partial.add_intervals(intervals(tile.time, grid));
+        let pieces = reusable.pieces_of(tile.time, grid);
+        for piece in &pieces {
+            sweep.partial.add_slab(piece.slab, piece.intervals.clone(), piece.time.first);
+        }
+        tiles::add_gaps(tile.time, pieces.iter().map(|piece| piece.time), &mut gaps);
         (tile, None)
     };
     let tiles = tiles.into_iter().map(plan).collect();
-    sweep.cover_from(&gaps, excerpts);
-    tiles
+    sweep.cover_from(&gaps, &edges.1);
+    (tiles, edges)
 }
 
 impl Aggregation {
@@ -237,9 +224,9 @@ impl Aggregation {
         self.sweep.blocks_left()
     }
 
-    /// About the memory that its cells take.
+    /// About the memory that its cells take. That can grow with each step.
     pub fn bytes(&self) -> usize {
-        self.sweep.sheet().bytes()
+        self.sweep.bytes()
     }
 
     /// The blocks that it has read.
@@ -259,8 +246,8 @@ impl Aggregation {
     pub fn reconsider(&mut self) {
         if let (Strategy::Tiled { key, found, .. }, Some(cache)) =
             (&self.strategy, &self.question.cache)
-            && cache.get(key).as_ref().map(Arc::as_ptr) != found.as_ref().map(Arc::as_ptr)
-            && let Some((sweep, strategy)) = self.question.plan(false)
+            && cache.peek(key).as_deref().map(<[_]>::as_ptr) != found.as_deref().map(<[_]>::as_ptr)
+            && let Ok((sweep, strategy)) = plan(&self.question, false)
         {
             (self.sweep, self.strategy) = (sweep, strategy);
         }
@@ -269,8 +256,12 @@ impl Aggregation {
     /// Does a bounded piece of the work. The last step gives the totals, and none may follow it.
     pub fn step(&mut self) -> Result<Option<Totals>> {
         self.sweep.step()?;
+        if self.sweep.partial.sheet.len() as u64 > MAX_CELLS || self.sweep.call_bytes() > MAX_BYTES
+        {
+            return Err(declined("its states are too large"));
+        }
         self.search_further();
-        Ok(self.sweep.is_done().then(|| self.finish()))
+        self.sweep.is_done().then(|| self.finish()).transpose()
     }
 
     /// Gives a search that has run out of work its next round, unless it is over.
@@ -281,7 +272,7 @@ impl Aggregation {
             && self.sweep.narrow_to_unseen()
         {
             if *rounds == ROUNDS.len()
-                && let Some((sweep, strategy)) = self.question.plan(false)
+                && let Ok((sweep, strategy)) = plan(&self.question, false)
             {
                 self.blocks_wasted = self.sweep.blocks_read();
                 (self.sweep, self.strategy) = (sweep, strategy);
@@ -294,27 +285,35 @@ impl Aggregation {
         }
     }
 
-    fn finish(&mut self) -> Totals {
-        let Question { grouping, cache, .. } = &self.question;
-        let (sweep, grid) = (&self.sweep, grouping.grid);
+    fn finish(&mut self) -> Result<Totals> {
+        self.sweep.finish()?;
+        let (question, sweep) = (&*self.question, &self.sweep);
         let strategy = std::mem::replace(&mut self.strategy, Strategy::Whole);
-        let (Strategy::Tiled { key, found, tiles, edges }, Some(cache)) = (strategy, cache) else {
-            return sweep.totals(sweep.intervals(), sweep.sheet(), grouping);
+        let (Strategy::Tiled { key, tiles, edges, .. }, Some(cache)) = (strategy, &question.cache)
+        else {
+            return Ok(Totals::of(&sweep.partial, question, &sweep.resolved));
         };
 
-        let time = tiles::span(tiles.iter().map(|&(tile, _)| tile));
-        let buckets: Vec<TimeRange> = intervals(time, grid).collect();
-        let mut sheet = sweep.sheet().emptied(buckets.len() * sweep.groups());
-        let mut kept = Vec::with_capacity(tiles.len());
-        for (tile, cached) in tiles {
-            let slab = cached.unwrap_or_else(|| Arc::new(sweep.slab(tile.time)));
-            slab.add_to(&mut sheet, &buckets, sweep.groups(), grid);
-            kept.extend(tile.lasts.then_some(slab));
+        let Grouping { grid, row_keys, .. } = question.grouping();
+        let mut all = Partial::new(&question.parts, sweep.partial.groups, !row_keys.is_empty());
+        all.add_intervals(intervals(tiles::span(tiles.iter().map(|it| it.0)), *grid));
+        let missing = tiles.iter().filter(|it| it.1.is_none()).map(|it| it.0.time);
+        let (mut new, mut slabs) = (sweep.partial.slabs(missing), Vec::with_capacity(tiles.len()));
+        for (tile, cached) in &tiles {
+            let slab = cached.clone().or_else(|| new.next().map(Arc::new)).expect("it was missing");
+            all.add_slab(&slab, 0..count_intervals(tile.time, *grid) as usize, tile.time.first);
+            slabs.extend(tile.lasts.then_some(slab));
         }
-        let slabs =
-            Slabs { stamp: self.question.effective_stamp(), slabs: kept, excerpts: edges.0 };
-        cache.put(key, slabs, &edges.1, found.as_deref());
-        sweep.totals(&buckets, &sheet, grouping)
+        let window = Window {
+            stamp: question.effective_stamp(),
+            now: question.version.time_of(question.stamp),
+            wanted: question.filter.time,
+            slabs,
+            excerpts: edges.0,
+        };
+        cache.put(key, window, &edges.1);
+        all.sheet.compact(&question.aggregate)?;
+        Ok(Totals::of(&all, question, &sweep.resolved))
     }
 }
 
@@ -323,38 +322,4 @@ fn times_held(version: &Version) -> TimeRange {
     let segments = version.segments.iter().map(|segment| segment.time);
     let chunks = version.buffer.iter().map(|chunk| chunk.time);
     range_of(segments.chain(chunks).flat_map(|time| [time.first, time.last]))
-}
-
-/// `time`, cut wherever a bucket begins.
-fn intervals(time: TimeRange, grid: Option<Grid>) -> impl Iterator<Item = TimeRange> {
-    let from = move |first: i64| {
-        let last = grid.map_or(time.last, |grid| grid.bucket(first).last.min(time.last));
-        (first <= last).then_some(TimeRange { first, last })
-    };
-    std::iter::successors(from(time.first), move |last| from(last.last.checked_add(1)?))
-}
-
-/// At least the number of [`intervals`].
-fn buckets_in(time: TimeRange, grid: Option<Grid>) -> u64 {
-    match grid {
-        Some(grid) => (time.last.abs_diff(time.first) / grid.width as u64).saturating_add(2),
-        None => 1,
-    }
-}
-
-impl Slab {
-    /// Adds its cells to those of a sheet that has `groups` of them for each of some intervals. Each
-    /// of the slab's own intervals lies within one of those.
-    fn add_to(&self, sheet: &mut Sheet, all: &[TimeRange], groups: usize, grid: Option<Grid>) {
-        let first = all.partition_point(|interval| interval.last < self.time.first);
-        // It can have more groups only by series that came as it was planned, and had no rows.
-        let len = self.groups.min(groups);
-        for at in 0..intervals(self.time, grid).count() {
-            self.cells.add_to(
-                at * self.groups..at * self.groups + len,
-                sheet,
-                (first + at) * groups,
-            );
-        }
-    }
 }

@@ -6,19 +6,26 @@
 //! becomes a [`Doubt`]. Nearly always some other row of the cell is as small as that bound, and it
 //! does not matter. Otherwise that series' rows are read after all, or if the summary is a rollup's,
 //! those of its segments.
+//!
+//! A summary's least and greatest value also say whether all of its rows pass a condition on the value,
+//! or none. If they leave that open in any of the periods at hand, the series' rows are read instead.
 
 use std::ops::Range;
 
-use trefoil_model::{Result, TimeRange};
+use trefoil_model::{Condition, Operand, Result, TimeRange};
 
-use super::sheet::{Kind, Part, Sheet};
+use super::groups::{Resolved, TagMask};
+use super::partial::Partial;
+use super::parts::{Kind, Part};
+use super::question::Question;
+use super::sheet::Column;
 use super::sources::Source;
 use crate::bitset::BitSet;
 use crate::cells::{Cells, float, is_float, key};
 use crate::marks::{Mark, Marked};
 use crate::scan::Sieve;
 use crate::segment::{Segment, Skimmed, Summary, Tier};
-use crate::series::{Dictionary, Grain};
+use crate::series::Grain;
 
 /// A bound on the least or the greatest value that a series has left in a period of a segment.
 #[derive(Clone, Copy)]
@@ -112,17 +119,51 @@ impl Skim {
         (self.rosters.len() * self.periods.len()) as u64
     }
 
-    /// Adds them to `sheet`, whose `parts` are of `columns`. `cell_of` finds the cell of a time and a
-    /// series. The sieve's time is that of the periods.
+    /// Gives `visit` each summary as it was written.
+    fn visit(
+        &mut self,
+        segment: &Segment,
+        (sieve, columns): (&Sieve, &[Cells]),
+        visit: impl FnMut(Skimmed),
+    ) -> Result<()> {
+        segment.skim(self.tier, &mut self.rosters, self.periods.clone(), sieve, columns, visit)
+    }
+
+    /// The series whose summaries will not do in some period, in order, and whether any other series
+    /// has something to add.
+    pub fn find_unsettled(
+        &mut self,
+        segment: &Segment,
+        wanted: (&Sieve, &[Cells]),
+        summariser: &Summariser,
+    ) -> Result<(Vec<u32>, bool)> {
+        let (mut unsettled, mut useful) = (Vec::new(), Vec::new());
+        self.visit(segment, wanted, |it| {
+            match summariser.judge(it.series, it.rows, it.summaries) {
+                Verdict::Unsettled => unsettled.push(it.series),
+                Verdict::Passes(_) => useful.push(it.series),
+                Verdict::Fails => {}
+            }
+        })?;
+        unsettled.sort_unstable();
+        unsettled.dedup();
+        let is_useful = useful.iter().any(|series| unsettled.binary_search(series).is_err());
+        Ok((unsettled, is_useful))
+    }
+
+    /// Adds those of all series but the `unsettled`. The sieve's time is that of the periods.
     pub fn add(
         mut self,
-        (segment, dictionary): (&Marked<Segment>, &Dictionary),
-        sieve: &Sieve,
-        (sheet, parts, columns): (&mut Sheet, &[Part], &[Cells]),
-        mut cell_of: impl FnMut(i64, u32) -> u32,
+        segment: &Marked<Segment>,
+        (sieve, columns): (&Sieve, &[Cells]),
+        (summariser, partial): (&Summariser, &mut Partial),
+        unsettled: &[u32],
     ) -> Result<Vec<Doubt>> {
+        let Summariser { question, resolved, positions, .. } = summariser;
+        let Self { source, is_counted, .. } = self;
         let (periods, is_leader) = (self.tier.periods, self.tier.is_of_cohorts());
         let place = |mark: &Mark| {
+            let dictionary = &question.version.dictionary;
             let leader = is_leader.then(|| dictionary.read().leader(Grain::Cohort, mark.series));
             (leader.unwrap_or(mark.series), periods.of(mark.time))
         };
@@ -130,50 +171,163 @@ impl Skim {
         marks.sort_by_key(|it| it.0);
         let bound = marks.last().map_or(0, |((series, _), _)| *series as usize + 1);
         let marked = BitSet::of(bound, marks.iter().map(|&((series, _), _)| series));
-        let column_of = |part: &Part| columns.partition_point(|cells| cells.value < part.value);
-        let columns_of_parts: Vec<usize> = parts.iter().map(column_of).collect();
 
-        let mut doubts = Vec::new();
+        let (mut doubts, mut interval) = (Vec::new(), (usize::MAX, 0));
         let add = |Skimmed { series, period, mut rows, summaries }: Skimmed| {
-            let time = periods.time(period).first.max(segment.time.first);
-            let cell = cell_of(time, series) as usize;
+            let Verdict::Passes(passed) = summariser.judge(series, rows, summaries) else { return };
+            if unsettled.binary_search(&series).is_ok() {
+                return;
+            }
+            if interval.0 != period {
+                let time = periods.time(period).first.max(segment.time.first);
+                interval = (period, partial.interval_at(time));
+            }
+            let cell = interval.1 * partial.groups + resolved.groups.of(series) as usize;
             if marked.contains(series) {
                 let from = &marks[marks.partition_point(|it| it.0 < (series, period))..];
                 let own = &from[..from.partition_point(|it| it.0 == (series, period))];
                 rows -= own.len() as u32;
-                for (summary, cells) in summaries.iter_mut().zip(columns) {
+                for (at, (summary, cells)) in summaries.iter_mut().zip(columns).enumerate() {
                     let values = own.iter().filter_map(|(_, mark)| mark.values[cells.value]);
                     for (kind, bound) in take_off(summary, cells, values) {
-                        let wanted = Part { value: cells.value, kind };
-                        doubts.extend(parts.binary_search(&wanted).map(|part| Doubt {
-                            source: self.source,
-                            time: periods.time(period),
-                            is_leader,
-                            series,
-                            cell,
-                            part,
-                            bound,
-                        }));
+                        let parts = question.parts.iter().enumerate().filter(|&(part, it)| {
+                            (positions[part], it.kind) == (Some(at), kind) && passed.has(it.only)
+                        });
+                        let time = periods.time(period);
+                        let doubt =
+                            |part| Doubt { source, time, is_leader, series, cell, part, bound };
+                        doubts.extend(parts.map(|(part, _)| doubt(part)));
                     }
                 }
             }
-            if self.is_counted {
+            if is_counted {
                 rows = 0;
                 for it in summaries.iter_mut() {
                     *it = Summary { least: it.least, greatest: it.greatest, ..Summary::default() };
                 }
             }
-            sheet.add_summaries(cell, rows, columns_of_parts.iter().map(|&at| &summaries[at]));
+            summariser.add(partial, cell, (series, rows, passed), |at| &summaries[at]);
         };
-        segment.data.skim(
-            self.tier,
-            &mut self.rosters,
-            self.periods.clone(),
-            sieve,
-            columns,
-            add,
-        )?;
+        self.visit(&segment.data, (sieve, columns), add)?;
         Ok(doubts)
+    }
+}
+
+/// What a summary's rows do, as far as can be told without them.
+pub enum Verdict {
+    /// None passes the question's own condition.
+    Fails,
+    /// All pass that, and each condition of its measures is passed by all of them or by none.
+    Passes(Passed),
+    Unsettled,
+}
+
+/// A bit for each condition of a question's measures.
+#[derive(Clone, Copy)]
+pub struct Passed(u64);
+
+impl Passed {
+    #[inline]
+    fn has(self, condition: Option<usize>) -> bool {
+        condition.is_none_or(|at| self.0 >> at & 1 == 1)
+    }
+}
+
+/// Judges summaries for one question, and adds them. They are of the values that it reads.
+pub struct Summariser<'a> {
+    question: &'a Question,
+    resolved: &'a Resolved,
+    fits: bool,
+    /// Of each part's value among those that are read, if it is of one.
+    positions: Vec<Option<usize>>,
+}
+
+impl<'a> Summariser<'a> {
+    pub fn new(question: &'a Question, resolved: &'a Resolved) -> Self {
+        let position = |part: &Part| match (part.kind, part.of) {
+            (Kind::Count | Kind::Sum | Kind::Least | Kind::Greatest, Operand::Column(column)) => {
+                Some(question.position_of(column))
+            }
+            _ => None,
+        };
+        let positions = question.parts.iter().map(position).collect();
+        Self { question, resolved, fits: question.grouping().fits_summaries(), positions }
+    }
+
+    #[inline]
+    pub fn judge(&self, series: u32, rows: u32, summaries: &[Summary]) -> Verdict {
+        let grouping = self.question.grouping();
+        match self.settle(&grouping.condition, None, (series, rows, summaries)) {
+            Some(false) => return Verdict::Fails,
+            Some(true) if self.fits => {}
+            _ => return Verdict::Unsettled,
+        }
+        let mut passed = 0;
+        for (at, (condition, test)) in
+            grouping.conditions.iter().zip(&self.resolved.tests).enumerate()
+        {
+            match self.settle(condition, test.as_ref(), (series, rows, summaries)) {
+                Some(passes) => passed |= u64::from(passes) << at,
+                None => return Verdict::Unsettled,
+            }
+        }
+        Verdict::Passes(Passed(passed))
+    }
+
+    /// Whether all the rows pass a condition, or none does, if either can be told.
+    #[inline]
+    fn settle(
+        &self,
+        condition: &Condition,
+        test: Option<&TagMask>,
+        (series, rows, summaries): (u32, u32, &[Summary]),
+    ) -> Option<bool> {
+        if test.is_some_and(|test| !test.passes(series)) {
+            return Some(false);
+        }
+        let mut all_pass = condition.on_rows.is_none();
+        for set in &condition.on_values {
+            let Summary { count, least, greatest, .. } =
+                summaries[self.question.position_of(set.column)];
+            match set.keys.get(set.keys.partition_point(|range| range[1] < least)) {
+                Some(&[low, high]) if count > 0 && low <= greatest => {
+                    all_pass &= count == rows && low <= least && greatest <= high;
+                }
+                _ => return Some(false),
+            }
+        }
+        all_pass.then_some(true)
+    }
+
+    /// Adds so many rows of a series, or of the set that it leads, to a cell. `summary` gives that of
+    /// a value, by its position among those that are read.
+    #[inline]
+    pub fn add<'s>(
+        &self,
+        partial: &mut Partial,
+        cell: usize,
+        (series, rows, passed): (u32, u32, Passed),
+        summary: impl Fn(usize) -> &'s Summary,
+    ) {
+        let sheet = &mut partial.sheet;
+        sheet.rows[cell] += u64::from(rows);
+        let parts = self.question.parts.iter().zip(&self.positions).enumerate();
+        for (column, (at, (part, position))) in sheet.columns.iter_mut().zip(parts) {
+            match (column, position.map(&summary)) {
+                _ if !passed.has(part.only) => {}
+                (Column::Counts(counts), Some(it)) => counts[cell] += u64::from(it.count),
+                (Column::Counts(counts), None) => counts[cell] += u64::from(rows),
+                (Column::Sums(sums), Some(it)) => sums[cell].merge(&it.sum),
+                (Column::IntegerSums(sums), Some(it)) => sums[cell] += it.integer_sum,
+                (Column::Least(keys), Some(it)) => keys[cell] = keys[cell].min(it.least),
+                (Column::Greatest(keys), Some(it)) => keys[cell] = keys[cell].max(it.greatest),
+                (Column::Members(_), _) if rows == 0 => {}
+                (Column::Members(sets), _) => {
+                    sets[cell].add([self.resolved.members(at).of(series); 2])
+                }
+                _ => unreachable!("the question fits summaries"),
+            }
+        }
     }
 }
 

@@ -1,27 +1,26 @@
-//! Adding the rows of some ranges of time to a sheet.
+//! Adding the rows of some ranges of time to a partial aggregate, from the cheapest source of each.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use trefoil_model::{Grid, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{Result, Stamp, TimeRange};
 
-use super::cache::{Cache, Slab};
+use super::cache::Cache;
 use super::excerpt::{Excerpt, Label};
-use super::groups::Groups;
-use super::packed::Packed;
-use super::sheet::{Part, Sheet};
+use super::groups::Resolved;
+use super::partial::Partial;
+use super::question::{Question, Shortcuts};
+use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
-use super::summaries::{Doubt, Skim, divide};
+use super::summaries::{Doubt, Skim, Summariser, Verdict, divide};
 use super::tiles::add_gaps;
-use super::totals::Totals;
 use crate::bitset::BitSet;
 use crate::buffer::CONDENSATION;
 use crate::cells::Cells;
 use crate::rowset::RowSet;
-use crate::scan::Sieve;
+use crate::scan::{Pruner, Sieve};
 use crate::segment::{Reader, Segment, Tier};
 use crate::series::{Grain, Selection};
-use crate::version::Version;
 
 /// The blocks that one step reads. A page of summaries is about as large, and counts as one.
 const STEP_BLOCKS: usize = 64;
@@ -29,21 +28,32 @@ const STEP_BLOCKS: usize = 64;
 const BATCH_ROWS: usize = 2048;
 
 /// Something to read, for the rows that it has in a range of time.
-enum Task {
+struct Task {
+    time: TimeRange,
+    /// The series to read, if they are fewer than the sweep's.
+    series: Option<Arc<Selection>>,
+    work: Work,
+}
+
+enum Work {
     /// The chunks at these positions of the buffer, which count as one block.
     Chunks(Vec<usize>),
     /// Some blocks of the segment at this position.
     Blocks(usize, Vec<u32>),
-    Skim(Skim),
+    /// With the blocks that may have to be read after it, if its summaries do not settle a condition.
+    Skim(Skim, u64),
     Excerpt(Arc<Excerpt>),
 }
 
-/// What may stand in for rows: summaries at all, counts of whole stems, and summaries of whole cohorts.
-#[derive(Clone, Copy)]
-pub struct Shortcuts {
-    pub summaries: bool,
-    pub stems: bool,
-    pub cohorts: bool,
+impl Task {
+    fn blocks(&self) -> u64 {
+        match &self.work {
+            Work::Chunks(_) => 1,
+            Work::Blocks(_, blocks) => blocks.len() as u64,
+            Work::Skim(skim, feared) => skim.pages() + feared,
+            Work::Excerpt(excerpt) => excerpt.blocks(),
+        }
+    }
 }
 
 impl Shortcuts {
@@ -60,70 +70,48 @@ impl Shortcuts {
     }
 }
 
-/// A sheet that has a cell for each group in each interval, and the reading that will fill it.
+/// A partial aggregate, and the reading that will fill it.
 pub struct Sweep {
-    version: Arc<Version>,
+    pub question: Arc<Question>,
+    pub resolved: Arc<Resolved>,
+    pub partial: Partial,
     /// Its time is that of the task in hand.
     sieve: Sieve,
-    groups: Arc<Groups>,
-    parts: Vec<Part>,
+    /// What takes its place for a task that has series of its own.
+    narrower: Option<Sieve>,
     shortcuts: Shortcuts,
-    /// In order, and apart.
-    intervals: Vec<TimeRange>,
-    sheet: Sheet,
-    tasks: VecDeque<(TimeRange, Task)>,
+    adder: Adder,
+    tasks: VecDeque<Task>,
     /// The position of the segment that is being read, and its reader.
     reading: Option<(usize, Reader)>,
     /// They are looked into last, when the sheet has all else that could make them harmless.
     doubts: Vec<Doubt>,
     blocks: u64,
     blocks_read: u64,
-    /// Rows that have been read but not yet added, and room for their cells.
+    /// Rows that have been read but not yet added.
     rows: RowSet,
-    cells: Vec<u32>,
 }
 
 impl Sweep {
-    pub fn new(
-        version: &Arc<Version>,
-        sieve: Sieve,
-        groups: Arc<Groups>,
-        parts: Vec<Part>,
-        shortcuts: Shortcuts,
-    ) -> Self {
-        let values = parts.chunk_by(|a, b| a.value == b.value);
+    pub fn new(question: &Arc<Question>, resolved: &Arc<Resolved>) -> Self {
+        let Question { version, stamp, filter, parts, values, .. } = &**question;
+        let has_row_keys = !question.grouping().row_keys.is_empty();
+        let series = resolved.series.clone();
         Self {
-            rows: RowSet::of(values.map(|of| Cells::new(&version.table, of[0].value)).collect()),
-            sheet: Sheet::new(&version.table, &parts),
-            shortcuts,
-            version: Arc::clone(version),
-            sieve,
-            groups,
-            parts,
-            intervals: Vec::new(),
+            question: Arc::clone(question),
+            resolved: Arc::clone(resolved),
+            partial: Partial::new(parts, resolved.groups.len(), has_row_keys),
+            sieve: Sieve { stamp: *stamp, time: filter.time, series, ..Sieve::ALL },
+            narrower: None,
+            shortcuts: question.shortcuts(),
+            adder: Adder::new(question, resolved),
             tasks: VecDeque::new(),
             reading: None,
             doubts: Vec::new(),
             blocks: 0,
             blocks_read: 0,
-            cells: Vec::new(),
+            rows: RowSet::of(values.iter().map(|&at| Cells::new(&version.table, at)).collect()),
         }
-    }
-
-    pub fn series(&self) -> Option<&Selection> {
-        self.sieve.series.as_ref()
-    }
-
-    pub fn groups(&self) -> usize {
-        self.groups.len()
-    }
-
-    pub fn intervals(&self) -> &[TimeRange] {
-        &self.intervals
-    }
-
-    pub fn sheet(&self) -> &Sheet {
-        &self.sheet
     }
 
     pub fn blocks_left(&self) -> u64 {
@@ -134,18 +122,18 @@ impl Sweep {
         self.blocks_read
     }
 
+    /// About the memory that its states take.
+    pub fn bytes(&self) -> usize {
+        self.partial.bytes() + self.call_bytes()
+    }
+
+    /// The part of that which can grow with the rows.
+    pub fn call_bytes(&self) -> usize {
+        self.adder.bytes()
+    }
+
     pub fn is_done(&self) -> bool {
         self.tasks.is_empty() && self.reading.is_none() && self.doubts.is_empty()
-    }
-
-    /// Adds cells for intervals that come after all that it has.
-    pub fn add_intervals(&mut self, intervals: impl Iterator<Item = TimeRange>) {
-        self.intervals.extend(intervals);
-        self.sheet.grow(self.intervals.len() * self.groups.len());
-    }
-
-    pub fn add_slab(&mut self, slab: &Slab, grid: Option<Grid>) {
-        slab.add_to(&mut self.sheet, &self.intervals, self.groups.len(), grid);
     }
 
     /// For the edges of a window, in order: the `known` excerpts that hold them, or else new ones.
@@ -157,16 +145,16 @@ impl Sweep {
         cache: &Cache,
     ) -> (Vec<Label>, Vec<Arc<Excerpt>>) {
         let (mut labels, mut excerpts) = (Vec::<Label>::new(), Vec::new());
-        let series = self.series().map_or(self.groups.series_bound, Selection::len);
-        let mut pruner = self.sieve.pruner(&self.version);
+        let (version, series) = (&self.question.version, self.resolved.len());
+        let mut pruner = self.sieve.pruner(version);
         for edge in edges {
             let found = match known.iter().find(|label| label.time.intersect(edge) == edge) {
                 Some(&label) => Some((label, cache.excerpt(label))),
                 None => Excerpt::plan(
-                    &self.version,
+                    version,
                     (&mut pruner, series),
                     edge,
-                    self.version.time_of(self.sieve.stamp),
+                    version.time_of(self.sieve.stamp),
                 )
                 .map(|(label, excerpt)| (label, excerpt.map(Arc::new))),
             };
@@ -187,7 +175,9 @@ impl Sweep {
             let parts = excerpts.iter().map(|it| (it.label.time.intersect(range), it));
             let parts = parts.filter(|(part, _)| !part.is_empty());
             add_gaps(range, parts.clone().map(|(part, _)| part), &mut rest);
-            self.tasks.extend(parts.map(|(part, it)| (part, Task::Excerpt(Arc::clone(it)))));
+            let task =
+                |(time, it)| Task { time, series: None, work: Work::Excerpt(Arc::clone(it)) };
+            self.tasks.extend(parts.map(task));
         }
         let is_used = |it: &&Arc<Excerpt>| ranges.iter().any(|range| range.overlaps(it.label.time));
         self.blocks += excerpts.iter().filter(is_used).map(|it| it.blocks()).sum::<u64>();
@@ -197,71 +187,87 @@ impl Sweep {
     /// Plans to add the rows of these ranges, which its intervals cover.
     pub fn cover(&mut self, ranges: &[TimeRange]) {
         self.sieve.time = TimeRange::default();
-        let Self { version, sieve, intervals, rows, .. } = &*self;
+        let (version, sieve) = (&*self.question.version, &self.sieve);
         let (mut pruner, mut tasks) = (sieve.pruner(version), Vec::new());
         for &time in ranges {
-            let mut taken = Taken::default();
-            for source in Source::all_in(version, time, self.shortcuts.summaries.then_some(sieve)) {
-                let (file, before) = (source.file(version), tasks.len());
-                for time in taken.left_to(source, version, time) {
-                    let tiers = self.shortcuts.tiers(file, sieve.stamp);
-                    let marked = source.marked(version, sieve, time);
-                    let division = divide(&marked, tiers, time, intervals, (sieve, &rows.values));
-                    for time in division.scanned {
-                        if let Source::Segment(at) = source
-                            && let blocks = pruner.blocks_in(file, time)
-                            && !blocks.is_empty()
-                        {
-                            tasks.push((time, Task::Blocks(at, blocks)));
-                        }
-                    }
-                    for (tier, periods) in division.summarised {
-                        let time_of = |period| tier.periods.time(period);
-                        let (first, last) =
-                            (time_of(periods.start).first, time_of(periods.end - 1).last);
-                        let time = time.intersect(TimeRange { first, last });
-                        taken.add(source, time);
-                        let rosters = file.rosters_matching(tier, pruner.ranks_in(file));
-                        for some in rosters.chunks(STEP_BLOCKS.div_ceil(periods.len())) {
-                            let (rosters, periods) = (some.into(), periods.clone());
-                            let skim = Skim { source, tier, rosters, periods, is_counted: false };
-                            tasks.push((time, Task::Skim(skim)));
-                        }
-                    }
-                }
-                if tasks.len() > before {
-                    file.note_demand();
-                }
-            }
+            let sources = Source::all_in(version, time, self.shortcuts.summaries.then_some(sieve));
+            self.plan_files(sources, time, (sieve, &mut pruner), &mut tasks);
             let wanted = |&at: &usize| {
                 version.buffer[at].time.overlaps(time) && version.buffer[at].may_match(sieve)
             };
             let chunks: Vec<usize> = (0..version.buffer.len()).filter(wanted).collect();
             let at_once = self.shortcuts.grain().map_or(1, |_| CONDENSATION);
-            tasks.extend(chunks.chunks(at_once).map(|some| (time, Task::Chunks(some.into()))));
+            let task =
+                |some: &[usize]| Task { time, series: None, work: Work::Chunks(some.into()) };
+            tasks.extend(chunks.chunks(at_once).map(task));
         }
-        let blocks = |(_, task): &(TimeRange, Task)| match task {
-            Task::Chunks(_) => 1,
-            Task::Blocks(_, blocks) => blocks.len() as u64,
-            Task::Skim(skim) => skim.pages(),
-            Task::Excerpt(excerpt) => excerpt.blocks(),
-        };
-        self.blocks += tasks.iter().map(blocks).sum::<u64>();
+        self.blocks += tasks.iter().map(Task::blocks).sum::<u64>();
         self.tasks.extend(tasks);
+    }
+
+    /// Appends the tasks for what some files, the highest first, have of a range of time.
+    fn plan_files(
+        &self,
+        sources: impl Iterator<Item = Source>,
+        time: TimeRange,
+        (sieve, pruner): (&Sieve, &mut Pruner),
+        tasks: &mut Vec<Task>,
+    ) {
+        let (version, mut taken) = (&*self.question.version, Taken::default());
+        for source in sources {
+            let (file, before) = (source.file(version), tasks.len());
+            let mut add = |time, work| tasks.push(Task { time, series: None, work });
+            for time in taken.left_to(source, version, time) {
+                let tiers = self.shortcuts.tiers(file, sieve.stamp);
+                let marked = source.marked(version, sieve, time);
+                let wanted = (sieve, &self.rows.values[..]);
+                let division = divide(&marked, tiers, time, &self.partial.intervals, wanted);
+                for time in division.scanned {
+                    if let Source::Segment(at) = source
+                        && let blocks = pruner.blocks_in(file, time)
+                        && !blocks.is_empty()
+                    {
+                        add(time, Work::Blocks(at, blocks));
+                    }
+                }
+                for (tier, periods) in division.summarised {
+                    let time_of = |period| tier.periods.time(period);
+                    let (first, last) =
+                        (time_of(periods.start).first, time_of(periods.end - 1).last);
+                    let time = time.intersect(TimeRange { first, last });
+                    taken.add(source, time);
+                    let mut feared = match source {
+                        Source::Segment(_) if self.shortcuts.are_uncertain => {
+                            pruner.blocks_in(file, time).len() as u64
+                        }
+                        _ => 0,
+                    };
+                    let rosters = file.rosters_matching(tier, pruner.ranks_in(file));
+                    for some in rosters.chunks(STEP_BLOCKS.div_ceil(periods.len())) {
+                        let (rosters, periods) = (some.into(), periods.clone());
+                        let skim = Skim { source, tier, rosters, periods, is_counted: false };
+                        add(time, Work::Skim(skim, std::mem::take(&mut feared)));
+                    }
+                }
+            }
+            if tasks.len() > before {
+                file.note_demand();
+            }
+        }
     }
 
     /// Leaves only the series of groups that have no row yet, and says whether there are any.
     pub fn narrow_to_unseen(&mut self) -> bool {
-        let (rows, total) = (&self.sheet.rows, self.groups.series_bound);
+        let (rows, groups) = (&self.partial.sheet.rows, &self.resolved.groups);
         let unseen = rows.iter().filter(|&&rows| rows == 0).count();
         if (1..rows.len()).contains(&unseen) {
-            let is_unseen = |&id: &u32| rows[self.groups.of(id) as usize] == 0;
+            let is_unseen = |&id: &u32| rows[groups.of(id) as usize] == 0;
             self.sieve.series = Some(match self.sieve.series.take() {
                 Some(selection) => selection.only(is_unseen),
                 None => {
-                    let mut ids: Vec<u32> = (0..total as u32).collect();
+                    let mut ids: Vec<u32> = (0..groups.series_bound as u32).collect();
                     ids.retain(is_unseen);
-                    Selection::of(total, ids)
+                    Selection::of(groups.series_bound, ids)
                 }
             });
         }
@@ -271,74 +277,133 @@ impl Sweep {
     pub fn step(&mut self) -> Result<()> {
         let until = self.blocks_read + STEP_BLOCKS as u64;
         while self.blocks_read < until && !self.is_done() {
-            self.read_next().inspect_err(|error| self.version.alarm.note(error))?;
+            self.read_next().inspect_err(|error| self.question.version.alarm.note(error))?;
             if self.rows.len() >= BATCH_ROWS {
-                self.add_rows();
+                self.add_rows(false)?;
             }
         }
-        self.add_rows();
-        Ok(())
+        self.add_rows(false)
+    }
+
+    /// Completes the partial aggregate, once it is done.
+    pub fn finish(&mut self) -> Result<()> {
+        self.adder.finish(&mut self.partial)
     }
 
     fn read_next(&mut self) -> Result<()> {
-        let Self { version, sieve, rows, .. } = self;
+        let version = &*self.question.version;
         if let Some((at, reader)) = &mut self.reading {
-            match reader.read(&version.segments[*at], sieve, rows)? {
+            let sieve = self.narrower.as_ref().unwrap_or(&self.sieve);
+            match reader.read(&version.segments[*at], sieve, &mut self.rows)? {
                 true => self.blocks_read += 1,
                 false => self.reading = None,
             }
             return Ok(());
         }
-        let Some((time, task)) = self.tasks.pop_front() else { return self.settle_a_doubt() };
-        sieve.time = time;
-        match task {
-            Task::Chunks(chunks) => {
+        let Some(Task { time, series, work }) = self.tasks.pop_front() else {
+            return self.settle_a_doubt();
+        };
+        self.sieve.time = time;
+        self.narrower = series.map(|series| self.sieve_of(time, Arc::unwrap_or_clone(series)));
+        match work {
+            Work::Chunks(chunks) => {
                 chunks.into_iter().for_each(|at| self.read_chunk(at));
                 self.blocks_read += 1;
             }
-            Task::Blocks(at, blocks) => {
+            Work::Blocks(at, blocks) => {
                 let segment = &version.segments[at].data;
-                let reader = Reader::open(&segment.index, &segment.file.path, blocks, rows)?;
+                let reader = Reader::open(&segment.index, &segment.file.path, blocks, &self.rows)?;
                 self.reading = Some((at, reader));
             }
-            Task::Excerpt(excerpt) => {
+            Work::Excerpt(excerpt) => {
                 self.blocks_read += excerpt.blocks();
-                excerpt.read(version, sieve, rows)?;
+                excerpt.read(version, &mut self.sieve, &mut self.rows)?;
             }
-            Task::Skim(skim) => {
+            Work::Skim(skim, feared) => {
+                self.blocks -= feared;
                 self.blocks_read += skim.pages();
-                let segment = &skim.source.marked(version, sieve, time);
-                let target = (&mut self.sheet, &self.parts[..], &rows.values[..]);
-                let cell_of = cell_finder(&self.intervals, &self.groups);
-                self.doubts.extend(skim.add(
-                    (segment, &version.dictionary),
-                    sieve,
-                    target,
-                    cell_of,
-                )?);
+                self.skim(skim)?;
             }
         }
         Ok(())
     }
 
+    fn sieve_of(&self, time: TimeRange, series: Selection) -> Sieve {
+        Sieve { stamp: self.sieve.stamp, time, series: Some(series), ..Sieve::ALL }
+    }
+
+    /// Adds the summaries that will do, and plans to look more closely at the other series.
+    fn skim(&mut self, mut skim: Skim) -> Result<()> {
+        let (version, sieve) =
+            (&*self.question.version, self.narrower.as_ref().unwrap_or(&self.sieve));
+        let (source, time) = (skim.source, sieve.time);
+        let segment = &source.marked(version, sieve, time);
+        let summariser = &Summariser::new(&self.question, &self.resolved);
+        let wanted = (sieve, &self.rows.values[..]);
+        let (unsettled, is_useful) = match self.shortcuts.are_uncertain {
+            true => skim.find_unsettled(&segment.data, wanted, summariser)?,
+            false => (Vec::new(), true),
+        };
+        if is_useful {
+            self.doubts.extend(skim.add(
+                segment,
+                wanted,
+                (summariser, &mut self.partial),
+                &unsettled,
+            )?);
+        }
+        if unsettled.is_empty() {
+            return Ok(());
+        }
+
+        let sieve =
+            self.sieve_of(time, Selection::of(self.resolved.groups.series_bound, unsettled));
+        let (mut pruner, mut tasks) = (sieve.pruner(version), Vec::new());
+        match source {
+            Source::Segment(at) => {
+                let blocks = pruner.blocks_of(&segment.data);
+                tasks.push(Task { time, series: None, work: Work::Blocks(at, blocks) });
+            }
+            Source::Rollup(at) => {
+                let beneath = segments_of(version, at, time).map(Source::Segment);
+                self.plan_files(beneath, time, (&sieve, &mut pruner), &mut tasks);
+            }
+        }
+        let series = sieve.series.map(Arc::new);
+        for task in tasks {
+            self.blocks += task.blocks();
+            self.tasks.push_front(Task { series: series.clone(), ..task });
+        }
+        Ok(())
+    }
+
     fn read_chunk(&mut self, at: usize) {
-        let Self { version, sieve, parts, sheet, .. } = self;
-        let chunk = &version.buffer[at];
-        let condense = |grain| chunk.condensed(grain, &version.dictionary, sieve);
+        let Self { question, resolved, sieve, partial, .. } = self;
+        let chunk = &question.version.buffer[at];
+        let condense = |grain| chunk.condensed(grain, &question.version.dictionary, sieve);
         let Some(sets) = self.shortcuts.grain().and_then(condense) else {
             return chunk.read(sieve, &mut self.rows);
         };
-        let mut cell_of = cell_finder(&self.intervals, &self.groups);
+        let (summariser, mut interval) = (Summariser::new(question, resolved), 0);
         sets.for_each(sieve, |time, leader, set| {
-            let summaries = parts.iter().map(|part| sets.summary(set, part.value));
-            sheet.add_summaries(cell_of(time, leader) as usize, sets.rows(set), summaries);
+            // Sets are used only where no condition is on a value.
+            let Verdict::Passes(passed) = summariser.judge(leader, sets.rows(set), &[]) else {
+                return;
+            };
+            if !partial.intervals[interval].contains(time) {
+                interval = partial.interval_at(time);
+            }
+            let cell = interval * partial.groups + resolved.groups.of(leader) as usize;
+            let summary = |at: usize| sets.summary(set, question.values[at]);
+            summariser.add(partial, cell, (leader, sets.rows(set), passed), summary);
         });
     }
 
     /// Drops the doubts that do not matter, and reads the rows of one period for the others there.
     fn settle_a_doubt(&mut self) -> Result<()> {
-        self.add_rows();
-        let Self { version, sheet, doubts, rows, cells, .. } = self;
+        self.add_rows(false)?;
+        let (version, doubts) = (Arc::clone(&self.question.version), &mut self.doubts);
+        let sheet = &self.partial.sheet;
         let matters = |doubt: &Doubt| sheet.would_change(doubt.part, doubt.cell, doubt.bound);
         while doubts.pop_if(|doubt| !matters(doubt)).is_some() {}
         let Some(&Doubt { source, time, is_leader, .. }) = doubts.last() else { return Ok(()) };
@@ -346,41 +411,47 @@ impl Sweep {
             |it: &mut Doubt| (it.source, it.time, it.is_leader) == (source, time, is_leader);
         let series = doubts.extract_if(.., is_alike).filter(matters).map(|doubt| doubt.series);
 
-        let Segment { index, file, .. } = &**source.file(version);
+        let index = &source.file(&version).index;
         let (mut series, bound): (Vec<u32>, _) = (series.collect(), index.series_bound);
         if is_leader {
             let (leaders, all) = (BitSet::of(bound as usize, series), version.dictionary.read());
             series =
                 (0..bound).filter(|&id| leaders.contains(all.leader(Grain::Cohort, id))).collect();
         }
-        let series = Some(Selection::of(bound as usize, series));
-        let sieve = Sieve { stamp: self.sieve.stamp, time, series, ..Sieve::ALL };
-        let has_finer =
-            is_leader && index.series.periods.nest_in(time.last - time.first + 1, index.time);
-        let segment = match source {
-            Source::Segment(at) if has_finer => return self.look_beneath(vec![at], &sieve),
-            Source::Segment(at) => &version.segments[at],
+        let sieve = self.sieve_of(time, Selection::of(bound as usize, series));
+        let (segments, has_finer): (Vec<usize>, _) = match source {
+            Source::Segment(at) => {
+                let length = time.last - time.first + 1;
+                (vec![at], is_leader && index.series.periods.nest_in(length, index.time))
+            }
+            // A segment's summary may hold rows that its rollup's does not, and so settle less.
             Source::Rollup(at) => {
-                let segments = segments_of(version, at, time).collect();
-                return self.look_beneath(segments, &sieve);
+                (segments_of(&version, at, time).collect(), !self.shortcuts.are_uncertain)
             }
         };
-        let blocks = sieve.pruner(version).blocks_of(&segment.data);
-        self.blocks += blocks.len() as u64;
-        self.blocks_read += blocks.len() as u64;
-        let mut reader = Reader::open(index, &file.path, blocks, rows)?;
-        while reader.read(segment, &sieve, rows)? {}
-        find_cells(&self.intervals, &self.groups, rows, cells);
-        sheet.add_extremes(&self.parts, cells, rows);
-        rows.clear();
-        Ok(())
+        if has_finer {
+            return self.look_beneath(segments, &sieve);
+        }
+        for segment in segments.into_iter().map(|at| &version.segments[at]) {
+            let Segment { index, file, .. } = &*segment.data;
+            let blocks = sieve.pruner(&version).blocks_of(&segment.data);
+            self.blocks += blocks.len() as u64;
+            self.blocks_read += blocks.len() as u64;
+            let mut reader = Reader::open(index, &file.path, blocks, &self.rows)?;
+            while reader.read(segment, &sieve, &mut self.rows)? {
+                self.add_rows(true)?;
+            }
+        }
+        self.add_rows(true)
     }
 
     /// Adds the extremes that some segments' series have in the sieve's time, which their periods fit.
     fn look_beneath(&mut self, segments: Vec<usize>, sieve: &Sieve) -> Result<()> {
-        let mut pruner = sieve.pruner(&self.version);
+        let version = &*self.question.version;
+        let summariser = &Summariser::new(&self.question, &self.resolved);
+        let mut pruner = sieve.pruner(version);
         for at in segments {
-            let segment = &self.version.segments[at];
+            let segment = &version.segments[at];
             let index = &segment.data.index;
             let time = sieve.time.intersect(index.time);
             let skim = Skim {
@@ -395,71 +466,15 @@ impl Sweep {
             };
             self.blocks += skim.pages();
             self.blocks_read += skim.pages();
-            let target = (&mut self.sheet, &self.parts[..], &self.rows.values[..]);
-            let cell_of = cell_finder(&self.intervals, &self.groups);
-            self.doubts.extend(skim.add(
-                (segment, &self.version.dictionary),
-                sieve,
-                target,
-                cell_of,
-            )?);
+            let wanted = (sieve, &self.rows.values[..]);
+            self.doubts.extend(skim.add(segment, wanted, (summariser, &mut self.partial), &[])?);
         }
         Ok(())
     }
 
-    fn add_rows(&mut self) {
-        find_cells(&self.intervals, &self.groups, &self.rows, &mut self.cells);
-        self.sheet.add(&self.parts, &self.cells, &self.rows);
+    fn add_rows(&mut self, are_counted: bool) -> Result<()> {
+        self.adder.add(&self.rows, &mut self.partial, are_counted)?;
         self.rows.clear();
+        Ok(())
     }
-
-    /// A copy of the cells of the intervals that make up `time`.
-    pub fn slab(&self, time: TimeRange) -> Slab {
-        let first = self.intervals.partition_point(|interval| interval.last < time.first);
-        let end = self.intervals.partition_point(|interval| interval.last <= time.last);
-        let groups = self.groups.len();
-        let cells = Packed::of(&self.sheet, first * groups..end * groups);
-        Slab { time, groups, bytes: size_of::<Slab>() + cells.bytes(), cells }
-    }
-
-    /// The cells that have rows, of a sheet that has these intervals.
-    pub fn totals(&self, intervals: &[TimeRange], sheet: &Sheet, grouping: &Grouping) -> Totals {
-        let (mut keys, mut cells, mut seen) = (Vec::new(), Vec::new(), Vec::new());
-        let mut numbers = vec![None; self.groups.len()];
-        for (at, interval) in intervals.iter().enumerate() {
-            let bucket = grouping.grid.map_or(0, |grid| grid.bucket(interval.first).first);
-            for (group, number) in numbers.iter_mut().enumerate() {
-                let cell = at * self.groups.len() + group;
-                if sheet.rows[cell] > 0 {
-                    let number = *number.get_or_insert_with(|| {
-                        seen.push(group as u32);
-                        seen.len() as u32 - 1
-                    });
-                    keys.push((bucket, number));
-                    cells.push(cell);
-                }
-            }
-        }
-        let names = self.groups.names_of(&self.version, &seen);
-        Totals::new(names, keys, sheet.select(cells.into_iter()))
-    }
-}
-
-/// Finds the cell of a time and a series.
-fn cell_finder(intervals: &[TimeRange], groups: &Groups) -> impl FnMut(i64, u32) -> u32 {
-    // Neighbouring rows are nearly always of one interval.
-    let (mut interval, mut first_cell) = (TimeRange { first: 0, last: -1 }, 0);
-    move |time, series| {
-        if !interval.contains(time) {
-            let at = intervals.partition_point(|interval| interval.last < time);
-            (interval, first_cell) = (intervals[at], (at * groups.len()) as u32);
-        }
-        first_cell + groups.of(series)
-    }
-}
-
-fn find_cells(intervals: &[TimeRange], groups: &Groups, rows: &RowSet, cells: &mut Vec<u32>) {
-    let mut cell_of = cell_finder(intervals, groups);
-    cells.clear();
-    cells.extend(rows.times.iter().zip(&rows.series).map(|(&time, &series)| cell_of(time, series)));
 }

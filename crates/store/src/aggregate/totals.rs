@@ -1,49 +1,91 @@
 //! Partial aggregates on their way from the replicas to the client.
 
-use std::sync::Arc;
-
-use arrow::array::{
-    ArrayRef, Decimal128Array, Float64Array, Int64Array, RecordBatch, RecordBatchOptions,
-    StringViewBuilder, TimestampMicrosecondArray,
-};
-use arrow::compute::cast;
-use arrow::datatypes::{Field, Schema};
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
-use trefoil_exact::{quotient, unrank};
-use trefoil_model::{ColumnType, ErrorKind, Grouping, Measure, Result, Table};
+use trefoil_model::Result;
 
-use super::names::{Names, take_integer, take_text};
-use super::sheet::{Column, Part, Sheet};
-use crate::cells::is_float;
-use crate::scan::bug;
+use super::formulas::Aggregate;
+use super::groups::Resolved;
+use super::members::Renumbering;
+use super::names::Names;
+use super::partial::Partial;
+use super::question::Question;
+use super::sheet::{Column, Sheet};
 
-/// The state of a [`Grouping`] over some rows. It names groups by their tags, so it means the same
-/// on every node. The default is that of no rows.
+/// The state of a [`Grouping`](trefoil_model::Grouping) over some rows. It names groups by their
+/// tags, so it means the same on every node. The default is that of no rows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Totals(Option<Cells>);
+pub struct Totals(pub(super) Option<Box<Cells>>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Cells {
-    names: Names,
+pub(super) struct Cells {
+    /// Of each group: its tags, and then its row keys in Arrow's row format.
+    pub names: Names,
     /// The bucket and the group of each cell. There is at least one, and each has rows.
-    keys: Vec<(i64, u32)>,
-    sheet: Sheet,
+    pub keys: Vec<(i64, u32)>,
+    pub sheet: Sheet,
+    /// For each column of members, the values that their numbers stand for.
+    pub members: Vec<Names>,
 }
 
-impl Cells {
-    /// The cells in order of bucket and tags.
-    fn order(&self) -> Vec<usize> {
-        let ranks = self.names.ranks();
-        let mut order: Vec<usize> = (0..self.keys.len()).collect();
-        order.sort_by_cached_key(|&cell| (self.keys[cell].0, ranks[self.keys[cell].1 as usize]));
-        order
+/// Numbers names as they first come.
+struct Numbering<'a> {
+    names: Names,
+    numbers: HashMap<&'a [u8], u32>,
+}
+
+impl<'a> Numbering<'a> {
+    /// Gives all that are in any of some lists, and the new number of each item of each list.
+    fn of(lists: impl Iterator<Item = &'a Names> + Clone) -> (Names, Vec<Vec<u32>>) {
+        let numbers = HashMap::with_capacity(lists.clone().map(Names::len).sum());
+        let mut all = Self { names: Names::default(), numbers };
+        let mut number = |list: &'a Names| {
+            (0..list.len() as u32).map(|at| all.number(list.get(at))).collect::<Vec<u32>>()
+        };
+        let numbers = lists.map(&mut number).collect();
+        (all.names, numbers)
+    }
+
+    fn number(&mut self, name: &'a [u8]) -> u32 {
+        *self.numbers.entry(name).or_insert_with(|| {
+            self.names.push(name);
+            self.names.len() as u32 - 1
+        })
     }
 }
 
 impl Totals {
-    pub(super) fn new(names: Names, keys: Vec<(i64, u32)>, sheet: Sheet) -> Self {
-        Self((!keys.is_empty()).then_some(Cells { names, keys, sheet }))
+    /// The cells of a replica that have rows.
+    pub(super) fn of(partial: &Partial, question: &Question, resolved: &Resolved) -> Self {
+        let (grid, sheet) = (question.grouping().grid, &partial.sheet);
+        let cells: Vec<usize> = (0..sheet.len()).filter(|&cell| sheet.rows[cell] > 0).collect();
+        if cells.is_empty() {
+            return Self(None);
+        }
+        let bucket = |time| grid.map_or(0, |grid| grid.bucket(time).first);
+        let buckets: Vec<i64> = partial.intervals.iter().map(|it| bucket(it.first)).collect();
+        let (mut plain, mut keyed) = (vec![None; partial.groups], HashMap::new());
+        let mut seen: Vec<(u32, &[u8])> = Vec::new();
+        let key = |&cell: &usize| {
+            let (interval, group, key) = partial.describe(cell);
+            let number = match key {
+                [] => &mut plain[group],
+                _ => keyed.entry((group, key)).or_default(),
+            };
+            let number = *number.get_or_insert_with(|| {
+                seen.push((group as u32, key));
+                seen.len() as u32 - 1
+            });
+            (buckets[interval], number)
+        };
+        let keys = cells.iter().map(key).collect();
+        let mut names = resolved.groups.names_of(&question.version, seen.iter().map(|it| it.0));
+        if !keyed.is_empty() {
+            let tags = std::mem::take(&mut names);
+            (0..).zip(&seen).for_each(|(at, it)| names.push(&[tags.get(at), it.1].concat()));
+        }
+        let members = resolved.names_of_members(&question.version);
+        Self(Some(Cells { names, keys, sheet: sheet.select(cells.into_iter()), members }.into()))
     }
 
     /// How many pairs of a bucket and a group have rows.
@@ -58,32 +100,26 @@ impl Totals {
 
     /// About the memory that they take.
     pub fn bytes(&self) -> usize {
-        self.0.as_ref().map_or(0, |Cells { names, keys, sheet }| {
-            names.bytes() + size_of_val(&keys[..]) + sheet.bytes()
+        self.0.as_deref().map_or(0, |Cells { names, keys, sheet, members }| {
+            let members = members.iter().map(Names::bytes).sum::<usize>();
+            names.bytes() + size_of_val(&keys[..]) + sheet.bytes() + members
         })
     }
 
     /// The totals of all the rows of some others, which are of one grouping.
     pub fn merge(all: Vec<Self>) -> Self {
-        let mut all: Vec<Cells> = all.into_iter().filter_map(|totals| totals.0).collect();
+        let mut all: Vec<Cells> = all.into_iter().filter_map(|totals| Some(*totals.0?)).collect();
         if all.len() < 2 {
-            return Self(all.pop());
+            return Self(all.pop().map(Box::new));
         }
-        let (mut names, mut keys, mut sheet) =
-            (Names::default(), Vec::new(), all[0].sheet.emptied(0));
-        let mut groups = HashMap::with_capacity(all.iter().map(|it| it.names.len()).sum());
-        let mut cells = HashMap::with_capacity(all.iter().map(|it| it.keys.len()).sum());
-        for other in &all {
-            let group = |group: u32| {
-                let next = groups.len() as u32;
-                *groups.entry(other.names.get(group)).or_insert_with(|| {
-                    names.push(other.names.get(group));
-                    next
-                })
-            };
-            let own_groups: Vec<u32> = (0..other.names.len() as u32).map(group).collect();
+        let members = (0..all[0].members.len()).map(|at| unite_members(&mut all, at)).collect();
+        let (names, groups) = Numbering::of(all.iter().map(|it| &it.names));
+        let (mut keys, mut sheet) = (Vec::new(), all[0].sheet.emptied(0));
+        let mut cells =
+            HashMap::with_capacity(all.iter().map(|it| it.keys.len()).max().unwrap_or(0));
+        for (other, groups) in all.iter().zip(groups) {
             let cell = |&(bucket, group): &(i64, u32)| {
-                *cells.entry((bucket, own_groups[group as usize])).or_insert_with_key(|&key| {
+                *cells.entry((bucket, groups[group as usize])).or_insert_with_key(|&key| {
                     keys.push(key);
                     keys.len() - 1
                 })
@@ -92,113 +128,28 @@ impl Totals {
             sheet.grow(keys.len());
             sheet.merge(own_cells.iter().copied().zip(0..), &other.sheet);
         }
-        Self::new(names, keys, sheet)
+        Self(Some(Cells { names, keys, sheet, members }.into()))
     }
 
-    /// The answer: the start of the bucket if there is a grid, the tags, and the measures. Rows are
-    /// in order of bucket and tags. As in SQL, a grouping by nothing has one row even of no rows.
-    ///
-    /// Counts and sums of integers are `Int64`, other sums and all means are `Float64`, and the
-    /// rest have their columns' types.
-    pub fn into_batch(self, table: &Table, grouping: &Grouping) -> Result<RecordBatch> {
-        let parts = Part::all_for(table, grouping)?;
-        let cells = self.0.unwrap_or_else(|| {
-            let len = usize::from(grouping.tags.is_empty() && grouping.grid.is_none());
-            let (keys, sheet) = (vec![(0, 0); len], Sheet::new(table, &parts).emptied(len));
-            let mut names = Names::default();
-            names.push(&[]);
-            Cells { names, keys, sheet }
+    /// The same totals, made as small as they can be for their journey.
+    pub fn compacted(mut self, aggregate: &Aggregate) -> Result<Self> {
+        if let Some(cells) = &mut self.0 {
+            cells.sheet.compact(aggregate)?;
+        }
+        Ok(self)
+    }
+}
+
+/// Gives one column of members the same numbers in all the totals, and returns what they stand for.
+fn unite_members(all: &mut [Cells], at: usize) -> Names {
+    let (names, numbers) = Numbering::of(all.iter().map(|it| &it.members[at]));
+    for (cells, numbers) in all.iter_mut().zip(numbers) {
+        let mut columns = cells.sheet.columns.iter_mut().filter_map(|column| match column {
+            Column::Members(sets) => Some(sets),
+            _ => None,
         });
-        let order = cells.order();
-        let keys = || order.iter().map(|&cell| cells.keys[cell]);
-
-        let mut columns: Vec<ArrayRef> = Vec::new();
-        if grouping.grid.is_some() {
-            let starts = TimestampMicrosecondArray::from_iter_values(keys().map(|key| key.0));
-            columns.push(Arc::new(starts.with_data_type(ColumnType::Timestamp.arrow())));
-        }
-        let mut names: Vec<&[u8]> = keys().map(|(_, group)| cells.names.get(group)).collect();
-        for &column in &grouping.tags {
-            columns.push(take_tags(table.columns[column].ty, &mut names)?);
-        }
-        for &measure in &grouping.measures {
-            let needed = Part::needed_by(table, measure)?;
-            let column = |part: &Part| &cells.sheet.columns[parts.partition_point(|p| p < part)];
-            let states: Vec<&Column> = needed.iter().map(column).collect();
-            let ty = needed.first().map_or(ColumnType::Int64, |part| part.ty(table));
-            columns.push(finish(measure, ty, &cells.sheet.rows, &states, &order)?);
-        }
-
-        let field = |(at, array): (usize, &ArrayRef)| {
-            Field::new(at.to_string(), array.data_type().clone(), true)
-        };
-        let schema = Schema::new(columns.iter().enumerate().map(field).collect::<Vec<_>>());
-        let options = RecordBatchOptions::new().with_row_count(Some(order.len()));
-        RecordBatch::try_new_with_options(Arc::new(schema), columns, &options).map_err(bug)
+        let renumbering = Renumbering::new(numbers);
+        columns.nth(at).into_iter().flatten().for_each(|set| renumbering.apply(set));
     }
-}
-
-/// Takes the next tag off each name.
-fn take_tags(ty: ColumnType, names: &mut [&[u8]]) -> Result<ArrayRef> {
-    if ty != ColumnType::Text {
-        return from_keys(ty, names.iter_mut().map(take_integer));
-    }
-    let (mut texts, mut room) = (StringViewBuilder::with_capacity(names.len()), Vec::new());
-    names.iter_mut().for_each(|name| texts.append_option(take_text(name, &mut room)));
-    Ok(Arc::new(texts.finish()))
-}
-
-/// The numbers that have these [keys](crate::cells::key).
-fn from_keys(ty: ColumnType, keys: impl Iterator<Item = Option<i64>>) -> Result<ArrayRef> {
-    let wide: ArrayRef = match is_float(ty) {
-        true => Arc::new(keys.map(|key| key.map(unrank)).collect::<Float64Array>()),
-        false => Arc::new(keys.collect::<Int64Array>()),
-    };
-    cast(&wide, &ty.arrow()).map_err(bug)
-}
-
-/// A measure of each of `cells`, from the states of the parts that it needs.
-fn finish(
-    measure: Measure,
-    ty: ColumnType,
-    rows: &[u64],
-    states: &[&Column],
-    cells: &[usize],
-) -> Result<ArrayRef> {
-    let counts = if let [Column::Counts(counts), ..] = states { counts } else { rows };
-    let present = cells.iter().map(|&cell| (counts[cell] > 0).then_some(cell));
-    let floats = |of: &dyn Fn(usize) -> f64| {
-        Arc::new(present.clone().map(|cell| cell.map(of)).collect::<Float64Array>())
-    };
-    Ok(match (measure, states.last()) {
-        (Measure::Mean(_), Some(Column::Sums(sums))) => floats(&|at| sums[at].mean(counts[at])),
-        (Measure::Mean(_), Some(Column::IntegerSums(sums))) => {
-            floats(&|at| quotient(sums[at], counts[at]))
-        }
-        (_, Some(Column::Sums(sums))) => floats(&|at| sums[at].value()),
-        (_, Some(Column::IntegerSums(sums))) if ty == ColumnType::Int64 => {
-            let sums = present.map(|cell| cell.map(|at| sums[at]));
-            Arc::new(sums.collect::<Decimal128Array>().with_data_type(trefoil_model::WHOLE_NUMBER))
-        }
-        (_, Some(Column::IntegerSums(sums))) => {
-            let sums = present.map(|cell| cell.map(|at| i64::try_from(sums[at])).transpose());
-            Arc::new(sums.collect::<Result<Int64Array, _>>().map_err(|_| {
-                let remedy = "cast its values to numeric or double precision";
-                ErrorKind::NumberOutOfRange
-                    .error(format!("a sum is out of range for Int64; {remedy}"))
-            })?)
-        }
-        (_, Some(Column::Least(keys) | Column::Greatest(keys))) => {
-            from_keys(ty, present.map(|cell| cell.map(|at| keys[at])))?
-        }
-        (Measure::LastTime(_), Some(Column::Lasts(lasts))) => {
-            let times: TimestampMicrosecondArray =
-                present.map(|cell| cell.map(|at| lasts[at].0)).collect();
-            Arc::new(times.with_data_type(ColumnType::Timestamp.arrow()))
-        }
-        (_, Some(Column::Lasts(lasts))) => from_keys(ty, cells.iter().map(|&at| lasts[at].1))?,
-        (_, Some(Column::Counts(_)) | None) => {
-            Arc::new(Int64Array::from_iter_values(cells.iter().map(|&at| counts[at] as i64)))
-        }
-    })
+    names
 }

@@ -5,13 +5,13 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use rand::prelude::*;
-use trefoil_exact::{Sum, quotient, rank};
 use trefoil_model::{
-    ColumnType, ErrorKind, Filter, Grid, Grouping, Measure, Result, Stamp, Table, Tag, TagSet,
-    TimeRange,
+    ColumnType, ErrorKind, Filter, Function, Grid, Grouping, Measure, Result, Stamp, Table, Tag,
+    TagSet, TimeRange,
 };
 use trefoil_store::{Cache, Options, Replica, Totals, View};
 
+use crate::groupings::{by, compiled, expected, panel};
 use crate::histories::seeds;
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, cell, open, stage, table};
 use crate::random::Random;
@@ -152,28 +152,6 @@ impl Fleet {
     }
 }
 
-/// A filter, a grouping, and the length of a window.
-pub fn panel(random: &mut Random, table: &Table) -> (Filter, Grouping, i64) {
-    let (filter, rng) = (random.filter(table), &mut random.rng);
-    let tags = table.tags.iter().copied().filter(|_| rng.random_bool(0.35)).collect();
-    let width = *[7, 10, 60, 120, 3_600].choose(rng).unwrap() * SECOND;
-    let origin = *[0, 0, 0, -3 * SECOND, EPOCH + 1].choose(rng).unwrap();
-    let grid = rng.random_bool(0.5).then_some(Grid { width, origin });
-
-    let mut choices = vec![Measure::Rows];
-    for &column in table.values.iter().filter(|&&at| table.columns[at].ty.arrow().is_numeric()) {
-        use Measure::{Count, Last, Max, Mean, Min, Sum};
-        choices.extend([Count, Sum, Mean, Min, Max, Last].map(|measure| measure(column)));
-    }
-    if rng.random_bool(0.15) {
-        choices.retain(|measure| matches!(measure, Measure::Last(_)));
-    }
-    let count = rng.random_range(0..4);
-    let measures = choices.choose_multiple(rng, count).copied().collect();
-    let length = *[15, 100, 700, 5_000].choose(rng).unwrap() * SECOND;
-    (filter, Grouping { tags, grid, measures }, length)
-}
-
 pub fn aggregate(
     view: &View,
     stamp: Stamp,
@@ -181,7 +159,7 @@ pub fn aggregate(
     grouping: &Grouping,
     cache: Option<&Cache>,
 ) -> Result<(Totals, u64)> {
-    let mut aggregation = view.aggregate(stamp, filter, grouping, cache)?.expect("it is small");
+    let mut aggregation = view.aggregate(stamp, filter, &compiled(grouping), cache)?;
     loop {
         if let Some(totals) = aggregation.step()? {
             return Ok((totals, aggregation.blocks_read()));
@@ -191,82 +169,12 @@ pub fn aggregate(
 
 /// The answer, or nothing if a sum is out of range.
 pub fn rows(totals: Totals, table: &Table, grouping: &Grouping) -> Option<Vec<Row>> {
-    let batch = match totals.into_batch(table, grouping) {
+    let batch = match totals.into_batch(table, &compiled(grouping)) {
         Err(error) if error.kind == ErrorKind::NumberOutOfRange => return None,
         batch => batch.unwrap(),
     };
     let row = |row: usize| batch.columns().iter().map(|array| cell(array, row)).collect();
     Some((0..batch.num_rows()).map(row).collect())
-}
-
-pub fn expected(
-    model: &Model,
-    stamp: Stamp,
-    filter: &Filter,
-    grouping: &Grouping,
-) -> Option<Vec<Row>> {
-    let columns: Vec<usize> = (0..model.table.columns.len()).collect();
-    let mut groups: BTreeMap<Row, Vec<Row>> = BTreeMap::new();
-    if grouping.tags.is_empty() && grouping.grid.is_none() {
-        groups.insert(Vec::new(), Vec::new());
-    }
-    for row in model.expected(stamp, filter, &columns) {
-        let time = row[0].integer().unwrap();
-        let start = |grid: Grid| Cell::Integer(time - (time - grid.origin).rem_euclid(grid.width));
-        let tags = grouping.tags.iter().map(|&column| row[column].clone());
-        groups
-            .entry(grouping.grid.map(start).into_iter().chain(tags).collect())
-            .or_default()
-            .push(row);
-    }
-    let finish = |(key, rows): (Row, Vec<Row>)| {
-        let measures = grouping.measures.iter().map(|&one| measure(&model.table, one, &rows));
-        key.into_iter().map(Some).chain(measures).collect()
-    };
-    groups.into_iter().map(finish).collect()
-}
-
-fn measure(table: &Table, measure: Measure, rows: &[Row]) -> Option<Cell> {
-    use Measure::{Count, Last, Max, Mean, Min, Rows};
-    let (Count(column)
-    | Measure::Sum(column)
-    | Mean(column)
-    | Min(column)
-    | Max(column)
-    | Last(column)) = measure
-    else {
-        assert_eq!(measure, Rows);
-        return Some(Cell::Integer(rows.len() as i64));
-    };
-    let ty = table.columns[column].ty;
-    let latest = rows.iter().map(|row| &row[0]).max();
-    let rows = rows.iter().filter(|row| measure != Last(column) || Some(&row[0]) == latest);
-    let values: Vec<i64> = rows.filter_map(|row| row[column].integer()).collect();
-    let float = |bits: i64| match ty {
-        ColumnType::Float32 => Some(f64::from(f32::from_bits(bits as u32))),
-        ColumnType::Float64 => Some(f64::from_bits(bits as u64)),
-        _ => None,
-    };
-    let order = |&bits: &i64| float(bits).map_or(bits, rank);
-    // A float's NaN may change on its way through a double, as it does in every query.
-    let extreme = |bits: i64| match (ty, float(bits)) {
-        (ColumnType::Float32, Some(wide)) => (std::hint::black_box(wide) as f32).to_bits().into(),
-        _ => bits,
-    };
-    let (count, mut sum) = (values.len() as u64, Sum::default());
-    values.iter().filter_map(|&bits| float(bits)).for_each(|value| sum.add(value));
-    let whole: i128 = values.iter().map(|&value| i128::from(value)).sum();
-    Some(match (measure, float(0)) {
-        (Count(_), _) => Cell::Integer(count as i64),
-        _ if values.is_empty() => Cell::Null,
-        (Min(_), _) => Cell::Integer(extreme(values.into_iter().min_by_key(order)?)),
-        (Max(_) | Last(_), _) => Cell::Integer(extreme(values.into_iter().max_by_key(order)?)),
-        (Mean(_), Some(_)) => Cell::double(sum.mean(count)),
-        (Mean(_), None) => Cell::double(quotient(whole, count)),
-        (_, Some(_)) => Cell::double(sum.value()),
-        (_, None) if ty == ColumnType::Int64 => Cell::Text(whole.to_string()),
-        (_, None) => Cell::Integer(whole.try_into().ok()?),
-    })
 }
 
 /// Two series that have reported each second for ten minutes, and a replica that has it all.
@@ -291,8 +199,10 @@ pub fn reading(second: i64, series: i64, value: f64) -> Row {
 #[test]
 fn a_refresh_reads_only_what_is_new_or_was_corrected() {
     let (mut model, replica, _dir) = ten_minutes();
-    let grouping =
-        Grouping { measures: vec![Measure::Last(2), Measure::Rows], ..Default::default() };
+    let grouping = Grouping {
+        measures: vec![Measure::of(Function::Last, 2), Measure::ROWS],
+        ..Default::default()
+    };
     let time = TimeRange { first: EPOCH, last: i64::MAX };
     let (filter, cache) = (Filter { time, ..Filter::default() }, Cache::new(1 << 20));
     let blocks = |model: &Model| {
@@ -316,7 +226,7 @@ fn an_edge_that_slides_through_a_block_reads_it_once_and_again_after_a_correctio
     let replica = open(dir.path(), &table, 0, &Options::default()).unwrap();
     model.catch_up(&replica);
     replica.flush().unwrap();
-    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Sum(2)] };
+    let grouping = by(vec![1], None, vec![Measure::of(Function::Sum, 2)]);
     let cache = Cache::new(1 << 20);
     let blocks = |model: &Model, stamp, second: i64| {
         model.catch_up(&replica);
@@ -338,8 +248,10 @@ fn an_edge_that_slides_through_a_block_reads_it_once_and_again_after_a_correctio
 #[test]
 fn summaries_stand_in_for_whole_minutes_even_with_a_replaced_row() {
     let (mut model, replica, _dir) = ten_minutes();
-    let grouping =
-        Grouping { measures: vec![Measure::Sum(2), Measure::Max(2)], ..Default::default() };
+    let grouping = Grouping {
+        measures: vec![Measure::of(Function::Sum, 2), Measure::of(Function::Max, 2)],
+        ..Default::default()
+    };
     let blocks = |model: &Model| {
         model.catch_up(&replica);
         let (stamp, filter, cache) = (Stamp(i64::MAX), Filter::default(), Cache::new(1 << 20));
@@ -380,8 +292,13 @@ fn a_cohorts_summaries_stand_in_for_its_series_even_when_its_extremes_are_replac
     let replica = open(dir.path(), &table, 0, &Options::default()).unwrap();
     let blocks = |model: &Model, seconds: Range<i64>| {
         model.catch_up(&replica);
-        let measures = vec![Measure::Rows, Measure::Sum(8), Measure::Min(8), Measure::Max(8)];
-        let grouping = Grouping { tags: vec![1], grid: None, measures };
+        let measures = vec![
+            Measure::ROWS,
+            Measure::of(Function::Sum, 8),
+            Measure::of(Function::Min, 8),
+            Measure::of(Function::Max, 8),
+        ];
+        let grouping = by(vec![1], None, measures);
         let (first, last) = (EPOCH + seconds.start * SECOND, EPOCH + seconds.end * SECOND - 1);
         let filter = Filter { time: TimeRange { first, last }, ..Filter::default() };
         let stamp = Stamp(i64::MAX);
@@ -412,14 +329,14 @@ fn stems_are_counted_whole_unless_their_last_tag_matters() {
     let replica = open(dir.path(), &table, 0, &Options::default()).unwrap();
     model.catch_up(&replica);
     let only = |tag, value| BTreeMap::from([(tag, TagSet::of([Tag::Integer(value)]))]);
-    for (tags, by) in [(only(1, 0), 2), (only(2, 1), 6), (only(6, 7), 2)] {
-        for measures in [vec![], vec![Measure::Rows]] {
-            let grouping = Grouping { tags: vec![by], grid: None, measures };
+    for (tags, tag) in [(only(1, 0), 2), (only(2, 1), 6), (only(6, 7), 2)] {
+        for measures in [vec![], vec![Measure::ROWS]] {
+            let grouping = by(vec![tag], None, measures);
             let (filter, stamp) =
                 (Filter { tags: tags.clone(), ..Filter::default() }, model.stamp());
             let found = aggregate(&replica.view(), stamp, &filter, &grouping, Some(&Cache::new(0)));
             let expected = expected(&model, stamp, &filter, &grouping);
-            assert_eq!(rows(found.unwrap().0, &table, &grouping), expected, "{filter:?} by {by}");
+            assert_eq!(rows(found.unwrap().0, &table, &grouping), expected, "{filter:?} by {tag}");
         }
     }
 }
@@ -429,7 +346,12 @@ fn any_of_a_summarys_values_can_be_replaced() {
     let (mut model, replica, _dir) = ten_minutes();
     let rng = &mut StdRng::seed_from_u64(1);
     let values = [-0.0, 0.1, 0.2, 0.2, 0.2, 7.5, -3.0, 1e300, f64::INFINITY, f64::NAN];
-    let measures = vec![Measure::Sum(2), Measure::Min(2), Measure::Max(2), Measure::Count(2)];
+    let measures = vec![
+        Measure::of(Function::Sum, 2),
+        Measure::of(Function::Min, 2),
+        Measure::of(Function::Max, 2),
+        Measure::of(Function::Count, 2),
+    ];
     let cache = Cache::new(0);
     for minute in 20..120 {
         let some = &values[..rng.random_range(2..=values.len())];
@@ -441,7 +363,7 @@ fn any_of_a_summarys_values_can_be_replaced() {
             model.write(1, &[any((at * 3 + minute) % 8)]);
             model.catch_up(&replica);
             let tags = if at % 2 == 0 { vec![1] } else { vec![] };
-            let grouping = Grouping { tags, grid: None, measures: measures.clone() };
+            let grouping = by(tags, None, measures.clone());
             let first = EPOCH + 60 * minute * SECOND;
             let filter = Filter { time: TimeRange { first, last: i64::MAX }, ..Filter::default() };
             let found = aggregate(&replica.view(), model.stamp(), &filter, &grouping, Some(&cache));
@@ -454,7 +376,7 @@ fn any_of_a_summarys_values_can_be_replaced() {
 #[test]
 fn the_last_values_are_found_without_reading_the_past() {
     let (model, replica, _dir) = ten_minutes();
-    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Last(2)] };
+    let grouping = by(vec![1], None, vec![Measure::of(Function::Last, 2)]);
     let cache = Cache::new(1 << 20);
     let found =
         aggregate(&replica.view(), model.stamp(), &Filter::default(), &grouping, Some(&cache));
@@ -467,7 +389,7 @@ fn a_series_that_has_fallen_silent_is_not_searched_for_to_the_end_every_time() {
     model.write(1, &[reading(1, 2, 4.0)]);
     model.catch_up(&replica);
     replica.flush().unwrap();
-    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Last(2)] };
+    let grouping = by(vec![1], None, vec![Measure::of(Function::Last, 2)]);
     let (stamp, filter, cache) = (model.stamp(), Filter::default(), Cache::new(1 << 20));
     let expected = expected(&model, stamp, &filter, &grouping);
     let blocks = [(); 2].map(|()| {
@@ -481,9 +403,13 @@ fn a_series_that_has_fallen_silent_is_not_searched_for_to_the_end_every_time() {
 #[test]
 fn totals_of_parts_merge_into_those_of_the_whole() {
     let (model, replica, _dir) = ten_minutes();
-    let measures = vec![Measure::Mean(2), Measure::Min(2), Measure::Last(2)];
+    let measures = vec![
+        Measure::of(Function::Mean, 2),
+        Measure::of(Function::Min, 2),
+        Measure::of(Function::Last, 2),
+    ];
     let grid = Some(Grid { width: 100 * SECOND, origin: 0 });
-    let grouping = Grouping { tags: vec![1], grid, measures };
+    let grouping = by(vec![1], grid, measures);
     let part = |(first, last): (i64, i64)| {
         let time = TimeRange { first: EPOCH + first * SECOND, last: EPOCH + last * SECOND };
         let filter = Filter { time, ..Filter::default() };
@@ -501,7 +427,7 @@ fn series_that_lie_far_apart_find_their_groups() {
     model.catch_up(&replica);
     let tags = [(1, TagSet::of([1, 70, 299].map(Tag::Integer)))].into();
     let filter = Filter { tags, ..Filter::default() };
-    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Max(2)] };
+    let grouping = by(vec![1], None, vec![Measure::of(Function::Max, 2)]);
     let found = aggregate(&replica.view(), model.stamp(), &filter, &grouping, None).unwrap();
     let expected = expected(&model, model.stamp(), &filter, &grouping);
     assert_eq!(rows(found.0, &model.table, &grouping), expected);
@@ -510,11 +436,13 @@ fn series_that_lie_far_apart_find_their_groups() {
 #[test]
 fn of_two_that_were_planned_cold_the_second_can_use_the_tiles_of_the_first() {
     let (model, replica, _dir) = ten_minutes();
-    let grouping =
-        Grouping { measures: vec![Measure::Last(2), Measure::Rows], ..Default::default() };
+    let grouping = Grouping {
+        measures: vec![Measure::of(Function::Last, 2), Measure::ROWS],
+        ..Default::default()
+    };
     let (view, filter, cache) = (replica.view(), Filter::default(), Cache::new(1 << 20));
-    let plan = |()| view.aggregate(model.stamp(), &filter, &grouping, Some(&cache));
-    let [mut first, mut second] = [(); 2].map(plan).map(|planned| planned.unwrap().unwrap());
+    let plan = |()| view.aggregate(model.stamp(), &filter, &compiled(&grouping), Some(&cache));
+    let [mut first, mut second] = [(); 2].map(plan).map(|planned| planned.unwrap());
     assert!(first.kin().is_some() && first.kin() == second.kin());
     while first.step().unwrap().is_none() {}
     second.reconsider();
@@ -526,7 +454,7 @@ fn of_two_that_were_planned_cold_the_second_can_use_the_tiles_of_the_first() {
 #[test]
 fn a_crowd_of_series_that_was_grouped_before_takes_in_a_new_one() {
     let (mut model, replica, _dir) = ten_minutes();
-    let grouping = Grouping { tags: vec![1], grid: None, measures: vec![Measure::Rows] };
+    let grouping = by(vec![1], None, vec![Measure::ROWS]);
     let tags = [(1, TagSet(vec![(Bound::Excluded(Tag::Integer(0)), Bound::Unbounded)]))].into();
     let (filter, cache) = (Filter { tags, ..Filter::default() }, Cache::new(64 << 20));
     for (second, series) in [(601, 0..5_000), (602, 7..9), (603, 4_999..5_002)] {
@@ -542,6 +470,7 @@ fn a_crowd_of_series_that_was_grouped_before_takes_in_a_new_one() {
 fn a_grouping_with_too_many_cells_is_declined() {
     let (model, replica, _dir) = ten_minutes();
     let grouping = Grouping { grid: Some(Grid { width: 1, origin: 0 }), ..Grouping::default() };
-    let planned = replica.view().aggregate(model.stamp(), &Filter::default(), &grouping, None);
-    assert!(planned.unwrap().is_none());
+    let planned =
+        replica.view().aggregate(model.stamp(), &Filter::default(), &grouping.into(), None);
+    assert_eq!(planned.err().unwrap().kind, ErrorKind::TooLarge);
 }

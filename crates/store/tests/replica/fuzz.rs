@@ -3,9 +3,10 @@
 use std::fs;
 
 use trefoil_fuzz::Fuzzer;
-use trefoil_model::{Filter, Grouping, Measure, Result};
+use trefoil_model::{Filter, Function, Measure, Result};
 use trefoil_store::Options;
 
+use crate::groupings::by;
 use crate::model::{Model, open};
 use crate::random::{Random, every_type};
 
@@ -26,8 +27,13 @@ fn fuzz_a_replicas_files() {
     let files: Vec<_> = paths.iter().map(|path| fs::read(path).unwrap()).collect();
 
     let (all, columns) = (Filter::default(), Vec::from_iter(0..table.columns.len()));
-    let measures = vec![Measure::Rows, Measure::Sum(4), Measure::Max(10), Measure::Last(6)];
-    let grouping = Grouping { tags: vec![1], grid: None, measures };
+    let measures = vec![
+        Measure::ROWS,
+        Measure::of(Function::Sum, 4),
+        Measure::of(Function::Max, 10),
+        Measure::of(Function::Last, 6),
+    ];
+    let grouping = by(vec![1], None, measures).into();
     Fuzzer::new(3000).past_checksums().run(&files, |at, bytes| -> Result<()> {
         for (number, (path, whole)) in paths.iter().zip(&files).enumerate() {
             fs::write(path, if number == at { bytes } else { whole }).unwrap();
@@ -40,10 +46,7 @@ fn fuzz_a_replicas_files() {
                 .try_for_each(|it| it.map(drop))
         };
         let aggregate = || {
-            let Some(mut aggregation) = view.aggregate(model.stamp(), &all, &grouping, None)?
-            else {
-                return Ok(());
-            };
+            let mut aggregation = view.aggregate(model.stamp(), &all, &grouping, None)?;
             while aggregation.step()?.is_none() {}
             Ok(())
         };

@@ -4,6 +4,7 @@ mod aggregates;
 mod concurrency;
 mod damage;
 mod fuzz;
+mod groupings;
 mod histories;
 mod layouts;
 mod model;

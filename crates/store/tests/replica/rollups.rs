@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 
 use rand::prelude::*;
 use trefoil_model::{
-    ColumnType, ErrorKind, Filter, Grid, Grouping, Measure, Stamp, Tag, TagSet, TimeRange,
+    ColumnType, ErrorKind, Filter, Function, Grid, Grouping, Measure, Stamp, Tag, TagSet, TimeRange,
 };
 use trefoil_store::{Cache, Options, Replica, Scrub, View};
 
-use crate::aggregates::{aggregate, expected, panel, reading, rows};
+use crate::aggregates::{aggregate, reading, rows};
+use crate::groupings::{by, expected, panel};
 use crate::histories::seeds;
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, stage, table};
 use crate::random::Random;
@@ -96,7 +97,7 @@ fn rollups_give_the_bits_of_a_scan_whatever_has_happened() {
                     let reached = model.stamp_at(view.position().index.0 as usize);
                     let expected = expected(&model, stamp.min(reached), &filter, &grouping);
                     for cache in [&cache, &Cache::new(0)] {
-                        let whole = view.whole(stamp, &filter, &grouping);
+                        let whole = view.whole(stamp, &filter, &grouping.clone().into());
                         let recalled = whole.as_ref().and_then(|whole| cache.recall(whole));
                         let totals = recalled.unwrap_or_else(|| {
                             aggregate(&view, stamp, &filter, &grouping, Some(cache)).unwrap().0
@@ -132,9 +133,10 @@ const MIDNIGHT: i64 = 86_400 - EPOCH / SECOND % 86_400;
 
 /// Checks an aggregate by buckets of so many seconds, and says how many blocks it read.
 fn blocks(model: &Model, view: &View, filter: &Filter, seconds: i64) -> u64 {
-    let measures = vec![Measure::Sum(2), Measure::Min(2), Measure::Rows];
+    let measures =
+        vec![Measure::of(Function::Sum, 2), Measure::of(Function::Min, 2), Measure::ROWS];
     let grid = Some(Grid { width: seconds * SECOND, origin: 0 });
-    let grouping = Grouping { tags: vec![1], grid, measures };
+    let grouping = by(vec![1], grid, measures);
     let (stamp, cache) = (Stamp(i64::MAX - 1), Cache::new(0));
     let (totals, blocks) = aggregate(view, stamp, filter, &grouping, Some(&cache)).unwrap();
     assert_eq!(rows(totals, &model.table, &grouping), expected(model, stamp, filter, &grouping));
@@ -179,7 +181,8 @@ fn harm_to_a_rollup_is_found_and_never_served() {
     let dir = tempfile::tempdir().unwrap();
     let (model, replica) = a_day(dir.path(), 2, (0..900).step_by(5));
     let (stamp, all) = (model.stamp(), Filter::default());
-    let grouping = Grouping { measures: vec![Measure::Sum(2)], ..Grouping::default() };
+    let grouping =
+        Grouping { measures: vec![Measure::of(Function::Sum, 2)], ..Grouping::default() };
     let [path] = &files(dir.path(), "rollup")[..] else { panic!("there should be one") };
     let bytes = fs::read(path).unwrap();
     for at in 0..bytes.len() {

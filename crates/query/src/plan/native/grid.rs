@@ -93,7 +93,7 @@ impl Time<'_> {
         DataType::Timestamp(TimeUnit::Microsecond, Some(self.zone.into()))
     }
 
-    fn is(&self, expr: &Expr) -> bool {
+    pub fn is(&self, expr: &Expr) -> bool {
         expr.try_as_col().is_some_and(|column| column.name == self.name)
     }
 }

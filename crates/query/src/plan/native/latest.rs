@@ -8,17 +8,21 @@ use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, Operator, TableScan};
 
-use super::{Request, functions, inline, residual};
+use super::{Request, functions, inline};
+use crate::plan::states::ZoneStates;
 use crate::plan::table::UserTable;
 
 /// If a filter keeps only such rows: the scan under it, what to ask for in its place, and the scan's
 /// columns in terms of the answer.
-pub(super) fn find(filter: &Filter) -> Option<(&TableScan, Request<'_>, Vec<Expr>)> {
+pub(super) fn find<'a>(
+    filter: &'a Filter,
+    states: &'a ZoneStates,
+) -> Option<(&'a TableScan, Request<'a>, Vec<Expr>)> {
     let LogicalPlan::Window(window) = inline::source(&filter.input) else { return None };
     let scan = inline::scan_under(&window.input)?;
     let source = UserTable::of(scan)?;
     let table = &*source.entry.table;
-    let mut request = Request::new(table);
+    let mut request = Request::new(source, scan, states)?;
 
     let number = window.schema.fields().last()?.name();
     let keeps_first = |predicate: &Expr| {
@@ -48,5 +52,5 @@ pub(super) fn find(filter: &Filter) -> Option<(&TableScan, Request<'_>, Vec<Expr
     let columns = scan.projected_schema.fields().iter().map(|it| Column::from_name(it.name()));
     let columns = columns.map(|column| functions::of_latest_row(&mut request, column.into()));
     let columns = columns.collect::<Option<_>>()?;
-    Some((scan, residual::absorb(request, source.residual())?, columns))
+    Some((scan, request, columns))
 }

@@ -1,48 +1,57 @@
-//! Finds the aggregates that the store can work out by itself, from its summaries if it has them.
+//! Leaves an aggregate over a scan to the store, which caches its tiles and uses its summaries.
 //!
-//! One qualifies if it reads a scan whose predicates fit the filter or can be checked on groups
-//! ([`residual`]), its keys are tags and at most one [`grid`] of time, and its [`functions`] can be
-//! had from the store's measures. It then reads a scan of the groups in place of the rows. Mostly that
-//! leaves it nothing to do, and it becomes a projection. A window that only picks the [`latest`] rows
-//! reads such a scan too.
+//! Any aggregate qualifies whose expressions are deterministic and [bounded](crate::bounded). It is
+//! taken apart into a [`Grouping`]: its [`keys`], its [`conditions`] and its [`functions`], each sorted
+//! by what it depends on. It then reads a scan of the groups in place of the rows. Mostly that leaves
+//! it nothing to do, and it becomes a projection. A window that only picks the [`latest`] rows reads
+//! such a scan too.
 
+mod calendar;
+mod conditions;
+mod distinct;
 mod functions;
 mod grid;
 mod inline;
+mod keys;
 mod latest;
-mod residual;
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, TableScan,
 };
-use trefoil_model::{Grouping, Measure, Table, TimeRange, WHOLE_NUMBER};
+use trefoil_model::{Function, Grouping, Measure, Operand, Table, TimeRange, WHOLE_NUMBER};
 
+use super::states::ZoneStates;
 use super::table::{GroupedTable, UserTable};
-use grid::Time;
+use crate::leaf::encode_formula;
+
+/// Each is evaluated for every batch of rows, and decoded by every node that is asked.
+const MAX_FORMULAS: usize = 128;
 
 /// The same plan, with each such aggregate left to the store if `admits` its scan.
 pub(crate) fn rewrite(
     plan: LogicalPlan,
+    states: &ZoneStates,
     admits: impl Fn(&UserTable, &TableScan, &Grouping) -> bool,
 ) -> Result<Transformed<LogicalPlan>> {
-    plan.transform_up(|node| {
+    plan.transform_down(|node| {
         if let LogicalPlan::Aggregate(aggregate) = &node
-            && let Some(scan) = inline::scan_under(&aggregate.input)
+            && let Some(written) =
+                distinct::as_written(aggregate).or_else(|| Written::of(aggregate))
+            && let scan = written.scan
             && let Some(table) = UserTable::of(scan)
-            && let Some(found) = Found::in_aggregate(aggregate, table)
+            && let Some(found) = Found::of(written, table, states)
             && admits(table, scan, &found.request.grouping)
         {
             return found.plan(aggregate, table, scan).map(Transformed::yes);
         }
         if let LogicalPlan::Filter(filter) = &node
-            && let Some((scan, request, columns)) = latest::find(filter)
+            && let Some((scan, request, columns)) = latest::find(filter, states)
             && let Some(table) = UserTable::of(scan)
             && admits(table, scan, &request.grouping)
         {
@@ -64,18 +73,43 @@ pub(crate) fn holds_for(grouping: &Grouping, times: TimeRange) -> bool {
     grouping.grid.is_none() || times.is_empty() || times.intersect(grid::TIMES) == times
 }
 
+/// An aggregate, in terms of the columns of the scan that it reads.
+struct Written<'a> {
+    scan: &'a TableScan,
+    keys: Vec<Expr>,
+    calls: Vec<Expr>,
+}
+
+impl<'a> Written<'a> {
+    fn of(aggregate: &'a Aggregate) -> Option<Self> {
+        let scan = inline::scan_under(&aggregate.input)?;
+        let keys = inline::all(&aggregate.group_expr, &aggregate.input)?;
+        let calls = inline::all(&aggregate.aggr_expr, &aggregate.input)?;
+        let has_sets = keys.iter().any(|key| matches!(key, Expr::GroupingSet(_)));
+        (!has_sets).then_some(Self { scan, keys, calls })
+    }
+}
+
 /// What the store is asked for. Its buckets and tags have the names of the table's own columns.
 #[derive(Clone)]
 struct Request<'a> {
     table: &'a Table,
+    /// The table's columns, with its time in the session's zone.
+    rows: Arc<DFSchema>,
+    states: &'a ZoneStates,
     grouping: Grouping,
-    /// What each group of the answer must pass.
-    checks: Vec<Expr>,
+    /// That of each of the grouping's formulas.
+    types: Vec<DataType>,
 }
 
 impl<'a> Request<'a> {
-    fn new(table: &'a Table) -> Self {
-        Self { table, grouping: Grouping::default(), checks: Vec::new() }
+    /// For the rows that pass a scan's predicates, unless a replica may not check those.
+    fn new(source: &'a UserTable, scan: &TableScan, states: &'a ZoneStates) -> Option<Self> {
+        let (table, rows) = (&*source.entry.table, DFSchema::try_from(scan.source.schema()).ok()?);
+        let (grouping, types) = Default::default();
+        let mut request = Self { table, rows: rows.into(), states, grouping, types };
+        request.grouping.condition = conditions::of(&mut request, &source.residual(scan))?;
+        Some(request)
     }
 
     fn column(&self, expr: &Expr) -> Option<usize> {
@@ -86,8 +120,35 @@ impl<'a> Request<'a> {
         self.column(expr).filter(|column| self.table.tags.contains(column))
     }
 
+    /// The columns of an expression, in order, if all are tags.
+    fn only_tags(&self, expr: &Expr) -> Option<Vec<usize>> {
+        let columns = expr.column_refs().into_iter();
+        let mut tags: Vec<_> =
+            columns.map(|it| self.tag(&it.clone().into())).collect::<Option<_>>()?;
+        tags.sort_unstable();
+        Some(tags)
+    }
+
+    /// The value column that `expr` is, if that is of numbers.
+    fn number(&self, expr: &Expr) -> Option<usize> {
+        let is_number = |column: &usize| self.table.columns[*column].ty.arrow().is_numeric();
+        self.column(expr).filter(|column| self.table.values.contains(column) && is_number(column))
+    }
+
+    fn type_of(&self, expr: &Expr) -> Option<DataType> {
+        expr.get_type(&*self.rows).ok()
+    }
+
     fn group_by(&mut self, tag: usize) {
         position_in(&mut self.grouping.tags, tag);
+    }
+
+    /// The position of an expression among the formulas, unless a replica may not run it.
+    fn formula(&mut self, expr: &Expr) -> Option<usize> {
+        let (formula, ty) = encode_formula(expr, self.rows.as_arrow(), self.states)?;
+        let at = position_in(&mut self.grouping.formulas, formula);
+        self.types.extend((at == self.types.len()).then_some(ty));
+        (at < MAX_FORMULAS).then_some(at)
     }
 
     /// Asks for a measure, and returns its column.
@@ -95,38 +156,42 @@ impl<'a> Request<'a> {
         Column::from_name(measure_name(position_in(&mut self.grouping.measures, measure))).into()
     }
 
-    /// A scan of the answer, to stand in for one of the rows.
-    fn scan(self, rows: &UserTable, scan: &TableScan) -> Result<Arc<LogicalPlan>> {
-        let schema = Arc::new(self.schema(&scan.source.schema()));
-        let groups = GroupedTable { rows: rows.clone(), grouping: Arc::new(self.grouping), schema };
-        let source = provider_as_source(Arc::new(groups));
-        let mut plan = LogicalPlanBuilder::scan(scan.table_name.clone(), source, None)?;
-        if let Some(check) = conjunction(self.checks) {
-            plan = plan.filter(check)?;
+    /// The type of a measure's column.
+    fn result_of(&self, measure: Measure) -> DataType {
+        let of = match measure.of {
+            Operand::Row => &DataType::Int64,
+            Operand::Column(column) => self.rows.field(column).data_type(),
+            Operand::Formula(at) => &self.types[at],
+        };
+        match measure.function {
+            Function::Count | Function::Distinct => DataType::Int64,
+            Function::Sum if *of == DataType::Int64 => WHOLE_NUMBER,
+            Function::Sum if of.is_integer() => DataType::Int64,
+            Function::Sum | Function::Mean => DataType::Float64,
+            _ => of.clone(),
         }
-        plan.build().map(Arc::new)
     }
 
-    /// The columns of the answer, given those of the rows.
-    fn schema(&self, rows: &Schema) -> Schema {
-        let Grouping { grid, tags, measures } = &self.grouping;
+    /// A scan of the answer, to stand in for one of the rows.
+    fn scan(self, rows: &UserTable, scan: &TableScan) -> Result<Arc<LogicalPlan>> {
+        let schema = self.schema();
+        let groups = GroupedTable { rows: rows.clone(), grouping: Arc::new(self.grouping), schema };
+        let source = provider_as_source(Arc::new(groups));
+        LogicalPlanBuilder::scan(scan.table_name.clone(), source, None)?.build().map(Arc::new)
+    }
+
+    /// The columns of the answer.
+    fn schema(&self) -> SchemaRef {
+        let Grouping { grid, tags, row_keys, measures, .. } = &self.grouping;
         let time = grid.map(|_| self.table.time);
-        let keys = time.iter().chain(tags).map(|&column| rows.field(column).clone());
+        let keys = time.iter().chain(tags).map(|&column| (**self.rows.field(column)).clone());
+        let row_keys =
+            row_keys.iter().map(|&at| Field::new(key_name(at), self.types[at].clone(), true));
         let measures = measures.iter().enumerate().map(|(at, &measure)| {
-            let of = |column: usize| rows.field(column).data_type().clone();
-            let ty = match measure {
-                Measure::Rows | Measure::Count(_) => {
-                    return Field::new(measure_name(at), DataType::Int64, false);
-                }
-                Measure::Sum(column) if of(column) == DataType::Int64 => WHOLE_NUMBER,
-                Measure::Sum(column) if of(column).is_integer() => DataType::Int64,
-                Measure::Sum(_) | Measure::Mean(_) => DataType::Float64,
-                Measure::Min(column) | Measure::Max(column) | Measure::Last(column) => of(column),
-                Measure::LastTime(_) => of(self.table.time),
-            };
-            Field::new(measure_name(at), ty, true)
+            let is_count = matches!(measure.function, Function::Count | Function::Distinct);
+            Field::new(measure_name(at), self.result_of(measure), !is_count)
         });
-        Schema::new(keys.chain(measures).collect::<Vec<_>>())
+        Arc::new(Schema::new(keys.chain(row_keys).chain(measures).collect::<Vec<_>>()))
     }
 }
 
@@ -134,35 +199,16 @@ impl<'a> Request<'a> {
 struct Found<'a> {
     request: Request<'a>,
     keys: Vec<Expr>,
-    /// Either all are columns, or all are still aggregate functions.
+    /// Either all are aggregate functions still, or none is.
     functions: Vec<Expr>,
 }
 
 impl<'a> Found<'a> {
-    fn in_aggregate(aggregate: &Aggregate, source: &'a UserTable) -> Option<Self> {
-        let table = &*source.entry.table;
-        let time = Time { name: &table.columns[table.time].name, zone: &source.zone };
-        let mut request = Request::new(table);
-        let mut keys = inline::all(&aggregate.group_expr, &aggregate.input)?;
-        for (key, written) in keys.iter_mut().zip(&aggregate.group_expr) {
-            if let Some(tag) = request.tag(key) {
-                request.group_by(tag);
-                continue;
-            }
-            let grid = time.grid(key)?;
-            if *request.grouping.grid.get_or_insert(grid) != grid {
-                return None;
-            }
-            // The start of a bucket's start is that start.
-            if time.start(key).is_some()
-                && written.get_type(aggregate.input.schema()).ok()? == time.ty()
-            {
-                *key = Column::from_name(time.name).into();
-            }
-        }
-        let calls = inline::all(&aggregate.aggr_expr, &aggregate.input)?;
-        let (request, functions) = functions::translate(request, &calls)?;
-        Some(Self { request: residual::absorb(request, source.residual())?, keys, functions })
+    fn of(written: Written, source: &'a UserTable, states: &'a ZoneStates) -> Option<Self> {
+        let mut request = Request::new(source, written.scan, states)?;
+        let keys = keys::translate(&mut request, written.keys)?;
+        let (request, functions) = functions::translate(request, &written.calls)?;
+        Some(Self { request, keys, functions })
     }
 
     fn plan(
@@ -194,6 +240,11 @@ fn named(exprs: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
 /// It starts with an invisible character, as no column of a table would.
 fn measure_name(at: usize) -> String {
     format!("\u{2063}measure {at}")
+}
+
+/// The same for the row key that is the formula at this position.
+fn key_name(formula: usize) -> String {
+    format!("\u{2063}key {formula}")
 }
 
 /// Where an item is in a list, to which it is added if it is missing.

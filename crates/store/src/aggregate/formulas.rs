@@ -1,0 +1,67 @@
+//! What the store needs from the SQL layer to run a grouping's formulas.
+//!
+//! The store decides which rows a formula sees, and keeps and caches what comes of it, but knows
+//! nothing of its encoding. A formula that fails makes the whole aggregate [`declined`]: it may have
+//! been given a series that the query would never have met, so only a plain scan can say whether the
+//! query has an error.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, LargeBinaryArray};
+use arrow::datatypes::DataType;
+use trefoil_model::{Error, ErrorKind, Grouping, Result};
+
+/// A grouping, with its formulas ready to run.
+#[derive(Clone)]
+pub struct Aggregate {
+    /// What is asked.
+    pub grouping: Arc<Grouping>,
+    /// One for each of [`Grouping::formulas`].
+    pub formulas: Arc<[Box<dyn Compiled>]>,
+}
+
+/// For a grouping that has no formulas.
+impl From<Grouping> for Aggregate {
+    fn from(grouping: Grouping) -> Self {
+        Self { grouping: Arc::new(grouping), formulas: Arc::new([]) }
+    }
+}
+
+/// One formula. It is given the [columns that it reads](trefoil_model::Formula::columns), in order.
+pub trait Compiled: Send + Sync {
+    /// The type of its result.
+    fn data_type(&self) -> &DataType;
+
+    /// An expression's value in each of so many `rows`.
+    fn evaluate(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef>;
+
+    /// For a call of an aggregate function: an accumulator that has no groups yet.
+    fn accumulator(&self) -> Result<Box<dyn Accumulator>>;
+
+    /// For a call of an aggregate function: its one result for no rows.
+    fn of_nothing(&self) -> Result<ArrayRef>;
+}
+
+/// The states of an aggregate function for some groups. Groups are numbered in the order in which
+/// they are first given, and each call says how many there are by then.
+pub trait Accumulator: Send {
+    /// Adds each row to its own of `groups`.
+    fn add(&mut self, columns: Vec<ArrayRef>, groups: &[usize], count: usize) -> Result<()>;
+
+    /// Adds each of some earlier [`states`](Self::states) to its own of `groups`.
+    fn merge(&mut self, states: LargeBinaryArray, groups: &[usize], count: usize) -> Result<()>;
+
+    /// Each group's state, which means the same on every node.
+    fn states(self: Box<Self>) -> Result<LargeBinaryArray>;
+
+    /// Each group's result.
+    fn finish(self: Box<Self>) -> Result<ArrayRef>;
+
+    /// About the memory that it takes.
+    fn bytes(&self) -> usize;
+}
+
+/// The error that has a query planned again as a plain scan. No client sees it.
+pub fn declined(why: impl std::fmt::Display) -> Error {
+    ErrorKind::TooLarge.error(format!("the store declines an aggregate: {why}"))
+}

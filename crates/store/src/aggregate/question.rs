@@ -1,0 +1,96 @@
+//! What one replica is asked, and what follows from that before any series is looked at.
+
+use std::sync::Arc;
+
+use trefoil_model::{Filter, Function, Grouping, Result, Stamp};
+
+use super::cache::Cache;
+use super::formulas::Aggregate;
+use super::parts::{self, Part};
+use crate::series::Grain;
+use crate::version::Version;
+
+pub struct Question {
+    pub version: Arc<Version>,
+    pub stamp: Stamp,
+    pub filter: Filter,
+    pub aggregate: Aggregate,
+    pub parts: Vec<Part>,
+    /// The values that are read, in order, as positions in [`Table::values`](trefoil_model::Table).
+    pub values: Vec<usize>,
+    /// Without one, no shortcut is taken.
+    pub cache: Option<Cache>,
+}
+
+/// What may stand in for rows: summaries at all, counts of whole stems, and summaries of whole cohorts.
+#[derive(Clone, Copy)]
+pub struct Shortcuts {
+    pub summaries: bool,
+    /// Whether a series' summary may turn out not to do, so that its rows are read after all.
+    pub are_uncertain: bool,
+    pub stems: bool,
+    pub cohorts: bool,
+}
+
+impl Question {
+    pub fn new(
+        version: Arc<Version>,
+        stamp: Stamp,
+        (filter, aggregate): (&Filter, &Aggregate),
+        cache: Option<&Cache>,
+    ) -> Result<Self> {
+        Ok(Self {
+            parts: Part::all_for(&version.table, aggregate)?,
+            values: parts::values_read(&version.table, &aggregate.grouping),
+            version,
+            stamp,
+            filter: filter.clone(),
+            aggregate: aggregate.clone(),
+            cache: cache.cloned(),
+        })
+    }
+
+    pub fn grouping(&self) -> &Grouping {
+        &self.aggregate.grouping
+    }
+
+    /// Where a value column, given by its position in the table, is among those that are read.
+    pub fn position_of(&self, column: usize) -> usize {
+        let values = &self.version.table.values;
+        self.values.iter().position(|&value| values[value] == column).expect("it is read")
+    }
+
+    /// No write of the replica is stamped between the two, so the answer is the same at either.
+    pub fn effective_stamp(&self) -> Stamp {
+        self.stamp.min(self.version.applied.stamp)
+    }
+
+    /// Whether the latest rows of each group are all that it needs, and the groups are known beforehand.
+    pub fn needs_only_latest(&self) -> bool {
+        let Grouping { measures, grid, row_keys, .. } = self.grouping();
+        let is_latest = |function| {
+            matches!(function, Function::Last | Function::Call { needs_only_latest: true })
+        };
+        measures.iter().all(|measure| is_latest(measure.function) && measure.only.is_none())
+            && grid.is_none()
+            && row_keys.is_empty()
+    }
+
+    pub fn shortcuts(&self) -> Shortcuts {
+        let (table, grouping) = (&*self.version.table, self.grouping());
+        let fits = grouping.fits_summaries();
+        let tests_values = grouping.all_conditions().any(|it| !it.on_values.is_empty());
+        // Whatever is asked of the rows that pass, summaries can show that a series has none.
+        let summaries = self.cache.is_some() && (fits || !grouping.condition.on_values.is_empty());
+        let keeps = |grain: Grain| {
+            let mut tags = self.filter.tag_columns().chain(parts::tags_read(table, grouping));
+            summaries && !tests_values && tags.all(|tag| grain.keeps(table, tag))
+        };
+        Shortcuts {
+            summaries,
+            are_uncertain: tests_values,
+            stems: self.values.is_empty() && keeps(Grain::Stem),
+            cohorts: keeps(Grain::Cohort),
+        }
+    }
+}
