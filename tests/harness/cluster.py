@@ -137,7 +137,7 @@ class Cluster:
         self.dir.mkdir(parents=True, exist_ok=True)
         self.base_port = base_port
         self.certs = self.dir / "certs"
-        self.options = {"threads": 4} | options
+        self.options = {"threads": 4, "memory": "8GiB"} | options
         self.nodes = [Node(self, number) for number in range(1, nodes + 1)]
         #: The latest `trefoil up`.
         self.up = None

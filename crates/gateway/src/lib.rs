@@ -22,15 +22,12 @@ use trefoil_auth::{Limits, Listener, Tls};
 use trefoil_model::{Client, Error, ErrorKind, Result};
 use trefoil_query::session::{BATCH_BYTES, Budget};
 use trefoil_query::{Engine, Session};
+use trefoil_resources::Share;
 
 use supervised::supervise;
 
 use crate::login::Logins;
 
-/// The rows that all loads on a node may hold before they are saved.
-const LOAD_MEMORY: usize = 256 << 20;
-/// The long messages that all connections to a node may hold while they arrive.
-const MESSAGE_MEMORY: usize = 128 << 20;
 /// A message up to this long is not counted.
 const FREE_MESSAGE_BYTES: usize = 64 << 10;
 /// The longest message of either protocol: a whole batch, and room for what wraps it.
@@ -69,7 +66,11 @@ pub async fn serve(
     security: Security,
     intake: Handle,
 ) -> Result<()> {
-    let (loads, messages) = (Budget::new(LOAD_MEMORY), Budget::new(MESSAGE_MEMORY));
+    let [loads, messages] = [Share::Loads, Share::Messages].map(|share| {
+        let budget = Arc::new(Budget::new(share.bytes() as usize));
+        share.count(&budget, Budget::used);
+        budget
+    });
     let logins = Arc::new(Logins::new(engine.clone(), security));
     let shared = Shared { engine, logins, loads, messages };
     let flight = flight::serve(shared.clone(), listeners.flight, Handle::current());
@@ -86,13 +87,15 @@ pub async fn serve(
 struct Shared {
     engine: Arc<Engine>,
     logins: Arc<Logins>,
-    loads: Budget,
-    messages: Budget,
+    /// The rows that all loads hold before they are saved.
+    loads: Arc<Budget>,
+    /// The long messages that all connections hold while they arrive.
+    messages: Arc<Budget>,
 }
 
 impl Shared {
     fn session(&self, client: Arc<Client>) -> Session {
-        Session::new(self.engine.clone(), self.loads.clone(), client)
+        Session::new(self.engine.clone(), Budget::clone(&self.loads), client)
     }
 
     fn listen(&self, socket: std::net::TcpListener) -> Result<Listener> {

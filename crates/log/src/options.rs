@@ -57,6 +57,14 @@ impl Default for Options {
 }
 
 impl Options {
+    /// Lowers the limits on memory to about so many bytes in all. An entry that waits in several places is in
+    /// memory once.
+    pub fn fit_memory(&mut self, bytes: usize) {
+        self.cache_bytes = self.cache_bytes.min(bytes / 3);
+        self.backlog_bytes = self.backlog_bytes.min(bytes - self.cache_bytes);
+        self.uncommitted_bytes = self.uncommitted_bytes.min(self.backlog_bytes / 2);
+    }
+
     /// The driver's unit of time.
     pub(crate) fn tick(&self) -> Duration {
         (self.election_timeout / ELECTION_TICKS as u32).max(Duration::from_millis(1))

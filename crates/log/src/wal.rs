@@ -17,6 +17,7 @@ use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, R
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result};
+use trefoil_resources::metrics::FSYNC;
 
 use crate::Options;
 use crate::disk::{Batch, Disk, Record};
@@ -178,7 +179,7 @@ impl Wal {
 
         let mark = Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1 };
         put(&mut out, NO_GROUP, SEQUENCE, &mark.batch)?;
-        self.engine.write(&mut out, true).map_err(failure)?;
+        FSYNC.with(["log"]).time(|| self.engine.write(&mut out, true)).map_err(failure)?;
         self.sequence.store(mark.batch, Ordering::Relaxed);
         self.marks.iter().try_for_each(|file| mark.write(file))
     }

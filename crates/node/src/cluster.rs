@@ -15,8 +15,10 @@ use trefoil_model::{
     ErrorKind, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId, Threshold,
 };
 use trefoil_query::{
-    Class, Cluster, Cut, CutLease, NodeReport, QueriesRequest, QueryReport, Snapshot,
+    Class, Cluster, Cut, CutLease, MonitorRequest, NodeReport, NodeStatus, QueriesRequest,
+    QueryReport, Snapshot,
 };
+use trefoil_resources::metrics;
 use trefoil_store::View;
 
 use crate::catalog::client::CatalogClient;
@@ -78,7 +80,8 @@ impl Cluster for ClusterHandle {
     }
 
     async fn snapshot_to_write(&self) -> Result<Snapshot> {
-        let stamp = self.catalog.write_stamps(None, 1).await?;
+        let refused = |_: &_| _ = metrics::WRITES.with(["refused"]).inc();
+        let stamp = self.catalog.write_stamps(None, 1).await.inspect_err(refused)?;
         Ok(Snapshot { stamp, catalog: self.catalog() })
     }
 
@@ -158,7 +161,8 @@ impl Cluster for ClusterHandle {
     }
 
     async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Rows) -> Result<()> {
-        finish(tokio::spawn(self.writer.clone().write(snapshot.stamp, table, rows))).await
+        let (count, write) = (rows.len(), self.writer.clone());
+        finish(tokio::spawn(counted(count, write.write(snapshot.stamp, table, rows)))).await
     }
 
     async fn checkpoint(&self) -> Result<()> {
@@ -206,6 +210,14 @@ impl Cluster for ClusterHandle {
         Ok(self.leaders.peers.call(node, request).await?)
     }
 
+    fn status(&self) -> NodeStatus {
+        self.reporter.status()
+    }
+
+    async fn monitor(&self, node: NodeId, request: MonitorRequest) -> Result<Bytes> {
+        self.leaders.peers.call(node, &request).await?
+    }
+
     async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)> {
         let nodes: Vec<NodeId> = self.catalog().nodes.keys().copied().collect();
         let ask =
@@ -223,6 +235,22 @@ impl Cluster for ClusterHandle {
         drop(tokio::time::timeout(CATCH_UP_TIMEOUT, caught_up).await);
         reports
     }
+}
+
+/// A write of so many rows, which adds itself to the metrics when it ends.
+async fn counted(rows: usize, write: impl Future<Output = Result<()>>) -> Result<()> {
+    let (began, outcome) = (std::time::Instant::now(), write.await);
+    let name = match &outcome {
+        Ok(()) => {
+            metrics::ROWS_WRITTEN.inc_by(rows as u64);
+            metrics::WRITE_WAIT.observe(began.elapsed().as_secs_f64());
+            "saved"
+        }
+        Err(error) if error.kind == ErrorKind::OutcomeUnknown => "unknown",
+        Err(_) => "refused",
+    };
+    metrics::WRITES.with([name]).inc();
+    outcome
 }
 
 /// Any stamp up to a fresh one is a fixed cut, since every later write is stamped above that.

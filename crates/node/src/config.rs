@@ -30,8 +30,10 @@ pub struct Config {
     pub block_rows: Option<usize>,
     /// The size at which a replica's buffer is flushed.
     pub buffer_bytes: Option<usize>,
-    /// The memory that all its queries together may use; 1 GiB by default.
+    /// The memory that all its queries together may use, if not their share of the budget.
     pub query_memory_bytes: Option<usize>,
+    /// How long a query takes to be logged as slow. By default that depends on its class.
+    pub slow_query: Option<Duration>,
     /// How long a replica may always keep a panel waiting, before it is hedged or counts as late.
     pub tolerated_wait: Option<Duration>,
     /// The cores that it should count on; all of the machine's by default.
@@ -45,7 +47,7 @@ pub struct Config {
     /// How long a partition that it leads goes without a write before it is sealed; five minutes by
     /// default.
     pub seal_after: Option<Duration>,
-    /// How many replicas it has room for. By default, as many as fit in a third of its memory.
+    /// How many replicas it has room for. By default, as many as its memory budget allows.
     pub max_replicas: Option<u64>,
     /// The free bytes on its disk below which it has the trash purged. By default a twentieth of the
     /// disk, from 128 MiB to 16 GiB.

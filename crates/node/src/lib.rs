@@ -7,6 +7,9 @@
 //! `replica::apply` on each replica. A query gets its stamp from `catalog::client`, and with it each
 //! partition's threshold, and its rows from `replica`.
 
+// To prove a future `Send`, the compiler walks from it through the engine into the SQL parser's syntax trees.
+#![recursion_limit = "256"]
+
 mod acquaintances;
 mod catalog;
 mod clock;
@@ -45,6 +48,7 @@ use trefoil_log::Log;
 use trefoil_model::{Error, PartitionId, Result};
 pub use trefoil_query::run_worker;
 use trefoil_query::{Engine, EngineOptions, WorkerCommand};
+use trefoil_resources::Share;
 
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
@@ -71,7 +75,6 @@ use crate::threads::Threads;
 use crate::vital::Vitals;
 use crate::write::Writer;
 
-const DEFAULT_QUERY_MEMORY_BYTES: usize = 1 << 30;
 /// Long enough for a healthy peer's answer, and short against a panel's 100 ms.
 const ESTIMATE_GRACE: Duration = Duration::from_millis(30);
 /// A healthy replica often waits for the fsync of a write that the query must see.
@@ -182,6 +185,7 @@ async fn assemble(
         Peers::new(me, identity.cluster, config.tls.clone(), copy.watch(), threads.queries.clone());
     let mark = renew::mark(&config, &disk, applicant.disk)?;
     let mut log_options = trefoil_log::Options { mark, new_disk, ..Default::default() };
+    log_options.fit_memory(Share::Log.bytes() as usize);
     if let Some(bytes) = config.log_tail_bytes {
         log_options.tail_bytes = bytes as usize;
     }
@@ -200,11 +204,12 @@ async fn assemble(
         take_part(&config, &applicant, footing, threads, cores, vitals).await?;
     let (catalog, late_engine) = (cluster.catalog.clone(), cluster.engine.clone());
     let options = EngineOptions {
-        memory_bytes: config.query_memory_bytes.unwrap_or(DEFAULT_QUERY_MEMORY_BYTES),
+        memory_bytes: config.query_memory_bytes.unwrap_or(Share::Queries.bytes() as usize),
         threads: cores,
         spill_dir: disk.scratch(),
         estimate_grace: ESTIMATE_GRACE,
         tolerated_wait: config.tolerated_wait.unwrap_or(DEFAULT_TOLERATED_WAIT),
+        slow_query: config.slow_query,
         worker_command: WorkerCommand::this_program(&["worker"])?,
         workers: cluster.reporter.workers.clone(),
     };

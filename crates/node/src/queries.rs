@@ -1,11 +1,14 @@
-//! The call by which one node lists or cancels the queries of another.
+//! The calls by which one node lists or cancels the queries of another, and asks how it is doing.
 
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use trefoil_query::{Engine, QueriesRequest, QueryReport};
+use bytes::Bytes;
+use trefoil_model::{ErrorKind, Result};
+use trefoil_query::{Engine, MonitorRequest, QueriesRequest, QueryReport};
 
 use crate::net::call::{Call, Handlers};
+use crate::net::lane::Lane;
 
 /// The node's engine, which is made only after its calls have been declared.
 pub(crate) type LateEngine = OnceLock<Weak<Engine>>;
@@ -16,11 +19,23 @@ impl Call for QueriesRequest {
     const TIMEOUT: Duration = Duration::from_secs(3);
 }
 
+impl Call for MonitorRequest {
+    type Reply = Result<Bytes>;
+    const NAME: &'static str = "monitor";
+    /// A reply may take megabytes, which stamps must not wait behind.
+    const LANE: Lane = Lane::Bulk;
+    const TIMEOUT: Duration = Duration::from_secs(3);
+}
+
 pub(crate) fn serve(handlers: &mut Handlers) -> Arc<LateEngine> {
     let engine = Arc::<LateEngine>::default();
     handlers.serve(&engine, |engine, request: QueriesRequest| async move {
         let engine = engine.get().and_then(Weak::upgrade);
         engine.map(|engine| engine.answer_about_queries(&request)).unwrap_or_default()
+    });
+    handlers.serve(&engine, |engine, request: MonitorRequest| async move {
+        let starting = || ErrorKind::Unavailable.error("the node is starting");
+        engine.get().and_then(Weak::upgrade).ok_or_else(starting)?.answer_monitor(request).await
     });
     engine
 }

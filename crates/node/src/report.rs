@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use trefoil_catalog::{MemberReport, Memberships};
 use trefoil_log::{Group, Log};
 use trefoil_model::PartitionId;
-use trefoil_query::{NodeReport, WorkerProcesses};
+use trefoil_query::{NodeReport, NodeStatus, WorkerProcesses};
+use trefoil_resources::Budget;
 
 use crate::catalog::voter::Voter;
 use crate::net::call::{Call, Handlers};
@@ -80,34 +81,76 @@ impl Reporter {
         }
     }
 
+    /// For the metrics and the console. Blocks.
+    pub fn status(&self) -> NodeStatus {
+        let Usage { cpu_seconds, memory_bytes, worker_bytes, .. } = Usage::of(&self.workers);
+        let mut status = NodeStatus {
+            catalog_leader: self.voter.role().1,
+            uptime_seconds: self.started.elapsed().as_secs_f64(),
+            cpu_seconds,
+            memory_bytes,
+            worker_bytes,
+            memory_budget: Budget::current().total(),
+            certificate_expires: self.peers.tls.as_ref().map(|tls| tls.report().expires),
+            suspects: self.peers.suspects().len() as u64,
+            leaderless: self
+                .voter
+                .group()
+                .is_some_and(|it| it.status().borrow().leader.is_none())
+                .into(),
+            ..NodeStatus::default()
+        };
+        self.host.describe(&mut status);
+        status
+    }
+
     fn report(&self) -> NodeReport {
         let (catalog_voter, catalog_leader) = self.voter.role();
-        let cpu = clock_gettime(ClockId::ProcessCPUTime);
-        // Only Linux has this file. Elsewhere memory reads as zero.
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let bytes = |field: &str| {
-            let line = status.lines().find_map(|line| line.strip_prefix(field))?;
-            Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
-        };
         let (clock, cluster_time) = self.voter.times();
-        let workers = self.workers.usage();
-        let memory_bytes = bytes("VmRSS:").unwrap_or(0) + workers.memory_bytes;
+        let usage = Usage::of(&self.workers);
         NodeReport {
             clock,
             cluster_time,
             catalog_voter,
             catalog_leader,
             uptime_seconds: self.started.elapsed().as_secs_f64(),
-            cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9 + workers.cpu.as_secs_f64(),
-            memory_bytes,
-            peak_memory_bytes: bytes("VmHWM:")
-                .unwrap_or(0)
-                .max(workers.peak_total_bytes)
-                .max(memory_bytes),
+            cpu_seconds: usage.cpu_seconds,
+            memory_bytes: usage.memory_bytes,
+            peak_memory_bytes: usage.peak_memory_bytes,
             replicas: self.host.reports(),
             memberships: self.memberships(),
             certificate: self.peers.tls.as_ref().map(|tls| tls.report()),
             problems: Vec::new(),
+        }
+    }
+}
+
+/// What the process and its workers have used.
+struct Usage {
+    cpu_seconds: f64,
+    memory_bytes: u64,
+    worker_bytes: u64,
+    peak_memory_bytes: u64,
+}
+
+impl Usage {
+    fn of(workers: &WorkerProcesses) -> Self {
+        let (cpu, workers) = (clock_gettime(ClockId::ProcessCPUTime), workers.usage());
+        // Only Linux has this file. Elsewhere memory reads as zero.
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let bytes = |field: &str| {
+            let line = status.lines().find_map(|line| line.strip_prefix(field))?;
+            Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+        };
+        let memory_bytes = bytes("VmRSS:").unwrap_or(0) + workers.memory_bytes;
+        Self {
+            cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9 + workers.cpu.as_secs_f64(),
+            memory_bytes,
+            worker_bytes: workers.memory_bytes,
+            peak_memory_bytes: bytes("VmHWM:")
+                .unwrap_or(0)
+                .max(workers.peak_total_bytes)
+                .max(memory_bytes),
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use trefoil_catalog::{Catalog, Change, TrashItem};
 use trefoil_model::{MemberId, PartitionId, Result};
+use trefoil_resources::Share;
 
 use crate::Config;
 use crate::catalog::client::CatalogClient;
@@ -16,11 +17,9 @@ const ROUND: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(600);
 /// The memory that a sealed, unloaded replica takes, rounded up. `journal/replica-limit.md` has the
 /// measurement.
-const REPLICA_BYTES: u64 = 96 << 10;
+pub(crate) const REPLICA_BYTES: u64 = 96 << 10;
 /// The most replicas that a node offers by default, since some of its chores visit every one.
 const MOST_REPLICAS: u64 = 65_536;
-/// What a node offers if it cannot find out how much memory it has.
-const FALLBACK_REPLICAS: u64 = 16_384;
 /// By default the trash is given up while less than a twentieth of the disk is free, within these bounds. The
 /// lower one is above the point at which the log starts to refuse writes.
 const WANTED_FREE_BYTES: (u64, u64) = (128 << 20, 16 << 30);
@@ -31,9 +30,7 @@ pub(crate) async fn keep_room(
     me: MemberId,
     Config { max_replicas, keep_free, .. }: Config,
 ) -> Result<()> {
-    let by_memory = |bytes: u64| (bytes / 3 / REPLICA_BYTES).min(MOST_REPLICAS);
-    let capacity = max_replicas.or_else(|| memory_bytes().map(by_memory));
-    let capacity = capacity.unwrap_or(FALLBACK_REPLICAS);
+    let capacity = max_replicas.unwrap_or_else(default_capacity);
     let mut warned: Option<Instant> = None;
     let mut purged = Vec::new();
     loop {
@@ -68,6 +65,12 @@ pub(crate) async fn keep_room(
     }
 }
 
+/// Replicas may fill their own share, and then half of the caches', which shrink to make room.
+fn default_capacity() -> u64 {
+    let caches = [Share::Tiles, Share::Indexes, Share::Dictionaries].map(Share::bytes);
+    ((Share::Replicas.bytes() + caches.iter().sum::<u64>() / 2) / REPLICA_BYTES).min(MOST_REPLICAS)
+}
+
 fn oldest_trash_on(catalog: &Catalog, me: MemberId) -> Option<TrashItem> {
     let is_here = |item: &TrashItem| item.partitions().any(|it| it.nodes().any(|n| n == me.node));
     catalog.trash().into_iter().find(is_here)
@@ -85,14 +88,4 @@ async fn needs_room(disk: &Disk, keep_free: Option<u64>, purged: Vec<PartitionId
         is_low && !purged.iter().any(|id| replicas.join(id.to_string()).exists())
     })
     .await
-}
-
-/// The machine's memory, or the limit of the process's control group if that is lower.
-fn memory_bytes() -> Option<u64> {
-    let read = |path| std::fs::read_to_string(path).ok();
-    let machine = read("/proc/meminfo")?;
-    let machine = machine.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
-    let machine = machine.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10;
-    let limit = read("/sys/fs/cgroup/memory.max").and_then(|limit| limit.trim().parse().ok());
-    Some(machine.min(limit.unwrap_or(u64::MAX)))
 }

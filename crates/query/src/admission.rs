@@ -15,6 +15,7 @@ use trefoil_router::{
 };
 
 use crate::leaf::{Dispatcher, Purpose, Route, Tally};
+use crate::system::Running;
 
 const MAX_FORMS: usize = 1 << 14;
 const TICK: Duration = Duration::from_millis(5);
@@ -34,6 +35,7 @@ pub(crate) struct Admission {
 /// One query's dealings with [`Admission`].
 pub(crate) struct Pass {
     admission: Arc<Admission>,
+    running: Arc<Running>,
     form: Form,
     predicted: Option<Duration>,
     state: Mutex<PassState>,
@@ -59,13 +61,13 @@ impl Admission {
     }
 
     /// Waits until a statement may be planned, or refuses it.
-    pub async fn enter(self: &Arc<Self>, form: Form) -> Result<Pass> {
+    pub async fn enter(self: &Arc<Self>, form: Form, running: &Arc<Running>) -> Result<Pass> {
         let known = self.costs.lock().get(&form).copied();
         let (cost, kind) = known.unwrap_or((query_cost(Duration::ZERO), Kind::Totals));
         let (class, predicted) = (Class::of(kind, cost), known.map(|_| cost));
-        let place = Some(self.lobby(class).enter(cost).await?);
+        let place = Some(self.lobby(class).enter(cost, running).await?);
         let state = Mutex::new(PassState { class, kind, place, tallies: Vec::new() });
-        Ok(Pass { admission: self.clone(), form, predicted, state })
+        Ok(Pass { admission: self.clone(), running: running.clone(), form, predicted, state })
     }
 
     fn lobby(&self, class: Class) -> &Arc<Lobby> {
@@ -131,7 +133,7 @@ impl Pass {
             let mut state = self.state.lock();
             (state.class, state.place) = (class, None);
         }
-        let place = self.admission.lobby(class).enter(cost).await?;
+        let place = self.admission.lobby(class).enter(cost, &self.running).await?;
         self.state.lock().place = Some(place);
         Ok(())
     }
@@ -179,7 +181,8 @@ impl Lobby {
         }
     }
 
-    async fn enter(self: &Arc<Self>, cost: Duration) -> Result<Place> {
+    async fn enter(self: &Arc<Self>, cost: Duration, running: &Running) -> Result<Place> {
+        running.wait_as(self.class);
         let (tell, verdict) = oneshot::channel();
         let place = {
             let mut state = self.state.lock();

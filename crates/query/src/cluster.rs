@@ -11,13 +11,13 @@ use tonic::transport::Channel;
 use trefoil_auth::CertificateReport;
 use trefoil_catalog::{Catalog, Change, Memberships, Partition};
 use trefoil_model::{
-    NodeId, PartitionId, Problem, ReplicaAudit, ReplicaReport, Result, Rows, Stamp, Table, TableId,
-    Threshold,
+    ErrorKind, NodeId, PartitionId, Problem, ReplicaAudit, ReplicaReport, Result, Rows, Stamp,
+    Table, TableId, Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
 
-use crate::{QueriesRequest, QueryReport};
+use crate::{MonitorRequest, NodeStatus, QueriesRequest, QueryReport};
 
 /// One consistent cut across all partitions.
 #[derive(Clone, Debug)]
@@ -179,6 +179,16 @@ pub trait Cluster: Send + Sync + 'static {
     /// Has another node's engine [answer](crate::Engine::answer_about_queries) a request.
     async fn ask_about_queries(&self, _: NodeId, _: &QueriesRequest) -> Result<Vec<QueryReport>> {
         Ok(Vec::new())
+    }
+
+    /// This node's present state. It visits every replica, so it may block.
+    fn status(&self) -> NodeStatus {
+        NodeStatus::default()
+    }
+
+    /// Has a node's engine [answer](crate::Engine::answer_monitor) a request. It may be this node.
+    async fn monitor(&self, node: NodeId, _: MonitorRequest) -> Result<Bytes> {
+        Err(ErrorKind::Unsupported.error(format!("node {node} is not monitored")))
     }
 
     /// What each node of the catalog says about itself, or why it does not. If some have a later

@@ -14,10 +14,12 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::memory_pool::MemoryPool;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Handle;
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_resources::Share;
 use trefoil_router::{Class, Form};
 use trefoil_store::Cache;
 
@@ -28,6 +30,7 @@ use crate::failure::contain;
 use crate::host::Statement;
 use crate::leaf::{Dispatcher, Scanner};
 use crate::memory::QueryMemory;
+use crate::monitor::{Monitor, Phase};
 use crate::plan::logical::Planner;
 use crate::plan::statement::Wanted;
 use crate::plan::states::States;
@@ -45,8 +48,7 @@ const MAX_BOUND_BYTES: usize = 256 << 10;
 /// What a node gives its queries.
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
-    /// The memory that all queries together may use on this node. Half as much again holds
-    /// partial aggregates between queries.
+    /// The memory that all queries together may use on this node.
     pub memory_bytes: usize,
     /// The threads that one query may keep busy on this node.
     pub threads: usize,
@@ -56,6 +58,8 @@ pub struct EngineOptions {
     pub estimate_grace: Duration,
     /// How long a replica may always keep a panel waiting, before it is hedged or counts as late.
     pub tolerated_wait: Duration,
+    /// How long a query takes to be logged as slow, if that is not to depend on its class.
+    pub slow_query: Option<Duration>,
     /// How to start a worker.
     pub worker_command: WorkerCommand,
     /// Where to keep account of the workers.
@@ -114,18 +118,19 @@ impl Engine {
     pub fn new(cluster: Arc<dyn Cluster>, options: EngineOptions) -> Result<Arc<Self>> {
         std::fs::create_dir_all(&options.spill_dir)?;
         let memory = Arc::new(QueryMemory::new(options.memory_bytes));
+        Share::Queries.count(&memory, |memory| memory.reserved() as u64);
         let disk = DiskManagerMode::Directories(vec![options.spill_dir.clone()]);
         let disk = DiskManagerBuilder::default().with_mode(disk);
         let states = Arc::new(States::new(memory.clone(), disk, options.threads)?);
         let bulk = Arc::new(Bulk::new(states.threads));
         // Threads inherit their priority, so both sets are started from here.
         let [_, analysts] = [Class::Panel, Class::Analyst].map(|class| bulk.handle(class).clone());
-        let cache = Cache::new(options.memory_bytes as u64 / 2);
+        let cache = Cache::new(Share::Tiles.bytes());
         let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
         let workers = Pool::new(cluster.node(), &options, memory, dispatcher.clone(), &analysts)?;
         let relay = Relay::new(cluster.clone(), dispatcher.clone(), workers.clone(), analysts);
-        let queries = Arc::new(Queries::new(cluster.node()));
+        let queries = Arc::new(Queries::new(cluster.node(), Monitor::new(options.slow_query)));
         let system = System { cluster: cluster.clone(), queries, viewer: None };
         let (admission, plans) =
             (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
@@ -240,7 +245,8 @@ impl Engine {
         let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
         let answer = contain(async {
             let form = Form::of(&query.text, (settings.shortcuts, &settings.layout));
-            let run = Some((running.clone(), self.admission.enter(form).await?));
+            let run = Some((running.clone(), self.admission.enter(form, &running).await?));
+            running.enter(Phase::Planning);
             let statement =
                 Arc::new(Statement { engine: self.clone(), settings: settings.clone(), run });
             let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
@@ -266,7 +272,7 @@ impl Engine {
         if parameters.iter().map(ScalarValue::size).sum::<usize>() > MAX_BOUND_BYTES {
             return Ok(None);
         }
-        let snapshot = self.snapshot(&statement.settings).await?;
+        let snapshot = statement.wait(Phase::Snapshot, self.snapshot(&statement.settings)).await?;
         let Some(bound) = template.bind(shape, parameters, &snapshot) else {
             start.is_outdated = template.entry_at(&snapshot).is_none();
             return Ok(None);
@@ -294,21 +300,21 @@ impl Engine {
         let has_template = |(_, key): &(_, Key)| self.plans.template(key).is_some();
         let had_template = start.keyed.as_ref().is_some_and(has_template);
         start.statement.run.iter().for_each(|(_, pass)| pass.leave_if_unknown());
-        let mut place = self.workers.place().await?;
+        let mut place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         // After a restart, many like it may have been waiting while the first were planned.
         if !had_template && start.keyed.as_ref().is_some_and(has_template) {
             drop(place);
             if let Some(answer) = self.run_here(start).await? {
                 return Ok((answer, true));
             }
-            place = self.workers.place().await?;
+            place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
         if let Some((_, pass)) = &start.statement.run
             && let Some(cost) = pass.likely_analyst()
         {
             drop(place);
             pass.join(Class::Analyst, cost).await?;
-            place = self.workers.place().await?;
+            place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
         let Start { statement, query, parameters, keyed, native, is_outdated } = &*start;
         let sighting = keyed.as_ref().map(|(_, key)| self.plans.sight(key, *is_outdated));
@@ -318,7 +324,8 @@ impl Engine {
             native: *native,
         };
         let order = Order::Query(query.text.clone(), statement.settings.clone().into(), task);
-        let mut job = self.workers.start(place, order, Some(statement.clone())).await?;
+        let job = self.workers.start(place, order, Some(statement.clone()));
+        let mut job = statement.wait(Phase::Worker, job).await?;
         loop {
             match (job.next().await?, keyed, job.snapshot()) {
                 (Some(Report::Rehearsed(Venue::Node)), Some((shape, key)), Some(snapshot)) => {
@@ -401,7 +408,9 @@ fn batches_of(mut job: Job) -> BoxStream<'static, Result<RecordBatch>> {
 fn recorded(Answer { schema, batches }: Answer, statement: Arc<Statement>, is_run: bool) -> Answer {
     let batches =
         stream::try_unfold((batches, statement), move |(mut batches, statement)| async move {
+            statement.enter(Phase::Running);
             let batch = batches.try_next().await;
+            statement.enter(Phase::Sending);
             match &batch {
                 Ok(Some(batch)) => statement.note_rows(batch.num_rows()),
                 end => statement.finish(end.as_ref().map(drop), is_run),

@@ -15,6 +15,7 @@ use trefoil_router::{Class, Kind};
 
 use crate::admission::Pass;
 use crate::leaf::{Purpose, Route};
+use crate::monitor::Phase;
 use crate::stages::Staging;
 use crate::system::{Running, SystemTables};
 use crate::{Engine, Settings, Snapshot};
@@ -69,6 +70,19 @@ pub(crate) struct Statement {
 }
 
 impl Statement {
+    /// Counts its time from now on as spent in this phase.
+    pub fn enter(&self, phase: Phase) {
+        self.run.iter().for_each(|(running, _)| running.enter(phase));
+    }
+
+    /// Counts the time of a wait as spent in this phase, and what follows as planning.
+    pub async fn wait<T>(&self, phase: Phase, wait: impl Future<Output = T>) -> T {
+        self.enter(phase);
+        let outcome = wait.await;
+        self.enter(Phase::Planning);
+        outcome
+    }
+
     /// Records that its plan came from a template.
     pub fn note_cached(&self) {
         self.run.iter().for_each(|(running, _)| running.note_cached());
@@ -111,6 +125,7 @@ impl Host for Statement {
         stamp: Stamp,
         is_explained: bool,
     ) -> Result<Arc<Route>> {
+        self.enter(Phase::Routing);
         let pass = self.run.as_ref().filter(|_| !is_explained);
         let purpose = pass.map_or(Purpose::Explain, |(_, pass)| pass.purpose());
         self.engine.dispatcher.route(entry, filter, stamp, &self.settings, purpose).await
@@ -124,9 +139,11 @@ impl Host for Statement {
     ) -> Result<Class> {
         let Some((running, pass)) = &self.run else { return Ok(Class::Panel) };
         running.note_plan(stamp, routes);
-        match kind {
+        let class = match kind {
             Some(kind) => pass.proceed(routes, kind).await,
             None => Ok(Class::Panel),
-        }
+        };
+        running.enter(Phase::Running);
+        class
     }
 }

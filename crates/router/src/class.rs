@@ -35,6 +35,14 @@ pub enum Kind {
 }
 
 impl Class {
+    /// Its name in the metrics, the logs and the `system` tables.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Panel => "panel",
+            Self::Analyst => "analyst",
+        }
+    }
+
     /// The class of a query that is predicted to take so much processor time.
     ///
     /// A chart of a whole fleet is dear, and somebody is watching it all the same.

@@ -138,7 +138,7 @@ impl Directory {
     /// After a failed fsync the kernel may drop the pages and report success the next time, so a
     /// failure poisons the directory: nothing that is under way can be committed.
     pub fn sync(&self, file: &File, path: &Path) -> Result<()> {
-        file.sync_all().map_err(|error| self.poisoned(path, &error))
+        timed_sync(file).map_err(|error| self.poisoned(path, &error))
     }
 
     /// Writes a whole file durably. Its name is durable only once the manifest has been replaced.
@@ -147,7 +147,7 @@ impl Directory {
         file.write_all(bytes).map_err(failed(path))?;
         // Some file systems find out only now that they are full. Nothing relies on the file yet,
         // and the next attempt writes all of it again.
-        file.sync_all().map_err(self.full_or_poisoned(path))
+        timed_sync(&file).map_err(self.full_or_poisoned(path))
     }
 
     /// Replaces the manifest, atomically and durably. `new_files` says whether it names any file
@@ -246,6 +246,10 @@ pub fn unseal<T: DeserializeOwned>(path: &Path) -> Result<T> {
         postcard::from_bytes(value.0).ok()
     };
     decode().ok_or_else(|| corrupt(path, "fails its checksum"))
+}
+
+fn timed_sync(file: &File) -> std::io::Result<()> {
+    trefoil_resources::metrics::FSYNC.with(["replica"]).time(|| file.sync_all())
 }
 
 #[cfg(test)]

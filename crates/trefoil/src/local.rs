@@ -26,7 +26,7 @@ use trefoil_auth::{Certificates, Login, Stream};
 use crate::client::{self, Client};
 use crate::display::{self, counted};
 use crate::settings::{DEFAULT_BASE_PORT, Ports, Service, Settings, Size, Tuning};
-use crate::{claim, node};
+use crate::{claim, logging, memory};
 
 /// Replicas of a partition, and so the size of a cluster unless one is given.
 const DEFAULT_NODES: usize = 3;
@@ -119,6 +119,7 @@ impl LocalCluster {
         }
 
         // Find every obstacle before leaving any file or process behind.
+        memory::budget(&plan.tuning)?;
         let mut nodes = Vec::new();
         let mut new = Vec::new();
         for number in 1..=count {
@@ -283,6 +284,7 @@ impl Plan {
         let threads = self.tuning.threads.or(NonZeroUsize::new(share_of_threads(cores, count)));
         let share = (count as u64 > FULL_WALS).then(|| Size(WAL_BYTES * FULL_WALS / count as u64));
         let wal_size = self.tuning.wal_size.or(share);
+        let memory = self.tuning.memory.or(Some(memory::default_for_one_of(count)));
         Ok(Settings {
             id: NonZeroU32::new(number.try_into()?),
             data_dir: Some("data".into()),
@@ -295,7 +297,7 @@ impl Plan {
                 .then(|| Certificates::at(&Path::new("..").join(CERTS)).host_dir(HOST)),
             pid_file: Some("pid".into()),
             log_file: Some("log".into()),
-            tuning: Tuning { threads, wal_size, ..self.tuning.clone() },
+            tuning: Tuning { threads, memory, wal_size, ..self.tuning.clone() },
             ..Settings::default()
         })
     }
@@ -335,7 +337,7 @@ impl LocalNode {
     }
 
     fn spawn(&mut self) -> Result<()> {
-        let log = node::open_log(&self.log())?;
+        let log = logging::open(&self.log())?;
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("node").arg("--config").arg(config_file(&self.folder)).arg("--tethered");
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);

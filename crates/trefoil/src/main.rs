@@ -14,6 +14,8 @@ mod demo;
 mod drain;
 mod inspect;
 mod local;
+mod logging;
+mod memory;
 mod node;
 mod problems;
 mod recover;
@@ -47,7 +49,7 @@ enum Command {
     /// Start a local cluster with history and a live fleet, and show the three layouts at work.
     Demo(demo::Options),
     /// Run a cluster of node processes on this host, in the foreground.
-    Up(up::Options),
+    Up(Box<up::Options>),
     /// Run one node.
     Node(Box<node::Options>),
     /// Make or renew the certificates and the first password of a cluster.
@@ -93,7 +95,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Demo(options) => on_all_cores(demo::run(options)),
-        Command::Up(options) => on_this_thread(up::run(options)),
+        Command::Up(options) => on_this_thread(up::run(*options)),
         Command::Node(options) => on_this_thread(node::run(*options)),
         Command::Certs(options) => certs::run(options),
         Command::Status(options) => on_this_thread(status::run(options)),

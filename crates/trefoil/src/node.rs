@@ -7,26 +7,18 @@
 //! therefore takes the path that a restart after a crash takes, and that path is never rusty. A node
 //! that is asked to stop only hands its leads to others first, and leaves them a receipt for its disk.
 
-use std::fs::File;
-use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use tracing::{error, info, warn};
-use tracing_subscriber::EnvFilter;
 use trefoil_gateway::{Listeners, Security};
 use trefoil_model::{Error, ErrorKind};
 use trefoil_node::{Config, Node};
 
 use crate::settings::{Ports, Service, Settings};
 use crate::signal::StopRequests;
-use crate::{claim, display};
-
-/// Libraries report their routine at `info`, which would bury ours. And raft-engine warns of
-/// corruption at the torn end that every crash leaves; the log itself says when that matters.
-const DEFAULT_LOG_FILTER: &str = "warn,trefoil=info,raft_engine=error";
+use crate::{claim, display, logging, memory};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -51,6 +43,7 @@ pub async fn run(options: Options) -> Result<()> {
     let settings = options.settings.or(from_file.unwrap_or_default());
     let (security, ports) = (settings.security()?, settings.ports()?);
     let config = Config { tls: security.tls.clone(), ..settings.config()? };
+    memory::budget(&settings.tuning)?.install();
 
     let Some(data_dir) = claim::directory(&config.data_dir).await? else {
         bail!("{} is in use by a node that is still running", config.data_dir.display());
@@ -64,7 +57,7 @@ pub async fn run(options: Options) -> Result<()> {
     if let Some(file) = &settings.pid_file {
         write_pid(file).with_context(|| format!("cannot write {}", file.display()))?;
     }
-    start_logging(settings.log_file.as_deref())?;
+    logging::start(settings.log_file.as_deref(), settings.tuning.log_format.unwrap_or_default())?;
     announce(&config, ports);
     if let Some(tls) = security.tls.clone() {
         std::thread::Builder::new()
@@ -111,9 +104,7 @@ pub async fn run(options: Options) -> Result<()> {
 
 /// `trefoil worker`, which a node starts. What it prints, the node copies into its own log.
 pub fn work() -> Result<()> {
-    let logger =
-        tracing_subscriber::fmt().with_env_filter(log_filter()?).log_internal_errors(false);
-    logger.without_time().with_ansi(false).with_writer(std::io::stderr).init();
+    logging::start_in_worker()?;
     Err(trefoil_node::run_worker().into())
 }
 
@@ -157,6 +148,7 @@ fn announce(config: &Config, ports: Ports) {
     info!(
         version = env!("CARGO_PKG_VERSION"),
         pid = std::process::id(),
+        memory = display::bytes(trefoil_resources::Budget::current().total()),
         data_dir = %config.data_dir.display(),
         postgres = config.advertise.postgres,
         peer = config.advertise.peer,
@@ -178,41 +170,6 @@ fn write_pid(file: &Path) -> std::io::Result<()> {
     let draft = file.with_added_extension("new");
     std::fs::write(&draft, format!("{}\n", std::process::id()))?;
     std::fs::rename(draft, file)
-}
-
-fn log_filter() -> Result<EnvFilter> {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    // That library logs the text that it parses, which may hold a password.
-    Ok(filter
-        .add_directive("sqlparser::parser=off".parse()?)
-        .add_directive("sqlparser=off".parse()?))
-}
-
-fn start_logging(file: Option<&Path>) -> Result<()> {
-    // A full disk must not turn each message into a panic.
-    let logger =
-        tracing_subscriber::fmt().with_env_filter(log_filter()?).log_internal_errors(false);
-    match file {
-        None => {
-            logger.with_ansi(std::io::stderr().is_terminal()).with_writer(std::io::stderr).init()
-        }
-        Some(file) => logger.with_ansi(false).with_writer(Arc::new(open_log(file)?)).init(),
-    }
-    std::panic::set_hook(Box::new(|panic| {
-        if trefoil_model::is_decoding_untrusted() {
-            return;
-        }
-        let thread = std::thread::current();
-        let backtrace = std::backtrace::Backtrace::force_capture();
-        error!("thread '{}' {panic}\n{backtrace}", thread.name().unwrap_or("unnamed"));
-    }));
-    Ok(())
-}
-
-/// Opens a node's log for appending.
-pub fn open_log(file: &Path) -> Result<File> {
-    let opened = File::options().create(true).append(true).open(file);
-    opened.with_context(|| format!("cannot write {}", file.display()))
 }
 
 /// Ends this process when its parent ends, even by `kill -9`.

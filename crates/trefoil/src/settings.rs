@@ -18,6 +18,8 @@ use trefoil_gateway::Security;
 use trefoil_model::NodeId;
 use trefoil_node::{Addresses, Config};
 
+use crate::logging::LogFormat;
+
 /// The PostgreSQL port of a node, or of a local cluster's first node, unless one is given.
 pub const DEFAULT_BASE_PORT: u16 = 5432;
 
@@ -99,6 +101,19 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
 
+    /// All the memory that a node may use, with its workers, such as 16GiB. Every cache and buffer is cut from it
+    /// [default: three quarters of the machine's or the container's; under `up`, a share of that]
+    #[arg(long, env = "TREFOIL_MEMORY", value_name = "SIZE")]
+    pub memory: Option<Size>,
+
+    /// How long a query takes to be logged as slow [default: 250ms for a panel, and 10s for an analyst's]
+    #[arg(long, env = "TREFOIL_SLOW_QUERY", value_name = "TIME")]
+    pub slow_query: Option<Span>,
+
+    /// How to write a node's messages: as lines for people, or as one JSON object each [default: text]
+    #[arg(long, env = "TREFOIL_LOG_FORMAT", value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
+
     /// Connections that have logged in, on each of the three ports for clients [default: 5000]
     #[arg(long, env = "TREFOIL_MAX_CONNECTIONS", value_name = "N")]
     pub max_connections: Option<NonZeroUsize>,
@@ -115,7 +130,7 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_BUFFER", value_name = "SIZE")]
     pub buffer: Option<Size>,
 
-    /// Memory for all running queries together, such as 4GiB
+    /// Memory for all running queries together [default: their share of --memory]
     #[arg(long, env = "TREFOIL_QUERY_MEMORY", value_name = "SIZE")]
     pub query_memory: Option<Size>,
 
@@ -156,8 +171,7 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_SCRUB_INTERVAL", value_name = "TIME")]
     pub scrub_interval: Option<Span>,
 
-    /// How many replicas a node has room for [default: as many as fit in a third of its memory, up
-    /// to 65536]
+    /// How many replicas a node has room for [default: as many as --memory allows, up to 65536]
     #[arg(long, env = "TREFOIL_MAX_REPLICAS", value_name = "N")]
     pub max_replicas: Option<u32>,
 
@@ -171,6 +185,9 @@ impl Tuning {
     fn or(self, fallback: Self) -> Self {
         Self {
             threads: self.threads.or(fallback.threads),
+            memory: self.memory.or(fallback.memory),
+            slow_query: self.slow_query.or(fallback.slow_query),
+            log_format: self.log_format.or(fallback.log_format),
             max_connections: self.max_connections.or(fallback.max_connections),
             login_timeout: self.login_timeout.or(fallback.login_timeout),
             block_rows: self.block_rows.or(fallback.block_rows),
@@ -311,6 +328,7 @@ impl Settings {
             block_rows: tuning.block_rows.map(|rows| rows.get().into()),
             buffer_bytes: tuning.buffer.map(|size| size.0.try_into()).transpose()?,
             query_memory_bytes: tuning.query_memory.map(|size| size.0.try_into()).transpose()?,
+            slow_query: tuning.slow_query.map(|span| span.0),
             tolerated_wait: tuning.tolerated_wait.map(|span| span.0),
             threads: tuning.threads.map(NonZeroUsize::get),
             log_tail_bytes: tuning.log_tail.map(|size| size.0),

@@ -29,6 +29,7 @@ use tonic::{Code, Request, Status};
 use tower::ServiceExt;
 use trefoil_model::{Error, ErrorKind, Protocol, Result};
 use trefoil_query::Session;
+use trefoil_query::session::Budget;
 use trefoil_query::session::literal;
 
 use crate::{MAX_MESSAGE_BYTES, Shared, accept, stopped, supervise};
@@ -57,7 +58,7 @@ pub(crate) async fn serve(
     listener: std::net::TcpListener,
     queries: Handle,
 ) -> Result<()> {
-    let (messages, logins) = (shared.messages.clone(), shared.logins.clone());
+    let (messages, logins) = (Budget::clone(&shared.messages), shared.logins.clone());
     let connections = accept::connections(shared.listen(listener)?, &logins, Protocol::Flight);
     let service = FlightServiceServer::new(Door { shared, queries })
         .max_decoding_message_size(MAX_MESSAGE_BYTES)

@@ -1,7 +1,8 @@
-//! The HTTP server: probes, SQL, and writes in InfluxDB's line protocol.
+//! The HTTP server: probes, metrics, the console, SQL, and writes in InfluxDB's line protocol.
 
 mod auth;
 mod body;
+mod console;
 mod failure;
 mod results;
 mod sql;
@@ -30,6 +31,7 @@ pub(crate) async fn serve(shared: Shared, listener: Listener) -> Result<()> {
         .route("/sql", post(sql::run))
         .route("/api/v2/write", post(write::write))
         .route("/ping", get(async || StatusCode::NO_CONTENT))
+        .merge(console::routes())
         .with_state(shared.clone())
         .merge(probes::routes(shared.engine.clone()));
     let mut connections = accept::connections(listener, &shared.logins, Protocol::Http);

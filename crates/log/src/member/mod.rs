@@ -432,6 +432,8 @@ impl Member {
         let ended = self.lead.take_if(|lead| !lead.is_current(&self.raft));
         if self.raft.state == StateRole::Leader && self.lead.is_none() {
             tracing::debug!(group = %self.group, term = self.raft.term, "elected");
+            let group = if self.group == PartitionId::CATALOG { "catalog" } else { "partition" };
+            trefoil_resources::metrics::ELECTIONS.with([group]).inc();
             self.lead = Some(Lead::new(self.group, &self.raft, self.preferred, &context.options));
         }
         // Before anyone is answered, so that the status already agrees with the answer.

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-const BUDGET_BYTES: usize = 768 << 20;
+use trefoil_resources::Share;
 
 #[derive(Default)]
 pub(super) struct Buffers {
@@ -30,7 +30,7 @@ impl Buffers {
     }
 
     fn share(&self) -> usize {
-        BUDGET_BYTES / self.in_use.load(Ordering::Relaxed).max(1)
+        Share::Buffers.bytes() as usize / self.in_use.load(Ordering::Relaxed).max(1)
     }
 }
 

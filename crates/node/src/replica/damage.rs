@@ -110,6 +110,7 @@ impl Replica {
             return;
         }
         tracing::error!("the replica of partition {} is damaged: {error}", self.id);
+        trefoil_resources::metrics::DAMAGE.inc();
         self.progress.send_modify(|now| {
             if !matches!(now.setback, Some(ReplicaState::Failed(_))) {
                 now.setback = Some(ReplicaState::Repairing(error.to_string()));

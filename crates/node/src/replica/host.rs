@@ -208,6 +208,11 @@ impl Host {
         replica.is_some_and(|replica| replica.progress.borrow().setback.is_some())
     }
 
+    /// How many replicas could not be started.
+    pub(super) fn unstarted(&self) -> u64 {
+        self.slots.borrow().values().filter(|slot| slot.replica.is_err()).count() as u64
+    }
+
     pub fn reports(&self) -> Vec<ReplicaReport> {
         let report = |(&partition, slot): (&PartitionId, &Slot)| match &slot.replica {
             Ok(replica) => replica.report(),

@@ -15,6 +15,7 @@
 //! - [seal] seals the partition once it is quiet, and lets its group sleep;
 //! - [roster] changes who is in the group, when the steward says so;
 //! - [holding] says how far it has got, for a forced recovery;
+//! - [status] adds up all replicas for the metrics;
 //! - [host] starts and removes replicas as the catalog says.
 
 mod apply;
@@ -35,6 +36,7 @@ pub(crate) mod roster;
 mod salvage;
 pub(crate) mod scrub;
 pub(crate) mod seal;
+mod status;
 mod strain;
 mod threshold;
 mod transfer;

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, NodeId, ReplicaState, Result, Task};
+use trefoil_resources::metrics;
 use trefoil_store::{Damage, MANIFEST_NAME, still_to_copy};
 
 use super::Replica;
@@ -88,6 +89,7 @@ impl Replica {
             let (id, peer) = (self.id, transfer.peer);
             match transfer.persist(at_least).await {
                 Ok(position) => {
+                    metrics::REBUILDS.inc();
                     let index = position.index;
                     tracing::info!("copied partition {id} from node {peer}, up to entry {index}");
                     return Ok(position);
@@ -262,6 +264,7 @@ impl<'a> Transfer<'a> {
             blocking(move || (&*file).write_all(&chunk)).await?;
             (offset, self.last_heard) = (offset + bytes, Instant::now());
             self.replica.meter.lock().advance(bytes);
+            metrics::REBUILD_COPIED.inc_by(bytes);
             receiving.take(bytes).await;
         }
         // What failed to sync may read back whole, and a later attempt would keep it.

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use trefoil_model::{Filter, NodeId};
+use trefoil_resources::metrics;
 use trefoil_router::Class;
 
 use super::fetch::{Fetch, Held, Reply, by_node};
@@ -41,6 +42,7 @@ impl Fetch {
         }
         let blocks = targets.iter().map(|target| target.stand_in()?.hedge_blocks);
         self.until_worth_hedging(node, blocks.sum::<Option<u64>>()?).await;
+        metrics::HEDGES.inc();
         let moved =
             |target: &Target| Target { replicas: Vec::from_iter(target.stand_in()), ..*target };
         let ask = |(node, targets): (NodeId, Vec<Target>)| self.whole_reply(node, targets);

@@ -71,6 +71,11 @@ pub(crate) fn require(catalog: &Catalog, client: &Client, role: Option<Role>) ->
 }
 
 impl Session {
+    /// Fails unless the user may read the `system` tables, and so whatever else describes the cluster.
+    pub fn check_monitoring(&self) -> Result<()> {
+        self.require(Access::Read, || "read the metrics or the console".into())
+    }
+
     /// Fails unless the connection may go on reading from a cursor or a portal that is open.
     pub fn check_fetch(&self) -> Result<()> {
         self.check_not_aborted()?;

@@ -5,6 +5,7 @@
 mod cancel;
 mod clocks;
 mod computed;
+mod monitoring;
 mod problems;
 mod queries;
 mod replicas;
@@ -17,18 +18,31 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use trefoil_catalog::{Catalog, TableEntry};
-use trefoil_model::{Client, ErrorKind, Result, Role, Stamp};
+use trefoil_model::{Client, ErrorKind, Result, Role, Stamp, UserId};
 
 use self::computed::{computed, guarded};
 pub use self::problems::find_problems;
 pub(crate) use self::queries::{Queries, Running};
 pub use self::queries::{QueriesRequest, QueryReport};
+use crate::monitor::{MonitorRequest, Selection, rows_of_all};
 use crate::session::require;
 use crate::{Cluster, Settings, Snapshot};
 
 /// The names of the tables, for `pg_catalog` to list.
-pub(crate) const TABLES: &[&str] =
-    &["audit", "clocks", "nodes", "problems", "queries", "replicas", "tables", "trash", "users"];
+pub(crate) const TABLES: &[&str] = &[
+    "audit",
+    "clocks",
+    "memory",
+    "nodes",
+    "problems",
+    "queries",
+    "query_totals",
+    "replicas",
+    "slow_queries",
+    "tables",
+    "trash",
+    "users",
+];
 
 pub(crate) struct System {
     pub cluster: Arc<dyn Cluster>,
@@ -49,6 +63,12 @@ impl System {
         let (cluster, viewer) = (self.cluster.clone(), self.viewer.clone());
         move || viewer.iter().try_for_each(|it| require(&cluster.catalog(), it, Some(Role::Admin)))
     }
+
+    /// Gives the one user whose queries the viewer may see at that moment, unless it may see everybody's.
+    fn only_own(&self) -> impl Fn() -> Option<UserId> + Send + Sync + use<> {
+        let (is_admin, viewer) = (self.admins_only(), self.viewer.clone());
+        move || viewer.as_ref().filter(|_| is_admin().is_err()).map(|it| it.user_id)
+    }
 }
 
 /// The tables that only a node can compute. A worker asks its node for them.
@@ -67,7 +87,7 @@ pub(crate) trait SystemTables: Send + Sync {
 impl SystemTables for System {
     fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>> {
         let (cluster, queries) = (self.cluster.clone(), self.queries.clone());
-        let (catalog, tables) = self.catalog(snapshot);
+        let ((catalog, tables), only) = (self.catalog(snapshot), self.only_own());
         Some(match name {
             "nodes" => computed(replicas::node_columns, move || {
                 replicas::nodes(cluster.clone(), catalog.clone())
@@ -86,13 +106,24 @@ impl SystemTables for System {
                 async move { find_problems(&*cluster).await }
             }),
             "clocks" => computed(clocks::columns, move || clocks::clocks(cluster.clone())),
-            "queries" => {
-                let (is_admin, viewer) = (self.admins_only(), self.viewer.clone());
-                computed(queries::columns, move || {
-                    let only = viewer.as_ref().filter(|_| is_admin().is_err()).map(|it| it.user_id);
-                    queries::list(queries.clone(), cluster.clone(), only)
-                })
-            }
+            "queries" => computed(queries::columns, move || {
+                queries::list(queries.clone(), cluster.clone(), only())
+            }),
+            "query_totals" => computed(monitoring::totals_columns, move || {
+                rows_of_all(
+                    cluster.clone(),
+                    MonitorRequest::Totals(Selection::new(&*cluster, only())),
+                )
+            }),
+            "slow_queries" => computed(monitoring::slow_columns, move || {
+                rows_of_all(
+                    cluster.clone(),
+                    MonitorRequest::Slow(Selection::new(&*cluster, only())),
+                )
+            }),
+            "memory" => computed(monitoring::memory_columns, move || {
+                rows_of_all(cluster.clone(), MonitorRequest::Memory)
+            }),
             "users" => computed(users::user_columns, move || {
                 std::future::ready(users::users(&cluster.catalog()))
             }),

@@ -9,10 +9,14 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Stamp, Table, UserId};
+use trefoil_resources::metrics;
+use trefoil_router::Class;
 
 use super::cancel::Canceller;
 use super::computed::Columns;
+use super::monitoring::millis;
 use crate::leaf::{Route, Tally};
+use crate::monitor::{Ending, Monitor, Outcome, Phase, PhaseTimes, Stopwatch};
 use crate::session::{discreet, redact};
 use crate::{Answer, Cluster, Engine};
 
@@ -31,90 +35,98 @@ pub enum QueriesRequest {
 }
 
 /// A row of `system.queries`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct QueryReport {
-    id: u64,
+    pub(crate) id: u64,
     node: NodeId,
-    client: Option<Arc<Client>>,
-    sql: String,
+    pub(crate) client: Option<Arc<Client>>,
+    pub(crate) sql: String,
     cached: bool,
+    class: Class,
     state: String,
+    /// The phase that it is in, or if it has ended, the one that took longest.
+    phase: String,
     snapshot: Option<Stamp>,
-    layouts: String,
-    blocks: u64,
-    rows: u64,
+    pub(crate) layouts: String,
+    pub(crate) blocks: u64,
+    pub(crate) rows: u64,
     started: i64,
-    duration: Duration,
-    error: Option<String>,
+    pub(crate) phases: PhaseTimes,
+    pub(crate) replica_cpu: Duration,
+    pub(crate) error: Option<String>,
 }
 
-#[derive(Clone)]
+/// One query. It has a lock of its own, so that noting its progress holds up no other.
 struct Record {
     id: u64,
     node: NodeId,
     client: Option<Arc<Client>>,
-    canceller: Weak<Canceller>,
     sql: Arc<str>,
+    started: i64,
+    progress: Mutex<Progress>,
+}
+
+struct Progress {
+    canceller: Weak<Canceller>,
     /// Whether its plan came from the cache.
     cached: bool,
-    state: &'static str,
+    class: Class,
     snapshot: Option<Stamp>,
     scans: Vec<(Arc<Table>, Arc<Tally>)>,
     rows: u64,
-    started: i64,
-    began: Instant,
-    duration: Option<Duration>,
-    error: Option<Error>,
+    stopwatch: Stopwatch,
+    end: Option<(Outcome, PhaseTimes, Option<Error>)>,
 }
 
 pub(crate) struct Queries {
     node: NodeId,
     records: Mutex<Records>,
+    pub monitor: Monitor,
 }
 
 #[derive(Default)]
 struct Records {
     last_id: u64,
-    running: BTreeMap<u64, Record>,
-    recent: VecDeque<Record>,
+    running: BTreeMap<u64, Arc<Record>>,
+    recent: VecDeque<Arc<Record>>,
 }
 
 /// A query's place among the running ones. Dropped before it has an outcome, it was cancelled.
 pub(crate) struct Running {
     queries: Arc<Queries>,
-    id: u64,
+    record: Arc<Record>,
 }
 
 impl Queries {
-    pub fn new(node: NodeId) -> Self {
-        Self { node, records: Mutex::default() }
+    pub fn new(node: NodeId, monitor: Monitor) -> Self {
+        Self { node, records: Mutex::default(), monitor }
     }
 
     pub fn begin(self: &Arc<Self>, sql: &Arc<str>, client: &Option<Arc<Client>>) -> Running {
         let kept = sql.floor_char_boundary(MAX_SQL_BYTES);
         let sql = if kept == sql.len() { sql.clone() } else { sql[..kept].into() };
-        let mut records = self.records.lock();
-        records.last_id += 1;
-        let id =
-            u64::from(self.node.0).saturating_mul(IDS_PER_NODE).saturating_add(records.last_id);
-        let record = Record {
-            id,
-            node: self.node,
-            client: client.clone(),
+        let progress = Mutex::new(Progress {
             canceller: Weak::new(),
-            sql,
             cached: false,
-            state: "running",
+            class: Class::default(),
             snapshot: None,
             scans: Vec::new(),
             rows: 0,
-            started: Utc::now().timestamp_micros(),
-            began: Instant::now(),
-            duration: None,
-            error: None,
-        };
-        records.running.insert(id, record);
-        Running { queries: self.clone(), id }
+            stopwatch: Stopwatch::start(Instant::now()),
+            end: None,
+        });
+        let (node, client, started) = (self.node, client.clone(), Utc::now().timestamp_micros());
+        let mut records = self.records.lock();
+        records.last_id += 1;
+        let id = u64::from(node.0).saturating_mul(IDS_PER_NODE).saturating_add(records.last_id);
+        let record = Arc::new(Record { id, node, client, sql, started, progress });
+        records.running.insert(id, record.clone());
+        Running { queries: self.clone(), record }
+    }
+
+    /// How many have begun and not ended.
+    pub fn running(&self) -> usize {
+        self.records.lock().running.len()
     }
 
     fn answer(&self, request: &QueriesRequest) -> Vec<QueryReport> {
@@ -124,28 +136,44 @@ impl Queries {
                 running.take(MAX_RECENT).cloned().collect()
             }),
             QueriesRequest::Cancel(id) => {
-                let record = self.records.lock().running.get(&id).cloned();
-                self.end(id, "cancelled", None);
-                record.iter().filter_map(|it| it.canceller.upgrade()).for_each(Canceller::cancel);
-                record.iter().map(Record::report).collect()
+                let Some(record) = self.records.lock().running.get(&id).cloned() else {
+                    return Vec::new();
+                };
+                self.end(&record, Outcome::Cancelled, None);
+                let canceller = record.progress.lock().canceller.upgrade();
+                canceller.into_iter().for_each(Canceller::cancel);
+                vec![record.report()]
             }
         }
     }
 
     /// The reports are made outside the lock, which every query takes.
-    fn reports(&self, choose: impl FnOnce(&Records) -> Vec<Record>) -> Vec<QueryReport> {
+    fn reports(&self, choose: impl FnOnce(&Records) -> Vec<Arc<Record>>) -> Vec<QueryReport> {
         let chosen = choose(&self.records.lock());
-        chosen.iter().map(Record::report).collect()
+        chosen.iter().map(|record| record.report()).collect()
     }
 
-    fn end(&self, id: u64, state: &'static str, error: Option<&Error>) {
-        let mut records = self.records.lock();
-        let Some(record) = records.running.remove(&id) else { return };
-        if records.recent.len() == MAX_RECENT {
-            records.recent.pop_front();
+    /// The first outcome stands.
+    fn end(&self, record: &Arc<Record>, outcome: Outcome, error: Option<&Error>) {
+        let mut progress = record.progress.lock();
+        if progress.end.is_some() {
+            return;
         }
-        let (duration, error) = (Some(record.began.elapsed()), error.cloned());
-        records.recent.push_back(Record { state, duration, error, ..record });
+        let phases = progress.stopwatch.read(Instant::now());
+        progress.end = Some((outcome, phases, error.cloned()));
+        let (blocks, replica_cpu) =
+            progress.work(|table, layout| _ = metrics::LAYOUT_SCANS.with([table, layout]).inc());
+        let (sql, client, class, rows) =
+            (&record.sql, record.client.as_ref(), progress.class, progress.rows);
+        drop(progress);
+
+        let ending = Ending { sql, client, class, outcome, phases, replica_cpu, blocks, rows };
+        self.monitor.record(&ending, || record.report());
+        let mut records = self.records.lock();
+        records.running.remove(&record.id);
+        records.recent.push_back(record.clone());
+        let forgotten = (records.recent.len() > MAX_RECENT).then(|| records.recent.pop_front());
+        drop((records, forgotten));
     }
 }
 
@@ -156,37 +184,54 @@ impl Running {
         start: impl Future<Output = Result<Answer>>,
     ) -> Result<Answer> {
         let canceller = Arc::<Canceller>::default();
-        self.update(|record| record.canceller = Arc::downgrade(&canceller));
+        self.record.progress.lock().canceller = Arc::downgrade(&canceller);
         canceller.run(start).await
     }
 
+    /// Counts its time from now on as spent in this phase.
+    pub fn enter(&self, phase: Phase) {
+        self.record.progress.lock().stopwatch.enter(phase, Instant::now());
+    }
+
+    /// Notes that it has begun to wait for its turn in this class.
+    pub fn wait_as(&self, class: Class) {
+        self.record.progress.lock().class = class;
+        self.enter(Phase::Admission);
+    }
+
     pub fn note_plan(&self, snapshot: Option<Stamp>, routes: &[Arc<Route>]) {
-        self.update(|record| {
-            record.snapshot = snapshot;
-            record.scans.extend(routes.iter().map(|r| (r.entry.table.clone(), r.tally.clone())));
-        });
+        let mut progress = self.record.progress.lock();
+        progress.snapshot = snapshot;
+        progress.scans.extend(routes.iter().map(|r| (r.entry.table.clone(), r.tally.clone())));
     }
 
     pub fn note_cached(&self) {
-        self.update(|record| record.cached = true);
+        self.record.progress.lock().cached = true;
     }
 
     pub fn note_rows(&self, rows: usize) {
-        self.update(|record| record.rows += rows as u64);
+        self.record.progress.lock().rows += rows as u64;
     }
 
     pub fn finish(&self, error: Option<&Error>) {
-        self.queries.end(self.id, if error.is_some() { "failed" } else { "finished" }, error);
-    }
-
-    fn update(&self, change: impl FnOnce(&mut Record)) {
-        self.queries.records.lock().running.get_mut(&self.id).map(change);
+        self.queries.end(&self.record, error.map_or(Outcome::Finished, Outcome::of), error);
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.queries.end(self.id, "cancelled", None);
+        self.queries.end(&self.record, Outcome::Cancelled, None);
+    }
+}
+
+impl Progress {
+    /// The blocks and the processor time of its scans so far. `visit` is told each table and layout that was read.
+    fn work<'a>(&'a self, mut visit: impl FnMut(&'a str, &'a str)) -> (u64, Duration) {
+        self.scans.iter().fold(Default::default(), |(blocks, cpu), (table, tally)| {
+            let read = tally.get();
+            read.layouts.iter().for_each(|&at| visit(&table.name, &table.layouts[at].name));
+            (blocks + read.blocks, cpu + read.work)
+        })
     }
 }
 
@@ -196,24 +241,33 @@ impl Record {
     }
 
     fn report(&self) -> QueryReport {
-        let mut layouts = BTreeSet::new();
-        for (table, tally) in &self.scans {
-            layouts.extend(tally.get().layouts.iter().map(|&at| table.layouts[at].name.as_str()));
-        }
+        let (progress, mut layouts) = (self.progress.lock(), BTreeSet::new());
+        let (blocks, replica_cpu) = progress.work(|_, layout| _ = layouts.insert(layout));
+        let (state, phases, phase, error) = match &progress.end {
+            Some((outcome, phases, error)) => {
+                (outcome.name(), *phases, phases.longest(), error.clone())
+            }
+            None => {
+                ("running", progress.stopwatch.read(Instant::now()), progress.stopwatch.phase, None)
+            }
+        };
         QueryReport {
             id: self.id,
             node: self.node,
             client: self.client.clone(),
             sql: redact(&self.sql).into_owned(),
-            cached: self.cached,
-            state: self.state.into(),
-            snapshot: self.snapshot,
+            cached: progress.cached,
+            class: progress.class,
+            state: state.into(),
+            phase: phase.name().into(),
+            snapshot: progress.snapshot,
             layouts: Vec::from_iter(layouts).join(", "),
-            blocks: self.scans.iter().map(|(_, tally)| tally.get().blocks).sum(),
-            rows: self.rows,
+            blocks,
+            rows: progress.rows,
             started: self.started,
-            duration: self.duration.unwrap_or_else(|| self.began.elapsed()),
-            error: self.error.clone().map(|error| discreet(&self.sql, error).message),
+            phases,
+            replica_cpu,
+            error: error.map(|error| discreet(&self.sql, error).message),
         }
     }
 }
@@ -255,19 +309,37 @@ pub(super) async fn list(
 }
 
 pub(super) fn columns(columns: &mut Columns<'_, QueryReport>) {
-    columns.integer("id", |query| Some(query.id));
-    columns.integer("node", |query| Some(query.node.0));
-    columns.text("sql", |query| Some(query.sql.clone()));
-    columns.text("state", |query| Some(query.state.clone()));
-    columns.integer("snapshot", |query| Some(query.snapshot?.0));
-    columns.text("layouts", |query| Some(query.layouts.clone()));
-    columns.integer("blocks", |query| Some(query.blocks));
-    columns.integer("rows", |query| Some(query.rows));
-    columns.time("started", |query| Some(query.started));
-    columns.float("duration_ms", |query| Some(query.duration.as_secs_f64() * 1000.0));
-    columns.text("error", |query| query.error.clone());
-    columns.text("plan", |query| Some(if query.cached { "cached" } else { "new" }.into()));
-    columns.text("user_name", |query| Some(query.client.as_ref()?.user.clone()));
-    columns.text("client", |query| Some(query.client.as_ref()?.address.to_string()));
-    columns.text("protocol", |query| Some(query.client.as_ref()?.protocol.name().into()));
+    query_columns(columns, |query| query);
+}
+
+/// The columns of any table whose rows each hold a report.
+pub(super) fn query_columns<Row>(columns: &mut Columns<'_, Row>, query: fn(&Row) -> &QueryReport) {
+    columns.integer("id", |row| Some(query(row).id));
+    columns.integer("node", |row| Some(query(row).node.0));
+    columns.text("sql", |row| Some(query(row).sql.clone()));
+    columns.text("state", |row| Some(query(row).state.clone()));
+    columns.integer("snapshot", |row| Some(query(row).snapshot?.0));
+    columns.text("layouts", |row| Some(query(row).layouts.clone()));
+    columns.integer("blocks", |row| Some(query(row).blocks));
+    columns.integer("rows", |row| Some(query(row).rows));
+    columns.time("started", |row| Some(query(row).started));
+    columns.float("duration_ms", |row| millis(query(row).phases.total()));
+    columns.text("error", |row| query(row).error.clone());
+    columns.text("plan", |row| Some(if query(row).cached { "cached" } else { "new" }.into()));
+    columns.text("user_name", |row| Some(query(row).client.as_ref()?.user.clone()));
+    columns.text("client", |row| Some(query(row).client.as_ref()?.address.to_string()));
+    columns.text("protocol", |row| Some(query(row).client.as_ref()?.protocol.name().into()));
+    columns.text("class", |row| Some(query(row).class.name().into()));
+    columns.text("phase", |row| Some(query(row).phase.clone()));
+    phase_columns(columns, |row| &query(row).phases);
+    columns.float("replica_cpu_ms", |row| millis(query(row).replica_cpu));
+}
+
+pub(super) fn phase_columns<Row>(
+    columns: &mut Columns<'_, Row>,
+    times: impl Fn(&Row) -> &PhaseTimes,
+) {
+    for phase in Phase::ALL {
+        columns.float(&format!("{}_ms", phase.name()), |row| Some(times(row).millis(phase)));
+    }
 }

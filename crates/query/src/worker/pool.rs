@@ -18,6 +18,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
+use trefoil_resources::Share;
 use trefoil_wire::Replies;
 
 use super::entry::SETTLING;
@@ -32,7 +33,9 @@ use crate::memory::QueryMemory;
 use crate::{EngineOptions, Snapshot};
 
 const SHORT_PLACES_PER_THREAD: usize = 4;
-const LONG_PLACES: usize = 64;
+/// There is a long place for each so many bytes of the workers' share, within these bounds.
+const LONG_PLACE_BYTES: u64 = 4 << 20;
+const LONG_PLACES: (u64, u64) = (8, 64);
 /// How long a statement keeps a short place, if there is a long one for it.
 const SHORT_STAY: Duration = Duration::from_millis(100);
 /// How much longer it may stay if there is none, before it is refused.
@@ -58,8 +61,8 @@ pub(crate) struct Pool {
     long: Arc<Semaphore>,
     /// Told when a statement finds no long place.
     crowded: Notify,
-    /// The last one is the one that was used last.
-    idle: Mutex<Vec<(Process, Instant)>>,
+    /// Each since when, and with how many bytes. The last one is the one that was used last.
+    idle: Mutex<Vec<(Process, Instant, u64)>>,
     /// Numbers both workers and orders.
     last_number: AtomicU64,
 }
@@ -86,6 +89,7 @@ impl Pool {
         analysts: &Handle,
     ) -> Result<Arc<Self>> {
         options.workers.supervise(memory_limit(options.memory_bytes))?;
+        let long = (Share::Workers.bytes() / LONG_PLACE_BYTES).clamp(LONG_PLACES.0, LONG_PLACES.1);
         let pool = Arc::new(Self {
             node,
             options: options.clone(),
@@ -94,7 +98,7 @@ impl Pool {
             runtimes: [Handle::current(), analysts.clone()],
             waiting: Semaphore::new(MAX_WAITING),
             short: Semaphore::new(SHORT_PLACES_PER_THREAD * options.threads.max(2)).into(),
-            long: Semaphore::new(LONG_PLACES).into(),
+            long: Semaphore::new(long as usize).into(),
             crowded: Notify::new(),
             idle: Mutex::default(),
             last_number: AtomicU64::default(),
@@ -164,7 +168,7 @@ impl Pool {
 
     async fn worker(self: &Arc<Self>) -> Result<Process> {
         let mut idle = std::iter::from_fn(|| self.idle.lock().pop());
-        if let Some((process, _)) = idle.find(|(process, _)| process.watched.is_sound()) {
+        if let Some((process, ..)) = idle.find(|(process, ..)| process.watched.is_sound()) {
             return Ok(process);
         }
         let pool = self.clone();
@@ -191,13 +195,15 @@ impl Pool {
     async fn take_back(self: Arc<Self>, process: Process, mut replies: Replies) {
         let last = timeout(2 * SETTLING, replies.next()).await;
         let is_idle = matches!(last, Ok(Some(Ok(it))) if matches!(decode(&it), Ok(Report::Idle)));
-        if is_idle && process.watched.is_sound() && process.watched.private_bytes() < MAX_IDLE_BYTES
-        {
+        let bytes = process.watched.private_bytes();
+        if is_idle && process.watched.is_sound() && bytes < MAX_IDLE_BYTES {
             process.service.end_statement();
             process.watched.set_busy(false);
             let mut idle = self.idle.lock();
-            if idle.len() < SHORT_PLACES_PER_THREAD * self.options.threads.max(2) {
-                idle.push((process, Instant::now()));
+            // Idle workers must leave most of the share to those that are working.
+            let has_room = idle.iter().map(|it| it.2).sum::<u64>() < Share::Workers.bytes() / 2;
+            if has_room && idle.len() < SHORT_PLACES_PER_THREAD * self.options.threads.max(2) {
+                idle.push((process, Instant::now(), bytes));
             }
         }
     }
@@ -207,7 +213,7 @@ async fn keep_dismissing(pool: Weak<Pool>) {
     loop {
         sleep(IDLE_LIFE / 4).await;
         let Some(pool) = pool.upgrade() else { return };
-        pool.idle.lock().retain(|(_, since)| since.elapsed() < IDLE_LIFE);
+        pool.idle.lock().retain(|(_, since, _)| since.elapsed() < IDLE_LIFE);
     }
 }
 

@@ -27,6 +27,7 @@ use crate::failure::{contain, from_arrow, from_datafusion};
 use crate::host::{Host, Statement};
 use crate::leaf::{CancellationId, Dispatcher, Replicas, Route, Tally, TallyId, batches};
 use crate::memory::QueryMemory;
+use crate::monitor::Phase;
 use crate::system::SystemTables;
 use crate::{Snapshot, recency};
 
@@ -128,6 +129,7 @@ impl NodeService {
         let cluster = &**engine.cluster();
         Ok(match question {
             Question::Snapshot(freshness) => {
+                statement.enter(Phase::Snapshot);
                 let snapshot = match freshness {
                     Freshness::AsSet => recency::snapshot(cluster, settings).await?,
                     Freshness::Current => recency::current_snapshot(cluster, settings).await?,
@@ -137,6 +139,7 @@ impl NodeService {
                         tokio::time::timeout(CATALOG_PATIENCE, snapshot).await.map_err(late)??
                     }
                 };
+                statement.enter(Phase::Planning);
                 let reply = (snapshot.stamp, self.outline(&snapshot.catalog));
                 *served.snapshot.lock() = Some(snapshot);
                 one(reply)

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{Pid, setpriority_process};
 use trefoil_model::{Error, ErrorKind};
+use trefoil_resources::Share;
 use trefoil_router::Class;
 
 use crate::bulk::NICENESS;
@@ -83,7 +84,8 @@ pub(super) fn out_of_memory() -> Error {
 /// The most that all workers may hold, given the size of the pool. The rest is for what the pool
 /// does not count: plans, batches on their way, and what the allocator has yet to give back.
 pub(super) fn memory_limit(pool_bytes: usize) -> u64 {
-    pool_bytes as u64 / 4 * 5 + (256 << 20)
+    let uncounted = pool_bytes as u64 / 4 + (256 << 20);
+    pool_bytes as u64 + uncounted.min(Share::Workers.bytes())
 }
 
 impl WorkerProcesses {

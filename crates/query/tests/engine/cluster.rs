@@ -312,6 +312,7 @@ impl TestCluster {
                 spill_dir,
                 estimate_grace,
                 tolerated_wait,
+                slow_query: None,
                 worker_command: WorkerCommand::this_program(&WORKER).unwrap(),
                 workers: Default::default(),
             };

@@ -12,19 +12,19 @@ use std::sync::{Arc, LazyLock, Weak};
 
 use parking_lot::Mutex;
 use trefoil_model::{Result, Table};
+use trefoil_resources::{Cache, Share};
 
 use super::Dictionary;
-use crate::shelf::{Shelf, shelf};
 use crate::version::SeriesFile;
 
-const CACHE_BYTES: u64 = 384 << 20;
-const USUAL_BYTES: u64 = 384 << 10;
-/// A dictionary of more than this share of the cache would be read for every query, so it is kept.
-const LARGEST_SHARE: u64 = 4;
+/// Far more than a usual one takes, so that the cache has few shards and the largest fits in one.
+const USUAL_BYTES: u64 = 4 << 20;
+/// A dictionary that does not fit the cache several times over would be read for every query, so it is kept.
+const FITS_TIMES: u64 = 4;
 
-type Weighed = (Arc<Dictionary>, u64);
-
-static CACHE: LazyLock<Shelf<u64, Weighed>> = LazyLock::new(|| shelf(CACHE_BYTES, USUAL_BYTES, 1));
+static CACHE: LazyLock<Cache<u64, Arc<Dictionary>>> = LazyLock::new(|| {
+    Cache::new("dictionaries", Share::Dictionaries, Share::Dictionaries.bytes(), USUAL_BYTES)
+});
 
 /// Derefs to the dictionary if it holds it. One that may not must be [filled](Self::filled) first.
 #[derive(Clone)]
@@ -70,7 +70,7 @@ impl Handle {
 
     /// One that holds the dictionary.
     pub fn filled(&self, table: &Arc<Table>) -> Result<Self> {
-        let cached = || CACHE.get(&self.shared.key).map(|(dictionary, _)| dictionary);
+        let cached = || CACHE.get(&self.shared.key);
         let held = self.held.clone().or_else(cached).map_or_else(|| self.shared.load(table), Ok)?;
         Ok(Self { held: Some(held), shared: Arc::clone(&self.shared) })
     }
@@ -126,8 +126,10 @@ impl Shared {
     fn keep(&self, places: &mut Places, dictionary: Arc<Dictionary>) {
         places.kept = None;
         match dictionary.bytes() {
-            bytes if bytes > CACHE_BYTES / LARGEST_SHARE => places.kept = Some(dictionary),
-            bytes => CACHE.insert(self.key, (dictionary, bytes)),
+            bytes if bytes > Share::Dictionaries.bytes() / FITS_TIMES => {
+                places.kept = Some(dictionary)
+            }
+            bytes => CACHE.insert(self.key, dictionary, bytes),
         }
     }
 }

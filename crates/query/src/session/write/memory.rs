@@ -24,6 +24,7 @@ pub struct Budget {
     small: Arc<Semaphore>,
     large: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
+    bytes: usize,
 }
 
 /// Part of a [`Budget`], given back when it is dropped.
@@ -38,7 +39,13 @@ impl Budget {
     /// A budget of this many bytes, and one overdraft.
     pub fn new(bytes: usize) -> Self {
         let pool = |permits| Arc::new(Semaphore::new(permits));
-        Self { small: pool(bytes / 4), large: pool(bytes - bytes / 4), overdraft: pool(1) }
+        Self { small: pool(bytes / 4), large: pool(bytes - bytes / 4), overdraft: pool(1), bytes }
+    }
+
+    /// The bytes that are reserved, apart from any overdraft.
+    pub fn used(&self) -> u64 {
+        self.bytes.saturating_sub(self.small.available_permits() + self.large.available_permits())
+            as u64
     }
 
     /// A reservation of nothing yet.
@@ -64,6 +71,7 @@ impl Reservation {
             Ok(permit) = pool.clone().acquire_many_owned(more) => (permit, bytes),
             Ok(permit) = self.budget.overdraft.clone().acquire_owned() => (permit, usize::MAX),
             () = tokio::time::sleep(MAX_WAIT) => {
+                trefoil_resources::metrics::WRITES.with(["refused"]).inc();
                 return Err(ErrorKind::Overloaded.error("this node is receiving too much at once"));
             }
         };

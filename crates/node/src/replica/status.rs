@@ -1,0 +1,60 @@
+//! All of a node's replicas added up, for the metrics and the console.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use trefoil_model::{ReplicaState, Task};
+use trefoil_query::{NodeStatus, ReplicaStatus};
+
+use super::host::Host;
+use crate::room::REPLICA_BYTES;
+
+/// A replica that is ready is listed all the same if it lags this much.
+const NOTABLE_LAG: Duration = Duration::from_millis(100);
+const MAX_LISTED: usize = 128;
+
+impl Host {
+    /// Fills in what concerns the replicas and their disk. It visits each replica, so it is no job for the
+    /// control thread.
+    pub fn describe(&self, status: &mut NodeStatus) {
+        if let Ok(disk) = rustix::fs::statvfs(self.workshop.disk.root()) {
+            (status.disk_free, status.disk_size) =
+                (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
+        }
+        status.states.insert("failed".into(), self.unstarted());
+        for replica in self.running() {
+            let (report, lag) = (replica.report(), replica.arrears.lock().lag(Instant::now()));
+            let is_counted = replica.counts_for(self.workshop.peers.me);
+            let state = if is_counted { report.state.name() } else { "rebuilding" };
+            let is_adrift = replica.group.status().borrow().leader.is_none()
+                && !replica.is_resting.load(Relaxed);
+
+            *status.states.entry(state.into()).or_default() += 1;
+            status.leaders += u64::from(report.leader);
+            status.leaderless += u64::from(is_adrift && is_counted);
+            status.stored_bytes += report.stats.bytes;
+            status.buffer_bytes += replica.store.buffer_bytes() as u64;
+            status.replica_bytes += REPLICA_BYTES;
+            status.merge_debt = status.merge_debt.max(report.stats.merge_backlog);
+            // One that is being rebuilt answers no query, so its lag harms none.
+            if is_counted {
+                status.lag_seconds = status.lag_seconds.max(lag.as_secs_f64());
+            }
+            if let Some(progress) = report.progress {
+                let left = progress.total_bytes.saturating_sub(progress.done_bytes);
+                status.rebuild_left[usize::from(progress.task == Task::Sorting)] += left;
+                status.rebuild_bytes += progress.total_bytes;
+            }
+            let is_settled = is_counted && report.state == ReplicaState::Ready && lag < NOTABLE_LAG;
+            if !is_settled && status.unsettled.len() < MAX_LISTED {
+                let (partition, progress) = (report.partition, report.progress);
+                status.unsettled.push(ReplicaStatus {
+                    partition,
+                    state: state.into(),
+                    lag,
+                    progress,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! What operators see of a running cluster: the metrics, the slow queries, the totals, and the console's overview.
+//!
+//! - [`phase`] splits a query's time by what it was waiting for;
+//! - [`totals`] adds queries up by minute and by [`fingerprint`], and [`slow`] logs the slow and refused ones;
+//! - [`status`] is a node's present state in a few numbers, from which its gauges are set;
+//! - [`activity`] keeps the last minutes of a node's rates, and [`overview`] adds those up for the console.
+//!
+//! All of it is kept in memory, by the node that it concerns. Any node can [ask](MonitorRequest) the others for theirs.
+
+mod activity;
+mod fingerprint;
+mod memory;
+mod overview;
+mod phase;
+mod slow;
+mod status;
+mod totals;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, NodeId, Result, UserId};
+
+pub(crate) use self::memory::MemoryRow;
+pub use self::overview::Overview;
+pub(crate) use self::phase::{Phase, PhaseTimes, Stopwatch};
+pub(crate) use self::slow::SlowQuery;
+pub use self::status::{NodeStatus, ReplicaStatus};
+pub(crate) use self::totals::{Ending, Outcome, TotalsRow};
+use crate::system::QueryReport;
+use crate::{Cluster, Engine};
+
+/// How many nodes are being asked at any moment.
+const ASKED_AT_ONCE: usize = 128;
+/// The most rows that all nodes together send for one `system` table.
+const MAX_ROWS: usize = 100_000;
+
+/// What one node asks another about itself.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum MonitorRequest {
+    /// Its status, and so many of the latest steps of its activity.
+    Status(usize),
+    /// Its rows of `system.memory`.
+    Memory,
+    /// Its rows of `system.query_totals`.
+    Totals(Selection),
+    /// Its rows of `system.slow_queries`.
+    Slow(Selection),
+}
+
+/// Which rows about queries are wanted.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Selection {
+    /// The user whose queries they must be, unless an admin is asking.
+    only: Option<UserId>,
+    /// How many at most. Those that took longest are sent.
+    limit: usize,
+}
+
+impl Selection {
+    pub(crate) fn new(cluster: &dyn Cluster, only: Option<UserId>) -> Self {
+        Self { only, limit: MAX_ROWS / cluster.catalog().nodes.len().max(1) }
+    }
+
+    fn apply<Row>(
+        self,
+        mut rows: Vec<Row>,
+        key: fn(&Row) -> (Option<UserId>, Duration),
+    ) -> Vec<Row> {
+        rows.retain(|row| self.only.is_none_or(|user| key(row).0 == Some(user)));
+        if rows.len() > self.limit {
+            rows.select_nth_unstable_by_key(self.limit, |row| std::cmp::Reverse(key(row).1));
+            rows.truncate(self.limit);
+        }
+        rows
+    }
+}
+
+/// What a node remembers for its operators.
+pub(crate) struct Monitor {
+    totals: totals::Totals,
+    slow: slow::SlowLog,
+    status: status::LatestStatus,
+    activity: Arc<activity::Activity>,
+    overview: overview::Gatherer,
+}
+
+impl Monitor {
+    /// Must be called on a runtime. A query counts as slow from `slow_query` on, or else by its class.
+    pub fn new(slow_query: Option<Duration>) -> Self {
+        let (totals, status, overview) = Default::default();
+        let (slow, activity) = (slow::SlowLog::new(slow_query), activity::Activity::start());
+        Self { totals, slow, status, activity, overview }
+    }
+
+    /// Accounts for a query that has ended. Its `report` is made only if it is to be logged.
+    pub fn record(&self, ending: &Ending<'_>, report: impl FnOnce() -> QueryReport) {
+        ending.count();
+        let is_slow = self.slow.is_slow(ending);
+        self.totals.add(ending, is_slow);
+        if is_slow || ending.outcome == Outcome::Refused {
+            self.slow.record(ending, report);
+        }
+    }
+}
+
+impl Engine {
+    /// Answers another node's [`Cluster::monitor`]. The reply may be large, so it is encoded off the caller's threads.
+    pub async fn answer_monitor(self: Arc<Self>, request: MonitorRequest) -> Result<Bytes> {
+        off_thread(move || {
+            let monitor = self.monitor();
+            let reply = match request {
+                MonitorRequest::Status(steps) => {
+                    postcard::to_stdvec(&(self.status(), monitor.activity.latest(steps)))
+                }
+                MonitorRequest::Memory => postcard::to_stdvec(&memory::rows(&self.status())),
+                MonitorRequest::Totals(wanted) => postcard::to_stdvec(&monitor.totals.rows(wanted)),
+                MonitorRequest::Slow(wanted) => postcard::to_stdvec(&monitor.slow.rows(wanted)),
+            };
+            reply.expect("replies always serialise").into()
+        })
+        .await
+    }
+
+    fn monitor(&self) -> &Monitor {
+        &self.system.queries.monitor
+    }
+}
+
+/// The reply of each node that gives one.
+async fn ask_all<Reply: DeserializeOwned>(
+    cluster: &dyn Cluster,
+    request: MonitorRequest,
+) -> Vec<(NodeId, Reply)> {
+    let nodes = Vec::from_iter(cluster.catalog().nodes.keys().copied());
+    let ask = |node| async move {
+        let reply = cluster.monitor(node, request).await.ok()?;
+        Some((node, postcard::from_bytes(&reply).ok()?))
+    };
+    let replies = futures::stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE);
+    let mut replies = Vec::from_iter(replies.collect::<Vec<_>>().await.into_iter().flatten());
+    replies.sort_by_key(|&(node, _)| node);
+    replies
+}
+
+/// The rows of every node that answers.
+pub(crate) async fn rows_of_all<Row: DeserializeOwned>(
+    cluster: Arc<dyn Cluster>,
+    request: MonitorRequest,
+) -> Vec<(NodeId, Row)> {
+    let replies = ask_all::<Vec<Row>>(&*cluster, request).await.into_iter();
+    replies.flat_map(|(node, rows)| rows.into_iter().map(move |row| (node, row))).collect()
+}
+
+async fn off_thread<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(job)
+        .await
+        .map_err(|error| ErrorKind::Internal.error(error.to_string()))
+}

@@ -1,0 +1,162 @@
+//! A node's present state in a few numbers, and the gauges that are set from it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use chrono::Utc;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{PartitionId, Result, TaskProgress};
+use trefoil_resources::{Budget, metrics};
+use trefoil_router::Class;
+
+use super::{Outcome, memory, off_thread};
+use crate::Engine;
+
+/// Finding the status means visiting every replica. It is reused for this many times as long as that took, so
+/// that no number of scrapers and consoles can take more than a small part of one core.
+const REUSE: u32 = 100;
+/// The states that an alert may name, and that must therefore be there while no replica is in them.
+const STATES: [&str; 8] =
+    ["ready", "sorting", "catching_up", "copying", "rebuilding", "repairing", "in_doubt", "failed"];
+
+/// What a node says about itself to monitoring. Its size does not grow with the number of its replicas.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Whether it leads the catalog.
+    pub catalog_leader: bool,
+    /// Seconds since its process started.
+    pub uptime_seconds: f64,
+    /// CPU-seconds that it and its workers have used.
+    pub cpu_seconds: f64,
+    /// Its resident memory, with that of its workers.
+    pub memory_bytes: u64,
+    /// The part of that which is its workers'.
+    pub worker_bytes: u64,
+    /// The part which is rows that have yet to be flushed.
+    pub buffer_bytes: u64,
+    /// About the part which its replicas take by merely existing.
+    pub replica_bytes: u64,
+    /// All the memory that it may use.
+    pub memory_budget: u64,
+    /// The free bytes on its data disk.
+    pub disk_free: u64,
+    /// The size of that disk.
+    pub disk_size: u64,
+    /// The size of its replicas' files.
+    pub stored_bytes: u64,
+    /// When its certificate expires, in seconds since 1970.
+    pub certificate_expires: Option<i64>,
+    /// How many nodes have lately failed to answer it.
+    pub suspects: u64,
+    /// How many partitions it leads.
+    pub leaders: u64,
+    /// How many of its Raft groups need a leader and have none that it knows of.
+    pub leaderless: u64,
+    /// How many of its replicas are in each state of `system.replicas`.
+    pub states: BTreeMap<String, u64>,
+    /// The greatest lag of any of them.
+    pub lag_seconds: f64,
+    /// The most segments that any of them is behind with merging.
+    pub merge_debt: u64,
+    /// The bytes that they have yet to copy from peers, and to sort.
+    pub rebuild_left: [u64; 2],
+    /// All the bytes of those tasks.
+    pub rebuild_bytes: u64,
+    /// Some of the replicas that are not ready, or that lag.
+    pub unsettled: Vec<ReplicaStatus>,
+}
+
+/// A replica that needs a closer look.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// Its partition.
+    pub partition: PartitionId,
+    /// Its state in `system.replicas`.
+    pub state: String,
+    /// For how long it has held a committed write without applying it.
+    pub lag: Duration,
+    /// How far it has got with being rebuilt.
+    pub progress: Option<TaskProgress>,
+}
+
+/// The status, and until when it will do.
+#[derive(Default)]
+pub(super) struct LatestStatus(Mutex<Option<(Arc<NodeStatus>, Instant)>>);
+
+impl Engine {
+    /// This node's metrics, in Prometheus's text format. It asks no other node.
+    pub async fn metrics(self: Arc<Self>) -> Result<String> {
+        off_thread(move || {
+            let status = self.status();
+            metrics::render(|| self.set_gauges(&status))
+        })
+        .await
+    }
+
+    /// Blocks.
+    pub(super) fn status(&self) -> Arc<NodeStatus> {
+        let (mut latest, began) = (self.monitor().status.0.lock(), Instant::now());
+        if let Some((status, _)) = latest.as_ref().filter(|(_, until)| began < *until) {
+            return status.clone();
+        }
+        let (status, cpu) = (self.cluster().clone(), cpu_time::ThreadTime::now());
+        let status = Arc::new(status.status());
+        latest.insert((status, began + cpu.elapsed() * REUSE)).0.clone()
+    }
+
+    fn set_gauges(&self, status: &NodeStatus) {
+        let limit = self.cluster().catalog().capacity_of(self.cluster().node());
+        for (gauge, value) in [
+            (&metrics::QUERIES_RUNNING, self.system.queries.running() as u64),
+            (&metrics::CATALOG_LEADER, status.catalog_leader.into()),
+            (&metrics::LEADERS, status.leaders),
+            (&metrics::LEADERLESS, status.leaderless),
+            (&metrics::PEERS_SUSPECTED, status.suspects),
+            (&metrics::REPLICA_LIMIT, limit),
+            (&metrics::MERGE_DEBT, status.merge_debt),
+            (&metrics::STORED_BYTES, status.stored_bytes),
+            (&metrics::DISK_FREE, status.disk_free),
+            (&metrics::DISK_SIZE, status.disk_size),
+            (&metrics::MEMORY, status.memory_bytes),
+            (&metrics::MEMORY_BUDGET, Budget::current().total()),
+        ] {
+            gauge.set(value as f64);
+        }
+        metrics::APPLY_LAG.set(status.lag_seconds);
+        metrics::UPTIME.set(status.uptime_seconds);
+        metrics::CPU.inc_by((status.cpu_seconds - metrics::CPU.get()).max(0.0));
+        for state in STATES {
+            metrics::REPLICAS
+                .with([state])
+                .set(status.states.get(state).map_or(0.0, |&it| it as f64));
+        }
+        for (task, bytes) in ["copying", "sorting"].into_iter().zip(status.rebuild_left) {
+            metrics::REBUILD_LEFT.with([task]).set(bytes as f64);
+        }
+        if let Some(expires) = status.certificate_expires {
+            metrics::CERTIFICATE_LEFT.with(["node"]).set((expires - Utc::now().timestamp()) as f64);
+        }
+        for row in memory::rows(status).iter().filter(|row| row.cache.is_none()) {
+            metrics::SHARE_SIZE.with([&row.share]).set(row.budget_bytes as f64);
+            if let Some(used) = row.used_bytes {
+                metrics::SHARE_USED.with([&row.share]).set(used as f64);
+            }
+        }
+        declare_series();
+    }
+}
+
+/// Prometheus cannot see a series rise from nothing, so those that alerts watch are there from the start.
+fn declare_series() {
+    for class in [Class::Panel, Class::Analyst].map(Class::name) {
+        metrics::QUERY_WAIT.with([class]);
+        for outcome in [Outcome::Finished, Outcome::Refused, Outcome::Failed, Outcome::Cancelled] {
+            metrics::QUERIES.with([class, outcome.name()]);
+        }
+    }
+    _ = ["saved", "refused", "unknown"].map(|outcome| metrics::WRITES.with([outcome]));
+    _ = ["catalog", "partition"].map(|group| metrics::ELECTIONS.with([group]));
+    _ = ["log", "replica"].map(|file| metrics::FSYNC.with([file]));
+}

@@ -1,0 +1,37 @@
+//! The setting `--memory`.
+
+use anyhow::{Result, ensure};
+use trefoil_resources::{Budget, Share, available_memory};
+
+use crate::settings::{Size, Tuning};
+
+const MIB: u64 = 1 << 20;
+/// With less, the program and one worker would leave nothing for rows.
+const LEAST: Size = Size(512 * MIB);
+/// The nodes of a large local cluster are mostly idle, so together they may be promised more than there is.
+const LEAST_LOCAL: u64 = 1024 * MIB;
+/// What a machine is taken to have if it does not say.
+const ASSUMED: u64 = 8192 * MIB;
+
+/// The budget of a node with these settings.
+pub fn budget(tuning: &Tuning) -> Result<Budget> {
+    let total = tuning.memory.unwrap_or_else(|| Size(by_default().max(LEAST.0)));
+    ensure!(total.0 >= LEAST.0, "--memory must be at least {LEAST}");
+    let budget = Budget::new(total.0);
+    let most = Size((total.0 - budget.of(Share::Runtime)) / MIB * MIB);
+    ensure!(
+        tuning.query_memory.is_none_or(|queries| queries.0 <= most.0),
+        "--query-memory comes out of --memory, and so can be {most} at most"
+    );
+    Ok(budget)
+}
+
+/// The memory of each of so many nodes on this host.
+pub fn default_for_one_of(nodes: usize) -> Size {
+    Size((by_default() / nodes as u64 / MIB * MIB).max(LEAST_LOCAL))
+}
+
+/// The rest is left to the kernel, which caches the replicas' files in it.
+fn by_default() -> u64 {
+    available_memory().unwrap_or(ASSUMED) / 4 * 3
+}
