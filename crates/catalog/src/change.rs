@@ -84,6 +84,8 @@ pub enum Change {
     Reinstate(Applicant),
     /// Takes a drained node off the list of nodes.
     RemoveNode(NodeId),
+    /// Takes a step of the restore from a backup that has drawn this number.
+    Restore(u64, crate::RestoreStep),
 }
 
 /// A node that asks to be in the cluster.
@@ -139,6 +141,9 @@ impl Catalog {
             Change::Recover => {
                 self.recovered = stamp;
                 self.forget_former_disks();
+            }
+            Change::Restore(request, step) => {
+                self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;
             }
             Change::Reinstate(applicant) => self.reinstate(applicant)?,
             Change::RemoveNode(node) => self.remove_node(*node)?,
@@ -246,11 +251,25 @@ impl Catalog {
         if self.tables.values().any(|entry| entry.request == request) {
             return Ok(());
         }
-        if self.table_at(&table.name, stamp).is_some() {
-            return Err(
-                ErrorKind::DuplicateTable.error(format!("table \"{}\" already exists", table.name))
-            );
+        self.add_table(stamp, table, request).map(drop)
+    }
+
+    pub(crate) fn check_name_is_free(&self, name: &str, stamp: Stamp) -> Result<()> {
+        match self.table_at(name, stamp) {
+            Some(_) => {
+                Err(ErrorKind::DuplicateTable.error(format!("table \"{name}\" already exists")))
+            }
+            None => Ok(()),
         }
+    }
+
+    pub(crate) fn add_table(
+        &mut self,
+        stamp: Stamp,
+        table: &Arc<Table>,
+        request: u64,
+    ) -> Result<&mut TableEntry> {
+        self.check_name_is_free(&table.name, stamp)?;
         self.last_id += 1;
         let entry = TableEntry {
             id: TableId(self.last_id),
@@ -260,9 +279,9 @@ impl Catalog {
             dropped: None,
             windows: Default::default(),
             trash: Default::default(),
+            restoring: None,
         };
-        self.tables.insert(entry.id, entry.into());
-        Ok(())
+        Ok(Arc::make_mut(self.tables.entry(entry.id).or_insert(entry.into())))
     }
 
     fn alter_table(&mut self, stamp: Stamp, table: TableId, changes: &TableChanges) -> Result<()> {
@@ -289,7 +308,7 @@ impl Catalog {
         if entry.windows.contains_key(&time.first) {
             return Ok(());
         }
-        if has_expired(&entry.table, time, now) {
+        if entry.restoring.is_none() && has_expired(&entry.table, time, now) {
             return Err(window_has_expired());
         }
         self.check_room(table, &[time], stamp)?;

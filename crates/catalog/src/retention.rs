@@ -46,8 +46,8 @@ impl Catalog {
 impl TableEntry {
     /// The starts of the windows that are due to expire. A dropped table stays as it was dropped.
     fn expiring(&self, stamp: Stamp, now: i64) -> impl Iterator<Item = i64> {
-        let is_too_old =
-            move |time: &TimeRange| self.dropped.is_none() && has_expired(&self.table, *time, now);
+        let is_seen = self.dropped.is_none() && self.restoring.is_none();
+        let is_too_old = move |time: &TimeRange| is_seen && has_expired(&self.table, *time, now);
         let too_old = self.windows.values().map(|window| window.time).take_while(is_too_old);
         let is_spared = move |first: &i64| self.trash.spared.get(first) > Some(&stamp);
         too_old.map(|time| time.first).filter(move |first| !is_spared(first))

@@ -95,6 +95,8 @@ pub struct TableEntry {
     pub windows: BTreeMap<i64, Arc<Window>>,
     /// Those that have expired, and what older snapshots must know of restorations.
     pub trash: Trash,
+    /// While it is being restored from a backup, when that is taken to have stopped.
+    pub restoring: Option<Stamp>,
 }
 
 /// The partitions of one table for one span of time.

@@ -149,6 +149,16 @@ impl Catalog {
         Ok(())
     }
 
+    /// Gives the windows of a table that are past its retention a grace period before they expire.
+    pub(crate) fn spare_expired_windows(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
+        let now = self.time.for_retention(stamp);
+        let TableEntry { table, windows, trash, .. } = Arc::make_mut(self.table_mut(id)?);
+        let until = kept_until(stamp, table.table_grace());
+        let expired = windows.iter().filter(|(_, window)| has_expired(table, window.time, now));
+        trash.spared.extend(expired.map(|(&first, _)| (first, until)));
+        Ok(())
+    }
+
     /// Brings back the windows that are within their retention again, because the time has been set
     /// back or the retention raised. So a row that is accepted never belongs to a window in the trash.
     pub(crate) fn restore_unexpired(&mut self, stamp: Stamp) {
@@ -224,10 +234,12 @@ impl TableEntry {
         self.trash.changed = stamp;
     }
 
-    /// Whether it was dropped, and neither an operator nor a snapshot can want it any more.
+    /// Whether it was dropped, and neither an operator nor a snapshot can want it any more, or it belongs to
+    /// a restore that has stopped.
     pub(crate) fn is_forgettable(&self, now: Stamp) -> bool {
         let grace = if self.is_purged() { Duration::ZERO } else { self.table.table_grace() };
         self.dropped.is_some_and(|dropped| kept_until(dropped, grace) < now)
+            || self.restoring.is_some_and(|lease| lease < now)
     }
 
     pub(crate) fn has_overdue_windows(&self, now: Stamp) -> bool {

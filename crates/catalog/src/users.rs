@@ -134,6 +134,16 @@ impl Users {
         Ok(users)
     }
 
+    /// These users, and those of `others` whose names are free.
+    pub(crate) fn with_missing(&self, others: &[(String, Arc<User>)]) -> Result<Self> {
+        let mut users = self.clone();
+        for (name, user) in others.iter().filter(|(name, _)| self.get(name).is_none()) {
+            users.check_new(name)?;
+            users.by_name.insert(name.clone(), user.clone());
+        }
+        Ok(users)
+    }
+
     fn check_new(&self, name: &str) -> Result<()> {
         let is_role = Role::ALL.iter().any(|role| role.name() == name);
         if self.by_name.contains_key(name) || is_role {

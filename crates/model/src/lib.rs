@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O or reads a clock.
 
+mod content;
 mod error;
 mod filter;
 pub mod format;
@@ -16,6 +17,7 @@ mod tag_test;
 mod untrusted;
 mod user;
 
+pub use content::Content;
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Band, Filter, TagRange, TagSet, TimeRange};
 pub use grouping::{

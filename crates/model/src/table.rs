@@ -236,6 +236,13 @@ impl Table {
         })
     }
 
+    /// Whether a replica of this table can use files that were written for one of `other`.
+    pub fn reads_files_of(&self, other: &Self) -> bool {
+        self.columns == other.columns
+            && (&self.tags, &self.layouts, &self.shard_by)
+                == (&other.tags, &other.layouts, &other.shard_by)
+    }
+
     /// How long the table waits in the trash once it has been dropped.
     pub fn table_grace(&self) -> Duration {
         self.trash_retention.unwrap_or(TRASH_RETENTION)

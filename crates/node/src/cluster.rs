@@ -51,6 +51,7 @@ pub(crate) struct ClusterHandle {
     pub engine: Arc<LateEngine>,
     pub reporter: Arc<Reporter>,
     pub recovery: Arc<Recovery>,
+    pub backups: crate::backup::Jobs,
 }
 
 impl ClusterHandle {
@@ -186,6 +187,14 @@ impl Cluster for ClusterHandle {
         let each: Vec<_> =
             partitions.iter().map(|p| verify(self.leaders.clone(), p.clone())).collect();
         futures::stream::iter(each).buffered(VERIFIED_AT_ONCE).concat().await
+    }
+
+    async fn run_backup(&self, request: trefoil_backup::Request) -> Result<trefoil_backup::Report> {
+        crate::backup::run(self, request).await
+    }
+
+    fn backup_progress(&self, job: u64) -> Option<trefoil_backup::JobProgress> {
+        self.backups.progress(job)
     }
 
     async fn drain(&self, node: NodeId, draining: bool) -> Result<()> {

@@ -8,6 +8,7 @@
 //! voter         on a voter of the catalog: its state machine, as of a position in its log
 //! log/          the write-ahead log of all its Raft groups
 //! replicas/N/   its replica of partition N, and any checkpoint that is on its way in
+//! backups/      hard links to the files that a backup has yet to send
 //! suspended     present while the node waits for a forced recovery
 //! recovery      the plan of the last forced recovery
 //! retired       present from when the disk is found old or damaged until the node has a new name

@@ -11,6 +11,7 @@
 #![recursion_limit = "256"]
 
 mod acquaintances;
+mod backup;
 mod catalog;
 mod clock;
 mod cluster;
@@ -258,6 +259,7 @@ async fn take_part(
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
+    replica::backup::serve((&host, &leaders), &threads.backups, &mut handlers, vitals);
     let reporter =
         report::serve(peers.clone(), log.clone(), voter.clone(), host.clone(), &mut handlers);
     let discovery =
@@ -305,8 +307,9 @@ async fn take_part(
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let cuts = Arc::new(Cuts::default());
     vitals.spawn("taking cuts", cuts.clone().keep_cutting(catalog.clone(), leaders.clone()));
+    let backups = Default::default();
     Ok((
-        ClusterHandle { catalog, leaders, host, writer, cuts, reporter, recovery, engine },
+        ClusterHandle { catalog, leaders, host, writer, cuts, reporter, recovery, engine, backups },
         handlers,
     ))
 }

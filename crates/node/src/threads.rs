@@ -30,6 +30,8 @@ pub(crate) struct Threads {
     pub flushing: Handle,
     /// Merges and audits, at a lower priority than everything else.
     pub background: Handle,
+    /// Sending files to backups and fetching them, at the same priority.
+    pub backups: Handle,
     runtimes: Vec<Runtime>,
 }
 
@@ -49,7 +51,9 @@ impl Threads {
             .thread_name("background")
             .on_thread_start(step_aside)
             .build()?;
+        let backups = runtime("backup", 1).on_thread_start(step_aside).build()?;
         Ok(Self {
+            backups: backups.handle().clone(),
             control: control.handle().clone(),
             queries: queries.handle().clone(),
             intake: intake.handle().clone(),
@@ -57,7 +61,7 @@ impl Threads {
             applying: Crew::start("apply", (2 * cores).min(16), control.handle())?,
             flushing: flushing.handle().clone(),
             background: background.handle().clone(),
-            runtimes: vec![control, queries, intake, flushing, background],
+            runtimes: vec![control, queries, intake, flushing, background, backups],
         })
     }
 
@@ -66,7 +70,8 @@ impl Threads {
     pub fn only(runtime: &Handle) -> Self {
         let [control, queries, intake, flushing, background] = [(); 5].map(|()| runtime.clone());
         let (applying, runtimes) = Default::default();
-        Self { control, queries, intake, applying, flushing, background, runtimes }
+        let backups = runtime.clone();
+        Self { control, queries, intake, applying, flushing, background, backups, runtimes }
     }
 }
 

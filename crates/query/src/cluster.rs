@@ -163,6 +163,16 @@ pub trait Cluster: Send + Sync + 'static {
     /// each partition. There is one result for each replica, including those that could not answer.
     async fn verify(&self, partitions: &[Arc<Partition>]) -> Vec<ReplicaAudit>;
 
+    /// Takes, checks or restores a backup, however long that takes. Dropping the future calls it off.
+    async fn run_backup(&self, _: trefoil_backup::Request) -> Result<trefoil_backup::Report> {
+        Err(trefoil_model::ErrorKind::Unsupported.error("this cluster has no backups"))
+    }
+
+    /// How far the request with this number has got, while this node is working on it.
+    fn backup_progress(&self, _job: u64) -> Option<trefoil_backup::JobProgress> {
+        None
+    }
+
     /// Starts moving every replica and vote off a node, or calls that off.
     async fn drain(&self, node: NodeId, draining: bool) -> Result<()>;
 

@@ -16,12 +16,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
-use trefoil_model::{Error, Layout, LogPosition, ReplicaStats, Result, Stamp, Table};
+use trefoil_model::{Content, Error, Layout, LogPosition, ReplicaStats, Result, Stamp, Table};
 
 use crate::apply::Applier;
 use crate::audit::audit;
 use crate::checkpoint::{self, Checkpoint};
 use crate::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, failed, seal};
+use crate::export;
 use crate::manifest::Manifest;
 use crate::marks::Marked;
 use crate::policy::{self, Candidate, Situation};
@@ -471,6 +472,36 @@ impl Replica {
         // What cannot be removed now is an orphan for the next open.
         self.saved.lock().wreckage.drain(..).for_each(|file| _ = fs::remove_file(file));
         Ok(new.applied.position)
+    }
+
+    /// Makes the folder `dir`, on the same file system, of a view of this replica as it was at `stamp`.
+    /// `content` is [that of the view](View::content_at) then.
+    pub fn export(&self, view: &View, stamp: Stamp, content: Content, dir: &Path) -> Result<()> {
+        view.0.check_readable(stamp)?;
+        let is_older = |segment: &Segment| segment.is_summarised_at(stamp);
+        let mut version = Arc::clone(&view.0);
+        if !version.buffer.is_empty() || !version.segments.iter().all(|it| is_older(&it.data)) {
+            version = version.awake()?;
+            self.ensure_manifest(&mut self.saved.lock())?;
+        }
+        let outcome = self.rewriter(&version, stamp).export(content, is_older, dir);
+        outcome.inspect_err(|error| version.alarm.note(error))
+    }
+
+    /// Replaces the whole replica by an export that has been copied into `dir`, as if the entry at `position`
+    /// had written its rows at `stamp`. In all else it is like [`install`](Self::install).
+    pub fn install_export(
+        &self,
+        dir: &Path,
+        content: Content,
+        position: LogPosition,
+        stamp: Stamp,
+    ) -> Result<()> {
+        self.ensure_manifest(&mut self.saved.lock())?;
+        let rewrite = |version: &Version, dir: &Path| {
+            self.rewriter(version, version.applied.stamp).export(content, |_| false, dir)
+        };
+        self.install(&export::as_checkpoint(dir, content, (position, stamp), rewrite)?).map(drop)
     }
 
     fn version(&self) -> Arc<Version> {

@@ -89,6 +89,11 @@ impl Client {
         self.0.is_closed()
     }
 
+    /// The driver's own connection, for what is more than a statement and its answer.
+    pub fn driver(&self) -> &tokio_postgres::Client {
+        &self.0
+    }
+
     /// Runs one statement.
     pub async fn run(&self, sql: &str) -> Result<Answer> {
         let mut answer = Answer::default();
@@ -117,6 +122,16 @@ impl Client {
     }
 }
 
+/// A name, as SQL writes it.
+pub fn quoted_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// A text, as SQL writes it.
+pub fn quoted_text(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
 /// Picks from each of [`Client::records`] the columns that `T` has fields for.
 pub fn typed<T: DeserializeOwned>(records: &[Value]) -> Result<Vec<T>> {
     let rows = records.iter().map(T::deserialize).collect::<Result<_, _>>();
@@ -142,7 +157,7 @@ fn to_json(ty: &Type, text: Option<String>) -> Value {
 }
 
 /// The driver shows the server's errors as "db error", with the message tucked away.
-fn explain(error: tokio_postgres::Error) -> anyhow::Error {
+pub fn explain(error: tokio_postgres::Error) -> anyhow::Error {
     let Some(error) = error.as_db_error() else {
         let error = anyhow::Error::from(error);
         return match format!("{error:#}") {

@@ -81,6 +81,15 @@ impl fmt::Display for Columns {
     }
 }
 
+/// A bar for so many bytes, which is drawn only on a terminal.
+pub fn progress_bar(bytes: u64) -> indicatif::ProgressBar {
+    let template = "{wide_bar} {bytes} of {total_bytes}, {elapsed} so far, {eta} to go";
+    let style = indicatif::ProgressStyle::with_template(template).expect("the template is valid");
+    let bar = indicatif::ProgressBar::new(bytes).with_style(style);
+    bar.enable_steady_tick(Duration::from_millis(250));
+    bar
+}
+
 /// `1,234,567`.
 pub fn count(number: u64) -> String {
     indicatif::HumanCount(number).to_string()

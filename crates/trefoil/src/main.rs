@@ -6,12 +6,16 @@
 #[macro_use]
 mod display;
 
+mod backup;
 mod bench;
 mod certs;
 mod claim;
 mod client;
 mod demo;
 mod drain;
+mod export;
+mod file_format;
+mod import;
 mod inspect;
 mod local;
 mod logging;
@@ -67,6 +71,14 @@ enum Command {
     Remove(remove::Options),
     /// Carry on after losing two replicas for good. Saved writes may be lost.
     Recover(recover::Options),
+    /// Back up every table and user at one snapshot, sending only what the last backup lacks.
+    Backup(backup::BackupOptions),
+    /// Restore a backup: all of it, or nothing.
+    Restore(backup::RestoreOptions),
+    /// Load CSV or Parquet files into a table.
+    Import(import::Options),
+    /// Write a table or a query's answer to a CSV or Parquet file, at one snapshot.
+    Export(export::Options),
     /// Load a cluster with a generated fleet and its dashboards, and check the answers.
     Bench(Box<trefoil_fleet::BenchOptions>),
     /// Show the order, blocks and rows of segments as they are stored.
@@ -104,6 +116,10 @@ fn run(command: Command) -> Result<()> {
         Command::Remove(options) => on_this_thread(remove::run(options)),
         Command::Sql(options) => on_all_cores(shell::run(options)),
         Command::Recover(options) => on_this_thread(recover::run(options)),
+        Command::Backup(options) => on_this_thread(backup::backup(options)),
+        Command::Restore(options) => on_this_thread(backup::restore(options)),
+        Command::Import(options) => on_all_cores(import::run(options)),
+        Command::Export(options) => on_all_cores(export::run(options)),
         Command::Bench(options) => on_all_cores(bench::run(*options)),
         Command::Inspect(options) => inspect::run(options),
         Command::Completions { shell } => {

@@ -10,5 +10,5 @@ pub(crate) mod oracle;
 pub(crate) mod steward;
 mod timekeeper;
 pub(crate) mod voter;
-mod windows;
+pub(crate) mod windows;
 pub(crate) mod witness;

@@ -15,7 +15,7 @@ use crate::threads::blocking;
 const WEIGHING_PATIENCE: Duration = Duration::from_millis(200);
 
 /// Where the shards of the window that holds `time` should go.
-pub(super) async fn plan(
+pub(crate) async fn plan(
     peers: &Arc<Peers>,
     catalog: &Catalog,
     entry: &TableEntry,

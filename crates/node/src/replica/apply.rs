@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use trefoil_log::Entry;
-use trefoil_model::{ErrorKind, LogIndex, Result, Stamp};
+use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, Result, Stamp};
 use trefoil_store::Write;
 
+use super::backup::Installation;
 use super::delay::Delay;
 use super::host::Workshop;
 use super::retry::Backoff;
@@ -59,7 +60,10 @@ impl Replica {
             } else if applied < now.committed && !is_full {
                 let last = delay.wait(workshop, applied, now.committed).await;
                 let replica = self.clone();
-                in_place(move || replica.apply_some(last)).await
+                match in_place(move || replica.apply_some(last)).await {
+                    Ok(Some(installation)) => self.install_backup(installation, workshop).await,
+                    outcome => outcome.map(drop),
+                }
             } else {
                 tokio::select! {
                     changed = status.changed() => changed.map_err(|_| why_stopped(&self.group)),
@@ -71,35 +75,41 @@ impl Replica {
         }
     }
 
-    fn apply_some(&self, last: LogIndex) -> Result<()> {
+    /// Stops at an entry that takes too long for this thread, and returns it.
+    fn apply_some(&self, last: LogIndex) -> Result<Option<Installation>> {
         let next = LogIndex(self.store.applied().index.0 + 1);
         let entries = self.group.read(next, READ_BYTES)?;
         for entry in entries.into_iter().take_while(|entry| entry.position.index <= last) {
-            let written = self
-                .apply(&entry)
-                .map_err(|error| error.context(format!("entry {}", entry.position.index)))?;
+            let at_entry = |error: Error| error.context(format!("entry {}", entry.position.index));
+            let (position, command) = (entry.position, decode(&entry).map_err(at_entry)?);
+            if let Some(Command::Install { stamp, content }) = command
+                && self.store.view().is_unwritten()
+            {
+                return Ok(Some(Installation { position, stamp, content }));
+            }
+            let written = self.apply(position, command).map_err(at_entry)?;
             self.progress.send_modify(|progress| {
                 progress.applied = entry.position;
                 progress.last_write = written.unwrap_or(progress.last_write);
             });
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns the entry's stamp, if it is a write.
-    fn apply(&self, Entry { position, data }: &Entry) -> Result<Option<Stamp>> {
-        if data.is_empty() {
-            return self.store.apply(*position, None).map(|()| None);
-        }
-        match postcard::from_bytes(data)
-            .map_err(|error| ErrorKind::Corrupt.error(error.to_string()))?
-        {
-            Command::Write { id, stamp, rows } => {
-                self.store.apply(*position, Some(&Write { id, stamp, rows: rows.decode()? }))?;
+    fn apply(&self, position: LogPosition, command: Option<Command>) -> Result<Option<Stamp>> {
+        match command {
+            None => self.store.apply(position, None).map(|()| None),
+            Some(Command::Write { id, stamp, rows }) => {
+                self.store.apply(position, Some(&Write { id, stamp, rows: rows.decode()? }))?;
                 Ok(Some(stamp))
             }
-            Command::Verify => {
-                self.store.apply(*position, None)?;
+            // It has been sent again, and only the first counts.
+            Some(Command::Install { stamp, .. }) => {
+                self.store.apply(position, None).map(|()| Some(stamp))
+            }
+            Some(Command::Verify) => {
+                self.store.apply(position, None)?;
                 let mut marked = self.marked.lock();
                 if marked.len() == MARKS_KEPT {
                     marked.pop_front();
@@ -117,4 +127,10 @@ impl Replica {
             self.marked.lock().retain(|(_, taken)| taken.elapsed() < MARKS_KEPT_FOR);
         }
     }
+}
+
+/// `None` for an entry of the log's own.
+fn decode(Entry { data, .. }: &Entry) -> Result<Option<Command>> {
+    let command = (!data.is_empty()).then(|| postcard::from_bytes(data)).transpose();
+    command.map_err(|error| ErrorKind::Corrupt.error(error.to_string()))
 }

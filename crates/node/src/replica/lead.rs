@@ -139,9 +139,23 @@ pub(super) enum Request {
 }
 
 pub(super) struct PendingWrite {
-    id: WriteId,
-    rows: EncodedRows,
+    payload: Payload,
     ticket: Ticket<LogIndex>,
+}
+
+/// A change to a partition's rows, which has yet to get its stamp.
+pub(super) enum Payload {
+    Rows(WriteId, EncodedRows),
+    Install(trefoil_model::Content),
+}
+
+impl Payload {
+    fn stamped(self, stamp: Stamp) -> Command {
+        match self {
+            Self::Rows(id, rows) => Command::Write { id, stamp, rows },
+            Self::Install(content) => Command::Install { stamp, content },
+        }
+    }
 }
 
 /// The way in to a replica's leading task.
@@ -188,11 +202,15 @@ impl Replica {
             return Err(Rebuff::Refused(ErrorKind::Overloaded.error(full)));
         };
 
-        let index =
-            self.request(|ticket| Request::Write(PendingWrite { id, rows, ticket })).await?;
+        let index = self.append(Payload::Rows(id, rows)).await?;
         self.inbox.shares.lock().push((index, share));
         self.readmit();
         Ok(())
+    }
+
+    /// Stamps a change and logs it. Returns its index once a majority holds it durably.
+    pub(super) async fn append(&self, payload: Payload) -> Result<LogIndex, Rebuff> {
+        self.request(|ticket| Request::Write(PendingWrite { payload, ticket })).await
     }
 
     /// Gives back the shares of the writes that have been applied, or all if the store has stopped.
@@ -253,10 +271,10 @@ impl Replica {
 
             let count = writes.len() as u32;
             let stamped = async { self.stamp_while_open(term?, count, catalog, peers).await }.await;
-            for (nth, PendingWrite { id, rows, ticket }) in (0..).zip(writes) {
+            for (nth, PendingWrite { payload, ticket }) in (0..).zip(writes) {
                 let append = |(term, first): (Term, Stamp)| {
                     let stamp = Stamp(first.0 + nth);
-                    self.group.propose(term, Command::Write { id, stamp, rows }.encode())
+                    self.group.propose(term, payload.stamped(stamp).encode())
                 };
                 let _ = ticket.send(stamped.clone().map(append));
             }

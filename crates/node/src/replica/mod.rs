@@ -14,12 +14,14 @@
 //! - [retry] decides what each of these tasks does about a failure, and [unsynced] about a failed fsync;
 //! - [seal] seals the partition once it is quiet, and lets its group sleep;
 //! - [roster] changes who is in the group, when the steward says so;
+//! - [backup] sends its files to a backup, or takes them from one;
 //! - [holding] says how far it has got, for a forced recovery;
 //! - [status] adds up all replicas for the metrics;
 //! - [host] starts and removes replicas as the catalog says.
 
 mod apply;
 mod arrears;
+pub(crate) mod backup;
 mod buffers;
 pub(crate) mod damage;
 mod delay;
@@ -73,6 +75,11 @@ enum Command {
     },
     /// Marks the position at which every replica is about to be audited.
     Verify,
+    /// Gives a partition that has never been written to the rows of a backup, which have this content.
+    Install {
+        stamp: Stamp,
+        content: trefoil_model::Content,
+    },
 }
 
 impl Command {

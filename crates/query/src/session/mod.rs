@@ -4,6 +4,7 @@
 //! moment by dropping its future. Every failure, that one included, must then go through
 //! [`Session::fail`], which knows what the statement had saved and so what the client must be told.
 
+mod backup;
 pub mod literal;
 mod rights;
 mod setting_functions;
@@ -232,6 +233,8 @@ impl Session {
             }
             Command::Show(name) => (as_declared(), Some(self.show(name.as_deref())?.schema)),
             Command::Recover { .. } => (as_declared(), Some(recovered(&[]).schema)),
+            Command::Backup(_) => (as_declared(), Some(backup::report(&Default::default()).schema)),
+            Command::ShowBackupProgress(_) => (as_declared(), Some(backup::progress(None).schema)),
             _ => (as_declared(), None),
         };
         Ok(Signature { parameters, schema })
@@ -401,6 +404,10 @@ impl Session {
             Command::Recover { lost } => {
                 self.check_writable()?;
                 Outcome::Rows(recovered(&engine.cluster().recover(lost).await?))
+            }
+            Command::Backup(request) => Outcome::Rows(self.run_backup(request).await?),
+            Command::ShowBackupProgress(job) => {
+                Outcome::Rows(backup::progress(engine.cluster().backup_progress(*job)))
             }
             Command::CancelQuery(id) => {
                 engine.cancel_query(*id).await?;
@@ -613,8 +620,11 @@ impl Session {
 /// An answer of text columns, each with its name.
 fn texts(columns: Vec<(&str, Vec<&str>)>) -> Answer {
     let column = |(name, texts)| (name, Arc::new(StringArray::from(texts)) as ArrayRef);
-    let batch = RecordBatch::try_from_iter(columns.into_iter().map(column));
-    let batch = batch.expect("the columns are equally long");
+    answer_of(columns.into_iter().map(column))
+}
+
+fn answer_of<'a>(columns: impl IntoIterator<Item = (&'a str, ArrayRef)>) -> Answer {
+    let batch = RecordBatch::try_from_iter(columns).expect("the columns are equally long");
     Answer { schema: batch.schema(), batches: futures::stream::iter([Ok(batch)]).boxed() }
 }
 

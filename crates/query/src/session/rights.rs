@@ -41,6 +41,8 @@ impl Access {
             Users(statement) if statement.sets_own_password(client) => Self::Own,
             CreateTable { .. } | AlterTable { .. } | DropTables { .. } | Users(_) => Self::Admin,
             Checkpoint | Drain { .. } | RemoveNode(_) | AcceptClocks | Trash(_) => Self::Admin,
+            Backup(_) => Self::Admin,
+            ShowBackupProgress(_) => Self::Read,
             Recover { .. } | CancelQuery(_) => Self::Rescue,
         }
     }

@@ -3,6 +3,7 @@
 mod aggregates;
 mod concurrency;
 mod damage;
+mod exports;
 mod fuzz;
 mod groupings;
 mod histories;

@@ -1,5 +1,6 @@
 //! From a client's text to statements.
 
+mod backup;
 mod clauses;
 mod copy;
 mod definition;
@@ -26,6 +27,7 @@ pub(crate) use query::parse as parse_query;
 pub(crate) use secrets::{discreet, redact};
 pub(super) use values::{Cell, Plain, Values};
 
+use self::backup::Verb;
 pub(super) use self::trash::TrashCommand;
 use super::off_the_reactor;
 use crate::Query;
@@ -92,6 +94,8 @@ pub(super) enum Command {
     AcceptClocks,
     Trash(TrashCommand),
     CancelQuery(u64),
+    Backup(trefoil_backup::Request),
+    ShowBackupProgress(u64),
 }
 
 /// Where rows are written.
@@ -247,6 +251,18 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "revoke" => users::revoke(lexer)?,
         "set" => set(lexer)?,
         "reset" => Command::Reset(all_or(lexer, setting_name)?),
+        "backup" if lexer.keywords("to") => Command::Backup(backup::parse(Verb::Backup, lexer)?),
+        "restore" if lexer.keywords("from") => {
+            Command::Backup(backup::parse(Verb::Restore, lexer)?)
+        }
+        "verify" if lexer.keywords("backup from") => {
+            Command::Backup(backup::parse(Verb::Verify, lexer)?)
+        }
+        "show" if lexer.keywords("backup progress") => {
+            let start = *lexer;
+            let job = lexer.value()?.parse();
+            Command::ShowBackupProgress(job.map_err(|_| start.expected("a job's number"))?)
+        }
         "show" if lexer.keywords("tables") => Command::Query(Query::new(listing::TABLES)),
         "describe" | "desc" => Command::Query(Query::new(&listing::columns(lexer)?)),
         "show" => Command::Show(all_or(lexer, setting_name)?),

@@ -41,6 +41,9 @@ pub(super) fn without_password(sql: &str) -> String {
         }
         follows_keyword =
             matches!(token, Token::Word(word) if word.eq_ignore_ascii_case("password"));
+        if names_a_store_setting(start.rest().trim_start_matches('"')) {
+            return format!("{shown} {HIDDEN}");
+        }
     }
 }
 
@@ -58,6 +61,13 @@ pub(crate) fn discreet(sql: &str, error: Error) -> Error {
     Error { message, ..error }
 }
 
+/// Whether a word names a setting of the store that holds backups, some of which are keys.
+fn names_a_store_setting(word: &str) -> bool {
+    let word = word.trim_end_matches('"');
+    word.get(..4).is_some_and(|start| start.eq_ignore_ascii_case("aws_"))
+        && trefoil_backup::Location::is_option(&word.to_ascii_lowercase())
+}
+
 /// Where the first sign of a secret ends. This looks at words and not at tokens, because a misplaced quote
 /// turns the text inside out.
 fn first_sign(sql: &str) -> Option<usize> {
@@ -70,7 +80,8 @@ fn first_sign(sql: &str) -> Option<usize> {
         end += sql[end..].find(word)? + word.len();
         let names_a_user =
             is_any(word, &["user", "role"]) && is_any(previous, &["create", "alter"]);
-        if names_a_user || is_any(word, &["password", "identified"]) {
+        if names_a_user || names_a_store_setting(word) || is_any(word, &["password", "identified"])
+        {
             return Some(end);
         }
         previous = word;

@@ -1,0 +1,183 @@
+//! What one backup consists of.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::User;
+use trefoil_model::{Content, ErrorKind, NodeId, Result, Stamp, Table, format};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use crate::Repository;
+
+const BACKUPS: &str = "backups";
+pub(crate) const DATA: &str = "data";
+
+/// A cluster's tables and users at one snapshot.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Backup {
+    /// The version of the format of this record, and of the replicas' files.
+    pub format: u8,
+    /// The snapshot's stamp.
+    pub stamp: Stamp,
+    /// Its time, in microseconds since 1970.
+    pub time: i64,
+    /// The tables that it saw. Nothing in the trash is among them.
+    pub tables: Vec<TableBackup>,
+    /// The users, with the verifiers of their passwords.
+    pub users: Vec<(String, Arc<User>)>,
+}
+
+/// One table of a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableBackup {
+    /// Its definition.
+    pub table: Arc<Table>,
+    /// Its windows, oldest first.
+    pub windows: Vec<WindowBackup>,
+}
+
+/// One window of a table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WindowBackup {
+    /// Its first microsecond.
+    pub first: i64,
+    /// The rows of each shard, unless it had none.
+    pub shards: Vec<Option<Part>>,
+}
+
+/// The rows of one partition, as the files of one of its replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// What the rows add up to.
+    pub content: Content,
+    /// The size of the files.
+    pub bytes: u64,
+    /// The object that lists them. They are in the same folder.
+    pub list: String,
+    /// The node that sent them. The next backup asks it first, since another's files are sorted otherwise.
+    pub source: NodeId,
+}
+
+/// One file of a part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartFile {
+    /// Its name in a replica's folder.
+    pub name: String,
+    /// The object that holds it.
+    pub object: String,
+    /// Its length.
+    pub bytes: u64,
+}
+
+impl TableBackup {
+    /// Its parts.
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.windows.iter().flat_map(|window| window.shards.iter().flatten())
+    }
+}
+
+impl Backup {
+    /// The parts of all its tables.
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.tables.iter().flat_map(TableBackup::parts)
+    }
+}
+
+impl Part {
+    /// The folder for the files of one shard of one window of a table.
+    pub fn folder_for(table: &str, window: i64, shard: u32) -> String {
+        let letters: String = table.chars().filter(char::is_ascii_alphanumeric).take(40).collect();
+        let (hash, second) = (xxh3_64(table.as_bytes()) as u32, window.div_euclid(1_000_000));
+        format!("{DATA}/{letters}-{hash:08x}/{second}-{shard}")
+    }
+
+    /// The folder that it is in.
+    pub fn folder(&self) -> &str {
+        self.list.rsplit_once('/').map_or("", |(folder, _)| folder)
+    }
+}
+
+impl Repository {
+    /// The names of the backups that were finished, oldest first.
+    pub async fn names(&self) -> Result<Vec<String>> {
+        let found = self.list(BACKUPS).await?;
+        let names = found.iter().filter_map(|it| it.location.filename().map(str::to_owned));
+        let mut names: Vec<String> = names.filter(|name| number_in(name).is_some()).collect();
+        names.sort_by_key(|name| (number_in(name), name.clone()));
+        Ok(names)
+    }
+
+    /// Reads the backup of this name, or else the latest, and returns it with its name.
+    pub async fn find(&self, name: Option<&str>) -> Result<(String, Backup)> {
+        let mut names = self.names().await?;
+        names.retain(|other| name.is_none_or(|name| name == other));
+        let Some(name) = names.pop() else {
+            let wanted = name.map_or("that was finished".into(), |name| format!("\"{name}\""));
+            return Err(ErrorKind::UndefinedObject
+                .error(format!("{} has no backup {wanted}", self.location.place))
+                .with_hint("`trefoil backup --list` shows what it has."));
+        };
+        self.read(&name).await.map(|backup| (name, backup))
+    }
+
+    /// Reads the backup of this name.
+    pub async fn read(&self, name: &str) -> Result<Backup> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: u8,
+        }
+        let object = format!("{BACKUPS}/{name}");
+        let bytes = self.get_bytes(&object).await?;
+        let damaged = |error: serde_json::Error| self.damaged(&object, &error.to_string());
+        let Versioned { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
+        if format != format::VERSION {
+            return Err(format::unknown_version(format_args!("backup {name}"), format));
+        }
+        serde_json::from_slice(&bytes).map_err(damaged)
+    }
+
+    /// Adds a backup whose parts are all there, and returns its name: a number, and then `label`.
+    pub async fn commit(&self, backup: &Backup, label: &str) -> Result<String> {
+        let last = self.names().await?.last().and_then(|name| number_in(name));
+        let name = format!("{:04}-{label}", last.unwrap_or(0) + 1);
+        self.put(&format!("{BACKUPS}/{name}"), backup).await.map(|()| name)
+    }
+
+    pub(crate) async fn forget(&self, name: &str) -> Result<()> {
+        self.delete(&format!("{BACKUPS}/{name}")).await?;
+        self.sync(BACKUPS).await
+    }
+
+    /// Writes the list of a part's files into their folder, and returns the object's name.
+    pub async fn put_list(&self, folder: &str, files: &[PartFile]) -> Result<String> {
+        let key = xxh3_128(&serde_json::to_vec(files).expect("plain data serialises"));
+        let name = format!("{folder}/{key:032x}.list");
+        self.put(&name, &files).await.map(|()| name)
+    }
+
+    /// The files of a part.
+    pub async fn files_of(&self, part: &Part) -> Result<Vec<PartFile>> {
+        let files: Vec<PartFile> = self.get(&part.list).await?;
+        let is_plain = |name: &str| std::path::Path::new(name).file_name() == Some(name.as_ref());
+        match files.iter().all(|file| is_plain(&file.name)) {
+            true => Ok(files),
+            false => Err(self.damaged(&part.list, "it names a file outside its folder")),
+        }
+    }
+
+    /// Fails with `Corrupt` unless each of a part's files is there, and as long as it was. None is read.
+    pub async fn check_present(&self, part: &Part) -> Result<()> {
+        let (files, sizes) = tokio::try_join!(self.files_of(part), self.sizes(part.folder()))?;
+        files.iter().try_for_each(|file| match sizes.get(&file.object) {
+            None => Err(self.damaged(&file.object, "it is missing")),
+            Some(&bytes) if bytes != file.bytes => {
+                Err(self.damaged(&file.object, "it is not as long as it was written"))
+            }
+            Some(_) => Ok(()),
+        })
+    }
+}
+
+fn number_in(name: &str) -> Option<u64> {
+    name.split_once('-')?.0.parse().ok()
+}

@@ -1,0 +1,114 @@
+//! Where backups are kept, and how to get in.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, Result};
+
+/// How long one request to an object store is tried again. Its callers try again too.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Enough for the largest file over a slow link.
+const REQUEST_TIMEOUT: &str = "5min";
+
+/// A folder, or a prefix in a bucket.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// An absolute path, or `s3://bucket/prefix`.
+    pub place: String,
+    /// Settings for S3, named like its environment variables. Each overrides the process's own.
+    pub options: Vec<(String, String)>,
+}
+
+/// The options hold secrets, so they are never printed.
+impl fmt::Debug for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.place)
+    }
+}
+
+impl Location {
+    /// Whether an option of this name is passed to an S3 store. Those that would have a node read one of
+    /// its files, or ask somebody for credentials, can only be set in the node's own environment.
+    pub fn is_option(name: &str) -> bool {
+        const NAMES: [&str; 9] = [
+            "aws_access_key_id",
+            "aws_secret_access_key",
+            "aws_session_token",
+            "aws_region",
+            "aws_default_region",
+            "aws_endpoint",
+            "aws_endpoint_url",
+            "aws_allow_http",
+            "aws_virtual_hosted_style_request",
+        ];
+        NAMES.contains(&name)
+    }
+
+    /// The folder, unless it is in an object store.
+    pub fn folder(&self) -> Option<PathBuf> {
+        Some(PathBuf::from(&self.place)).filter(|path| path.is_absolute())
+    }
+
+    pub(crate) fn connect(&self) -> Result<Arc<dyn ObjectStore>> {
+        let invalid = |why: &dyn fmt::Display| {
+            ErrorKind::InvalidParameter.error(format!("cannot use {}: {why}", self.place))
+        };
+        if let Some(folder) = self.folder() {
+            let store = LocalFileSystem::new_with_prefix(folder).map_err(|_| self.not_found())?;
+            return Ok(Arc::new(store));
+        }
+        let rest = self.place.strip_prefix("s3://");
+        let rest =
+            rest.ok_or_else(|| invalid(&"it is no absolute path, and no s3://bucket/prefix"))?;
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+        let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+        builder = builder
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
+        for (name, value) in &self.options {
+            let key: AmazonS3ConfigKey = name.parse().map_err(|error| invalid(&error))?;
+            builder = builder.with_config(key, value);
+        }
+        let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
+        if let Some(endpoint) = endpoint {
+            let url =
+                url::Url::parse(&endpoint).ok().filter(|url| url.scheme().starts_with("http"));
+            let url = url.ok_or_else(|| invalid(&"its endpoint is no http:// or https:// URL"))?;
+            // Whoever names such an endpoint means it.
+            if url.scheme() == "http" {
+                builder = builder.with_allow_http(true);
+            }
+        }
+        // The HTTP client panics on what cannot be part of a URL or a header.
+        let is_plain = |text: &str| text.bytes().all(|byte| byte.is_ascii_graphic());
+        let is_name =
+            |text: &str| text.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it));
+        let region = builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_default();
+        if !is_name(bucket) || !is_name(&region) || !self.options.iter().all(|it| is_plain(&it.1)) {
+            return Err(invalid(
+                &"its bucket or one of its settings has a character that none may have",
+            ));
+        }
+        let store = builder.build().map_err(|error| invalid(&error))?;
+        Ok(Arc::new(PrefixStore::new(store, prefix)))
+    }
+
+    pub(crate) fn not_found(&self) -> trefoil_model::Error {
+        let error = ErrorKind::UndefinedObject.error(format!("{} holds no backups", self.place));
+        match self.folder() {
+            None => error,
+            Some(_) => error.with_hint(
+                "`trefoil backup` prepares a folder. Nodes read and write it themselves, so each \
+                 must see it under the same path: share it among them, or use an S3-compatible store.",
+            ),
+        }
+    }
+}

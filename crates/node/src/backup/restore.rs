@@ -1,0 +1,265 @@
+//! Restoring a backup, and checking one.
+//!
+//! The tables are created [unseen](trefoil_catalog::RestoreStep), and their windows are placed on whichever
+//! nodes this cluster has. Each replica fetches its partition's files. An entry in the partition's log then
+//! has all of them install those at one position, and says what their digest must be. No log ever depends on
+//! the store: a replica that comes to the entry without the files copies a peer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use trefoil_backup::{Backup, Part, Report, TableBackup, WindowBackup};
+use trefoil_catalog::{
+    Change, Partition, RESTORE_LEASE, RestoreStep, TableEntry, restore_was_dropped,
+};
+use trefoil_model::{Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId};
+use trefoil_query::Cluster;
+
+use super::{Cleanup, Job, Retries, report, while_renewing};
+use crate::catalog::windows;
+use crate::net::leaders::Electorate;
+use crate::replica::backup::{Download, Install, Installed};
+
+impl Job<'_> {
+    pub(super) async fn verify(&self, name: Option<&str>) -> Result<Report> {
+        let (name, backup) = self.repository.find(name).await?;
+        self.check_present(&backup.tables).await?;
+        let report = report(name, backup.stamp.0, &backup.tables);
+        self.note(0, report.bytes);
+        let checks = Vec::from_iter(backup.parts().enumerate().map(|(at, it)| self.check(at, it)));
+        stream::iter(checks).buffer_unordered(self.parts_at_once()).try_collect::<()>().await?;
+        Ok(Report { moved_bytes: report.bytes, ..report })
+    }
+
+    /// Has some node read a part, beginning with the one whose `turn` it is.
+    async fn check(&self, mut turn: usize, part: &Part) -> Result<()> {
+        let call = Download { place: self.place.clone(), part: part.clone(), partition: None };
+        let mut retries = Retries::default();
+        loop {
+            let nodes = Vec::from_iter(self.cluster.catalog().nodes.keys().copied());
+            match self.call(nodes[turn % nodes.len()], &call).await {
+                Ok(_) => break,
+                Err(error) => retries.after(vec![error]).await?,
+            }
+            turn += 1;
+        }
+        self.note(part.bytes, 0);
+        Ok(())
+    }
+
+    pub(super) async fn restore(
+        &self,
+        name: Option<&str>,
+        only: Option<(String, String)>,
+    ) -> Result<Report> {
+        let (name, mut backup) = self.repository.find(name).await?;
+        if let Some((table, new_name)) = only {
+            narrow(&mut backup, &table, new_name)?;
+        }
+        self.check_present(&backup.tables).await?;
+        let mut report = report(name, backup.stamp.0, &backup.tables);
+        self.note(0, report.bytes);
+
+        let (catalog, id) = (self.cluster.catalog.clone(), self.id);
+        let abandon = Cleanup::new(async move {
+            let _ = catalog.change(Change::Restore(id, RestoreStep::Abandon)).await;
+        });
+        let step = |step| self.change(Change::Restore(id, step));
+        let restoring = async {
+            step(RestoreStep::Begin(backup.tables.iter().map(|it| it.table.clone()).collect()))
+                .await?;
+            report.moved_bytes = self.fill_all(&backup.tables).await?;
+            report.notes = self.notes(&backup).await?;
+            step(RestoreStep::Finish { tables: backup.tables.len(), users: backup.users.clone() })
+                .await
+        };
+        let renew = || async { drop(step(RestoreStep::Renew).await) };
+        let outcome = while_renewing(restoring, RESTORE_LEASE / 5, renew).await;
+        // This does nothing to a restore that has finished.
+        abandon.run().await;
+        outcome?;
+        self.cluster.spread_catalog().await;
+        Ok(report)
+    }
+
+    async fn change(&self, change: Change) -> Result<()> {
+        let mut retries = Retries::default();
+        loop {
+            match self.cluster.catalog.change(change.clone()).await {
+                Err(error) => retries.after(vec![error]).await?,
+                Ok(()) => return Ok(()),
+            }
+        }
+    }
+
+    /// Returns the bytes that were fetched.
+    async fn fill_all(&self, tables: &[TableBackup]) -> Result<u64> {
+        let ids = Vec::from_iter(self.cluster.catalog().tables_of_restore(self.id).map(|it| it.id));
+        if ids.len() != tables.len() {
+            return Err(restore_was_dropped());
+        }
+        let fetched = AtomicU64::new(0);
+        let mut opens = Vec::new();
+        for (id, table) in ids.into_iter().zip(tables) {
+            opens
+                .extend(table.windows.iter().map(|window| self.open_to_fill(id, window, &fetched)));
+        }
+        // One window is placed at a time, so that each sees where the last one went.
+        let fills = stream::iter(opens).buffered(1).try_flatten();
+        fills.try_buffer_unordered(self.parts_at_once()).try_collect::<()>().await?;
+        Ok(fetched.into_inner())
+    }
+
+    /// Opens a window, and returns the work of filling each of its partitions.
+    async fn open_to_fill<'a>(
+        &'a self,
+        table: TableId,
+        window: &'a WindowBackup,
+        fetched: &'a AtomicU64,
+    ) -> Result<stream::Iter<std::vec::IntoIter<Result<futures::future::BoxFuture<'a, Result<()>>>>>>
+    {
+        let mut retries = Retries::default();
+        let partitions = loop {
+            match self.open(table, window).await {
+                Ok(partitions) => break partitions,
+                Err(error) if error.kind == ErrorKind::Overloaded => return Err(error),
+                Err(error) => retries.after(vec![error]).await?,
+            }
+        };
+        let mut fills = Vec::new();
+        for (partition, part) in partitions.into_iter().zip(&window.shards) {
+            let fill = |part| futures::FutureExt::boxed(self.fill(partition, part, fetched));
+            fills.extend(part.as_ref().map(fill).map(Ok));
+        }
+        Ok(stream::iter(fills))
+    }
+
+    /// A window has the shards that it had, whatever its table's are now.
+    async fn open(&self, table: TableId, window: &WindowBackup) -> Result<Vec<Arc<Partition>>> {
+        let catalog = self.cluster.snapshot(None).await?.catalog;
+        if catalog.nodes.len() < catalog.expected_nodes {
+            return Err(ErrorKind::Unavailable.error("not all of the cluster's nodes have joined"));
+        }
+        let entry = catalog.tables.get(&table).ok_or_else(restore_was_dropped)?;
+        let changes = trefoil_model::TableChanges {
+            shards: Some(window.shards.len() as u32),
+            ..Default::default()
+        };
+        let (table_then, windows) = (entry.table.altered(&changes)?.into(), Default::default());
+        let entry = TableEntry { table: table_then, windows, ..TableEntry::clone(entry) };
+        let (peers, time) = (&self.cluster.leaders.peers, window.first);
+        let shards = windows::plan(peers, &catalog, &entry, time).await;
+        self.cluster.catalog.change(Change::OpenWindow { table, time, shards }).await?;
+        let catalog = self.cluster.catalog();
+        let opened = catalog.tables.get(&table).and_then(|entry| entry.windows.get(&time));
+        Ok(opened.ok_or_else(restore_was_dropped)?.partitions.clone())
+    }
+
+    /// Returns once a majority of the replicas have the part's rows, and no other is about to.
+    async fn fill(
+        &self,
+        partition: Arc<Partition>,
+        part: &Part,
+        fetched: &AtomicU64,
+    ) -> Result<()> {
+        let (place, id) = (self.place.clone(), partition.id);
+        let download = Download { place, part: part.clone(), partition: Some(id) };
+        let (mut retries, mut staged) = (Retries::default(), Vec::new());
+        let index: LogIndex = loop {
+            let now = self.placed(&partition)?;
+            let lacking = Vec::from_iter(now.nodes().filter(|node| !staged.contains(node)));
+            let replies = join_all(lacking.iter().map(|&node| self.call(node, &download))).await;
+            let mut errors = Vec::new();
+            for (node, reply) in lacking.into_iter().zip(replies) {
+                match reply {
+                    Ok(bytes) => {
+                        staged.push(node);
+                        fetched.fetch_add(bytes, Relaxed);
+                    }
+                    Err(error) if error.kind == ErrorKind::Corrupt => return Err(error),
+                    Err(error) => errors.push(error),
+                }
+            }
+            if is_majority(&now, &staged) {
+                let install = Install { partition: id, content: part.content };
+                match self.cluster.leaders.ask(&Electorate::from(&*now), &install).await {
+                    Ok(index) => break index,
+                    Err(unconfirmed) => errors.push(unconfirmed.error),
+                }
+            }
+            retries.after(errors).await?;
+        };
+
+        let (mut retries, question) = (Retries::default(), Installed { partition: id, index });
+        loop {
+            let now = self.placed(&partition)?;
+            let replies = join_all(now.nodes().map(|node| self.call(node, &question))).await;
+            let (mut whole, mut errors, mut is_at_work) = (Vec::new(), Vec::<Error>::new(), false);
+            for (node, reply) in now.nodes().zip(replies) {
+                match reply {
+                    Ok(Some(content)) if content == part.content => whole.push(node),
+                    Ok(Some(_)) => {
+                        let message = format!("node {node} has other rows than {}", part.list);
+                        return Err(ErrorKind::Mismatch.error(message));
+                    }
+                    Ok(None) => is_at_work = true,
+                    Err(error) => errors.push(error),
+                }
+            }
+            match (is_at_work, is_majority(&now, &whole)) {
+                (true, _) => {}
+                (false, true) => break,
+                (false, false) => retries.after(errors).await?,
+            }
+        }
+        self.note(part.bytes, 0);
+        Ok(())
+    }
+
+    /// A partition as it is now. Its replicas may have been moved.
+    fn placed(&self, partition: &Partition) -> Result<Arc<Partition>> {
+        self.cluster.catalog().partition(partition.key()).cloned().ok_or_else(restore_was_dropped)
+    }
+
+    /// What will not be as it was.
+    async fn notes(&self, backup: &Backup) -> Result<Vec<String>> {
+        let snapshot = self.cluster.snapshot(None).await?;
+        let mut notes = Vec::new();
+        for (name, user) in &backup.users {
+            if snapshot.catalog.users.get(name).is_some_and(|own| own != user) {
+                let what =
+                    if name == FIRST_USER { "its password and settings" } else { "all it has" };
+                notes
+                    .push(format!("user \"{name}\" exists in this cluster, and keeps {what} here"));
+            }
+        }
+        for TableBackup { table, windows } in &backup.tables {
+            let oldest = table.accepted_times(snapshot.now()).first;
+            if windows.iter().any(|window| table.window_of(window.first).last < oldest) {
+                notes.push(format!(
+                    "table \"{}\" has rows that are past its retention: they are restored, and \
+                     expire after its trash_retention (a day by default) unless the retention is raised",
+                    table.name
+                ));
+            }
+        }
+        Ok(notes)
+    }
+}
+
+/// Leaves only one table in a backup, under a new name.
+fn narrow(backup: &mut Backup, table: &str, name: String) -> Result<()> {
+    backup.users.clear();
+    backup.tables.retain(|it| it.table.name == table);
+    let missing =
+        || ErrorKind::UndefinedTable.error(format!("the backup has no table \"{table}\""));
+    let only = backup.tables.first_mut().ok_or_else(missing)?;
+    only.table = Arc::new(Table { name, ..Table::clone(&only.table) });
+    Ok(())
+}
+
+fn is_majority(partition: &Partition, nodes: &[NodeId]) -> bool {
+    2 * partition.nodes().filter(|node| nodes.contains(node)).count() > partition.replicas.len()
+}

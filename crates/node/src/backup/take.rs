@@ -1,0 +1,306 @@
+//! Taking a backup.
+//!
+//! A snapshot can be read for only some minutes, and a backup may take days. So it begins by having every
+//! replica *hold* its files as of the stamp, which takes a moment. From then on any one of a partition's
+//! holders can send them, whatever is merged, moved, deleted or restarted meanwhile.
+//!
+//! A partition that has the digest which it had in the last backup is neither held nor sent. Of any other,
+//! only the files that the store lacks are sent, by the same node as last time if it is there.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use trefoil_backup::{
+    Activity, Backup, MARKER_RENEWAL, Part, Report, Repository, TableBackup, WindowBackup,
+};
+use trefoil_catalog::{Partition, TableEntry};
+use trefoil_model::{Content, ErrorKind, NodeId, Result, Stamp, Table, Threshold, format};
+use trefoil_query::{Cluster, Snapshot};
+
+use super::{Cleanup, Job, REQUESTS_AT_ONCE, Retries, report, while_renewing};
+use crate::net::peers::Peers;
+use crate::replica::backup::{Held, Hold, Release, RenewHolds, Upload};
+
+const HOLDS_PER_NODE: usize = 4;
+
+/// The parts of the last backup that are still whole, by their folders, each with its table.
+type Earlier = HashMap<String, (Arc<Table>, Part)>;
+
+/// One partition that is to be in the backup.
+struct Wanted {
+    partition: Arc<Partition>,
+    threshold: Threshold,
+    folder: String,
+    earlier: Option<Part>,
+}
+
+/// What holding a partition has found.
+enum Found {
+    /// There is nothing to send: it has no rows, or those of the earlier part.
+    Settled(Option<Part>),
+    Held {
+        content: Content,
+        bytes: u64,
+        holders: Vec<NodeId>,
+    },
+}
+
+/// A backup that is being taken.
+struct Taking<'a> {
+    job: &'a Job<'a>,
+    stamp: Stamp,
+    full: bool,
+    /// How many partitions each node is sending.
+    sending: Mutex<HashMap<NodeId, usize>>,
+    sent_bytes: AtomicU64,
+}
+
+impl Job<'_> {
+    pub(super) async fn take(&self, full: bool, keep: Option<usize>) -> Result<Report> {
+        let (peers, id) = (self.cluster.leaders.peers.clone(), self.id);
+        let copy = self.cluster.catalog.copy.clone();
+        let nodes = move || Vec::from_iter(copy.get().nodes.keys().copied());
+        let release = Cleanup::new({
+            let (peers, nodes) = (peers.clone(), nodes.clone());
+            async move { tell(&peers, nodes(), Release { job: id, partition: None }).await }
+        });
+        let renew = || tell(&peers, nodes(), RenewHolds(id));
+        let taking = while_renewing(self.take_and_commit(full), MARKER_RENEWAL, renew);
+        let outcome = self.during(Activity::Taking(id), taking).await;
+        release.run().await;
+
+        let mut report = outcome?;
+        if let Some(keep) = keep {
+            let pruned = self.during(Activity::Pruning(id), self.repository.prune(keep)).await;
+            report.notes.extend(match pruned {
+                Ok(0) => None,
+                Ok(count) => Some(format!("older backups that were deleted: {count}")),
+                Err(error) => Some(format!("older backups could not be deleted: {error}")),
+            });
+        }
+        Ok(report)
+    }
+
+    /// Does `work` under the marker of an activity.
+    async fn during<T>(
+        &self,
+        activity: Activity,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let location = self.place.location.clone();
+        let end = Cleanup::new(async move {
+            let _ = async { Repository::open(&location).await?.end(activity).await }.await;
+        });
+        self.repository.begin(activity).await?;
+        let renew = || async { drop(self.repository.renew(activity).await) };
+        let outcome = while_renewing(work, MARKER_RENEWAL, renew).await;
+        end.run().await;
+        outcome
+    }
+
+    async fn take_and_commit(&self, full: bool) -> Result<Report> {
+        let earlier = if full { Earlier::new() } else { self.earlier_parts().await? };
+        let snapshot = self.cluster.snapshot(None).await?;
+        let Snapshot { stamp, catalog } = &snapshot;
+        let entries: Vec<_> = catalog.tables_at(*stamp).map(|entry| entry.as_of(*stamp)).collect();
+        entries.iter().try_for_each(|entry| entry.check_readable(*stamp))?;
+        let mut wanted = Vec::new();
+        entries.iter().for_each(|entry| wanted.extend(self.wanted(entry, *stamp, &earlier)));
+        // Those that take writes come first, since only their horizons move.
+        wanted.sort_by_key(|it| it.partition.seal().is_some());
+
+        let (sending, sent_bytes) = Default::default();
+        let taking = Taking { job: self, stamp: *stamp, full, sending, sent_bytes };
+        let holds = Vec::from_iter(wanted.iter().map(|it| taking.hold_at_first(it)));
+        let at_once = HOLDS_PER_NODE * catalog.nodes.len();
+        let found: Vec<Found> = stream::iter(holds).buffered(at_once).try_collect().await?;
+        let sends = Vec::from_iter(wanted.iter().zip(found).map(|(it, found)| async {
+            Result::<_>::Ok((it.partition.id, taking.send(it, found).await?))
+        }));
+        let mut parts: HashMap<_, _> =
+            stream::iter(sends).buffer_unordered(self.parts_at_once()).try_collect().await?;
+
+        let table = |entry: &Arc<TableEntry>| {
+            let windows = entry.windows.iter().map(|(&first, window)| {
+                let shards = window.partitions.iter().map(|it| parts.remove(&it.id).flatten());
+                WindowBackup { first, shards: shards.collect() }
+            });
+            TableBackup { table: entry.table.clone(), windows: windows.collect() }
+        };
+        let backup = Backup {
+            format: format::VERSION,
+            stamp: *stamp,
+            time: snapshot.now(),
+            tables: entries.iter().map(table).collect(),
+            users: catalog.users.iter().map(|(name, user)| (name.into(), user.clone())).collect(),
+        };
+        self.check_present(&backup.tables).await?;
+        let time = chrono::DateTime::from_timestamp_micros(backup.time).unwrap_or_default();
+        let label = time.format("%Y%m%dT%H%M%S%.3fZ").to_string();
+        let name = self.repository.commit(&backup, &label).await?;
+        Ok(Report {
+            moved_bytes: taking.sent_bytes.into_inner(),
+            ..report(name, stamp.0, &backup.tables)
+        })
+    }
+
+    async fn earlier_parts(&self) -> Result<Earlier> {
+        let backup = match self.repository.find(None).await {
+            Err(error) if error.kind == ErrorKind::Io => return Err(error),
+            Err(_) => return Ok(Earlier::new()),
+            Ok((_, backup)) => backup,
+        };
+        let mut checks = Vec::new();
+        for table in &backup.tables {
+            checks.extend(table.parts().map(|part| async {
+                let is_whole = self.repository.check_present(part).await.is_ok();
+                is_whole.then(|| (part.folder().to_owned(), (table.table.clone(), part.clone())))
+            }));
+        }
+        let checked: Vec<_> =
+            stream::iter(checks).buffer_unordered(REQUESTS_AT_ONCE).collect().await;
+        Ok(checked.into_iter().flatten().collect())
+    }
+
+    fn wanted(&self, entry: &TableEntry, stamp: Stamp, earlier: &Earlier) -> Vec<Wanted> {
+        let partitions: Vec<_> = entry.partitions().cloned().collect();
+        let thresholds = self.cluster.thresholds(&partitions, stamp);
+        let wanted = |(partition, threshold): (Arc<Partition>, _)| {
+            let folder = Part::folder_for(&entry.table.name, partition.time.first, partition.shard);
+            let earlier =
+                earlier.get(&folder).filter(|(table, _)| entry.table.reads_files_of(table));
+            Wanted { partition, threshold, earlier: earlier.map(|it| it.1.clone()), folder }
+        };
+        partitions.into_iter().zip(thresholds).map(wanted).collect()
+    }
+}
+
+impl Taking<'_> {
+    async fn hold_at_first(&self, wanted: &Wanted) -> Result<Found> {
+        let mut retries = Retries::default();
+        loop {
+            match self.hold(wanted).await {
+                Ok(found) => {
+                    if let Found::Held { bytes, .. } = found {
+                        self.job.note(0, bytes);
+                    }
+                    return Ok(found);
+                }
+                Err(errors) => {
+                    retries.after(errors).await.map_err(|it| it.context(&wanted.folder))?
+                }
+            }
+        }
+    }
+
+    /// Has all the replicas that can hold a partition. Fails if none does.
+    async fn hold(&self, wanted: &Wanted) -> Result<Found, Vec<trefoil_model::Error>> {
+        let (job, Wanted { partition, threshold, earlier, .. }) = (self.job, wanted);
+        let catalog = job.cluster.catalog();
+        let nodes = Vec::from_iter(catalog.partition(partition.key()).unwrap_or(partition).nodes());
+        let call = Hold {
+            job: job.id,
+            partition: partition.id,
+            stamp: self.stamp,
+            threshold: *threshold,
+            unless: earlier.as_ref().map(|part| part.content),
+        };
+        let (mut held, mut errors) = (Vec::<(NodeId, Held)>::new(), Vec::new());
+        let replies = join_all(nodes.iter().map(|&node| job.call(node, &call))).await;
+        for (node, reply) in nodes.into_iter().zip(replies) {
+            match reply {
+                Ok(reply) => held.push((node, reply)),
+                Err(error) => errors.push(error),
+            }
+        }
+        let Some(&(_, Held { content, bytes })) = held.first() else { return Err(errors) };
+        if held.iter().any(|(_, other)| other.content != content) {
+            let error = ErrorKind::Mismatch.error("its replicas hold different rows");
+            return Err(vec![error.with_hint("`trefoil verify` has the odd one out repaired.")]);
+        }
+        Ok(match bytes {
+            None => Found::Settled(earlier.clone().filter(|_| content.rows > 0)),
+            Some(bytes) => {
+                Found::Held { content, bytes, holders: held.iter().map(|it| it.0).collect() }
+            }
+        })
+    }
+
+    /// Has one holder send a partition. If none can, it is held again, which works for as long as it can be
+    /// read at the stamp: for ever, unless it has been written to since.
+    async fn send(&self, wanted: &Wanted, found: Found) -> Result<Option<Part>> {
+        let (content, bytes, mut holders) = match found {
+            Found::Settled(part) => return Ok(part),
+            Found::Held { content, bytes, holders } => (content, bytes, holders),
+        };
+        let mut retries = Retries::default();
+        loop {
+            let mut errors = match self.send_from_any(wanted, content, holders.clone()).await {
+                Ok(part) => {
+                    let release =
+                        Release { job: self.job.id, partition: Some(wanted.partition.id) };
+                    tell(&self.job.cluster.leaders.peers, holders, release).await;
+                    self.job.note(bytes, 0);
+                    return Ok(Some(part));
+                }
+                Err(errors) => errors,
+            };
+            match self.hold(wanted).await {
+                Ok(Found::Held { content: again, holders: more, .. }) if again == content => {
+                    holders.retain(|node| !more.contains(node));
+                    holders.extend(more);
+                }
+                Ok(_) => {}
+                Err(more) => errors.extend(more),
+            }
+            retries.after(errors).await.map_err(|it| it.context(&wanted.folder))?;
+        }
+    }
+
+    async fn send_from_any(
+        &self,
+        wanted: &Wanted,
+        content: Content,
+        mut untried: Vec<NodeId>,
+    ) -> Result<Part, Vec<trefoil_model::Error>> {
+        let call = Upload {
+            job: self.job.id,
+            partition: wanted.partition.id,
+            place: self.job.place.clone(),
+            folder: wanted.folder.clone(),
+            full: self.full,
+        };
+        let mut errors = Vec::new();
+        while let Some(source) = self.choose(wanted, &mut untried) {
+            let outcome = self.job.call(source, &call).await;
+            self.sending.lock().entry(source).and_modify(|count| *count -= 1);
+            match outcome {
+                Ok(sent) => {
+                    self.sent_bytes.fetch_add(sent.sent_bytes, Relaxed);
+                    return Ok(Part { content, bytes: sent.bytes, list: sent.list, source });
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+        Err(errors)
+    }
+
+    /// Takes the node that sent the earlier part, or else the one that is sending least.
+    fn choose(&self, wanted: &Wanted, untried: &mut Vec<NodeId>) -> Option<NodeId> {
+        let (mut sending, last) =
+            (self.sending.lock(), wanted.earlier.as_ref().map(|it| it.source));
+        let drawbacks = |node| (Some(node) != last, sending.get(&node).copied().unwrap_or(0));
+        let node = untried.remove((0..untried.len()).min_by_key(|&at| drawbacks(untried[at]))?);
+        *sending.entry(node).or_default() += 1;
+        Some(node)
+    }
+}
+
+/// A node that does not hear this lets its holds go by itself in the end.
+async fn tell(peers: &Arc<Peers>, nodes: Vec<NodeId>, call: impl crate::net::call::Call) {
+    join_all(nodes.into_iter().map(|node| peers.call(node, &call))).await;
+}

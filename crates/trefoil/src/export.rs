@@ -1,0 +1,190 @@
+//! `trefoil export`: a table or a query's answer to a CSV or Parquet file, by one `COPY`, and so at one snapshot.
+//!
+//! The file gets its name only when it is whole.
+
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use bytes::{Buf, Bytes};
+use console::style;
+use futures::{Stream, StreamExt, TryStreamExt};
+use indicatif::ProgressBar;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use serde_json::json;
+
+use crate::client::{self, Client, explain, quoted_name};
+use crate::display::{self, count};
+use crate::file_format::{COPY_HEADER, Format, array_of, arrow_type, is_gzip, is_standard_stream};
+
+/// Rows are turned into columns when there are this many bytes of them.
+const BATCH_BYTES: usize = 1 << 20;
+/// A Parquet row group is in memory until it ends, which it does at this size if not before.
+const ROW_GROUP_BYTES: usize = 128 << 20;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A table's name, or a query such as "SELECT * FROM readings WHERE site = 's001'"
+    source: String,
+
+    /// NAME.csv, NAME.csv.gz, NAME.parquet, or - for the standard output
+    file: PathBuf,
+
+    /// The file's format, if its name does not say
+    #[arg(long)]
+    format: Option<Format>,
+
+    #[command(flatten)]
+    client: client::Options,
+}
+
+pub async fn run(Options { source, file, format, client: options }: Options) -> Result<()> {
+    let format = Format::of(&file, format)?;
+    let query = match source.trim().contains(char::is_whitespace) {
+        true => source.trim().trim_end_matches(';').to_owned(),
+        false => format!("SELECT * FROM {}", quoted_name(&source)),
+    };
+    let (client, started) = (Client::connect(&options.url).await?, Instant::now());
+    client.run("SET TIME ZONE 'UTC'; SET statement_timeout = 0").await?;
+    if is_standard_stream(&file) {
+        return write(&client, &query, format, BufWriter::new(std::io::stdout())).await.map(drop);
+    }
+
+    let folder = file.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+    let draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder);
+    let draft = draft.with_context(|| format!("cannot write {}", file.display()))?;
+    let out = BufWriter::new(draft.as_file());
+    let writing = async {
+        if !is_gzip(&file) {
+            return write(&client, &query, format, out).await;
+        }
+        let mut out = flate2::write::GzEncoder::new(out, flate2::Compression::fast());
+        let rows = write(&client, &query, format, BufWriter::new(&mut out)).await?;
+        out.finish()?.flush()?;
+        Ok(rows)
+    };
+    let rows = tokio::select! {
+        rows = writing => rows?,
+        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted, and no file was written"),
+    };
+    draft.as_file().sync_all()?;
+    let bytes = draft.persist(&file)?.metadata()?.len();
+    if options.json {
+        say!("{:#}", json!({ "file": file, "rows": rows, "bytes": bytes }));
+    } else {
+        let (size, took) = (display::bytes(bytes), display::duration(started.elapsed()));
+        let ok = style("ok:").green().bold();
+        say!("{ok} wrote {} rows to {}, {size}, in {took}", count(rows), file.display());
+    }
+    Ok(())
+}
+
+/// Returns the number of rows.
+async fn write(
+    client: &Client,
+    query: &str,
+    format: Format,
+    out: impl Write + Send,
+) -> Result<u64> {
+    let progress = ProgressBar::new_spinner();
+    let report = |rows: u64| progress.set_message(format!("{} rows", count(rows)));
+    let copy = async |options: &str| {
+        let statement = format!("COPY ({query}\n) TO STDOUT ({options})");
+        anyhow::Ok(client.driver().copy_out(&statement).await.map_err(explain)?.map_err(explain))
+    };
+    let rows = match format {
+        Format::Csv => write_csv(copy("FORMAT csv, HEADER").await?, out, report).await,
+        Format::Parquet => {
+            let described = client.driver().prepare(query).await.map_err(explain)?;
+            let field =
+                |it: &tokio_postgres::Column| Ok(Field::new(it.name(), arrow_type(it)?, true));
+            let fields = described.columns().iter().map(field).collect::<Result<Vec<_>>>()?;
+            let schema = Arc::new(Schema::new(fields));
+            write_parquet(copy("FORMAT binary").await?, schema, out, report).await
+        }
+    };
+    progress.finish_and_clear();
+    rows
+}
+
+/// Each message is one row, and the first is the header.
+async fn write_csv(
+    messages: impl Stream<Item = Result<Bytes>>,
+    mut out: impl Write,
+    report: impl Fn(u64),
+) -> Result<u64> {
+    let (mut messages, mut rows) = (pin!(messages.enumerate()), 0);
+    while let Some((number, message)) = messages.next().await {
+        out.write_all(&message?)?;
+        rows = number as u64;
+        if rows % (1 << 16) == 0 {
+            report(rows);
+        }
+    }
+    out.flush()?;
+    Ok(rows)
+}
+
+async fn write_parquet(
+    messages: impl Stream<Item = Result<Bytes>>,
+    schema: SchemaRef,
+    out: impl Write + Send,
+    report: impl Fn(u64),
+) -> Result<u64> {
+    let properties =
+        WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+    // Parquet's own types say all there is to say, and not every reader knows Arrow's string views.
+    let options = ArrowWriterOptions::new()
+        .with_properties(properties.build())
+        .with_skip_arrow_metadata(true);
+    let mut writer = ArrowWriter::try_new_with_options(out, schema.clone(), options)?;
+    let (mut messages, mut pending) = (pin!(messages), Vec::new());
+    let (mut header, mut rows, mut has_ended) = (COPY_HEADER.len(), 0, false);
+    while !has_ended {
+        // No message ends within a row.
+        match messages.try_next().await? {
+            Some(message) => pending.extend_from_slice(&message),
+            None => has_ended = true,
+        }
+        if has_ended || pending.len() >= BATCH_BYTES {
+            let batch =
+                decode(pending.get(std::mem::take(&mut header)..).unwrap_or_default(), &schema)?;
+            writer.write(&batch)?;
+            if writer.memory_size() > ROW_GROUP_BYTES {
+                writer.flush()?;
+            }
+            rows += batch.num_rows() as u64;
+            report(rows);
+            pending.clear();
+        }
+    }
+    writer.into_inner()?.flush()?;
+    Ok(rows)
+}
+
+/// Reads whole rows of binary `COPY`, and perhaps its trailer.
+fn decode(mut data: &[u8], schema: &SchemaRef) -> Result<RecordBatch> {
+    let mut columns = vec![Vec::new(); schema.fields().len()];
+    while !data.is_empty()
+        && let Ok(width) = usize::try_from(data.try_get_i16()?)
+    {
+        ensure!(width == columns.len(), "the table was altered as the export began: try again");
+        for fields in &mut columns {
+            let length = usize::try_from(data.try_get_i32()?).ok();
+            let field = length.map(|length| data.split_off(..length).context("a row is cut short"));
+            fields.push(field.transpose()?);
+        }
+    }
+    let arrays = schema.fields().iter().zip(columns);
+    let arrays = arrays.map(|(field, fields)| array_of(field.data_type(), fields.into_iter()));
+    Ok(RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_>>()?)?)
+}

@@ -1,0 +1,132 @@
+//! The files that `import` and `export` know, and the columns that pass between Parquet and binary `COPY`.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, StringViewArray, make_array,
+};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Date32Type, Float32Type, Float64Type, Int16Type, Int32Type,
+    Int64Type, TimeUnit, TimestampMicrosecondType,
+};
+use tokio_postgres::types::Type;
+
+/// What binary `COPY` begins with: a signature, no flags and no extension.
+pub const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+/// And what it ends with, in place of a row's count of fields.
+pub const COPY_TRAILER: [u8; 2] = [0xff; 2];
+/// PostgreSQL counts time from 2000, and Arrow from 1970.
+const EPOCH_DAYS: i32 = 10_957;
+const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    Csv,
+    Parquet,
+}
+
+impl Format {
+    /// The format that was asked for, or else the one that the file's name suggests.
+    pub fn of(file: &Path, asked: Option<Self>) -> Result<Self> {
+        let name = file.to_string_lossy().to_ascii_lowercase();
+        let is_any = |ends: &[&str]| ends.iter().any(|end| name.ends_with(end));
+        match asked {
+            Some(format) => Ok(format),
+            None if is_any(&[".parquet", ".pq"]) => Ok(Self::Parquet),
+            None if is_any(&[".csv", ".csv.gz"]) || is_standard_stream(file) => Ok(Self::Csv),
+            None => bail!("cannot tell the format of {}: give --format", file.display()),
+        }
+    }
+}
+
+/// Whether a file's name stands for the standard input or output.
+pub fn is_standard_stream(file: &Path) -> bool {
+    file.as_os_str() == "-"
+}
+
+pub fn is_gzip(file: &Path) -> bool {
+    file.extension().is_some_and(|it| it.eq_ignore_ascii_case("gz"))
+}
+
+/// The Arrow type in which a column is kept on its way to or from Parquet.
+pub fn arrow_type(column: &tokio_postgres::Column) -> Result<DataType> {
+    Ok(match *column.type_() {
+        Type::TIMESTAMPTZ => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+        Type::TIMESTAMP => DataType::Timestamp(TimeUnit::Microsecond, None),
+        Type::DATE => DataType::Date32,
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => DataType::Utf8View,
+        Type::INT2 => DataType::Int16,
+        Type::INT4 => DataType::Int32,
+        Type::INT8 => DataType::Int64,
+        Type::FLOAT4 => DataType::Float32,
+        Type::FLOAT8 => DataType::Float64,
+        Type::BOOL => DataType::Boolean,
+        ref other => bail!(
+            "column \"{}\" is of type {other}, which is not written to Parquet: cast it to \
+             bigint, double precision or text",
+            column.name()
+        ),
+    })
+}
+
+/// Appends one field of a row of binary `COPY`, from an array of a table's column.
+pub fn put_field(array: &dyn Array, row: usize, out: &mut Vec<u8>) {
+    let mut put = |bytes: &[u8]| {
+        out.extend((bytes.len() as i32).to_be_bytes());
+        out.extend(bytes);
+    };
+    match array.data_type() {
+        _ if array.is_null(row) => out.extend((-1i32).to_be_bytes()),
+        DataType::Timestamp(..) => {
+            let time = array.as_primitive::<TimestampMicrosecondType>().value(row);
+            put(&time.saturating_sub(EPOCH_MICROS).to_be_bytes())
+        }
+        DataType::Int16 => put(&array.as_primitive::<Int16Type>().value(row).to_be_bytes()),
+        DataType::Int32 => put(&array.as_primitive::<Int32Type>().value(row).to_be_bytes()),
+        DataType::Int64 => put(&array.as_primitive::<Int64Type>().value(row).to_be_bytes()),
+        DataType::Float32 => put(&array.as_primitive::<Float32Type>().value(row).to_be_bytes()),
+        DataType::Float64 => put(&array.as_primitive::<Float64Type>().value(row).to_be_bytes()),
+        DataType::Boolean => put(&[array.as_boolean().value(row).into()]),
+        _ => put(array.as_string_view().value(row).as_bytes()),
+    }
+}
+
+/// Makes an array of one of the [`arrow_type`]s, from fields of binary `COPY`.
+pub fn array_of<'a>(
+    ty: &DataType,
+    fields: impl Iterator<Item = Option<&'a [u8]>>,
+) -> Result<ArrayRef> {
+    match ty {
+        DataType::Timestamp(..) => {
+            let time = |bytes| i64::from_be_bytes(bytes).saturating_add(EPOCH_MICROS);
+            let times = numbers::<TimestampMicrosecondType, _>(fields, time)?;
+            Ok(make_array(times.to_data().into_builder().data_type(ty.clone()).build()?))
+        }
+        DataType::Date32 => {
+            numbers::<Date32Type, _>(fields, |it| i32::from_be_bytes(it).saturating_add(EPOCH_DAYS))
+        }
+        DataType::Int16 => numbers::<Int16Type, _>(fields, i16::from_be_bytes),
+        DataType::Int32 => numbers::<Int32Type, _>(fields, i32::from_be_bytes),
+        DataType::Int64 => numbers::<Int64Type, _>(fields, i64::from_be_bytes),
+        DataType::Float32 => numbers::<Float32Type, _>(fields, f32::from_be_bytes),
+        DataType::Float64 => numbers::<Float64Type, _>(fields, f64::from_be_bytes),
+        DataType::Boolean => {
+            Ok(Arc::new(BooleanArray::from_iter(fields.map(|it| it.map(|byte| byte != [0])))))
+        }
+        _ => {
+            let texts = fields.map(|field| field.map(str::from_utf8).transpose());
+            Ok(Arc::new(texts.collect::<Result<StringViewArray, _>>()?))
+        }
+    }
+}
+
+fn numbers<'a, T: ArrowPrimitiveType, const N: usize>(
+    fields: impl Iterator<Item = Option<&'a [u8]>>,
+    read: impl Fn([u8; N]) -> T::Native,
+) -> Result<ArrayRef> {
+    let numbers = fields.map(|field| field.map(|bytes| bytes.try_into().map(&read)).transpose());
+    let array: Result<PrimitiveArray<T>, _> = numbers.collect();
+    Ok(Arc::new(array.context("the node sent a number of another width")?))
+}
