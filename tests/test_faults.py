@@ -218,7 +218,7 @@ def test_a_follower_behind_the_truncated_log_copies_a_checkpoint_and_sorts_it_it
     for segment in cluster.inspect(behind, rows=len(rows) + 1):
         assert segment["order"] == ORDERS[behind.layout]
         in_segment = readings.stored_rows(segment)
-        assert in_segment == readings.sorted_for(behind.layout, in_segment)
+        assert in_segment == readings.sorted_for(segment, in_segment)
         stored += in_segment
     assert set(stored) >= set(rows)
     assert readings.read(victim, layout=behind.layout) == sorted(rows)

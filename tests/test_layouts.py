@@ -39,7 +39,7 @@ def test_inspect_shows_the_same_rows_stored_in_three_orders(cluster):
         [segment] = cluster.inspect(replica, rows=len(rows))
         assert segment["order"] == ORDERS[replica.layout]
         stored[replica.layout] = readings.stored_rows(segment)
-        assert stored[replica.layout] == readings.sorted_for(replica.layout, rows)
+        assert stored[replica.layout] == readings.sorted_for(segment, rows)
         assert ", ".join(segment["order"]) in trefoil("inspect", cluster.folder_of(replica)).stdout
     assert len({tuple(rows) for rows in stored.values()}) == 3
 

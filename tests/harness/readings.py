@@ -76,8 +76,15 @@ def read(through, table="readings", **settings):
     return sorted(Row(*row) for row in through.sql(f"SELECT * FROM {table}", **settings))
 
 
-def sorted_for(layout, rows):
-    return sorted(rows, key=attrgetter(*ORDERS[layout]))
+def sorted_for(segment, rows):
+    """In a segment's order, where the time counts first at the grain and last exactly."""
+    epoch, grain = datetime.fromtimestamp(0, timezone.utc), timedelta(microseconds=segment["grain"])
+
+    def key(row):
+        coarse = row._replace(time=(row.time - epoch) // grain)
+        return attrgetter(*segment["order"])(coarse), row.time
+
+    return sorted(rows, key=key)
 
 
 def stored_rows(segment):

@@ -11,8 +11,8 @@ use std::fmt::Display;
 use crate::{ErrorKind, Result};
 
 /// The version of every file that a node writes. It must have an even number of one bits, so the
-/// next are 10, 12 and 15.
-pub const VERSION: u8 = 9;
+/// next are 12, 15 and 17.
+pub const VERSION: u8 = 10;
 const _: () = assert!(VERSION.count_ones().is_multiple_of(2));
 
 /// What a file begins with: a name, and the version.

@@ -104,6 +104,9 @@ pub struct Layout {
     pub name: String,
     /// Every key column, most significant first: those that were named, then the rest of the key.
     pub order: Vec<usize>,
+    /// The length of the periods by which it sorts time, if one was declared. Within a period, rows are
+    /// sorted by the rest of `order` before their exact time, so that each series lies together.
+    pub grain: Option<Duration>,
 }
 
 /// A `CREATE TABLE` as it was written, with columns by name and nothing checked.
@@ -396,7 +399,7 @@ fn layouts(
     let layout = |name: String, mut order: Vec<usize>| {
         let rest: Vec<usize> = key.iter().copied().filter(|at| !order.contains(at)).collect();
         order.extend(rest);
-        Layout { name, order }
+        Layout { name, order, grain: None }
     };
 
     if definition.layouts.is_empty() {

@@ -28,6 +28,9 @@ pub struct SegmentDescription {
     pub layout: String,
     /// The key columns, most significant first.
     pub order: Vec<String>,
+    /// The length, in microseconds, of the periods by which `order` sorts time. Rows of one period are
+    /// sorted by the tags that follow the time, and then by their exact time.
+    pub grain: i64,
     /// The columns of `stored_rows`: those of `order`, then the values.
     pub columns: Vec<String>,
     /// Rows, replaced ones included.
@@ -141,7 +144,8 @@ fn describe(
     let columns = || order.iter().chain(&table.values).copied();
     let name = |column: usize| table.columns[column].name.clone();
 
-    let list = index.blocks.list(&segment.data.file.path)?;
+    let all: Vec<u32> = (0..index.blocks.len() as u32).collect();
+    let lists = index.lists(&segment.data.file.path, &all)?;
     let (mut blocks, mut stored_rows) = (Vec::new(), Vec::new());
     segment.for_each_block(&mut RowSet::new(table), |rows| {
         let values = rows.values.iter().map(|cells| cells.clone().into_arrow());
@@ -155,10 +159,10 @@ fn describe(
         };
         let key = |row: usize| order.iter().filter_map(|&column| cell(row, column)).collect();
 
-        let block = &list[blocks.len()];
+        let (block, parts) = (lists.block(blocks.len() as u32), lists.parts(blocks.len() as u32));
         blocks.push(BlockDescription {
             rows: block.rows.into(),
-            bytes: block.extent.len.into(),
+            bytes: parts.iter().map(|part| u64::from(part.len)).sum(),
             time: block.bounds.time,
             first_key: key(0),
             last_key: key(rows.len() - 1),
@@ -178,6 +182,7 @@ fn describe(
         table: table.name.clone(),
         layout: index.layout.name.clone(),
         order: order.iter().copied().map(name).collect(),
+        grain: index.grain,
         columns: columns().map(name).collect(),
         rows: index.rows,
         series: index.series.ranks.into(),

@@ -49,7 +49,6 @@ mod salvage;
 mod scan;
 mod segment;
 mod series;
-mod shelf;
 mod version;
 mod wire;
 mod writers;

@@ -179,8 +179,8 @@ impl Lookup<'_> {
             if blocks.is_empty() {
                 continue;
             }
-            let list = index.blocks.list(&segment.data.file.path)?;
-            blocks.retain(|&at| self.index.times_in(list[at as usize].bounds.time).is_some());
+            let lists = index.lists(&segment.data.file.path, &blocks)?;
+            blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time).is_some());
             let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
             let mut marks = Vec::new();
             while reader.read(segment, &sieve, &mut found)? {
@@ -194,23 +194,19 @@ impl Lookup<'_> {
     /// Holds stored rows against the write, clears them, and returns marks for those it replaces.
     fn compare(&mut self, found: &mut RowSet) -> Vec<Mark> {
         let (findings, mut replaced) = (&mut self.findings, Vec::new());
-        for run in self.index.at_suspect_times(&found.times) {
-            // Stored rows often lie as they were sent, and the next is then found without a search.
-            // Of rows with the key of a live one, only the winner has not been dropped.
-            let (rows, time, mut next) = (self.rows, found.times[run.start], usize::MAX);
-            for (old, &series) in run.clone().zip(&found.series[run]) {
-                let is_next = rows.series.get(next) == Some(&series)
-                    && rows.times[next] == time
-                    && !findings.dropped[next];
-                let Some(new) = is_next.then_some(next).or_else(|| self.index.winner(time, series))
-                else {
+        for run in found.runs() {
+            // Both the run and its series' suspects are in order of time, and the last of a time wins.
+            let suspects = self.index.of_series(found.series[run.start]);
+            let mut at = suspects.partition_point(|&(time, _)| time < found.times[run.start]);
+            for (old, &time) in run.clone().zip(&found.times[run]) {
+                at += suspects[at..].iter().take_while(|suspect| suspect.0 <= time).count();
+                let Some(&(_, new)) = suspects[..at].last().filter(|last| last.0 == time) else {
                     continue;
                 };
-                match rows.same_values(new, found, old) {
-                    true => findings.dropped[new] = true,
+                match self.rows.same_values(new as usize, found, old) {
+                    true => findings.dropped[new as usize] = true,
                     false => replaced.push(old),
                 }
-                next = new + 1;
             }
         }
         findings.removed.0 += replaced.len() as u64;

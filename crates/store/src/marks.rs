@@ -11,7 +11,7 @@ use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use crate::bitset::BitSet;
 use crate::buffer::Chunk;
-use crate::rowset::{Life, RowSet, range_of, runs};
+use crate::rowset::{Life, RowSet};
 use crate::scan::Sieve;
 use crate::segment::Segment;
 
@@ -91,20 +91,14 @@ impl<'a> Absorber<'a> {
     /// Takes those of `rows` from `start` on.
     pub fn absorb(&mut self, rows: &mut RowSet, start: usize) {
         let Some(marked) = &self.series else { return };
-        let (mut found, times, series) = (Vec::new(), &rows.times[start..], &rows.series[start..]);
-        for run in runs(times) {
-            let marks = self.marks.within(range_of([times[run.start]]));
-            if marks.is_empty() {
-                continue;
-            }
-            for (row, &id) in (start + run.start..).zip(&series[run]) {
-                if marked.contains(id)
-                    && let Ok(at) = marks.binary_search_by_key(&id, |mark| mark.series)
-                    && marks[at].until <= self.stamp
-                    && !rows.life_of(row).is_replaced()
-                {
-                    found.push((row, marks[at].until));
-                }
+        let mut found = Vec::new();
+        for (row, &id) in (start..).zip(&rows.series[start..]) {
+            if marked.contains(id)
+                && let Some(until) = self.marks.until(rows.times[row], id)
+                && until <= self.stamp
+                && !rows.life_of(row).is_replaced()
+            {
+                found.push((row, until));
             }
         }
         self.found += found.len();

@@ -6,8 +6,8 @@
 //! Nor does the input's order matter, which is why a peer's files need no code of their own.
 //!
 //! Plots are halved until they should fit, supposing rows to be spread evenly, and again if they
-//! turn out not to: by group, then by period, and then by time. Below a period the writer must see all
-//! of the rows before it can code any, so those plots are read twice.
+//! turn out not to. They are halved as the rows are sorted: by group, then by period of the grain, then
+//! by rank, and last by time.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,11 +20,11 @@ use crate::buffer::Chunk;
 use crate::cuts::{Cut, cut};
 use crate::directory::Directory;
 use crate::marks::Marked;
-use crate::policy::slice_micros;
+use crate::policy::{slice_micros, slice_of};
 use crate::rowset::{RowSet, range_of};
 use crate::salvage::Sources;
 use crate::scan::Sieve;
-use crate::segment::{Muster, Outline, Periods, Ranks, Segment, Writer};
+use crate::segment::{Muster, Outline, Periods, Ranks, Segment, Writer, grain};
 use crate::series::{Ranking, Selection};
 use crate::version::Version;
 
@@ -86,7 +86,10 @@ impl Rewriter<'_> {
 
     pub fn merge(&self, segments: &[&Marked<Segment>]) -> Result<Vec<Arc<Segment>>> {
         let digest = segments.iter().map(|input| input.data.index.digest).sum();
-        self.write_all([Inputs::of(segments)], digest)
+        // A series' rows then come mostly in order of time, and need no sorting.
+        let mut segments = segments.to_vec();
+        segments.sort_by_key(|segment| segment.time.first);
+        self.write_all([Inputs::of(&segments)], digest)
     }
 
     /// Writes again all the segments that lie in `time`, from `sources`. Those may have forgotten other
@@ -138,9 +141,11 @@ impl Rewriter<'_> {
         let ranking = dictionary.ranking(&layout.order, dictionary.len());
         let ranks = inputs.ranks(&ranking, time)?;
         let rows = inputs.spread.iter().map(|&(_, rows)| rows).sum();
-        let periods = Periods::choose(time, rows, ranks.series.len());
+        let periods = Periods::choose(time, rows, ranks.series.len(), block_rows);
+        let contents = grain::Contents { time, rows, series: ranks.series.len(), block_rows };
+        let grain = grain::choose(&self.version.table, layout, contents);
         let (stray, horizon) = (inputs.stray, self.stamp.horizon());
-        let outline = Outline { layout, stray, ranks: &ranks, periods, block_rows, horizon };
+        let outline = Outline { layout, grain, stray, ranks: &ranks, periods, block_rows, horizon };
         let blank = RowSet::new(&self.version.table);
         let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
         let muster = Muster::new((dictionary, &ranking), &ranks.series, (time, rows), &types);
@@ -155,10 +160,9 @@ impl Rewriter<'_> {
             rewriter: self,
             inputs,
             ranks: &ranks,
-            periods,
+            grain,
             plot_rows: (plot_bytes / inputs.row_bytes).max(LEAST_PLOT_BLOCKS * block_rows),
             rows: blank,
-            instants: Vec::new(),
         };
         plots.write(Plot { ranks: 0..ranks.series.len() as u32, time }, &mut writer)?;
         drop(plots);
@@ -197,7 +201,7 @@ impl<'a> Inputs<'a> {
     }
 }
 
-/// Whole groups over some time, or one group if that is less than all the time.
+/// Some ranks over some time, whose rows are consecutive in the segment.
 #[derive(Clone)]
 struct Plot {
     ranks: Range<u32>,
@@ -218,59 +222,47 @@ struct Plots<'a> {
     rewriter: &'a Rewriter<'a>,
     inputs: &'a Inputs<'a>,
     ranks: &'a Ranks,
-    periods: Periods,
+    grain: i64,
     plot_rows: usize,
     rows: RowSet,
-    instants: Vec<Range<usize>>,
 }
 
 impl Plots<'_> {
-    /// Writes a plot of whole periods.
     fn write(&mut self, plot: Plot, writer: &mut Writer) -> Result<()> {
-        let fits = self.read(&plot, true)?;
-        if !fits && let Some(halves) = self.halve_by_group(&plot).or(self.halve_by_period(&plot)) {
-            return halves.into_iter().try_for_each(|half| self.write(half, writer));
+        let halves = self.halve(&plot);
+        if self.read(&plot, halves.is_some())? {
+            return writer.append(&self.rows, plot.ranks);
         }
-        writer.open_tract(plot.ranks.clone(), plot.time);
-        if fits {
-            writer.survey(&self.rows, &self.instants);
-            writer.end_survey();
-            return writer.append(&self.rows, &self.instants);
-        }
-        self.read_in_pieces(&plot, &mut |rows, instants| {
-            writer.survey(rows, instants);
-            Ok(())
-        })?;
-        writer.end_survey();
-        self.read_in_pieces(&plot, &mut |rows, instants| writer.append(rows, instants))
+        halves.into_iter().flatten().try_for_each(|half| self.write(half, writer))
+    }
+
+    /// Two plots, the rows of the first of which all belong before those of the second.
+    fn halve(&self, plot: &Plot) -> Option<[Plot; 2]> {
+        let (Range { start, end }, TimeRange { first, last }) = (plot.ranks.clone(), plot.time);
+        let by_grain = || {
+            let TimeRange { first, last } = slice_of(first.midpoint(last), self.grain);
+            plot.parted_at(last.saturating_add(1)).or_else(|| plot.parted_at(first))
+        };
+        let by_rank = || {
+            let halves = [start..start.midpoint(end), start.midpoint(end)..end];
+            (end - start > 1).then(|| halves.map(|ranks| Plot { ranks, time: plot.time }))
+        };
+        let by_time = || plot.parted_at(first.midpoint(last).max(first.saturating_add(1)));
+        self.halve_by_group(plot).or_else(by_grain).or_else(by_rank).or_else(by_time)
     }
 
     fn halve_by_group(&self, plot: &Plot) -> Option<[Plot; 2]> {
         let Range { start, end } = plot.ranks;
         let groups = &self.ranks.groups[start as usize..end as usize];
         let middle = groups.len() / 2;
+        let central = *groups.get(middle)?;
         let bounds = [
-            groups.partition_point(|&group| group < groups[middle]),
-            groups.partition_point(|&group| group <= groups[middle]),
+            groups.partition_point(|&group| group < central),
+            groups.partition_point(|&group| group <= central),
         ];
         let inside = bounds.into_iter().filter(|&at| 0 < at && at < groups.len());
         let at = start + inside.min_by_key(|at| at.abs_diff(middle))? as u32;
         Some([start..at, at..end].map(|ranks| Plot { ranks, time: plot.time }))
-    }
-
-    fn halve_by_period(&self, plot: &Plot) -> Option<[Plot; 2]> {
-        let (first, last) = (self.periods.of(plot.time.first), self.periods.of(plot.time.last));
-        plot.parted_at(self.periods.time((first + last).div_ceil(2)).first)
-    }
-
-    /// Gives `visit` the rows of one group in pieces, in order of time. An instant is never parted.
-    fn read_in_pieces(&mut self, plot: &Plot, visit: &mut Visit) -> Result<()> {
-        let halves =
-            plot.parted_at(plot.time.first.midpoint(plot.time.last).max(plot.time.first + 1));
-        if self.read(plot, halves.is_some())? {
-            return visit(&self.rows, &self.instants);
-        }
-        halves.iter().flatten().try_for_each(|half| self.read_in_pieces(half, visit))
     }
 
     /// Reads a plot and says that it did, unless it `may_refuse` one that is too large.
@@ -314,8 +306,6 @@ impl Plots<'_> {
                 }
             }
         }
-        self.instants.clear();
-        self.instants.extend(self.rows.instants());
         Ok(true)
     }
 
@@ -332,5 +322,3 @@ fn share(part: TimeRange, whole: TimeRange) -> f64 {
     let length = |time: TimeRange| time.last.abs_diff(time.first) as f64 + 1.0;
     length(whole.intersect(part)) / length(whole)
 }
-
-type Visit<'a> = dyn FnMut(&RowSet, &[Range<usize>]) -> Result<()> + 'a;

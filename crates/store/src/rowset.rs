@@ -181,7 +181,6 @@ impl RowSet {
 
     /// All the rows in order, as *runs*: rows of one series with rising times. Any row that is not
     /// known to be part of a longer one is a run by itself.
-    #[allow(dead_code, reason = "the aggregates are about to use it")]
     pub fn runs(&self) -> impl Iterator<Item = Range<usize>> + '_ {
         let (mut long, mut end) = (self.long_runs.iter().peekable(), 0);
         std::iter::from_fn(move || {

@@ -46,38 +46,44 @@ pub fn unzigzag(value: u64) -> i64 {
 
 /// Appends numbers in one width, so that any can be read without the others.
 pub fn put_numbers(out: &mut Vec<u8>, numbers: &[u32]) {
-    let are_bytes = numbers.iter().all(|&number| number <= u8::MAX.into());
-    out.push(if are_bytes { 1 } else { 4 });
-    match are_bytes {
-        true => out.extend(numbers.iter().map(|&number| number as u8)),
-        false => out.extend(numbers.iter().flat_map(|number| number.to_le_bytes())),
-    }
+    let base = numbers.iter().copied().min().unwrap_or(0);
+    let spread = numbers.iter().fold(0, |all, number| all | (number - base));
+    let width = (u32::BITS - spread.leading_zeros()).div_ceil(8) as usize;
+    out.push(width as u8);
+    put_unsigned(out, base.into());
+    numbers.iter().for_each(|number| out.extend(&(number - base).to_le_bytes()[..width]));
 }
 
-/// What [`put_numbers`] wrote.
+/// What [`put_numbers`] wrote: the least, and by how much each exceeds it.
 #[derive(Clone, Copy)]
-pub enum Numbers<'a> {
-    Bytes(&'a [u8]),
-    Words(&'a [[u8; 4]]),
+pub struct Numbers<'a> {
+    base: u32,
+    width: usize,
+    bytes: &'a [u8],
 }
 
 impl Numbers<'_> {
+    /// As many zeros as are asked for.
+    pub const ZEROS: Self = Self { base: 0, width: 0, bytes: &[] };
+
     #[inline]
     pub fn get(self, at: usize) -> u32 {
-        match self {
-            Self::Bytes(bytes) => bytes[at].into(),
-            Self::Words(words) => u32::from_le_bytes(words[at]),
-        }
+        self.base.wrapping_add(match self.width {
+            1 => self.bytes[at].into(),
+            width => {
+                let bytes = self.bytes[at * width..][..width].iter();
+                bytes.rev().fold(0, |number, &byte| number << 8 | u32::from(byte))
+            }
+        })
     }
 
     #[inline]
     pub fn sum(self, some: Range<usize>) -> usize {
-        match self {
-            Self::Bytes(bytes) => {
-                bytes[some].iter().map(|&byte| u32::from(byte)).sum::<u32>() as usize
-            }
-            Self::Words(_) => some.map(|at| self.get(at) as usize).sum(),
+        if self.width != 1 {
+            return some.map(|at| self.get(at) as usize).sum();
         }
+        let excess: u32 = self.bytes[some.clone()].iter().map(|&byte| u32::from(byte)).sum();
+        excess as usize + some.len() * self.base as usize
     }
 }
 
@@ -89,15 +95,10 @@ pub fn put_section(out: &mut Vec<u8>, bytes: &[u8]) {
 
 /// Appends a section, compressed if that makes it smaller.
 pub fn put_compressed(out: &mut Vec<u8>, bytes: &[u8]) {
-    put_compressed_to_save(out, bytes, 0);
-}
-
-/// Appends a section, compressed if that saves more than `saving` bytes.
-pub fn put_compressed_to_save(out: &mut Vec<u8>, bytes: &[u8], saving: usize) {
-    let compressed = (bytes.len() >= MIN_COMPRESSED + saving)
+    let compressed = (bytes.len() >= MIN_COMPRESSED)
         .then(|| COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes).ok()))
         .flatten()
-        .filter(|compressed| compressed.len() + saving < bytes.len());
+        .filter(|compressed| compressed.len() < bytes.len());
     put_unsigned(out, bytes.len() as u64);
     put_section(out, compressed.as_deref().unwrap_or(bytes));
 }
@@ -147,11 +148,8 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn numbers(&mut self, count: usize) -> Option<Numbers<'a>> {
-        match self.byte()? {
-            1 => self.bytes(count).map(Numbers::Bytes),
-            4 => self.bytes(4 * count).map(|bytes| Numbers::Words(bytes.as_chunks().0)),
-            _ => None,
-        }
+        let (width, base) = (self.byte().filter(|&width| width <= 4)?.into(), self.size()? as u32);
+        Some(Numbers { base, width, bytes: self.bytes(width * count)? })
     }
 
     /// Steps over what [`put_compressed`] wrote, leaving the choice to expand it for later.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use console::style;
@@ -71,6 +72,7 @@ fn show(segment: &SegmentDescription, max_blocks: usize) {
     say!("{}", style(segment.path.display()).bold());
     fact("table", segment.table.clone());
     fact("order", format!("{} ({})", style(&segment.layout).cyan(), segment.order.join(", ")));
+    fact("grain", format!("{:?}", Duration::from_micros(segment.grain as u64)));
     fact("time", format!("{} to {}", time(segment.time.first), time(segment.time.last)));
     let (series, blocks) = (count(segment.series), counted(segment.blocks.len(), "block"));
     fact("size", format!("{}, {series} series, {blocks}", weight(segment.rows, segment.bytes)));

@@ -41,6 +41,9 @@ struct Arguments {
     sites: usize,
     #[arg(long, default_value_t = 3600)]
     seconds: i64,
+    /// Have the turbines of two sites in five keep their own time
+    #[arg(long)]
+    uneven_clocks: bool,
     /// The seconds of one site in each write: 1 for a live fleet, more for loading history
     #[arg(long, default_value_t = 1)]
     write_seconds: i64,

@@ -36,6 +36,8 @@ pub struct Workload {
 impl Workload {
     pub fn new(arguments: &Arguments) -> Result<Self> {
         let fleet = Fleet::new(arguments.seed, arguments.turbines, arguments.sites)?;
+        let is_uneven = arguments.uneven_clocks;
+        let fleet = if is_uneven { fleet.with_uneven_clocks(arguments.seed) } else { fleet };
         let mut outboxes: Vec<Outbox> = fleet.sites.iter().map(|_| Outbox::new(START)).collect();
         let mut writes = Vec::new();
         for round in 1..=arguments.seconds / arguments.write_seconds {

@@ -37,11 +37,6 @@ impl Bounds {
         Self { time: range_of(times), series: [[first, gap[0]], [gap[1], reached]].map(series) }
     }
 
-    /// The series of the least rank, and of the greatest.
-    pub fn ends(&self) -> [u32; 2] {
-        [self.series[0][0], self.series[1][1]]
-    }
-
     /// Whether a row could lie in `time` and, if ranks are given, have one of them.
     #[inline]
     pub fn admit(&self, time: TimeRange, ranks: Option<&SelectedRanks>) -> bool {

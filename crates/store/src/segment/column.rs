@@ -1,159 +1,197 @@
 //! One value column of one block.
 //!
-//! Numbers are packed end to end, each in the width of its series' frame. Nothing is compressed
-//! further, so a scan goes straight to the rows it wants and decodes no others. Nulls, and the
-//! values that no frame holds, are listed apart. Text is compressed a block at a time.
+//! ```text
+//! numbers = oddities | pack of: the scale of each run, then each run's integers
+//! text    = oddities | lengths and bytes, compressed
+//! ```
+//!
+//! Each run of numbers is put on a [scale](super::scale) and [packed](super::rice), and is decoded
+//! only if it is wanted, and only as far as it is. The *oddities*, which most blocks lack, are the
+//! nulls, and the floats that no decimal stands for: NaN, the infinities and -0. In the run itself
+//! those repeat a neighbour, so that they cost it neither its scale nor a large difference.
 
-use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use trefoil_model::ColumnType;
 
-use super::frame::Frame;
-use super::picks::Picks;
-use super::slots::Frames;
-use super::spans::Span;
-use crate::cells::Cells;
-use crate::wire::{Cursor, put_compressed, put_unsigned};
+use super::keys::Run;
+use super::rice::{Packer, Unpacker};
+use super::scale::{ladder, to_cells, to_integers};
+use crate::cells::{Cells, float, is_float};
+use crate::wire::{Cursor, put_compressed, put_section, put_unsigned};
 
-/// A number is read with one load of this many bytes, so a block is followed by as many spare.
-pub const PADDING: usize = 16;
+/// Codes one column after another, in the same memory.
+#[derive(Default)]
+pub struct Encoder {
+    packer: Packer,
+    scales: Vec<i64>,
+    /// The integers of the run at hand, and of all the runs.
+    integers: Vec<i64>,
+    all: Vec<i64>,
+}
 
-/// Appends these rows of `cells`, each given with its frame.
-pub fn encode(
-    cells: &Cells,
-    rows: impl ExactSizeIterator<Item = (usize, Frame)> + Clone,
-    out: &mut Vec<u8>,
-) {
-    let mut nulls = Vec::new();
-    if cells.has_nulls() && rows.clone().any(|(row, _)| cells.is_null(row)) {
-        nulls.resize(rows.len().div_ceil(8), 0);
-        for (at, (row, _)) in rows.clone().enumerate() {
-            nulls[at / 8] |= u8::from(cells.is_null(row)) << (at % 8);
+impl Encoder {
+    /// Appends `cells`, which are the rows of `runs`.
+    pub fn encode(&mut self, cells: &Cells, runs: &[Run], out: &mut Vec<u8>) {
+        let is_odd = |bits: u64| {
+            let value = float(cells.ty, bits);
+            !value.is_finite() | (value.to_bits() == (-0.0f64).to_bits())
+        };
+        let has_odd_floats =
+            is_float(cells.ty) && cells.bits.iter().fold(false, |any, &bits| any | is_odd(bits));
+        let is_ordinary =
+            |row: usize| !(cells.is_null(row) || has_odd_floats && is_odd(cells.bits[row]));
+        let has_oddities = has_odd_floats || cells.has_nulls();
+        put_section(out, &if has_oddities { oddities(cells, is_ordinary) } else { Vec::new() });
+
+        if cells.ty == ColumnType::Text {
+            let (mut text, rows) = (Vec::new(), 0..cells.bits.len());
+            rows.clone().for_each(|row| put_unsigned(&mut text, cells.text(row).len() as u64));
+            rows.for_each(|row| text.extend_from_slice(cells.text(row)));
+            return put_compressed(out, &text);
+        }
+
+        let Self { packer, scales, integers, all } = self;
+        let mut smoothed = Vec::new();
+        scales.clear();
+        all.clear();
+        for run in runs {
+            let mut bits = &cells.bits[run.rows()];
+            if has_oddities {
+                let mut last = run.rows().find(|&row| is_ordinary(row));
+                smoothed.clear();
+                smoothed.extend(run.rows().map(|row| {
+                    last = Some(row).filter(|&row| is_ordinary(row)).or(last);
+                    last.map_or(0, |row| cells.bits[row])
+                }));
+                bits = &smoothed;
+            }
+            scales.push(to_integers(cells.ty, bits, integers) as i64);
+            all.extend_from_slice(integers);
+        }
+        packer.push(scales);
+        runs.iter().for_each(|run| packer.push(&all[run.rows()]));
+        packer.finish(out);
+    }
+}
+
+/// A bit for each row that is null, and then each other row that is not ordinary, with its cell.
+fn oddities(cells: &Cells, is_ordinary: impl Fn(usize) -> bool) -> Vec<u8> {
+    let rows = cells.bits.len();
+    let mut nulls = vec![0; if cells.has_nulls() { rows.div_ceil(8) } else { 0 }];
+    let (mut floats, mut last) = (Vec::new(), 0);
+    for row in (0..rows).filter(|&row| !is_ordinary(row)) {
+        if cells.is_null(row) {
+            nulls[row / 8] |= 1 << (row % 8);
+        } else {
+            put_unsigned(&mut floats, (row - std::mem::replace(&mut last, row)) as u64);
+            floats.extend(cells.bits[row].to_le_bytes());
         }
     }
-    put_compressed(out, &nulls);
-
-    if cells.ty == ColumnType::Text {
-        let mut text = Vec::new();
-        rows.clone().for_each(|(row, _)| put_unsigned(&mut text, cells.text(row).len() as u64));
-        rows.for_each(|(row, _)| text.extend_from_slice(cells.text(row)));
-        return put_compressed(out, &text);
-    }
-
-    let (mut packed, mut whole) = (vec![0; 8 * rows.len() + PADDING], Vec::new());
-    let (mut bits, mut pending, mut last_whole) = (0, 0u64, 0);
-    for (at, (row, frame)) in rows.enumerate() {
-        let offset = frame.offset(cells.bits[row]).unwrap_or_else(|| {
-            if !cells.is_null(row) {
-                put_unsigned(&mut whole, (at - last_whole) as u64);
-                whole.extend(cells.bits[row].to_le_bytes());
-                last_whole = at;
-            }
-            0
-        });
-        // The word is stored whether or not it is full, which no branch predictor could tell.
-        let (used, width) = (bits % 64, usize::from(frame.width));
-        pending |= offset << used;
-        packed[bits / 64 * 8..][..8].copy_from_slice(&pending.to_le_bytes());
-        pending = select_unpredictable(used + width >= 64, offset >> 1 >> (63 - used), pending);
-        bits += width;
-    }
-    packed[bits / 64 * 8..][..8].copy_from_slice(&pending.to_le_bytes());
-    put_compressed(out, &whole);
-    out.extend(&packed[..bits.div_ceil(8)]);
+    let mut bytes = Vec::new();
+    put_compressed(&mut bytes, &nulls);
+    put_compressed(&mut bytes, &floats);
+    bytes
 }
 
-/// The rows of a block that are to be decoded.
-pub struct Wanted<'a> {
-    pub spans: &'a [Span],
-    pub picks: &'a Picks,
-    /// The slot of each entry.
-    pub slots: &'a [u32],
+/// Some consecutive rows of one run that are to be decoded.
+pub struct Pick {
+    /// The run's position in its block.
+    pub run: usize,
+    /// Positions in the run.
+    pub rows: Range<usize>,
 }
 
-impl Wanted<'_> {
-    /// Their positions in the block.
-    fn rows(&self) -> impl Iterator<Item = usize> + '_ {
-        self.picks.iter().map(|(span, entry)| {
-            let span = &self.spans[span];
-            (span.row + (self.slots[entry] - span.slot)) as usize
-        })
-    }
+/// Decodes one column after another, in the same memory.
+#[derive(Default)]
+pub struct Decoder {
+    scales: Vec<i64>,
+    integers: Vec<i64>,
+    scratch: Vec<u8>,
 }
 
-/// Appends the wanted rows to `out`. `bytes` runs on for [`PADDING`] beyond the column.
-pub fn decode(
-    bytes: &[u8],
-    frames: &Frames,
-    wanted: &Wanted,
-    scratch: &mut Vec<u8>,
-    out: &mut Cells,
-) -> Option<()> {
-    let mut bytes = Cursor(bytes);
-    let start = out.bits.len();
-    let (nulls, body) = (bytes.compressed()?, bytes.compressed()?);
-    if out.ty == ColumnType::Text {
-        decode_text(body.expand(scratch)?, wanted, out)?;
-    } else {
-        unpack(bytes.0, frames, wanted, &mut out.bits)?;
-        patch(body.expand(scratch)?, wanted, &mut out.bits[start..])?;
-    }
+impl Decoder {
+    /// Appends the rows of `picks`, which are of `runs` and in their order.
+    pub fn decode(
+        &mut self,
+        bytes: &[u8],
+        runs: &[Run],
+        picks: &[Pick],
+        out: &mut Cells,
+    ) -> Option<()> {
+        let (mut bytes, start) = (Cursor(bytes), out.bits.len());
+        let mut oddities = Cursor(bytes.section()?);
+        let rows = || {
+            picks.iter().flat_map(|pick| {
+                let first = runs[pick.run].row as usize;
+                first + pick.rows.start..first + pick.rows.end
+            })
+        };
+        if out.ty == ColumnType::Text {
+            let text = bytes.compressed()?.expand(&mut self.scratch)?;
+            decode_text(text, runs.last()?.rows().end, rows(), out)?;
+        } else {
+            self.decode_numbers(bytes.0, runs, picks, out)?;
+        }
+        if oddities.0.is_empty() {
+            return Some(());
+        }
 
-    let nulls = nulls.expand(scratch)?.0;
-    if !nulls.is_empty() {
-        for (at, row) in (start..).zip(wanted.rows()) {
+        let nulls = oddities.compressed()?.expand(&mut self.scratch)?.0;
+        for (at, row) in (start..).zip(rows()).take_while(|_| !nulls.is_empty()) {
             if nulls.get(row / 8)? >> (row % 8) & 1 == 1 {
                 out.set_null(at);
             }
         }
-    }
-    Some(())
-}
-
-fn unpack(packed: &[u8], frames: &Frames, wanted: &Wanted, out: &mut Vec<u64>) -> Option<()> {
-    let (before, entries) = (&frames.bits_before[..], &frames.entries[..]);
-    // A row's bits begin at its span's origin plus the bits before its slot.
-    let mut end = 0u32;
-    let origin = |span: &Span| {
-        let origin = end.wrapping_sub(before[span.slot as usize]);
-        end = origin.wrapping_add(before[(span.slot + span.len) as usize]);
-        origin
-    };
-    let origins: Vec<u32> = wanted.spans.iter().map(origin).collect();
-    (end as usize / 8 + PADDING <= packed.len()).then_some(())?;
-
-    let start = out.len();
-    out.resize(start + wanted.picks.entries().len(), 0);
-    for (cell, (span, entry)) in out[start..].iter_mut().zip(wanted.picks.iter()) {
-        let (frame, before) = entries[entry];
-        let bit = origins[span].wrapping_add(before) as usize;
-        let word = u128::from_le_bytes(packed.get(bit / 8..bit / 8 + PADDING)?.try_into().ok()?);
-        *cell = frame.cell((word >> (bit % 8)) as u64);
-    }
-    Some(())
-}
-
-/// Overwrites those of the wanted rows that were stored whole.
-fn patch(mut whole: Cursor, wanted: &Wanted, out: &mut [u64]) -> Option<()> {
-    let (mut row, mut cells) = (0, wanted.rows().zip(out).peekable());
-    while !whole.0.is_empty() {
-        row += whole.size()?;
-        let stored = u64::from_le_bytes(whole.bytes(8)?.try_into().ok()?);
-        while cells.next_if(|(at, _)| *at < row).is_some() {}
-        if let Some((_, cell)) = cells.next_if(|(at, _)| *at == row) {
-            *cell = stored;
+        let mut floats = oddities.compressed()?.expand(&mut self.scratch)?;
+        (floats.0.is_empty() || is_float(out.ty)).then_some(())?;
+        let (mut row, mut cells) = (0, rows().zip(&mut out.bits[start..]).peekable());
+        while !floats.0.is_empty() {
+            row += floats.size()?;
+            let stored = u64::from_le_bytes(floats.bytes(8)?.try_into().ok()?);
+            while cells.next_if(|(at, _)| *at < row).is_some() {}
+            if let Some((_, cell)) = cells.next_if(|(at, _)| *at == row) {
+                *cell = stored;
+            }
         }
+        Some(())
     }
-    Some(())
+
+    fn decode_numbers(
+        &mut self,
+        bytes: &[u8],
+        runs: &[Run],
+        picks: &[Pick],
+        out: &mut Cells,
+    ) -> Option<()> {
+        let (mut pack, ladder, mut next) = (Unpacker::new(bytes)?, ladder(out.ty), 0);
+        self.scales.resize(picks.last()?.run + 1, 0);
+        pack.read_start(runs.len(), &mut self.scales)?;
+        for Pick { run, rows } in picks {
+            runs[next..*run].iter().for_each(|run| pack.skip(run.len as usize));
+            next = run + 1;
+            if self.integers.len() < rows.end {
+                self.integers.resize(rows.end, 0);
+            }
+            pack.read_start(runs[*run].len as usize, &mut self.integers[..rows.end])?;
+            let scale = *ladder.get(self.scales[*run] as usize)?;
+            to_cells(scale, &self.integers[rows.clone()], &mut out.bits);
+        }
+        Some(())
+    }
 }
 
-fn decode_text(mut bytes: Cursor, wanted: &Wanted, out: &mut Cells) -> Option<()> {
-    let rows = wanted.spans.last().map(|last| (last.row + last.len) as usize)?;
-    let mut starts = vec![0; rows + 1];
-    for row in 0..rows {
+fn decode_text(
+    mut bytes: Cursor,
+    all_rows: usize,
+    rows: impl Iterator<Item = usize>,
+    out: &mut Cells,
+) -> Option<()> {
+    let mut starts = vec![0; all_rows + 1];
+    for row in 0..all_rows {
         starts[row + 1] = starts[row] + bytes.size()?;
     }
-    for row in wanted.rows() {
+    for row in rows {
         out.push_text(bytes.0.get(starts[row]..starts[row + 1])?);
     }
     Some(())

@@ -1,38 +1,46 @@
 //! Segments: immutable files of rows in one layout's order.
 //!
-//! ```text
-//! header | block ... | tier ... | stamps | list of blocks | contents | index
+//! Time is sorted at a [grain], within which each series is a *run* of rows. A run's times are those of
+//! a [vector](vectors) that many runs share, and its values are coded by their [differences](rice).
 //!
-//! block = spans' keys | spans' stamps | one section for each value column
-//! tier  = roster ... | page ...
+//! ```text
+//! header | blocks and pages of time vectors ... | list of blocks ... | tier ... | index
+//!
+//! block = keys of runs | lives | value column ...
+//! tier  = roster ... | page of summaries ... | places of those
 //! ```
 //!
 //! The manifest holds the index and its checksum, and from there checksums lead to everything else.
-//! Only the index, whose size is fixed, stays in memory. The list of blocks and the contents are
-//! [read when needed](lazy). A file is open only while someone reads it, and the rest is left to the
-//! operating system's cache.
+//! Only the index, whose size is bounded, stays in memory. The lists of blocks, the time vectors and
+//! the places of summaries are [cached] while they are in use. A file is open only while someone
+//! reads it, and the rest is left to the operating system's cache.
 
+mod bits;
 mod blocks;
 mod bounds;
+mod cached;
 mod census;
 mod column;
-mod frame;
+mod expand;
+pub mod grain;
 mod hidden;
-mod lazy;
+mod keys;
 mod narrow;
+mod output;
 mod page;
 mod periods;
-mod picks;
 mod read;
 mod reads;
+mod rice;
 mod roll;
+mod scale;
+mod sharing;
 mod skim;
-mod slots;
 mod sort;
-mod spans;
 mod stored;
 mod summary;
 mod tiers;
+mod vectors;
 mod write;
 
 use std::fs::File;
@@ -48,11 +56,12 @@ use trefoil_model::format::HEADER;
 use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
 
 use crate::directory::{StoredFile, check_header, corrupt, unreadable};
-use blocks::Blocks;
+use blocks::{Blocks, List};
 use bounds::Bounds;
-use lazy::Lazy;
+use cached::Cached;
 pub use periods::Periods;
 pub use read::Reader;
+use reads::read_each;
 pub use reads::{Price, Reads};
 pub use roll::roll_up;
 pub use skim::Skimmed;
@@ -108,6 +117,10 @@ fn read_into(bytes: &mut Vec<u8>, (file, path): (&File, &Path), range: Range<u64
 pub struct Index {
     /// The order of the rows, which need not be the replica's.
     pub layout: Layout,
+    /// The length of the periods by which that order sorts time, in microseconds.
+    pub grain: i64,
+    /// How many value columns it has. Any that the table has gained since are null.
+    pub values: usize,
     pub time: TimeRange,
     /// Whether the rows are stragglers, far in time from those they were written with.
     pub stray: bool,
@@ -129,30 +142,44 @@ pub struct Index {
     /// The summaries of the series that have rows here, and any of their cohorts, the coarsest first.
     pub series: Tier,
     pub cohorts: Vec<Tier>,
-    contents: Lazy<Contents>,
-    stamps: Extent,
-}
-
-/// Where in a segment to look for what.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct Contents {
-    /// The bounds of each [stripe](blocks) of blocks.
-    stripes: Vec<Bounds>,
-    /// By their numbers.
-    tiers: Vec<Places>,
+    /// Where the places of each tier are, by the tiers' numbers.
+    tiers: Vec<Extent>,
+    #[serde(skip)]
+    cached: Cached,
 }
 
 impl Index {
-    /// The contents, if they have a place for each stripe, tier and roster that the index counts.
-    fn contents(&self, path: &Path) -> Result<Arc<Contents>> {
-        let contents = self.contents.get(path)?;
-        let has = |tier: &Tier| {
-            contents.tiers.get(tier.number).is_some_and(|it| it.roster_ends.len() == tier.rosters())
-        };
-        let fits = contents.stripes.len() == self.blocks.len().div_ceil(blocks::STRIPE_BLOCKS)
-            && has(&self.series)
-            && self.cohorts.iter().all(has);
-        if fits { Ok(contents) } else { Err(malformed(path)) }
+    /// Where the rosters and pages of one of its tiers are, from the cache or else from `path`.
+    fn places(&self, path: &Path, tier: Tier) -> Result<Arc<Places>> {
+        let extent = *self.tiers.get(tier.number).ok_or_else(|| malformed(path))?;
+        let places: Arc<Places> = self.cached.get(path, extent, |bytes| {
+            let places: Places = postcard::from_bytes(bytes).ok()?;
+            let mut ends = places.roster_ends.iter().flatten();
+            ends.all(|&series| series < self.series_bound).then_some(places)
+        })?;
+        let fits = [places.rosters.len(), places.roster_ends.len()] == [tier.rosters(); 2];
+        if fits { Ok(places) } else { Err(malformed(path)) }
+    }
+
+    /// Checks every byte before the index against its checksum, bypassing the cache. It may leave out
+    /// the blocks.
+    fn check_pieces(&self, path: &Path, with_blocks: bool) -> Result<()> {
+        let (file, mut extents) = (File::open(path).map_err(unreadable(path))?, Vec::new());
+        for (at, stripe) in self.blocks.stripes.iter().enumerate() {
+            let list = List::decode(self, at, &stripe.list.read(&file, path)?);
+            let list = list.ok_or_else(|| malformed(path))?;
+            extents.extend(list.pages.iter().map(|page| page.extent));
+            extents.extend(list.extents.iter().filter(|_| with_blocks));
+        }
+        for extent in &self.tiers {
+            let places = postcard::from_bytes::<Places>(&extent.read(&file, path)?);
+            extents.extend(places.map_err(|_| malformed(path))?.extents());
+        }
+        // Stripes share pages of time vectors.
+        extents.sort_unstable_by_key(|extent| extent.offset);
+        extents.dedup_by_key(|extent| (extent.offset, extent.len, extent.checksum));
+        let mut all: Vec<usize> = (0..extents.len()).collect();
+        read_each((&file, path), &extents, &mut all, |_, _| Some(()))
     }
 }
 
@@ -176,8 +203,8 @@ impl Segment {
         self.demand.fetch_add(1, Ordering::Relaxed);
     }
 
-    fn contents(&self) -> Result<Arc<Contents>> {
-        self.index.contents(&self.file.path)
+    fn places(&self, tier: Tier) -> Result<Arc<Places>> {
+        self.index.places(&self.file.path, tier)
     }
 
     /// Checks that the file is there, as long as it was written, and ends with its index.
@@ -188,26 +215,13 @@ impl Segment {
     /// Checks the same, and all else that reading every row would take from the cache or leave out.
     pub fn check_index(&self) -> Result<()> {
         self.check_ends()?;
-        let path = &self.file.path;
-        self.index.blocks.list.read(path)?;
-        check_each(
-            path,
-            self.index.contents.read(path)?.tiers.iter().skip(1).flat_map(Places::extents),
-        )
+        self.index.check_pieces(&self.file.path, false)
     }
 }
 
 /// Checks every byte of a file against the checksum of its index, without decoding a row.
 pub fn check_bytes(path: &Path, index_extent: Extent) -> Result<()> {
-    let Index { blocks, contents, stamps, .. } = read_index(path, index_extent)?;
-    let (blocks, tiers) = (blocks.list.read(path)?, contents.read(path)?.tiers);
-    let blocks = blocks.iter().map(|block| block.extent);
-    check_each(path, blocks.chain(tiers.iter().flat_map(Places::extents)).chain([stamps]))
-}
-
-fn check_each(path: &Path, mut extents: impl Iterator<Item = Extent>) -> Result<()> {
-    let file = File::open(path).map_err(unreadable(path))?;
-    extents.try_for_each(|extent| extent.read(&file, path).map(drop))
+    read_index(path, index_extent)?.check_pieces(path, true)
 }
 
 fn malformed(path: &Path) -> Error {

@@ -1,6 +1,6 @@
 //! Ruling out series and blocks by their summaries, for a scan that limits a value.
 //!
-//! A search for readings above a limit finds them in few series, and in few of their minutes. The
+//! A search for readings above a limit finds them in few series, and in few of their periods. The
 //! summaries say which.
 
 use trefoil_model::{Band, Result};
@@ -29,17 +29,17 @@ impl Segment {
         let (index, periods) = (&self.index, self.index.series.periods);
         let ranking = version.dictionary.ranking(&index.layout.order, index.series_bound as usize);
         let ranks_of = |ends: [u32; 2]| ends.map(|series| ranking.ranks[series as usize]);
-        let list = index.blocks.list(&self.file.path)?;
-        let bounds = || blocks.iter().map(|&block| list[block as usize].bounds);
+        let lists = index.lists(&self.file.path, blocks)?;
+        let bounds = || blocks.iter().map(|&block| lists.block(block).bounds);
 
         let time = range_of(bounds().flat_map(|it| [it.time.first, it.time.last]));
         let time = time.intersect(sieve.time);
         let reach = bounds().flat_map(|it| it.series).flat_map(ranks_of);
         let (lowest, highest) = (reach.clone().min(), reach.max());
         let mut rosters = self.rosters_matching(index.series, sieve.pruner(version).ranks_in(self));
-        let contents = self.contents()?;
+        let places = self.places(index.series)?;
         rosters.retain(|&at| {
-            let [first, last] = ranks_of(contents.tiers[0].roster_ends[at]);
+            let [first, last] = ranks_of(places.roster_ends[at]);
             Some(first) <= highest && Some(last) >= lowest
         });
 
@@ -63,7 +63,7 @@ impl Segment {
                 from.iter().take_while(|it| it.0 <= last).any(|it| own.contains(&it.1))
             })
         };
-        blocks.retain(|&block| has_any(&list[block as usize]));
+        blocks.retain(|&block| has_any(lists.block(block)));
         found.dedup_by_key(|it| it.0);
         let series = found.iter().map(|it| ranking.series[it.0 as usize]).collect();
         let series = Some(Selection::of(index.series_bound as usize, series));

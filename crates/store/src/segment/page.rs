@@ -1,33 +1,25 @@
-//! A segment's tables of series, in pieces, so that a selective query reads only a little of them.
+//! A segment's summaries, in pieces, so that a selective query reads only a little of them.
 //!
 //! Within a segment, a *rank* counts only the series that the segment has rows of. A *roster* says
 //! which series some consecutive ranks are. A *page* says, for the ranks of one roster in one period,
-//! how many rows each has, and for each value column its frame and [summary](super::summary).
+//! how many rows each has, and for each value column its [summary](super::summary).
 //!
 //! ```text
 //! page   = rows | column ...
-//! column = widths | lengths of records | records
+//! column = lengths of records | records
 //! ```
 //!
 //! Everything but the records has a fixed width, so a reader goes straight to the ranks that it
 //! wants. A page without rows has no bytes.
 
-use std::fs::File;
-use std::path::Path;
+use trefoil_model::ColumnType;
 
-use trefoil_model::{ColumnType, Result};
-
-use super::summary::Survey;
-use super::{Extent, Index, Tier, malformed, read_into};
+use super::{Index, Summary, Tier};
 use crate::series::Selection;
 use crate::wire::{Cursor, Numbers, put_numbers, put_section, put_unsigned, unzigzag, zigzag};
 
 /// The ranks in a roster, and in a page.
 pub const PAGE_RANKS: usize = 256;
-/// Reading so many bytes that are not wanted costs about as much as another call.
-const MAX_GAP: u64 = 8 << 10;
-/// So many pages still fit the processor's cache while they are decoded.
-const MAX_AT_ONCE: usize = 32;
 
 /// Appends runs of consecutive series: the step to each, doubled, and plus one if its length follows.
 pub fn encode_roster(series: &[u32], out: &mut Vec<u8>) {
@@ -69,10 +61,11 @@ pub fn decode_roster(
     Some(roster)
 }
 
-/// Appends a page, given the live rows of each of its ranks and their surveys in each column.
+/// Appends a page, given the live rows of each of its ranks and their summaries in each column. A
+/// column of text has none.
 pub fn encode<'a>(
     rows: &[u32],
-    columns: impl Iterator<Item = (ColumnType, &'a [Survey])>,
+    columns: impl Iterator<Item = (ColumnType, &'a [Summary])>,
     out: &mut Vec<u8>,
 ) {
     if rows.iter().all(|&rows| rows == 0) {
@@ -80,14 +73,13 @@ pub fn encode<'a>(
     }
     put_numbers(out, rows);
     let (mut section, mut records, mut lengths) = (Vec::new(), Vec::new(), Vec::new());
-    for (ty, surveys) in columns {
-        if ty != ColumnType::Text {
-            for (survey, &rows) in surveys.iter().zip(rows) {
-                let start = records.len();
-                survey.encode(ty, rows, &mut records);
-                lengths.push((records.len() - start) as u32);
-                section.push(survey.frame().width);
-            }
+    for (ty, summaries) in columns {
+        for (summary, &rows) in summaries.iter().zip(rows) {
+            let start = records.len();
+            summary.encode(ty, rows, &mut records);
+            lengths.push((records.len() - start) as u32);
+        }
+        if !records.is_empty() {
             put_numbers(&mut section, &lengths);
             section.append(&mut records);
         }
@@ -107,8 +99,6 @@ pub struct Page<'a> {
 
 /// One value column of a page.
 pub struct PageColumn<'a> {
-    /// The width of each rank's frame.
-    pub widths: &'a [u8],
     lengths: Numbers<'a>,
     /// The records of the ranks from `place` on.
     records: Cursor<'a>,
@@ -118,22 +108,19 @@ pub struct PageColumn<'a> {
 impl<'a> Page<'a> {
     pub fn parse(bytes: &'a [u8], ranks: usize) -> Option<Self> {
         let mut columns = Cursor(bytes);
-        let rows = if bytes.is_empty() { zeros(ranks) } else { columns.numbers(ranks)? };
+        let rows = if bytes.is_empty() { Numbers::ZEROS } else { columns.numbers(ranks)? };
         Some(Self { ranks, rows, columns })
     }
 
-    /// The column of this one of the table's values.
+    /// The column of this one of the table's values. In one that the page lacks, all records are empty.
     pub fn column(&self, value: usize) -> Option<PageColumn<'a>> {
-        let mut sections = self.columns;
-        let mut records = match sections.0 {
-            [] => sections,
-            _ => Cursor(std::iter::from_fn(|| sections.section()).nth(value)?),
-        };
-        let (widths, lengths) = match records.0 {
-            [] => (&ZEROS[..self.ranks], zeros(self.ranks)),
-            _ => (records.bytes(self.ranks)?, records.numbers(self.ranks)?),
-        };
-        Some(PageColumn { widths, lengths, records, place: 0 })
+        let (mut sections, mut records) = (self.columns, Cursor(&[]));
+        for _ in 0..=value {
+            records = Cursor(if sections.0.is_empty() { &[] } else { sections.section()? });
+        }
+        let is_empty = records.0.is_empty();
+        let lengths = if is_empty { Numbers::ZEROS } else { records.numbers(self.ranks)? };
+        Some(PageColumn { lengths, records, place: 0 })
     }
 }
 
@@ -147,38 +134,4 @@ impl<'a> PageColumn<'a> {
         self.place = place + 1;
         self.records.bytes(self.lengths.get(place) as usize)
     }
-}
-
-static ZEROS: [u8; PAGE_RANKS] = [0; PAGE_RANKS];
-
-fn zeros(ranks: usize) -> Numbers<'static> {
-    Numbers::Bytes(&ZEROS[..ranks])
-}
-
-/// Gives `visit` each of `wanted`, which are positions in `extents`, with its bytes, checked. They
-/// are read in the file's order and in few calls. It gives nothing if they make no sense.
-pub fn read_each(
-    (file, path): (&File, &Path),
-    extents: &[Extent],
-    wanted: &mut [usize],
-    mut visit: impl FnMut(usize, &[u8]) -> Option<()>,
-) -> Result<()> {
-    if wanted.iter().any(|&at| at >= extents.len()) {
-        return Err(malformed(path));
-    }
-    wanted.sort_unstable_by_key(|&at| extents[at].end());
-    let mut window = Vec::new();
-    let is_near =
-        |&a: &usize, &b: &usize| extents[b].offset <= extents[a].end().saturating_add(MAX_GAP);
-    for run in wanted.chunk_by(is_near).flat_map(|run| run.chunks(MAX_AT_ONCE)) {
-        let offset = run.iter().map(|&at| extents[at].offset).min().unwrap_or(0);
-        read_into(&mut window, (file, path), offset..extents[run[run.len() - 1]].end())?;
-        for &at in run {
-            let extent = extents[at];
-            let bytes = &window[(extent.offset - offset) as usize..][..extent.len as usize];
-            extent.check(bytes, path)?;
-            visit(at, bytes).ok_or_else(|| malformed(path))?;
-        }
-    }
-    Ok(())
 }

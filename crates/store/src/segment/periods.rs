@@ -1,12 +1,14 @@
-//! The stretches of time over which a segment frames and summarises each series.
+//! The stretches of time over which a segment summarises each series.
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Grid, TimeRange};
 
 /// The lengths to choose from, in microseconds. Queries' buckets and tiles are multiples of them.
 const LENGTHS: [i64; 4] = [60_000_000, 300_000_000, 3_600_000_000, 86_400_000_000];
-/// A frame and a summary take about as much room as this many rows, so must stand for no fewer.
-const MIN_ROWS: u64 = 12;
+/// A summary takes as much room as some twenty rows, and as long to read. So it must stand for this
+/// share of a block, which is 128 rows, or for so many where blocks have been made small.
+const BLOCK_SHARE: usize = 32;
+const MIN_ROWS: usize = 12;
 
 /// Periods of one length, end to end, that cover a segment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -18,8 +20,9 @@ pub struct Periods {
 
 impl Periods {
     /// The shortest that are worth having, for so many rows of so many series in `time`.
-    pub fn choose(time: TimeRange, rows: u64, series: usize) -> Self {
-        let is_worthwhile = |it: &Self| rows >= MIN_ROWS * series as u64 * u64::from(it.count);
+    pub fn choose(time: TimeRange, rows: u64, series: usize, block_rows: usize) -> Self {
+        let least = ((block_rows / BLOCK_SHARE).max(MIN_ROWS) * series) as u64;
+        let is_worthwhile = |it: &Self| rows >= least * u64::from(it.count);
         let whole = Self { start: time.first, length: time.last - time.first + 1, count: 1 };
         let mut all = LENGTHS.into_iter().filter_map(|length| Self::on_grid(time, length));
         all.find(is_worthwhile).unwrap_or(whole)
@@ -53,18 +56,6 @@ impl Periods {
         let first = self.start + period as i64 * self.length;
         TimeRange { first, last: first + (self.length - 1) }
     }
-
-    /// [`of`](Self::of), for times that are mostly in the same period as the one before.
-    pub fn finder(self) -> impl FnMut(i64) -> usize {
-        let (mut period, mut range) = (0, self.time(0));
-        move |time| {
-            if time.wrapping_sub(range.first) as u64 >= self.length as u64 {
-                period = self.of(time);
-                range = self.time(period);
-            }
-            period
-        }
-    }
 }
 
 #[cfg(test)]
@@ -76,12 +67,12 @@ mod tests {
         const SECOND: i64 = 1_000_000;
         let time = TimeRange { first: 3_610 * SECOND, last: 7_199 * SECOND };
         for (rows, start, seconds, count) in [
-            (3_590, 3_600, 60, 60),
-            (240, 3_600, 300, 12),
-            (60, 3_600, 3_600, 1),
+            (36_000, 3_600, 60, 60),
+            (3_590, 3_600, 300, 12),
+            (360, 3_600, 3_600, 1),
             (6, 3_610, 3_589, 1),
         ] {
-            let periods = Periods::choose(time, 10 * rows, 10);
+            let periods = Periods::choose(time, 10 * rows, 10, 4096);
             let found = (periods.start / SECOND, periods.length / SECOND, periods.len());
             assert_eq!(found, (start, seconds, count));
             assert_eq!(periods.of(time.last), count - 1);

@@ -5,18 +5,20 @@ use std::fs::File;
 use std::io;
 use std::ops::{Add, AddAssign, Range, Sub};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::TimeRange;
+use trefoil_model::{Result, TimeRange};
 
-use super::{Extent, Segment, Tier};
+use super::blocks::part_with;
+use super::{Extent, Segment, Tier, malformed, read_into};
 use crate::series::SelectedRanks;
 
 /// Pieces of a file that are no further apart than this are read in one request.
-pub(super) const MAX_GAP: u64 = 8 << 10;
+const MAX_GAP: u64 = 16 << 10;
 /// No request takes in another piece if that would make it longer than this.
-pub(super) const MAX_REQUEST: u64 = 256 << 10;
+const MAX_REQUEST: u64 = 256 << 10;
 
 /// An amount of reading from files, whether the operating system had it cached or not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +99,34 @@ pub(super) fn read_counted(file: &File, bytes: &mut [u8], offset: u64) -> io::Re
     file.read_exact_at(bytes, offset)
 }
 
+/// Gives `visit` each of `wanted`, which are positions in `extents`, with its bytes, checked. They
+/// are read in the file's order and in few requests. It gives nothing if they make no sense.
+pub(super) fn read_each(
+    (file, path): (&File, &Path),
+    extents: &[Extent],
+    wanted: &mut [usize],
+    mut visit: impl FnMut(usize, &[u8]) -> Option<()>,
+) -> Result<()> {
+    if wanted.iter().any(|&at| at >= extents.len()) {
+        return Err(malformed(path));
+    }
+    wanted.sort_unstable_by_key(|&at| (extents[at].offset, extents[at].len));
+    let (mut window, mut rest) = (Vec::new(), &*wanted);
+    while let [first, later @ ..] = rest {
+        let mut request = extents[*first].offset..extents[*first].end();
+        let more = later.iter().take_while(|&&at| try_extend(&mut request, extents[at])).count();
+        read_into(&mut window, (file, path), request.clone())?;
+        for &at in &rest[..=more] {
+            let extent = extents[at];
+            let bytes = &window[(extent.offset - request.start) as usize..][..extent.len as usize];
+            extent.check(bytes, path)?;
+            visit(at, bytes).ok_or_else(|| malformed(path))?;
+        }
+        rest = &later[more..];
+    }
+    Ok(())
+}
+
 /// What some reading of one file would take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Price {
@@ -111,20 +141,17 @@ pub struct Price {
 #[allow(dead_code, reason = "the estimates are about to use these")]
 impl Segment {
     /// The price of these `values` of the rows in `time` and, if given, with one of some ranks.
-    pub fn price(
-        &self,
-        time: TimeRange,
-        ranks: Option<&SelectedRanks>,
-        _values: &[usize],
-    ) -> Price {
-        let matching = self.blocks_matching(time, ranks);
-        let list = matching.first().and_then(|_| self.index.blocks.list(&self.file.path).ok());
-        let blocks = || list.iter().flat_map(|list| matching.iter().map(|&at| &list[at as usize]));
-        Price {
-            blocks: matching.len() as u64,
-            rows: blocks().map(|block| u64::from(block.rows)).sum(),
-            reads: Reads::of_pieces(blocks().map(|block| block.extent)),
+    pub fn price(&self, time: TimeRange, ranks: Option<&SelectedRanks>, values: &[usize]) -> Price {
+        let (index, blocks) = (&self.index, self.blocks_matching(time, ranks));
+        let mut price = Price { blocks: blocks.len() as u64, ..Price::default() };
+        let Ok(lists) = index.lists(&self.file.path, &blocks) else { return price };
+        price.rows = blocks.iter().map(|&at| u64::from(lists.block(at).rows)).sum();
+        let stored = values.iter().filter(|&&value| value < index.values);
+        let parts = stored.map(|&value| part_with(value, index.values)).filter(|&part| part > 0);
+        for part in parts.chain([0]) {
+            price.reads += Reads::of_pieces(blocks.iter().map(|&at| lists.parts(at)[part]));
         }
+        price
     }
 
     /// The price of a tier's summaries of some periods and, if given, of some ranks.
@@ -136,8 +163,7 @@ impl Segment {
     ) -> Price {
         let (rosters, count) = (self.rosters_matching(tier, ranks), periods.len() as u64);
         let mut extents: Vec<Extent> = Vec::new();
-        if let Ok(contents) = self.contents() {
-            let places = &contents.tiers[tier.number];
+        if let Ok(places) = self.places(tier) {
             let pages =
                 periods.flat_map(|it| rosters.iter().map(move |at| it * tier.rosters() + at));
             extents.extend(pages.filter_map(|at| places.pages.get(at)));

@@ -6,6 +6,7 @@ use std::ops::Range;
 use trefoil_model::{Result, Stamp};
 
 use super::page::{self, Page, Roster};
+use super::reads::read_each;
 use super::summary::Summary;
 use super::{Segment, Tier};
 use crate::cells::Cells;
@@ -29,10 +30,10 @@ impl Segment {
 
     /// The rosters of a tier that may have one of some ranks, or all. If it cannot tell, reading them will fail.
     pub fn rosters_matching(&self, tier: Tier, ranks: Option<&SelectedRanks>) -> Vec<usize> {
-        let Some((ranks, contents)) = ranks.and_then(|it| Some((it, self.contents().ok()?))) else {
+        let Some((ranks, places)) = ranks.and_then(|it| Some((it, self.places(tier).ok()?))) else {
             return (0..tier.rosters()).collect();
         };
-        let ends = &contents.tiers[tier.number].roster_ends;
+        let ends = &places.roster_ends;
         ranks.among(ends, |&ends| ends).filter(|&at| ranks.any_in(ends[at])).collect()
     }
 
@@ -47,11 +48,10 @@ impl Segment {
         columns: &[Cells],
         mut visit: impl FnMut(Skimmed),
     ) -> Result<()> {
-        let (index, path, contents) = (&self.index, &*self.file.path, self.contents()?);
+        let (index, path, places) = (&self.index, &*self.file.path, self.places(tier)?);
         let file = (&File::open(path).map_err(unreadable(path))?, path);
-        let places = &contents.tiers[tier.number];
         let mut wanted: Vec<(usize, Roster)> = Vec::new();
-        page::read_each(file, &places.rosters, rosters, |at, bytes| {
+        read_each(file, &places.rosters, rosters, |at, bytes| {
             wanted
                 .push((at, page::decode_roster((index, tier), at, bytes, sieve.series.as_ref())?));
             Some(())
@@ -63,7 +63,7 @@ impl Segment {
         let pages =
             periods.flat_map(|period| wanted.iter().map(move |(at, _)| period * count + at));
         let mut summaries = vec![Summary::default(); columns.len()];
-        page::read_each(file, &places.pages, &mut pages.collect::<Vec<_>>(), |at, bytes| {
+        read_each(file, &places.pages, &mut pages.collect::<Vec<_>>(), |at, bytes| {
             let (number, roster) =
                 &wanted[wanted.partition_point(|(other, _)| *other < at % count)];
             let page = Page::parse(bytes, tier.ranks_in(*number))?;
@@ -76,8 +76,7 @@ impl Segment {
                 }
                 for ((summary, column), cells) in summaries.iter_mut().zip(&mut stored).zip(columns)
                 {
-                    let width = column.widths[place];
-                    *summary = Summary::decode(column.record(place)?, width, cells.ty, rows)?;
+                    *summary = Summary::decode(column.record(place)?, cells.ty, rows)?;
                 }
                 visit(Skimmed { series, period: at / count, rows, summaries: &mut summaries });
             }

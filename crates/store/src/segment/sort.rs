@@ -1,28 +1,15 @@
-//! Putting rows into a layout's order, which is (group, time, rank).
+//! Putting rows into a layout's order, which is (group, time at the grain, rank, time).
 //!
-//! No two rows are compared. The rows of one time are put in order of rank by writing each into its
-//! rank's place in a table, and reading the table back. That gives *runs* of consecutive ranks, in
-//! order of time. There are far fewer of those than rows, and they are dealt out to their groups.
+//! The rows are dealt out to their ranks by counting. Those of one rank are then nearly always in
+//! order of time already, and are cut into runs wherever a period of the grain ends. Only the runs,
+//! of which there are far fewer than rows, are sorted by comparing.
 
 use std::ops::Range;
 
-use super::page::PAGE_RANKS;
-use crate::rowset::RowSet;
+use trefoil_model::Stamp;
+
+use crate::rowset::{Life, RowSet};
 use crate::series::Ranking;
-
-/// A time with fewer rows than one for so many ranks is sorted by comparing after all.
-const SPARSE: usize = 512;
-
-/// Rows of one time and life, with consecutive ranks in one group and one roster.
-#[derive(Clone, Copy, Default)]
-pub struct Run {
-    pub time: i64,
-    pub life: u32,
-    pub rank: u32,
-    /// Where its rows are in [`Sorter::rows`].
-    pub start: u32,
-    pub len: u32,
-}
 
 /// The series that have rows in a segment, in its order.
 pub struct Ranks {
@@ -32,21 +19,14 @@ pub struct Ranks {
     pub of: Vec<u32>,
     /// The group of each rank, as the ranking numbers them.
     pub groups: Vec<u32>,
-    /// Whether a run may go on into each rank.
-    joins: Vec<bool>,
 }
 
 impl Ranks {
     pub fn new(ranking: &Ranking, is_present: impl Fn(u32) -> bool) -> Self {
-        let (series, groups, joins) = Default::default();
-        let mut ranks = Self { series, of: vec![0; ranking.len()], groups, joins };
+        let mut ranks = Self { series: Vec::new(), of: vec![0; ranking.len()], groups: Vec::new() };
         let all = ranking.series.iter().zip(&ranking.groups);
         for (&id, &group) in all.filter(|&(&id, _)| is_present(id)) {
-            let rank = ranks.series.len();
-            ranks
-                .joins
-                .push(ranks.groups.last() == Some(&group) && !rank.is_multiple_of(PAGE_RANKS));
-            ranks.of[id as usize] = rank as u32;
+            ranks.of[id as usize] = ranks.series.len() as u32;
             ranks.series.push(id);
             ranks.groups.push(group);
         }
@@ -54,133 +34,111 @@ impl Ranks {
     }
 }
 
+/// Rows of one series in one period of the grain, with rising times. All are live, or all replaced.
+#[derive(Clone)]
+pub struct SortedRun {
+    pub rank: u32,
+    pub is_replaced: bool,
+    /// Positions in [`Sorter::rows`] and [`Sorter::times`].
+    pub at: Range<usize>,
+    period: i64,
+}
+
+/// What a sort must know besides the rows.
+pub struct Order<'a> {
+    pub ranks: &'a Ranks,
+    pub grain: i64,
+    pub max_run: usize,
+    /// Rows that were replaced by then are left out.
+    pub horizon: Stamp,
+}
+
 /// Sorts one set of rows after another, in the same memory.
 #[derive(Default)]
 pub struct Sorter {
-    /// The result: runs in the layout's order, and the positions of their rows.
-    pub runs: Vec<Run>,
+    /// The result: runs in the layout's order, and the positions and the times of their rows.
+    pub runs: Vec<SortedRun>,
     pub rows: Vec<u32>,
-    /// The runs, in order of time.
-    by_time: Vec<Run>,
-    /// For the time at hand: each rank's row, a bit for each rank that has one, and then each rank
-    /// with its row in the low half.
-    table: Vec<u32>,
-    taken: Vec<u64>,
-    keys: Vec<u64>,
-    /// Where runs begin among the keys.
-    starts: Vec<u32>,
+    pub times: Vec<i64>,
+    /// The positions of the rows that were left out.
+    pub expired: Vec<usize>,
+    /// Where the next row goes, for each rank's live rows and then for its replaced ones.
+    places: Vec<u32>,
 }
 
 impl Sorter {
-    /// Takes the rows with their [instants](RowSet::instants).
-    pub fn sort(&mut self, rows: &RowSet, instants: &[Range<usize>], ranks: &Ranks) {
-        self.table.resize(ranks.series.len(), 0);
-        self.taken.resize(ranks.series.len().div_ceil(64), 0);
-        self.rows.clear();
-        self.by_time.clear();
-        let mut instants: Vec<(i64, Range<usize>)> =
-            instants.iter().map(|run| (rows.times[run.start], run.clone())).collect();
-        instants.sort_by_key(|&(time, _)| time);
-        for instants in instants.chunk_by(|a, b| a.0 == b.0) {
-            self.sort_keys(rows, instants.iter().map(|(_, run)| run.clone()), ranks);
-            self.add_runs(instants[0].0, rows, ranks);
-        }
-        self.deal(ranks);
-    }
-
-    /// Puts the rows of one time into `keys`.
-    fn sort_keys(
-        &mut self,
-        rows: &RowSet,
-        instants: impl Iterator<Item = Range<usize>> + Clone,
-        ranks: &Ranks,
-    ) {
-        let Self { table, taken, keys, .. } = self;
-        let key = |rank: usize, row: u32| (rank as u64) << 32 | u64::from(row);
-        let ranked = |run: Range<usize>| {
-            let first = run.start as u32;
-            rows.series[run].iter().map(|&id| ranks.of[id as usize] as usize).zip(first..)
-        };
-        // Two rows can have one key only if one is replaced, so those stay out of the table.
-        let is_sparse = instants.clone().map(|run| run.len()).sum::<usize>() * SPARSE < table.len();
-        let is_tabled = |run: &Range<usize>| !is_sparse && !rows.life_of(run.start).is_replaced();
-
-        keys.clear();
-        let (mut least, mut greatest) = (usize::MAX, 0);
-        for run in instants.clone().filter(is_tabled) {
-            // Neighbours often share a word, which is gathered here instead of in memory.
-            let (mut at, mut word) = (0, 0);
-            for (rank, row) in ranked(run) {
-                table[rank] = row;
-                if rank / 64 != at {
-                    taken[at] |= std::mem::take(&mut word);
-                    at = rank / 64;
-                }
-                word |= 1 << (rank % 64);
-                (least, greatest) = (least.min(at), greatest.max(at));
+    /// Takes rows whose ranks all lie in `some`.
+    pub fn sort(&mut self, rows: &RowSet, some: Range<u32>, order: &Order) {
+        self.deal(rows, some.clone(), order.ranks);
+        self.times.clear();
+        self.times.extend(self.rows.iter().map(|&row| rows.times[row as usize]));
+        self.runs.clear();
+        self.expired.clear();
+        let mut start = 0;
+        for pile in 0..self.places.len() {
+            let (rank, is_replaced) = (some.start + pile as u32 / 2, pile % 2 == 1);
+            let mut at = start..self.places[pile] as usize;
+            start = at.end;
+            if is_replaced && !at.is_empty() {
+                // Those that one write replaced, or one write after another, make a run.
+                self.sort_pile(rows, at.clone(), |row| (rows.life_of(row).until, rows.times[row]));
+                let is_expired = |&row: &usize| rows.life_of(row).above(order.horizon).is_none();
+                let all = self.rows[at.clone()].iter().map(|&row| row as usize);
+                self.expired.extend(all.take_while(is_expired).inspect(|_| at.start += 1));
+            } else if !self.times[at.clone()].is_sorted() {
+                self.sort_pile(rows, at.clone(), |row| (Life::NEVER, rows.times[row]));
             }
-            taken[at] |= word;
+            self.cut(SortedRun { rank, is_replaced, at, period: 0 }, order);
         }
-        for (at, word) in taken.iter_mut().enumerate().take(greatest + 1).skip(least) {
-            let mut word = std::mem::take(word);
-            keys.extend((0..word.count_ones()).map(|_| {
-                let rank = at * 64 + word.trailing_zeros() as usize;
-                word &= word - 1;
-                key(rank, table[rank])
-            }));
-        }
-
-        let tabled = keys.len();
-        let others = instants.filter(|run| !is_tabled(run)).flat_map(ranked);
-        keys.extend(others.map(|(rank, row)| key(rank, row)));
-        if keys.len() > tabled {
-            keys.sort();
+        let place = |run: &SortedRun| (order.ranks.groups[run.rank as usize], run.period);
+        if !self.runs.is_sorted_by_key(place) {
+            self.runs.sort_by_key(place);
         }
     }
 
-    /// Cuts `keys` into runs. Where they end cannot be predicted, so that is found without a branch.
-    fn add_runs(&mut self, time: i64, rows: &RowSet, ranks: &Ranks) {
-        let Self { keys, starts, .. } = self;
-        let parts = |key: u64| ((key >> 32) as u32, rows.life[key as u32 as usize]);
-        if starts.len() <= keys.len() {
-            starts.resize(keys.len() + 1, 0);
-        }
-        let (mut count, mut expected) = (0, (u32::MAX, 0));
-        for (at, &key) in (0..).zip(&*keys) {
-            let (rank, life) = parts(key);
-            starts[count] = at;
-            let goes_on = (rank == expected.0) & (life == expected.1) & ranks.joins[rank as usize];
-            (count, expected) = (count + usize::from(!goes_on), (rank + 1, life));
-        }
-        starts[count] = keys.len() as u32;
-
-        let before = self.rows.len() as u32;
-        self.by_time.extend(starts[..=count].windows(2).map(|ends| {
-            let (rank, life) = parts(keys[ends[0] as usize]);
-            Run { time, life, rank, start: before + ends[0], len: ends[1] - ends[0] }
-        }));
-        self.rows.extend(keys.iter().map(|&key| key as u32));
-    }
-
-    /// Sorts the runs by group, keeping their order within each.
-    fn deal(&mut self, ranks: &Ranks) {
-        let group = |run: &Run| ranks.groups[run.rank as usize] as usize;
-        let groups = self.by_time.iter().map(group);
-        let (first, last) = groups.fold((usize::MAX, 0), |(a, b), it| (a.min(it), b.max(it)));
-        if first >= last {
-            return std::mem::swap(&mut self.runs, &mut self.by_time);
-        }
-        let mut places = vec![0; last - first + 1];
-        self.by_time.iter().for_each(|run| places[group(run) - first] += 1);
+    /// Deals the rows into piles, keeping their order, and leaves the end of each pile in `places`.
+    fn deal(&mut self, rows: &RowSet, some: Range<u32>, ranks: &Ranks) {
+        let is_replaced: Vec<u8> = rows.lives.iter().map(|it| it.is_replaced().into()).collect();
+        let piles = rows.series.iter().zip(&rows.life).map(|(&id, &life)| {
+            2 * (ranks.of[id as usize] - some.start) as usize
+                + usize::from(is_replaced[life as usize])
+        });
+        self.places.clear();
+        self.places.resize(2 * some.len(), 0);
+        self.rows.resize(rows.len(), 0);
+        let (places, sorted) = (&mut self.places[..], &mut self.rows[..]);
+        piles.clone().for_each(|pile| places[pile] += 1);
         let mut count = 0;
-        for place in &mut places {
+        for place in places.iter_mut() {
             (*place, count) = (count, count + *place);
         }
-        self.runs.resize(count, Run::default());
-        for run in &self.by_time {
-            let place = &mut places[group(run) - first];
-            self.runs[*place] = *run;
-            *place += 1;
+        for (pile, row) in piles.zip(0..) {
+            sorted[places[pile] as usize] = row;
+            places[pile] += 1;
+        }
+    }
+
+    fn sort_pile(&mut self, rows: &RowSet, at: Range<usize>, key: impl Fn(usize) -> (Stamp, i64)) {
+        self.rows[at.clone()].sort_by_key(|&row| key(row as usize));
+        for (time, &row) in self.times[at.clone()].iter_mut().zip(&self.rows[at]) {
+            *time = rows.times[row as usize];
+        }
+    }
+
+    /// Adds the runs of one pile.
+    fn cut(&mut self, mut pile: SortedRun, order: &Order) {
+        while !pile.at.is_empty() {
+            let times = &self.times[pile.at.clone()];
+            let mut times = &times[..times.len().min(order.max_run)];
+            if pile.is_replaced {
+                times = times.chunk_by(|a, b| a < b).next().unwrap_or(times);
+            }
+            let period = times[0].div_euclid(order.grain);
+            let last = times[0].saturating_add(order.grain - 1 - times[0].rem_euclid(order.grain));
+            let is_whole = times[times.len() - 1] <= last;
+            let len = if is_whole { times.len() } else { times.partition_point(|&it| it <= last) };
+            self.runs.push(SortedRun { at: pile.at.start..pile.at.start + len, period, ..pile });
+            pile.at.start += len;
         }
     }
 }

@@ -4,7 +4,7 @@ use std::fs::File;
 
 use trefoil_model::Result;
 
-use super::{Reader, Segment, page};
+use super::{Reader, Segment, page, read_each};
 use crate::directory::unreadable;
 use crate::marks::{Absorber, Marked};
 use crate::rowset::RowSet;
@@ -66,7 +66,7 @@ impl Segment {
         let (index, path) = (&self.index, &*self.file.path);
         let file = (&File::open(path).map_err(unreadable(path))?, path);
         let mut all: Vec<usize> = (0..index.series.rosters()).collect();
-        page::read_each(file, &self.contents()?.tiers[0].rosters, &mut all, |at, bytes| {
+        read_each(file, &self.places(index.series)?.rosters, &mut all, |at, bytes| {
             let roster = page::decode_roster((index, index.series), at, bytes, None)?;
             roster.into_iter().for_each(|(_, id)| visit(id));
             Some(())

@@ -1,27 +1,26 @@
 //! A segment's summaries, of its series and of their [cohorts](crate::series::Grain).
 //!
 //! A *tier* is a summary of each of some ranks in each of some periods, kept in [pages](super::page).
-//! The first is that of the series, and has their frames too. Where many series make a cohort there
+//! The first is that of the series. Where several series make a cohort there
 //! are further tiers, whose ranks are cohorts, each under its leader's name.
 //!
 //! Those are a few per cent of a segment, and are as quick to read in one layout as in another. So
 //! when a replica is lost, the panels that cover whole sites or fleets hardly notice.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ColumnType, TimeRange};
 
+use super::cached::Part;
 use super::census::Census;
 use super::page::PAGE_RANKS;
 use super::{Extent, Periods, Ranks};
-use crate::rowset::RowSet;
+use crate::cells::Cells;
 use crate::series::{Dictionary, Grain, Ranking};
 
 /// The lengths of cohorts' periods, in microseconds. Each divides the next.
 const LENGTHS: [i64; 4] = [10_000_000, 60_000_000, 300_000_000, 3_600_000_000];
 /// Cohorts get tiers if they have so many series on average, and a summary stands for so many rows.
-const MIN_SERIES: usize = 16;
+const MIN_SERIES: usize = 3;
 const MIN_ROWS: u64 = 128;
 /// A tier has at least so many times the periods of the next.
 const MIN_STEP: usize = 3;
@@ -65,6 +64,12 @@ impl Places {
     }
 }
 
+impl Part for Places {
+    fn bytes(&self) -> usize {
+        size_of_val(&*self.rosters) + size_of_val(&*self.roster_ends) + size_of_val(&*self.pages)
+    }
+}
+
 /// The tiers of cohorts that a segment is to have, as its rows come.
 pub struct Muster {
     /// Its series are the leaders, and every other series has its leader's rank.
@@ -91,27 +96,22 @@ impl Muster {
             ranks.of[id as usize] = ranks.of[leader as usize];
         }
 
-        let open = |periods: Periods| {
-            let mut census = Census::new(periods, types.to_vec());
-            census.open(0..ranks.series.len() as u32, time);
-            census
-        };
+        let open = |periods: Periods| Census::new(periods, ranks.series.len(), types);
         let chosen = choose(time, rows, series.len(), ranks.series.len());
         let censuses: Vec<Census> = chosen.into_iter().map(open).collect();
         (!censuses.is_empty()).then_some(Self { ranks, censuses })
     }
 
-    /// Takes some rows, in any order, with their [instants](RowSet::instants).
-    pub(super) fn survey(&mut self, rows: &RowSet, instants: &[Range<usize>]) {
-        self.censuses[0].survey(rows, instants, &self.ranks);
+    /// Takes in a live run, as [`Census::add_run`] does.
+    pub(super) fn add_run(&mut self, series: u32, times: &[i64], values: &[Cells], row: usize) {
+        self.censuses[0].add_run(self.ranks.of[series as usize], times, values, row);
     }
 
-    /// The closed census of each tier, the coarsest first, and their ranks.
+    /// The census of each tier, the coarsest first, and their ranks.
     pub(super) fn finish(mut self) -> (Vec<Census>, Ranks) {
-        for at in 0..self.censuses.len() {
+        for at in 1..self.censuses.len() {
             let (finer, rest) = self.censuses.split_at_mut(at);
-            finer.last().inspect(|finer| rest[0].add_up(finer));
-            rest[0].close(self.ranks.series.len() as u32);
+            rest[0].add_up(&finer[at - 1]);
         }
         self.censuses.reverse();
         (self.censuses, self.ranks)
@@ -142,7 +142,8 @@ mod tests {
             ("a flush", 30, 1, 50, &[3, 1][..]),
             ("five minutes", 300, 1, 50, &[30, 5, 1]),
             ("a reading a minute", 3_600, 60, 50, &[12, 1]),
-            ("small cohorts", 3_600, 1, 8, &[]),
+            ("small cohorts", 300, 1, 8, &[5, 1]),
+            ("hardly cohorts", 3_600, 1, 2, &[]),
             ("strays", 300, 300, 50, &[]),
         ] {
             let time = TimeRange { first: 0, last: seconds * 1_000_000 - 1 };

@@ -1,37 +1,42 @@
 //! Writing a segment, in memory that does not depend on its rows.
 //!
-//! The writer is told the series and the periods first. Then it takes one [tract](super::census)
-//! after another, in the layout's order: first all of a tract's rows to survey, and then the same
-//! rows to sort and code. Both may come in pieces.
+//! The writer is told the series, the grain and the periods of the summaries first. Then it takes one
+//! batch of rows after another, each of which belongs after those before it. A batch is
+//! [sorted](super::sort) into runs, the runs are given [time vectors](super::sharing), and then they
+//! are coded a block at a time.
 
-use std::fs::File;
-use std::io::{BufWriter, Write};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use foldhash::HashMap;
-use serde::Serialize;
 use trefoil_exact::Digest;
-use trefoil_model::format::HEADER;
-use trefoil_model::{Layout, Result, Stamp, TimeRange};
+use trefoil_model::{Layout, Result, Stamp};
 
-use super::blocks::{Block, Blocks, STRIPE_BLOCKS};
+use super::blocks::{Block, Blocks, List, MAX_BLOCK_ROWS, Stripe, part_with, parts_of};
 use super::census::Census;
-use super::lazy::Lazy;
-use super::page::{self, PAGE_RANKS};
-use super::sort::{Ranks, Run, Sorter};
-use super::spans::{self, Span};
-use super::tiers::{Muster, Places, Tier};
-use super::{Bounds, Contents, Extent, Index, Periods, Reader, Segment, column};
+use super::column::Encoder;
+use super::keys::{Keys, Place, Run, VectorRef};
+use super::output::Output;
+use super::rice::Packer;
+use super::sharing::{Fit, Sharing};
+use super::sort::{Order, Ranks, SortedRun, Sorter};
+use super::tiers::{Muster, Tier};
+use super::vectors::{MAX_TIMES, MIN_PAGED, PageWriter};
+use super::{Bounds, Extent, Index, Periods, Reader, Segment};
 use crate::cells::Cells;
-use crate::directory::{Directory, Kind, StoredFile, failed};
+use crate::directory::{Directory, Kind, StoredFile};
 use crate::rowset::{Life, RowSet, range_of};
 use crate::series::Dictionary;
-use crate::wire::{put_section, put_signed};
+
+/// Where a block has several parts, those of so many blocks or bytes are written part by part. A scan
+/// of one column then reads long stretches that it wants all of.
+const GROUP_BLOCKS: usize = 32;
+const GROUP_BYTES: usize = 8 << 20;
 
 /// What must be known of a segment before its first row.
 pub struct Outline<'a> {
     pub layout: &'a Layout,
+    pub grain: i64,
     pub stray: bool,
     /// These two may have room for rows that never come.
     pub ranks: &'a Ranks,
@@ -44,21 +49,28 @@ pub struct Outline<'a> {
 pub struct Writer<'a> {
     outline: Outline<'a>,
     dictionary: &'a Dictionary,
-    /// No rows, with the table's values.
-    blank: RowSet,
     file: StoredFile,
     out: Output,
     index: Index,
-    blocks: Vec<Block>,
     census: Census,
     muster: Option<Muster>,
     sorter: Sorter,
-    /// The rows' stamps as they first appear, and the position of each.
-    stamps: Vec<Stamp>,
-    stamp_positions: HashMap<Stamp, u32>,
-    /// The block that is being filled: its spans, and each row's position and place.
-    spans: Vec<Span>,
-    rows: Vec<(u32, u32)>,
+    sharing: Sharing,
+    pages: PageWriter,
+    /// Where each of the shared vectors is, with its page's position, unless it is too short for one.
+    places: Vec<Option<(Place, u32)>>,
+    /// The block at hand: its keys, the position there of each shared vector, and its values.
+    keys: Keys,
+    own_vectors: HashMap<u32, u32>,
+    values: Vec<Cells>,
+    packer: Packer,
+    encoder: Encoder,
+    /// The parts of the blocks that are yet to be written.
+    group: Vec<Vec<Vec<u8>>>,
+    /// All the blocks so far, the places of their parts, and each block's pages of vectors.
+    blocks: Vec<Block>,
+    extents: Vec<Extent>,
+    pages_used: Vec<(usize, u32)>,
     left_out: Digest,
 }
 
@@ -71,111 +83,194 @@ impl<'a> Writer<'a> {
         blank: RowSet,
     ) -> Result<Self> {
         let file = directory.claim(Kind::Segment);
-        let types = blank.values.iter().map(|cells| cells.ty).collect();
+        let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
         Ok(Self {
             out: Output::create(&file.path)?,
-            index: empty_index(&outline),
-            blocks: Vec::new(),
-            census: Census::new(outline.periods, types),
+            index: empty_index(&outline, types.len()),
+            census: Census::new(outline.periods, outline.ranks.series.len(), &types),
             muster,
             sorter: Sorter::default(),
-            stamps: Vec::new(),
-            stamp_positions: HashMap::default(),
-            spans: Vec::new(),
-            rows: Vec::new(),
+            sharing: Sharing::default(),
+            pages: PageWriter::default(),
+            places: Vec::new(),
+            keys: Keys::default(),
+            own_vectors: HashMap::default(),
+            values: blank.values,
+            packer: Packer::default(),
+            encoder: Encoder::default(),
+            group: Vec::new(),
+            blocks: Vec::new(),
+            extents: Vec::new(),
+            pages_used: Vec::new(),
             left_out: Digest::default(),
             outline,
             dictionary,
-            blank,
             file,
         })
     }
 
-    /// Begins a tract: whole groups, over the periods that `time` touches.
-    pub fn open_tract(&mut self, ranks: Range<u32>, time: TimeRange) {
-        self.census.open(ranks, time);
-    }
-
-    /// Takes some of the tract's rows, in any order, with their [instants](RowSet::instants).
-    pub fn survey(&mut self, rows: &RowSet, instants: &[Range<usize>]) {
-        self.census.survey(rows, instants, self.outline.ranks);
-        self.muster.iter_mut().for_each(|muster| muster.survey(rows, instants));
-    }
-
-    pub fn end_survey(&mut self) {
-        self.census.close(self.index.series.ranks);
-    }
-
-    /// Sorts and writes rows of the tract that all belong after those written so far.
-    pub fn append(&mut self, rows: &RowSet, instants: &[Range<usize>]) -> Result<()> {
+    /// Sorts and writes rows of some ranks. They all belong after those written so far.
+    pub fn append(&mut self, rows: &RowSet, some: Range<u32>) -> Result<()> {
+        let Outline { ranks, grain, horizon, block_rows, .. } = self.outline;
+        let block_rows = block_rows.min(MAX_BLOCK_ROWS);
+        let order = Order { ranks, grain, horizon, max_run: block_rows.min(MAX_TIMES / 2) };
         let mut sorter = std::mem::take(&mut self.sorter);
-        sorter.sort(rows, instants, self.outline.ranks);
-        let (mut period_of, mut expired) = (self.index.series.periods.finder(), Vec::new());
-        let mut stamp_of_life = vec![None; rows.lives.len()];
-        for &Run { time, life, mut rank, start, len } in &sorter.runs {
-            let mut positions = &sorter.rows[start as usize..][..len as usize];
-            let Some(Life { from, until }) = rows.lives[life as usize].above(self.outline.horizon)
-            else {
-                expired.extend(positions.iter().map(|&row| row as usize));
-                continue;
-            };
-            let stamp = *stamp_of_life[life as usize].get_or_insert_with(|| self.position(from));
-            let shift = self.census.shift(period_of(time));
-            while !positions.is_empty() {
-                let room = self.outline.block_rows - self.rows.len();
-                let (some, rest) = positions.split_at(room.min(positions.len()));
-                let first = rank.wrapping_add(shift);
-                self.rows
-                    .extend(some.iter().enumerate().map(|(at, &row)| (row, first + at as u32)));
-                let len = some.len() as u32;
-                let span = Span { time, until, rank, len, stamp, ..Span::default() };
-                if !self.spans.last_mut().is_some_and(|last| last.try_extend(&span)) {
-                    self.spans.push(span);
-                }
-                (positions, rank) = (rest, rank + len);
-                if some.len() == room {
-                    self.end_block(&rows.values)?;
-                }
+        sorter.sort(rows, some, &order);
+        self.left_out += rows.digest_of(&sorter.expired, self.dictionary);
+        self.index.row_bytes += rows.bytes_without(&sorter.expired) as u64;
+
+        let fits = self.find_vectors(rows, &sorter);
+        self.write_vectors()?;
+        let (mut start, mut in_block) = (0, 0);
+        for (at, run) in sorter.runs.iter().enumerate() {
+            in_block += run.at.len();
+            if sorter.runs.get(at + 1).is_none_or(|next| in_block + next.at.len() > block_rows) {
+                self.write_block(rows, &sorter, &sorter.runs[start..=at], &fits[start..=at])?;
+                (start, in_block) = (at + 1, 0);
             }
         }
+        self.sharing.end_batch();
+        self.places.truncate(self.sharing.written);
         self.sorter = sorter;
-        self.left_out += rows.digest_of(&expired, self.dictionary);
-        self.index.row_bytes += rows.bytes_without(&expired) as u64;
-        if self.rows.is_empty() { Ok(()) } else { self.end_block(&rows.values) }
+        Ok(())
     }
 
-    fn position(&mut self, stamp: Stamp) -> u32 {
-        *self.stamp_positions.entry(stamp).or_insert_with(|| {
-            self.stamps.push(stamp);
-            self.stamps.len() as u32 - 1
-        })
-    }
+    fn find_vectors(&mut self, rows: &RowSet, sorter: &Sorter) -> Vec<Fit> {
+        let from =
+            |life: &Life| life.above(self.outline.horizon).map_or(Life::ALWAYS, |it| it.from);
+        let of_lives: Vec<i64> = rows.lives.iter().map(|life| from(life).0).collect();
+        let last = of_lives.iter().copied().max().map_or(Life::ALWAYS, Stamp);
+        self.index.last_written = self.index.last_written.max(last);
 
-    fn end_block(&mut self, values: &[Cells]) -> Result<()> {
-        let Self { index, spans, rows, census, .. } = self;
-        for span in spans.iter().filter(|span| span.until != Life::NEVER) {
-            index.replaced_rows += u64::from(span.len);
-            index.last_replaced = index.last_replaced.max(span.until);
+        let gather = |run: &SortedRun, stamps: &mut Vec<i64>| {
+            let lives = sorter.rows[run.at.clone()].iter().map(|&row| rows.life[row as usize]);
+            stamps.clear();
+            stamps.extend(lives.map(|life| of_lives[life as usize]));
+        };
+        let (mut fits, mut stamps) = (Vec::with_capacity(sorter.runs.len()), Vec::new());
+        for run in &sorter.runs {
+            gather(run, &mut stamps);
+            fits.push(self.sharing.find(&sorter.times[run.at.clone()], &stamps));
         }
-        let extent = self.out.put(|out| {
-            spans::encode(spans, out);
-            let mut section = Vec::new();
-            for (cells, frames) in values.iter().zip(&census.frames) {
-                section.clear();
-                let rows = rows.iter().map(|&(row, place)| (row as usize, frames[place as usize]));
-                column::encode(cells, rows, &mut section);
-                put_section(out, &section);
+        for (run, fit) in sorter.runs.iter().zip(&mut fits) {
+            if self.sharing.is_stale(fit) {
+                gather(run, &mut stamps);
+                *fit = self.sharing.refit(fit.vector, &sorter.times[run.at.clone()], &stamps);
             }
-        })?;
+        }
+        fits
+    }
+
+    /// Puts the new vectors into pages.
+    fn write_vectors(&mut self) -> Result<()> {
+        for vector in &self.sharing.vectors[self.sharing.written..] {
+            self.places.push((vector.times.len() >= MIN_PAGED).then(|| {
+                let (number, page) = self.pages.add(vector, &mut self.packer);
+                let regular = |step| Place::Regular { number, first: vector.times[0], step };
+                (vector.step().map_or(Place::Paged(number), regular), page)
+            }));
+            if self.pages.is_full() {
+                self.pages.end_page(|bytes| self.out.put_bytes(bytes))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_block(
+        &mut self,
+        rows: &RowSet,
+        sorter: &Sorter,
+        runs: &[SortedRun],
+        fits: &[Fit],
+    ) -> Result<()> {
+        self.keys.clear();
+        self.own_vectors.clear();
+        self.values.iter_mut().for_each(Cells::clear);
+        for (run, fit) in runs.iter().zip(fits) {
+            let positions = sorter.rows[run.at.clone()].iter().map(|&row| row as usize);
+            let (row, times) = (self.keys.rows(), &sorter.times[run.at.clone()]);
+            self.add_keys(run, fit);
+            for (cells, all) in self.values.iter_mut().zip(&rows.values) {
+                cells.extend(all, positions.clone());
+            }
+            if run.is_replaced {
+                self.keys.untils.extend(positions.map(|row| rows.life_of(row).until.0));
+            } else {
+                let series = self.outline.ranks.series[run.rank as usize];
+                self.census.add_run(run.rank, times, &self.values, row);
+                self.muster.iter_mut().for_each(|it| it.add_run(series, times, &self.values, row));
+            }
+        }
+
+        let Self { index, keys, .. } = self;
+        let last = keys.untils.iter().copied().max().map_or(Life::ALWAYS, Stamp);
+        index.last_replaced = index.last_replaced.max(last);
+        index.replaced_rows += keys.untils.len() as u64;
+        index.rows += keys.rows() as u64;
+        let ends = runs.iter().flat_map(|run| [run.at.start, run.at.end - 1]);
+        let stretches = runs.chunk_by(|a, b| b.rank.wrapping_sub(a.rank) <= 1);
         let bounds = Bounds::new(
-            spans.iter().map(|span| span.time),
-            spans.iter().map(|span| [span.rank, span.rank + span.len - 1]),
+            ends.map(|at| sorter.times[at]),
+            stretches.map(|some| [some[0].rank, some[some.len() - 1].rank]),
             &self.outline.ranks.series,
         );
-        self.blocks.push(Block { extent, rows: rows.len() as u32, bounds });
-        index.rows += rows.len() as u64;
-        spans.clear();
-        rows.clear();
+        self.blocks.push(Block { rows: keys.rows() as u32, bounds });
+
+        let mut parts = vec![Vec::new(); parts_of(index.values)];
+        keys.encode(bounds.time.first, &mut self.packer, &mut parts[0]);
+        for cells in &self.values {
+            let part = &mut parts[part_with(cells.value, index.values)];
+            self.encoder.encode(cells, &keys.runs, part);
+        }
+        let is_single = parts.len() == 1;
+        self.group.push(parts);
+        let bytes: usize = self.group.iter().flatten().map(Vec::len).sum();
+        if is_single || self.group.len() == GROUP_BLOCKS || bytes >= GROUP_BYTES {
+            self.write_group()?;
+        }
+        Ok(())
+    }
+
+    fn add_keys(&mut self, run: &SortedRun, fit: &Fit) {
+        let Self { keys, sharing, .. } = self;
+        let vector = *self.own_vectors.entry(fit.vector).or_insert_with(|| {
+            let shared = &sharing.vectors[fit.vector as usize];
+            let place = if let Some((place, page)) = self.places[fit.vector as usize] {
+                let used = (self.blocks.len(), page);
+                self.pages_used.extend((self.pages_used.last() != Some(&used)).then_some(used));
+                place
+            } else {
+                keys.times.extend(&shared.times);
+                keys.stamps.extend(&shared.stamps);
+                Place::Inline(keys.times.len() - shared.times.len())
+            };
+            keys.vectors.push(VectorRef { len: shared.times.len() as u32, place });
+            keys.vectors.len() as u32 - 1
+        });
+        let wide = |some: &Range<u32>| some.start as usize..some.end as usize;
+        let (row, first_gap) = (keys.rows() as u32, keys.gaps.len() as u32);
+        keys.gaps.extend_from_slice(&sharing.differences.gaps[wide(&fit.gaps)]);
+        let restamped = sharing.differences.restamped[wide(&fit.restamped)].iter();
+        keys.restamped.extend(restamped.map(|&(at, stamp)| (row + at, stamp)));
+        keys.runs.push(Run {
+            series: self.outline.ranks.series[run.rank as usize],
+            vector,
+            gaps: first_gap..keys.gaps.len() as u32,
+            row,
+            len: run.at.len() as u32,
+            is_replaced: run.is_replaced,
+        });
+    }
+
+    fn write_group(&mut self) -> Result<()> {
+        let (start, parts) = (self.extents.len(), parts_of(self.index.values));
+        self.extents.resize(start + parts * self.group.len(), Extent::default());
+        for part in 0..parts {
+            for (at, block) in self.group.iter().enumerate() {
+                self.extents[start + at * parts + part] = self.out.put_bytes(&block[part])?;
+            }
+        }
+        self.group.clear();
         Ok(())
     }
 
@@ -186,51 +281,67 @@ impl<'a> Writer<'a> {
         if self.blocks.is_empty() {
             return Ok((None, self.left_out));
         }
-        let mut contents = Contents { tiers: self.write_tiers()?, stripes: Vec::new() };
-        let Self { mut index, mut out, file, stamps, outline: Outline { ranks, .. }, .. } = self;
-        drop((self.census, self.sorter));
-        index.last_written = stamps.iter().copied().max().unwrap_or(Life::ALWAYS);
-        index.stamps = out.put(|bytes| {
-            let mut previous = 0;
-            for stamp in &stamps {
-                put_signed(bytes, stamp.0.wrapping_sub(previous));
-                previous = stamp.0;
-            }
-        })?;
-        let stripe = |blocks: &[Block]| {
-            let bounds = || blocks.iter().map(|block| block.bounds);
-            let times = bounds().flat_map(|bounds| [bounds.time.first, bounds.time.last]);
-            let stretches = bounds().flat_map(|bounds| bounds.series);
-            let stretches = stretches.map(|ends| ends.map(|series| ranks.of[series as usize]));
-            Bounds::new(times, stretches, &ranks.series)
-        };
-        contents.stripes = self.blocks.chunks(STRIPE_BLOCKS).map(stripe).collect();
-        index.time = range_of(contents.stripes.iter().flat_map(|s| [s.time.first, s.time.last]));
-        index.blocks = Blocks::new(&self.blocks, out.put_plain(&self.blocks)?);
-        index.contents = Lazy::at(out.put_plain(&contents)?);
-
-        out.file.flush().map_err(failed(&file.path))?;
-        index.digest = read_back(&index, &file.path, self.dictionary, self.blank)?;
+        self.write_group()?;
+        self.pages.end_page(|bytes| self.out.put_bytes(bytes))?;
+        self.write_lists()?;
+        self.write_tiers()?;
+        let Self { mut index, mut out, file, .. } = self;
+        drop((self.census, self.sorter, self.sharing));
+        out.flush()?;
+        index.digest = read_back(&index, &file.path, self.dictionary, RowSet::of(self.values))?;
+        // Reading it back is no reason to keep its index in memory.
+        index.cached = Default::default();
         Ok((Some(out.end(directory, file, index)?), self.left_out))
     }
 
-    fn write_tiers(&mut self) -> Result<Vec<Places>> {
-        let mut tiers = vec![self.out.put_tier(self.outline.ranks, &self.census)?];
+    fn write_lists(&mut self) -> Result<()> {
+        let (ranks, parts) = (self.outline.ranks, parts_of(self.index.values));
+        let most_rows = self.blocks.iter().map(|block| block.rows).max().unwrap_or(0);
+        let mut all = Blocks { count: self.blocks.len(), most_rows, stripes: Vec::new() };
+        let (len, mut used) = (all.stripe_len(), &self.pages_used[..]);
+        for (stripe, blocks) in self.blocks.chunks(len).enumerate() {
+            let (own, later) = used.split_at(used.partition_point(|it| it.0 / len <= stripe));
+            let mut pages: Vec<u32> = own.iter().map(|&(_, page)| page).collect();
+            used = later;
+            pages.sort_unstable();
+            pages.dedup();
+            let list = List {
+                blocks: blocks.into(),
+                extents: self.extents[stripe * len * parts..][..blocks.len() * parts].into(),
+                pages: pages.into_iter().map(|page| self.pages.pages[page as usize]).collect(),
+            };
+            let list = self.out.put(|bytes| list.encode(&mut self.packer, bytes))?;
+
+            let times = blocks.iter().flat_map(|it| [it.bounds.time.first, it.bounds.time.last]);
+            let stretches = blocks.iter().flat_map(|block| block.bounds.series);
+            let stretches = stretches.map(|ends| ends.map(|series| ranks.of[series as usize]));
+            all.stripes.push(Stripe { bounds: Bounds::new(times, stretches, &ranks.series), list });
+        }
+        let times = all.stripes.iter().flat_map(|it| [it.bounds.time.first, it.bounds.time.last]);
+        (self.index.time, self.index.blocks) = (range_of(times), all);
+        Ok(())
+    }
+
+    fn write_tiers(&mut self) -> Result<()> {
+        let index = &mut self.index;
+        index.tiers.push(self.out.put_tier(self.outline.ranks, &self.census)?);
         if let Some((censuses, ranks)) = self.muster.take().map(Muster::finish) {
             for census in censuses {
-                let (number, periods) = (tiers.len(), census.periods);
-                self.index.cohorts.push(Tier { number, ranks: ranks.series.len() as u32, periods });
-                tiers.push(self.out.put_tier(&ranks, &census)?);
+                let (number, periods) = (index.tiers.len(), census.periods);
+                index.cohorts.push(Tier { number, ranks: ranks.series.len() as u32, periods });
+                index.tiers.push(self.out.put_tier(&ranks, &census)?);
             }
         }
-        Ok(tiers)
+        Ok(())
     }
 }
 
-pub(super) fn empty_index(outline: &Outline) -> Index {
+pub(super) fn empty_index(outline: &Outline, values: usize) -> Index {
     let series = &outline.ranks.series;
     Index {
         layout: outline.layout.clone(),
+        grain: outline.grain,
+        values,
         time: range_of([]),
         stray: outline.stray,
         rows: 0,
@@ -243,8 +354,8 @@ pub(super) fn empty_index(outline: &Outline) -> Index {
         blocks: Blocks::default(),
         series: Tier { number: 0, ranks: series.len() as u32, periods: outline.periods },
         cohorts: Vec::new(),
-        contents: Lazy::default(),
-        stamps: Extent::default(),
+        tiers: Vec::new(),
+        cached: Default::default(),
     }
 }
 
@@ -256,72 +367,10 @@ fn read_back(
 ) -> Result<Digest> {
     let mut reader = Reader::open(index, path, (0..index.blocks.len() as u32).collect(), &rows)?;
     let mut digest = Digest::default();
+    rows.clear();
     while reader.read_all(index, &mut rows)? {
         digest += rows.digest(dictionary);
         rows.clear();
     }
     Ok(digest)
-}
-
-/// A segment file that is being written.
-pub(super) struct Output {
-    path: PathBuf,
-    file: BufWriter<File>,
-    offset: u64,
-    scratch: Vec<u8>,
-}
-
-impl Output {
-    pub fn create(path: &Path) -> Result<Self> {
-        let mut file = BufWriter::with_capacity(1 << 18, File::create(path).map_err(failed(path))?);
-        file.write_all(&HEADER).map_err(failed(path))?;
-        Ok(Self { path: path.into(), file, offset: HEADER.len() as u64, scratch: Vec::new() })
-    }
-
-    /// Appends the bytes that `encode` makes.
-    pub fn put(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> Result<Extent> {
-        self.scratch.clear();
-        encode(&mut self.scratch);
-        self.file.write_all(&self.scratch).map_err(failed(&self.path))?;
-        let (len, checksum) = (self.scratch.len() as u32, crc32fast::hash(&self.scratch));
-        let extent = Extent { offset: self.offset, len, checksum };
-        self.offset = extent.end();
-        Ok(extent)
-    }
-
-    pub fn put_plain(&mut self, value: &impl Serialize) -> Result<Extent> {
-        self.put(|bytes| _ = postcard::to_io(value, bytes).expect("plain data serialises"))
-    }
-
-    /// Appends the rosters, and gives places that have room for their pages.
-    pub fn put_rosters(&mut self, ranks: &Ranks, periods: Periods) -> Result<Places> {
-        let mut places = Places::default();
-        for series in ranks.series.chunks(PAGE_RANKS) {
-            places.rosters.push(self.put(|bytes| page::encode_roster(series, bytes))?);
-            places.roster_ends.push([series[0], series[series.len() - 1]]);
-        }
-        places.pages = vec![Extent::default(); periods.len() * places.rosters.len()];
-        Ok(places)
-    }
-
-    /// Pages lie in the order of the rows, so that what a layout keeps together is read in one go.
-    fn put_tier(&mut self, ranks: &Ranks, census: &Census) -> Result<Places> {
-        let mut places = self.put_rosters(ranks, census.periods)?;
-        let rosters = places.rosters.len();
-        let mut order: Vec<usize> = (0..places.pages.len()).collect();
-        order.sort_by_key(|page| ranks.groups[page % rosters * PAGE_RANKS]);
-        for at in order {
-            places.pages[at] =
-                self.put(|bytes| bytes.extend(census.page(at / rosters, at % rosters)))?;
-        }
-        Ok(places)
-    }
-
-    /// Appends the index, and makes the file durable.
-    pub fn end(mut self, directory: &Directory, file: StoredFile, index: Index) -> Result<Segment> {
-        let index_extent = self.put_plain(&index)?;
-        self.file.flush().map_err(failed(&self.path))?;
-        directory.sync(self.file.get_ref(), &self.path)?;
-        Ok(Segment::new(file, index_extent, index.into()))
-    }
 }

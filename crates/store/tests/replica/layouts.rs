@@ -1,5 +1,6 @@
 //! That layouts are real: rows are stored in their order, and each suits its own queries.
 
+use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use rand::prelude::*;
 use trefoil_model::ColumnType::{Float64, Int32, Text, Timestamp};
 use trefoil_model::{Filter, TagSet, TimeRange};
@@ -22,12 +23,20 @@ fn a_copy_keeps_its_peers_order_until_merged_and_then_has_its_own() {
         let segments = inspect(dirs[1].path(), usize::MAX).unwrap();
         assert!(segments.len() > 1);
         for segment in segments {
-            let key = |row: &StoredRow| -> Vec<Cell> {
+            // The time counts first at the grain, and last exactly. Replaced rows follow a series' live ones.
+            let key = |row: &StoredRow| -> (Vec<Cell>, bool, i64) {
+                let mut time = 0;
                 let cell = |(name, text): (&&str, String)| match *name {
                     "b" | "c" => Cell::Integer(text.parse().unwrap()),
+                    "time" => {
+                        time = string_to_timestamp_nanos(&text).unwrap() / 1_000;
+                        Cell::Integer(time.div_euclid(segment.grain))
+                    }
                     _ => Cell::Text(text),
                 };
-                order.iter().zip(row.cells.iter().flatten().cloned()).map(cell).collect()
+                let cells =
+                    order.iter().zip(row.cells.iter().flatten().cloned()).map(cell).collect();
+                (cells, row.replaced_at.is_some(), if row.replaced_at.is_some() { 0 } else { time })
             };
             assert_eq!(segment.order, order);
             assert_eq!(segment.stored_rows.len() as u64, segment.rows);

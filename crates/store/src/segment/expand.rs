@@ -1,0 +1,210 @@
+//! Expanding a block's [keys](super::keys) into a series, a time and perhaps a life for each wanted row.
+//!
+//! The part of each time vector that lies in the sieve's time is found once for the block. A run's
+//! times are then copied from there, a stretch between two gaps at a time.
+
+use std::fs::File;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use trefoil_model::{Result, Stamp, TimeRange};
+
+use super::column::Pick;
+use super::keys::{Gap, Keys, Place, Run, VectorRef};
+use super::read::Wanted;
+use super::vectors::{Page, PageRef};
+use super::{Index, malformed};
+use crate::rowset::{Life, RowSet};
+use crate::scan::Sieve;
+
+/// A reader holds on to pages of vectors until they have so many times.
+const MAX_HELD_TIMES: usize = 1 << 20;
+
+/// A segment, and the pages of vectors that the block at hand may use.
+type Pages<'a> = (&'a Index, (&'a File, &'a Path), &'a [PageRef]);
+
+/// The part of a vector that lies in the sieve's time.
+#[derive(Clone)]
+struct Window {
+    /// Positions in the vector.
+    within: Range<usize>,
+    /// Where its first time is in [`Expander::times`].
+    start: usize,
+}
+
+/// Expands one block after another, in the same memory.
+#[derive(Default)]
+pub struct Expander {
+    /// By the numbers of their first vectors.
+    held: HashMap<u32, Arc<Page>>,
+    held_times: usize,
+    /// For each of the block's vectors, once a run has wanted it.
+    windows: Vec<Option<Window>>,
+    /// The windows' times end to end, and for each the position of its life in the output.
+    times: Vec<i64>,
+    lives: Vec<u32>,
+    picks: Vec<Pick>,
+}
+
+impl Expander {
+    /// Appends the keys of the wanted rows to `out`, and says which rows of which runs they are.
+    pub fn expand(
+        &mut self,
+        pages: Pages,
+        keys: &Keys,
+        (sieve, wanted): (&Sieve, Wanted),
+        out: &mut RowSet,
+    ) -> Result<&[Pick]> {
+        self.windows.clear();
+        self.windows.resize(keys.vectors.len(), None);
+        self.times.clear();
+        self.lives.clear();
+        self.picks.clear();
+        let (mut untils, mut restamped) = (&keys.untils[..], &keys.restamped[..]);
+        for (at, run) in keys.runs.iter().enumerate() {
+            let has_untils = run.is_replaced && wanted.lives;
+            let own_untils = if has_untils { untils.split_off(..run.len as usize) } else { None };
+            if !sieve.wants(run.series) || run.is_replaced && !wanted.replaced {
+                continue;
+            }
+            let window = match &self.windows[run.vector as usize] {
+                Some(window) => window.clone(),
+                None => {
+                    let vector = keys.vectors[run.vector as usize];
+                    let window = self.open(pages, keys, vector, (sieve.time, wanted), out)?;
+                    self.windows[run.vector as usize].insert(window).clone()
+                }
+            };
+            let gaps = &keys.gaps[run.gaps.start as usize..run.gaps.end as usize];
+            let start = out.len();
+            let first = for_each_stretch(gaps, &window, |stretch| {
+                out.times.extend_from_slice(&self.times[stretch.clone()]);
+                if wanted.lives {
+                    out.life.extend_from_slice(&self.lives[stretch]);
+                }
+            });
+            let rows = first..first + out.times.len() - start;
+            if rows.is_empty() {
+                continue;
+            }
+            out.series.resize(out.times.len(), run.series);
+            out.long_runs.push(start as u32..out.len() as u32);
+            if wanted.lives {
+                while restamped.first().is_some_and(|&(row, _)| row < run.row) {
+                    restamped = &restamped[1..];
+                }
+                correct_lives(run, rows.clone(), restamped, own_untils, out);
+            }
+            self.picks.push(Pick { run: at, rows });
+        }
+        Ok(&self.picks)
+    }
+
+    /// Finds the part of a vector that lies in `time`, and adds its lives to `out` if they are wanted.
+    fn open(
+        &mut self,
+        pages: Pages,
+        keys: &Keys,
+        VectorRef { len, place }: VectorRef,
+        (time, wanted): (TimeRange, Wanted),
+        out: &mut RowSet,
+    ) -> Result<Window> {
+        let (len, start, page) = (len as usize, self.times.len(), &mut None);
+        let (times, stamps, first) = match place {
+            Place::Inline(first) => (&keys.times, &keys.stamps, first),
+            Place::Regular { first, step, .. } if !wanted.lives => {
+                let up_to = |time: i64| match time < first {
+                    true => 0,
+                    false => (time.abs_diff(first) / step as u64).min(len as u64 - 1) as usize + 1,
+                };
+                let from = time.first.checked_sub(1).map_or(0, up_to);
+                let within = from..up_to(time.last).max(from);
+                self.times.extend(within.clone().map(|at| first + at as i64 * step));
+                return Ok(Window { within, start });
+            }
+            Place::Paged(number) | Place::Regular { number, .. } => {
+                let (found, at) = self.page_with(number, pages, wanted.lives)?;
+                let page: &Page = page.insert(found);
+                let first = page.start_of(at, len).ok_or_else(|| malformed(pages.1.1))?;
+                (&page.times, &page.stamps, first)
+            }
+        };
+        let times = &times[first..first + len];
+        let from = times.partition_point(|&it| it < time.first);
+        let within = from..times.partition_point(|&it| it <= time.last).max(from);
+        self.times.extend_from_slice(&times[within.clone()]);
+        if wanted.lives {
+            let stamps = stamps[first..][within.clone()].iter();
+            self.lives.extend(stamps.map(|&stamp| out.add_life(Life::starting(Stamp(stamp)))));
+        }
+        Ok(Window { within, start })
+    }
+
+    /// The page that has a vector, and the vector's position in it. Few queries want stamps, so pages
+    /// that have them stay out of the cache.
+    fn page_with(
+        &mut self,
+        number: u32,
+        (index, (file, path), pages): Pages,
+        with_stamps: bool,
+    ) -> Result<(Arc<Page>, usize)> {
+        let page = pages[..pages.partition_point(|page| page.first <= number)].last();
+        let &PageRef { first, extent } = page.ok_or_else(|| malformed(path))?;
+        let at = number.wrapping_sub(first) as usize;
+        if let Some(page) = self.held.get(&first) {
+            return Ok((Arc::clone(page), at));
+        }
+        let page = if with_stamps {
+            Page::decode(&extent.read(file, path)?, true).ok_or_else(|| malformed(path))?.into()
+        } else {
+            index.cached.get(path, extent, |bytes| Page::decode(bytes, false))?
+        };
+        if self.held_times > MAX_HELD_TIMES {
+            self.held.clear();
+            self.held_times = 0;
+        }
+        self.held_times += page.times.len();
+        self.held.insert(first, Arc::clone(&page));
+        Ok((page, at))
+    }
+}
+
+/// Gives `visit` the positions in [`Expander::times`] of each stretch that a run has within a window,
+/// and says how many rows the run has before the window.
+#[inline(always)]
+fn for_each_stretch(gaps: &[Gap], window: &Window, mut visit: impl FnMut(Range<usize>)) -> usize {
+    let Range { start, end } = window.within;
+    let (mut gaps, mut at, mut before) = (gaps.iter(), 0, 0);
+    while at < end {
+        let (kept, skipped) = gaps.next().map_or((end, 0), |it| (it.kept as usize, it.skipped));
+        let (from, to) = (at.max(start), (at + kept).min(end));
+        before += (at + kept).min(start).saturating_sub(at);
+        if from < to {
+            visit(window.start + from - start..window.start + to - start);
+        }
+        at += kept + skipped as usize;
+    }
+    before
+}
+
+/// Gives the last rows of `out`, which are these `rows` of a run, the lives that its vector does not tell.
+fn correct_lives(
+    run: &Run,
+    rows: Range<usize>,
+    restamped: &[(u32, i64)],
+    untils: Option<&[i64]>,
+    out: &mut RowSet,
+) {
+    let first = out.life.len() - rows.len();
+    let own = restamped.iter().map(|&(row, stamp)| (row.wrapping_sub(run.row) as usize, stamp));
+    for (row, stamp) in own.take_while(|&(row, _)| row < rows.end) {
+        if row >= rows.start {
+            out.life[first + row - rows.start] = out.add_life(Life::starting(Stamp(stamp)));
+        }
+    }
+    for (at, &until) in (first..).zip(untils.map_or(&[][..], |untils| &untils[rows])) {
+        out.life[at] = out.add_life(Life { until: Stamp(until), ..out.life_of(at) });
+    }
+}

@@ -1,0 +1,299 @@
+//! The keys and lives of a block's rows.
+//!
+//! A block is a list of *runs*: rows of one series, with rising times. A run does not store its times.
+//! It names a [time vector](super::vectors) that has them all, and lists its *gaps*, where the vector
+//! has times that the run lacks. The vector gives each time a stamp too, and a row that was written
+//! at another is listed apart. Rows that have been replaced are in runs of their own.
+//!
+//! ```text
+//! keys  = counts | pack of: series, vectors, gaps and replaced runs; the block's list of vectors
+//! lives = count | pack of: short vectors' stamps; rows with other stamps; when rows were replaced
+//! ```
+//!
+//! The lives are decoded only for a merge, or for a snapshot that is older than the segment.
+
+use std::ops::Range;
+
+use super::rice::{Packer, Unpacker};
+use super::vectors::{MAX_TIMES, MIN_PAGED, common_unit};
+use crate::wire::{Cursor, put_section, put_unsigned};
+
+#[derive(Clone, Debug, Default)]
+pub struct Run {
+    pub series: u32,
+    /// Its vector's position in [`Keys::vectors`], and its gaps' in [`Keys::gaps`].
+    pub vector: u32,
+    pub gaps: Range<u32>,
+    /// Its first row's position in the block, and how many rows it has.
+    pub row: u32,
+    pub len: u32,
+    pub is_replaced: bool,
+}
+
+impl Run {
+    #[inline]
+    pub fn rows(&self) -> Range<usize> {
+        self.row as usize..(self.row + self.len) as usize
+    }
+}
+
+/// After the gap before it, a run has `kept` of its vector's times, and then lacks `skipped` of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Gap {
+    pub kept: u32,
+    pub skipped: u32,
+}
+
+/// Where a block finds one of its time vectors.
+#[derive(Clone, Copy, Debug)]
+pub enum Place {
+    /// It is short, and the block has it, from this position of [`Keys::times`] on.
+    Inline(usize),
+    /// It has this number in the segment's pages of vectors.
+    Paged(u32),
+    /// Likewise, but its times are evenly spaced, so its page is only needed for its stamps.
+    Regular { number: u32, first: i64, step: i64 },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct VectorRef {
+    pub len: u32,
+    pub place: Place,
+}
+
+/// The keys and lives of one block after another, in the same memory.
+#[derive(Default)]
+pub struct Keys {
+    pub runs: Vec<Run>,
+    pub gaps: Vec<Gap>,
+    pub vectors: Vec<VectorRef>,
+    /// The inline vectors, end to end.
+    pub times: Vec<i64>,
+    pub stamps: Vec<i64>,
+    /// The rows whose stamps are not their vectors', in order, each with its own.
+    pub restamped: Vec<(u32, i64)>,
+    /// When each row of the replaced runs was replaced.
+    pub untils: Vec<i64>,
+    scratch: [Vec<i64>; 3],
+}
+
+impl Keys {
+    pub fn clear(&mut self) {
+        self.runs.clear();
+        self.gaps.clear();
+        self.vectors.clear();
+        self.times.clear();
+        self.stamps.clear();
+        self.restamped.clear();
+        self.untils.clear();
+    }
+
+    pub fn rows(&self) -> usize {
+        self.runs.last().map_or(0, |run| run.rows().end)
+    }
+
+    /// Appends two sections: the keys, whose times are counted from `origin`, and the lives.
+    pub fn encode(&self, origin: i64, packer: &mut Packer, out: &mut Vec<u8>) {
+        let Self { runs, gaps, vectors, .. } = self;
+        // For each vector whose times the block gives: the first, and the steps from that.
+        let (mut firsts, mut steps) = (Vec::new(), Vec::new());
+        for vector in vectors {
+            match vector.place {
+                Place::Inline(start) => {
+                    let times = &self.times[start..][..vector.len as usize];
+                    firsts.push(times[0].wrapping_sub(origin));
+                    steps.extend(times.windows(2).map(|pair| pair[1] - pair[0]));
+                }
+                Place::Regular { first, step, .. } => {
+                    firsts.push(first.wrapping_sub(origin));
+                    steps.push(step);
+                }
+                Place::Paged(_) => {}
+            }
+        }
+        let unit = common_unit(steps.iter().chain(&firsts).copied());
+        let replaced = || (0..).zip(runs).filter(|(_, run)| run.is_replaced).map(|(at, _)| at);
+
+        let (mut bytes, mut values) = (Vec::new(), Vec::new());
+        for count in [runs.len(), vectors.len(), replaced().count(), runs[0].series as usize] {
+            put_unsigned(&mut bytes, count as u64);
+        }
+        put_unsigned(&mut bytes, unit as u64);
+        let mut push = |sequence: &mut dyn Iterator<Item = i64>| {
+            values.clear();
+            values.extend(sequence);
+            packer.push(&values);
+        };
+        push(&mut runs.windows(2).map(|it| i64::from(it[1].series) - i64::from(it[0].series)));
+        push(&mut vectors.iter().map(|vector| vector.len.into()));
+        push(&mut vectors.iter().filter_map(|vector| match vector.place {
+            Place::Inline(_) => None,
+            Place::Paged(number) => Some(2 * i64::from(number)),
+            Place::Regular { number, .. } => Some(2 * i64::from(number) + 1),
+        }));
+        push(&mut firsts.iter().map(|first| first / unit));
+        push(&mut steps.iter().map(|step| step / unit));
+        push(&mut runs.iter().filter(|_| vectors.len() > 1).map(|run| run.vector.into()));
+        push(&mut runs.iter().map(|run| run.gaps.len() as i64));
+        push(&mut gaps.iter().map(|gap| gap.kept.into()));
+        push(&mut gaps.iter().map(|gap| gap.skipped.into()));
+        push(&mut replaced());
+        packer.finish(&mut bytes);
+        put_section(out, &bytes);
+
+        bytes.clear();
+        if self.stamps.len() + self.restamped.len() + self.untils.len() > 0 {
+            put_unsigned(&mut bytes, self.restamped.len() as u64);
+            packer.push(&self.stamps);
+            packer.push(&Vec::from_iter(self.restamped.iter().map(|&(row, _)| row.into())));
+            packer.push(&Vec::from_iter(self.restamped.iter().map(|&(_, stamp)| stamp)));
+            packer.push(&self.untils);
+            packer.finish(&mut bytes);
+        }
+        put_section(out, &bytes);
+    }
+
+    /// Replaces them by the keys of a block that has so many `rows`, and series below a bound. If none
+    /// of its series is wanted, that leaves no runs.
+    pub fn decode(
+        &mut self,
+        bytes: &[u8],
+        (origin, rows, series_bound): (i64, u32, u32),
+        is_wanted: impl Fn(u32) -> bool,
+    ) -> Option<()> {
+        self.clear();
+        let mut bytes = Cursor(bytes);
+        let [runs, vectors, replaced] = [bytes.size()?, bytes.size()?, bytes.size()?];
+        let (mut series, unit) = (bytes.size()? as u32, bytes.unsigned()? as i64);
+        let fits = (1..=rows as usize).contains(&runs) && vectors <= runs && replaced <= runs;
+        let mut pack = Unpacker::new(bytes.0).filter(|_| fits)?;
+
+        pack.read(runs - 1, &mut self.scratch[0])?;
+        let (mut any_wanted, mut greatest) = (false, 0);
+        self.runs.extend([0].iter().chain(&self.scratch[0]).map(|&step| {
+            series = series.wrapping_add(step as u32);
+            (any_wanted, greatest) = (any_wanted | is_wanted(series), greatest.max(series));
+            Run { series, ..Run::default() }
+        }));
+        (greatest < series_bound).then_some(())?;
+        if !any_wanted {
+            self.runs.clear();
+            return Some(());
+        }
+        self.decode_vectors(&mut pack, vectors, origin, unit)?;
+        self.decode_gaps(&mut pack, rows)?;
+        pack.read(replaced, &mut self.scratch[0])?;
+        for &run in &self.scratch[0] {
+            self.runs.get_mut(run as usize)?.is_replaced = true;
+        }
+        Some(())
+    }
+
+    fn decode_vectors(
+        &mut self,
+        pack: &mut Unpacker,
+        count: usize,
+        origin: i64,
+        unit: i64,
+    ) -> Option<()> {
+        let [lens, firsts, steps] = &mut self.scratch;
+        pack.read(count, lens)?;
+        lens.iter().all(|len| (1..=MAX_TIMES as i64).contains(len)).then_some(())?;
+        let inline = || lens.iter().map(|&len| len as usize).filter(|&len| len < MIN_PAGED);
+        pack.read(count - inline().count(), firsts)?;
+        let (mut numbers, mut regular) = (firsts.iter(), 0);
+        for &len in &*lens {
+            let place = match len < MIN_PAGED as i64 {
+                true => Place::Inline(0),
+                false => match u32::try_from(*numbers.next()?).ok()? {
+                    code if code % 2 == 0 => Place::Paged(code / 2),
+                    code => Place::Regular { number: code / 2, first: 0, step: 0 },
+                },
+            };
+            regular += usize::from(matches!(place, Place::Regular { .. }));
+            self.vectors.push(VectorRef { len: len as u32, place });
+        }
+
+        pack.read(regular + inline().count(), firsts)?;
+        pack.read(regular + inline().map(|len| len - 1).sum::<usize>(), steps)?;
+        let mut firsts = firsts.iter().map(|it| origin.wrapping_add(it.wrapping_mul(unit)));
+        let mut steps = steps.iter().map(|it| it.checked_mul(unit).filter(|&step| step > 0));
+        for VectorRef { len, place } in &mut self.vectors {
+            match place {
+                Place::Inline(start) => {
+                    let mut time = firsts.next()?;
+                    *start = self.times.len();
+                    self.times.push(time);
+                    for _ in 1..*len {
+                        time = time.checked_add(steps.next()??)?;
+                        self.times.push(time);
+                    }
+                }
+                Place::Regular { first, step, .. } => {
+                    (*first, *step) = (firsts.next()?, steps.next()??);
+                    first.checked_add(step.checked_mul((*len).into())?)?;
+                }
+                Place::Paged(_) => {}
+            }
+        }
+        Some(())
+    }
+
+    fn decode_gaps(&mut self, pack: &mut Unpacker, rows: u32) -> Option<()> {
+        let [first, second, _] = &mut self.scratch;
+        if self.vectors.len() > 1 {
+            pack.read(self.runs.len(), first)?;
+            self.runs.iter_mut().zip(&*first).for_each(|(run, &at)| run.vector = at as u32);
+        }
+        pack.read(self.runs.len(), first)?;
+        let mut end = 0u32;
+        for (run, &count) in self.runs.iter_mut().zip(&*first) {
+            run.gaps = end..end.checked_add(count as u32)?;
+            end = run.gaps.end;
+        }
+        // A row lies between any two gaps of a run.
+        (end / 2 <= rows).then_some(())?;
+        pack.read(end as usize, first)?;
+        pack.read(end as usize, second)?;
+        // No vector is as long as these can count, so what follows cannot overflow.
+        let gap = |(&kept, &skipped): (&i64, &i64)| Gap {
+            kept: (kept as u16).into(),
+            skipped: (skipped as u16).into(),
+        };
+        self.gaps.extend(first.iter().zip(&*second).map(gap));
+
+        // The totals before each gap, so that no run needs a loop of its own.
+        let mut totals = [0; 2];
+        for ((kept, skipped), gap) in first.iter_mut().zip(&mut *second).zip(&self.gaps) {
+            [*kept, *skipped] = totals;
+            totals = [totals[0] + i64::from(gap.kept), totals[1] + i64::from(gap.skipped)];
+        }
+        first.push(totals[0]);
+        second.push(totals[1]);
+        let mut row = 0;
+        for run in &mut self.runs {
+            let own = |all: &[i64]| all[run.gaps.end as usize] - all[run.gaps.start as usize];
+            let len = i64::from(self.vectors.get(run.vector as usize)?.len) - own(second);
+            (len >= own(first).max(1)).then_some(())?;
+            (run.row, run.len) = (row, len as u32);
+            row += run.len;
+        }
+        (row == rows).then_some(())
+    }
+
+    /// Fills in the lives, after the keys.
+    pub fn decode_lives(&mut self, bytes: &[u8]) -> Option<()> {
+        let replaced = self.runs.iter().filter(|run| run.is_replaced).map(|run| run.len as usize);
+        let (replaced, mut bytes) = (replaced.sum::<usize>(), Cursor(bytes));
+        if bytes.0.is_empty() {
+            return (replaced + self.times.len() == 0).then_some(());
+        }
+        let restamped = bytes.size().filter(|&count| count <= self.rows())?;
+        let (mut pack, [rows, stamps, _]) = (Unpacker::new(bytes.0)?, &mut self.scratch);
+        pack.read(self.times.len(), &mut self.stamps)?;
+        pack.read(restamped, rows)?;
+        pack.read(restamped, stamps)?;
+        self.restamped.extend(rows.iter().zip(&*stamps).map(|(&row, &stamp)| (row as u32, stamp)));
+        pack.read(replaced, &mut self.untils)
+    }
+}

@@ -1,0 +1,237 @@
+//! Finding a [time vector](super::vectors) for each run of a segment that is being written.
+//!
+//! Nothing is assumed about which tags name a machine: runs share a vector if their times and stamps
+//! are alike. A run tries the vector of the run before it, and then those that begin with one of the
+//! pairs of times that it begins with. If none will do, it becomes a new vector.
+//!
+//! The first run of a machine has gaps like any other, so a vector grows by the times that later runs
+//! add to it. It is only written once all the runs that are in memory together have been seen. After
+//! that it cannot change, and a run that would add to it makes a longer copy.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use foldhash::HashMap;
+use foldhash::fast::FixedState;
+
+use super::keys::Gap;
+use super::vectors::{MAX_TIMES, MIN_PAGED, TimeVector};
+
+/// A vector is found by so many of its first pairs of times.
+const ANCHORS: usize = 6;
+/// Vectors are kept for later runs until they have so many times in all, which take 64 MiB.
+const MAX_KEPT_TIMES: usize = 4 << 20;
+
+/// How a run differs from its vector.
+#[derive(Clone, Default)]
+pub struct Fit {
+    /// The vector's position in [`Sharing::vectors`], and the length that it had.
+    pub vector: u32,
+    vector_len: u32,
+    /// Positions in [`Differences`].
+    pub gaps: Range<u32>,
+    pub restamped: Range<u32>,
+}
+
+/// The gaps of some runs, and their rows that have other stamps, counted from each run's start.
+#[derive(Default)]
+pub struct Differences {
+    pub gaps: Vec<Gap>,
+    pub restamped: Vec<(u32, i64)>,
+}
+
+#[derive(Default)]
+pub struct Sharing {
+    /// The first `written` can no longer change.
+    pub vectors: Vec<TimeVector>,
+    pub written: usize,
+    pub differences: Differences,
+    kept_times: usize,
+    anchors: HashMap<u64, u32>,
+    last: u32,
+}
+
+impl Sharing {
+    /// Finds or makes a vector that has all of a run's times.
+    pub fn find(&mut self, times: &[i64], stamps: &[i64]) -> Fit {
+        let (mut anchors, mut next) = (anchors(times, stamps), Some(self.last));
+        while let Some(at) = next {
+            if let Some(fit) = self.try_vector(at, times, stamps) {
+                self.last = fit.vector;
+                return fit;
+            }
+            let mut found = anchors.by_ref().filter_map(|anchor| self.anchors.get(&anchor));
+            next = found.find(|&&other| other != at && other != self.last).copied();
+        }
+        self.last = self.add(TimeVector { times: times.into(), stamps: stamps.into() });
+        Fit { vector: self.last, vector_len: times.len() as u32, ..Fit::default() }
+    }
+
+    /// Whether a run's vector has grown since it was found.
+    pub fn is_stale(&self, fit: &Fit) -> bool {
+        self.vectors[fit.vector as usize].times.len() != fit.vector_len as usize
+    }
+
+    /// How a run differs from a vector that has all its times.
+    pub fn refit(&mut self, vector: u32, times: &[i64], stamps: &[i64]) -> Fit {
+        let fit = self.compare(vector, times, stamps, false);
+        fit.expect("a comparison that may not give up has an outcome").0
+    }
+
+    /// To be called when the runs so far have been written, with their vectors.
+    pub fn end_batch(&mut self) {
+        let added: usize = self.vectors[self.written..].iter().map(|it| it.times.len() + 8).sum();
+        if self.kept_times + added <= MAX_KEPT_TIMES {
+            self.kept_times += added;
+        } else {
+            // Where the same vectors are needed again and again, some old ones are worth more than none.
+            self.vectors.truncate(self.written);
+            self.anchors.retain(|_, vector| (*vector as usize) < self.written);
+        }
+        self.written = self.vectors.len();
+        self.differences.gaps.clear();
+        self.differences.restamped.clear();
+    }
+
+    fn add(&mut self, vector: TimeVector) -> u32 {
+        self.vectors.push(vector);
+        self.anchor(self.vectors.len() as u32 - 1)
+    }
+
+    fn anchor(&mut self, at: u32) -> u32 {
+        let TimeVector { times, stamps } = &self.vectors[at as usize];
+        self.anchors.extend(anchors(times, stamps).map(|anchor| (anchor, at)));
+        at
+    }
+
+    /// Fits a run to a vector, if they are alike, after adding to that the times that it lacks.
+    fn try_vector(&mut self, at: u32, times: &[i64], stamps: &[i64]) -> Option<Fit> {
+        let len = self.vectors.get(at as usize)?.times.len();
+        let before = (self.differences.gaps.len(), self.differences.restamped.len());
+        // A series that reports less often than the others is better off with a vector of its own.
+        let outcome = self.compare(at, times, stamps, true).filter(|(fit, lacking)| {
+            fit.gaps.len() <= times.len() * 3 / 4 + 1
+                && fit.restamped.len() <= times.len() / 4
+                && *lacking <= times.len() / 2
+                && len + lacking <= MAX_TIMES
+        });
+        if let Some((fit, 0)) = outcome {
+            return Some(fit);
+        }
+        self.differences.gaps.truncate(before.0);
+        self.differences.restamped.truncate(before.1);
+        outcome?;
+        let union = union(&self.vectors[at as usize], times, stamps);
+        let at = if (at as usize) < self.written {
+            self.add(union)
+        } else {
+            self.vectors[at as usize] = union;
+            self.anchor(at)
+        };
+        Some(self.refit(at, times, stamps))
+    }
+
+    /// Lists how a run differs from a vector, and counts the run's times that the vector lacks. If it
+    /// `may_give_up`, it does so as soon as they seem to have little in common.
+    fn compare(
+        &mut self,
+        vector: u32,
+        times: &[i64],
+        stamps: &[i64],
+        may_give_up: bool,
+    ) -> Option<(Fit, usize)> {
+        let (own, Differences { gaps, restamped }) =
+            (&self.vectors[vector as usize], &mut self.differences);
+        let starts = (gaps.len() as u32, restamped.len() as u32);
+        let (mut row, mut at, mut after_gap, mut lacking, mut unlike) = (0, 0, 0, 0, 0);
+        loop {
+            let rows = times[row..].iter().zip(&stamps[row..]);
+            let pairs = rows.zip(own.times[at..].iter().zip(&own.stamps[at..]));
+            let same = pairs.take_while(|(a, b)| (a.0 ^ b.0) | (a.1 ^ b.1) == 0).count();
+            (row, at) = (row + same, at + same);
+            let skipped = match times.get(row) {
+                Some(time) => own.times[at..].iter().take_while(|&other| other < time).count(),
+                None => own.times.len() - at,
+            };
+            if skipped > 0 {
+                gaps.push(Gap { kept: (row - after_gap) as u32, skipped: skipped as u32 });
+                (after_gap, at) = (row, at + skipped);
+                continue;
+            }
+            let Some(time) = times.get(row) else { break };
+            if own.times.get(at) == Some(time) {
+                restamped.push((row as u32, stamps[row]));
+                at += 1;
+            } else {
+                lacking += 1;
+            }
+            (row, unlike) = (row + 1, unlike + 1);
+            if may_give_up && unlike > 4 + row / 2 {
+                return None;
+            }
+        }
+        let (gaps, restamped) = (starts.0..gaps.len() as u32, starts.1..restamped.len() as u32);
+        Some((Fit { vector, vector_len: own.times.len() as u32, gaps, restamped }, lacking))
+    }
+}
+
+/// Hashes of the first pairs of times, unless there are too few for sharing to be worth a search.
+fn anchors(times: &[i64], stamps: &[i64]) -> impl Iterator<Item = u64> {
+    let count = if times.len() < MIN_PAGED { 0 } else { ANCHORS };
+    (0..count).map(|at| FixedState::default().hash_one((times[at], times[at + 1], stamps[at])))
+}
+
+/// A vector's times and a run's. Where both have a time, it keeps the vector's stamp.
+fn union(vector: &TimeVector, times: &[i64], stamps: &[i64]) -> TimeVector {
+    let own = vector.times.iter().zip(&vector.stamps);
+    let mut all: Vec<(&i64, &i64)> = own.chain(times.iter().zip(stamps)).collect();
+    all.sort_by_key(|&(time, _)| time);
+    all.dedup_by_key(|&mut (time, _)| time);
+    let (times, stamps) = all.into_iter().unzip();
+    TimeVector { times, stamps }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// How many vectors it takes for 20 sensors of 30 machines, which come a sensor at a time in so
+    /// many batches. `time` is that of a machine's reading, and `has` whether a sensor has it.
+    fn vectors(
+        batches: usize,
+        time: impl Fn(u64, i64) -> i64,
+        mut has: impl FnMut(usize, i64) -> bool,
+    ) -> usize {
+        let mut sharing = Sharing::default();
+        for sensor in 0..20 {
+            for machine in 0..30 {
+                let seconds = (0..300).filter(|&second| has(sensor, second));
+                let times: Vec<i64> = seconds.map(|second| time(machine, second)).collect();
+                let fit = sharing.find(&times, &vec![7; times.len()]);
+                let own = &sharing.vectors[fit.vector as usize].times;
+                assert!(times.iter().all(|time| own.binary_search(time).is_ok()));
+            }
+            if (sensor + 1) % (20 / batches) == 0 {
+                sharing.end_batch();
+            }
+        }
+        sharing.vectors.len()
+    }
+
+    #[test]
+    fn there_is_about_one_vector_for_each_clock() {
+        let even = |_, second| second * 1_000;
+        let uneven = |machine: u64, second: i64| {
+            second * 1_000 + (FixedState::default().hash_one((machine, second)) % 1_000) as i64
+        };
+        let mut rng = StdRng::seed_from_u64(1);
+        assert_eq!(vectors(1, even, |_, _| rng.random_bool(0.97)), 1);
+        assert_eq!(vectors(1, uneven, |_, _| rng.random_bool(0.97)), 30);
+        assert!(vectors(5, uneven, |_, _| rng.random_bool(0.97)) <= 32);
+        assert!(vectors(1, uneven, |_, _| rng.random_bool(0.8)) <= 45);
+        let at_two_rates = |sensor, second| sensor % 2 == 0 || second % 10 == 0;
+        assert!(vectors(1, uneven, at_two_rates) <= 60);
+    }
+}
