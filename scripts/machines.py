@@ -1,0 +1,183 @@
+#!/usr/bin/env python3
+"""Runs the benchmark on many separate Linux machines, and says how busy each of them was.
+
+It does not reach the machines itself. Run these commands on them with whatever you manage them by:
+
+    on each server:   machines.py node --binary B --id 7 --address HOST --join HOST1,HOST2,HOST3 --data DIR --out DIR
+    on the client:    machines.py drive --binary B --address HOST1 --machines 48 --out DIR [-- arguments of trefoil bench]
+    anywhere, with copies of all those folders:   machines.py report CLIENT_DIR SERVER_DIR...
+
+`node` runs until it is stopped, and records every second what its machine is doing. `drive` scales the profile `wide` so that
+each machine has the same share of it as one of 192 has of the whole. The nodes have no passwords, so use a private network.
+"""
+
+import argparse
+import collections
+import json
+import os
+import statistics
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+BASE_PORT = 5432
+FULL_SIZE = 192
+WIDE = {"turbines": 40_000, "sites": 400, "shards": 64, "panel-rate": 1_200, "analyst-rate": 5}
+# The recorder sleeps for this long again and again. By how much it oversleeps is the machine's own delay.
+NAP = 0.02
+
+
+def run_node(options):
+    options.out.mkdir(parents=True, exist_ok=True)
+    join = ",".join(f"{host}:{BASE_PORT + 3}" for host in options.join.split(","))
+    command = [options.binary, "node", "--id", options.id, "--data-dir", options.data]
+    command += ["--listen", "0.0.0.0", "--insecure", "--advertise", options.address, "--join", join]
+    command += ["--log-file", options.out / "log", "--grace", "10s", *options.rest]
+    node = subprocess.Popen(command)
+    with open(options.out / "machine.jsonl", "w", buffering=1) as samples:
+        while node.poll() is None:
+            overslept = max(nap() for _ in range(round(1 / NAP)))
+            sample = {"node": options.id, "time": time.time(), "overslept": overslept}
+            print(json.dumps(sample | machine_counters() | thread_counters(node.pid)), file=samples)
+    return node.returncode
+
+
+def nap():
+    began = time.monotonic()
+    time.sleep(NAP)
+    return round(time.monotonic() - began - NAP, 4)
+
+
+def machine_counters():
+    """Seconds of all cores since the machine started, and its TCP segments."""
+    ticks = [int(count) for count in Path("/proc/stat").read_text().split()[1:9]]
+    names, values = [
+        line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")
+    ]
+    tcp, hertz = dict(zip(names, values)), os.sysconf("SC_CLK_TCK")
+    return {
+        "busy": (sum(ticks[:3]) + sum(ticks[5:7])) / hertz,
+        "stolen": ticks[7] / hertz,
+        "segments": int(tcp["OutSegs"]),
+        "resent": int(tcp["RetransSegs"]),
+    }
+
+
+def thread_counters(pid):
+    """For each thread of the node and of its workers: its name, seconds on a core, and seconds waiting for one."""
+    threads, processes = {}, [pid]
+    for process in processes:
+        for task in Path(f"/proc/{process}/task").glob("*"):
+            try:
+                name = (task / "comm").read_text().strip() if process == pid else "worker"
+                ran, waited, _ = (task / "schedstat").read_text().split()
+                threads[task.name] = [name, int(ran) // 10**6 / 1e3, int(waited) // 10**6 / 1e3]
+                processes += (task / "children").read_text().split()
+            except OSError:
+                pass  # It has ended.
+    return {"threads": threads}
+
+
+def drive(options):
+    options.out.mkdir(parents=True, exist_ok=True)
+    url = f"postgres://trefoil@{options.address}:{BASE_PORT}/trefoil"
+    deadline = time.monotonic() + 180
+    while (up := nodes_up(options.binary, url)) < options.machines:
+        if time.monotonic() > deadline:
+            sys.exit(f"only {up} of {options.machines} nodes are up")
+        time.sleep(1)
+
+    sizes = {name: size * options.machines / FULL_SIZE for name, size in WIDE.items()}
+    sizes = {name: size if name.endswith("rate") else max(1, round(size)) for name, size in sizes.items()}
+    given = {argument.removeprefix("--").split("=")[0] for argument in options.rest}
+    command = [options.binary, "bench", "--url", url, "--profile", "wide", "--replace"]
+    command += [f"--{name}={size}" for name, size in sizes.items() if name not in given]
+    return subprocess.call([*command, "--save", options.out / "report.json", *options.rest])
+
+
+def nodes_up(binary, url):
+    status = subprocess.run([binary, "status", "--url", url, "--json"], capture_output=True)
+    try:
+        return sum(node["state"] == "up" for node in json.loads(status.stdout)["nodes"])
+    except (ValueError, KeyError):
+        return 0
+
+
+def report(options):
+    run = json.loads((options.client / "report.json").read_text())
+    files = [folder / "machine.jsonl" for folder in options.servers]
+    # The last line may have been copied before it was whole.
+    machines = [[json.loads(line) for line in file.read_text().split("\n")[:-1]] for file in files if file.exists()]
+    for stage in (stage for trial in run["trials"] for stage in trial["stages"]):
+        start, end = stage["start"], stage["start"] + stage["live"]["seconds"]
+        during = [[it for it in samples if start <= it["time"] <= end] for samples in machines]
+        print_stage(stage, [usage(samples) for samples in during if len(samples) > 1])
+
+
+def usage(samples):
+    """One machine's rates over a stage."""
+    first, last = samples[0], samples[-1]
+    seconds = last["time"] - first["time"]
+    rates = {name: (last[name] - first[name]) / seconds for name in ["busy", "stolen", "segments", "resent"]}
+    ran, waited = collections.Counter(), collections.Counter()
+    for before, after in zip(samples, samples[1:]):
+        for thread, (name, *now) in after["threads"].items():
+            _, *then = before["threads"].get(thread, [name, 0, 0])
+            ran[name] += (now[0] - then[0]) / seconds
+            waited[name] += (now[1] - then[1]) / seconds
+    overslept = max(sample["overslept"] for sample in samples)
+    return rates | {"node": last["node"], "ran": ran, "waited": waited, "overslept": overslept}
+
+
+def print_stage(stage, machines):
+    def waits(of):
+        return f"{of['p50_ms']:.0f} / {of['p99_ms']:.0f} / {of['max_ms']:.0f}"
+
+    def spread(name, scale, of):
+        most = max(machines, key=of)
+        median = statistics.median(map(of, machines))
+        print(f"  {name:<34} {scale * median:8.1f} {scale * of(most):8.1f}  node {most['node']}")
+
+    print(f"\n{stage['stage']}: {stage['live']['rows_per_second']:,.0f} rows/s, {stage['panel_rate']:.0f} panels/s")
+    print(f"  p50 / p99 / most, in ms: panels {waits(stage['panels'])}, writes {waits(stage['writes'])}")
+    print("  " + ", ".join(f"{it['class']} {waits(it)}" for it in stage["classes"]))
+    print("  panels' p99 in each 10 s: " + " ".join(f"{it['p99_ms']:.0f}" for it in stage["windows"]))
+    if not machines:
+        return
+    print(f"  {f'{len(machines)} machines':<34} {'median':>8} {'most':>8}")
+    spread("busy, % of a core", 100, lambda it: it["busy"])
+    spread("taken by the host, %", 100, lambda it: it["stolen"])
+    spread("longest oversleep, ms", 1000, lambda it: it["overslept"])
+    spread("TCP segments sent a second", 1, lambda it: it["segments"])
+    spread("of those, sent again", 1, lambda it: it["resent"])
+    names = {name for it in machines for name, share in it["ran"].items() if share > 0.01}
+    for name in sorted(names):
+        spread(f"{name}: running, %", 100, lambda it: it["ran"][name])
+        spread(f"{name}: waiting for a core, %", 100, lambda it: it["waited"][name])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    commands = parser.add_subparsers(required=True)
+    node, driver, reporter = [commands.add_parser(name) for name in ["node", "drive", "report"]]
+    for command, run in [(node, run_node), (driver, drive), (reporter, report)]:
+        command.set_defaults(run=run)
+    for command in [node, driver]:
+        command.add_argument("--binary", required=True, help="the trefoil program")
+        command.add_argument("--out", required=True, type=Path, help="a folder for what it records")
+        command.add_argument("rest", nargs="*", help="after --, more arguments for trefoil")
+    node.add_argument("--id", required=True, help="this node's number, from 1")
+    node.add_argument("--address", required=True, help="the name by which the others reach this machine")
+    node.add_argument("--join", required=True, help="the same few servers' names on every machine")
+    node.add_argument("--data", required=True, help="an empty folder for the node's data")
+    driver.add_argument("--address", required=True, help="any server's name")
+    driver.add_argument("--machines", required=True, type=int, help="how many servers there are")
+    reporter.add_argument("client", type=Path)
+    reporter.add_argument("servers", type=Path, nargs="*")
+    options = parser.parse_args()
+    sys.exit(options.run(options))
+
+
+if __name__ == "__main__":
+    main()
