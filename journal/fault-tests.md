@@ -418,6 +418,7 @@ that does nothing, for 11 s before a power cut of all three, gave 4,408 of `Miss
 4. **Rebalancing makes more moves than it needs.** With seed 9014, on five nodes at a load average of up to 310 on 32 cores, a restart outlasted the grace of 5 s,
    and replicas were still moving 90 s later, which is `NoRecovery`. There had been 42 moves, five of them of one partition. That run stands as failed, and the
    server was not changed. On a quiet VM the same seed passed, which shows little, since no restart there outlasted the grace.
+   The planner has been [mended since](rebuilding.md#evening-out-without-needless-moves).
 
 Apart from the planted errors, no run lost a write or gave a wrong answer. Three early runs ended by mistakes of the check itself. Two had their nodes' ports in the VM's ephemeral range, so a node could
 not listen again. In the third, the new recorder crashed on a connection that broke just after another error. With those mended, the same seeds passed.

@@ -73,6 +73,48 @@ before evenness, newest windows first, and at most four to a node. The
 The catalog holds all of a move's state, so a new leader carries on where the last stopped. Every step,
 and every roster sent to a group, names the partition's revision, so a stale steward can change nothing.
 
+## Evening out without needless moves
+
+The fault test's seed 9014 ended in `NoRecovery` on an overloaded host. A restart had outlasted the grace time, so the node's replicas were rebuilt
+elsewhere. The node then came back with nothing, and 90 s later replicas were still moving. Its logs show why. The node took one replica at a time. While it was busy,
+the planner began every other move that made the cluster at all more even, such as one from a node with seven to a node with five. The first of those would
+soon have given to the empty node anyway, and the second then had to give its new replica away again. One partition moved five times.
+
+A node's *fair share* is the mean, rounded either way, both within a window and over all windows. Each possible move is now scored by how much nearer it brings its two nodes to theirs,
+and only those with the best score begin. The others wait, even if that leaves their nodes idle. A node also takes two replicas at a time, since most of a small move is waiting.
+
+These are the moves after each node in turn has been lost, replaced and brought back, in the planner's own test. The least possible is one for each replica that the node ends with.
+
+| nodes | shards | windows | moves before | the least | moves now | the least |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 4 | 6 | 96 | 64 | 60 | 60 |
+| 6 | 12 | 5 | 309 | 180 | 180 | 180 |
+| 12 | 4 | 30 | 547 | 360 | 360 | 360 |
+| 12 | 64 | 3 | 940 | 576 | 594 | 576 |
+
+    cargo test -p trefoil-catalog returns_too_late
+
+The first row has the fault test's shape. We also considered calling off the rebuilds that are under way when their node returns. That would save at most four moves for each node.
+But the old replica may by then need a whole copy itself, and the partition would have two sound copies for longer. So they go on.
+
+## Drawing on many nodes
+
+A copy has one source, so a rebuild can draw on no more nodes than the lost one shared partitions with. With fewer shards than nodes, placement put a partition's replicas a third of the ring
+apart in every window, and so gave each node the same partners for ever. Now the replicas of each layout are shuffled among the shards of a new window. Every node keeps its share of each layout and of the leads.
+
+For 192 nodes with 30 windows of 64 shards, where a node has 30 replicas, this is the fewest partners that any node has, as worked out by the real placement:
+
+| | before | now |
+| --- | --- | --- |
+| without zones | 2 | 42 |
+| in three zones | 4 | 27 |
+
+The test found a worse fault. In zones, the three layouts were dealt to neighbouring nodes, so a window of 64 shards used only some 72 of 192 nodes, with up to three busy replicas on each.
+They now start a third of the zone apart.
+
+More partners have a price. Two nodes that fail together are more likely to share some partition: by arithmetic about 25% in that cluster, against 1 to 2%. But they then share one or two
+partitions instead of fifteen or more, so the number of partitions that we expect to lose their majority is the same. And the time for which a second failure matters is shorter, by as much as the sources were the limit.
+
 ## Damage is not a move
 
 A damaged store could be treated as a lost one. But its log is unharmed, and a move would throw away a

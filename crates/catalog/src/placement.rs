@@ -10,8 +10,18 @@
 //! and its loss falls on all of them. A last, partial lap spaces its replicas a third of the ring
 //! apart, and starts where the previous window stopped, which evens out small tables too.
 //!
-//! Where nodes have zones, it is the zones that stand in the ring.
+//! Where nodes have zones, it is the zones that stand in the ring. Each hands a layout to its nodes in
+//! turn, and the three layouts start a third of the zone apart.
+//!
+//! With fewer shards than nodes, dealing alone would give a node the same few partners in every window,
+//! and its rebuild would read from only those. So the replicas of each layout are then shuffled among the
+//! shards, differently for each window. That changes no node's share of anything.
 
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::mem::replace;
+
+use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{MemberId, NodeId};
 
@@ -54,16 +64,49 @@ pub fn place(
         } else {
             (0..REPLICAS).map(|replica| replica * size / REPLICAS).collect()
         };
+        // Around three zones the distances never change, so one window's last lap runs on into the next.
+        let turn = if size == REPLICAS { (placed + shard) / size } else { placed / size + lap };
         let replica = |(replica, distance): (usize, usize)| {
-            // A zone gets each layout once a lap, and hands it to its nodes in turn.
             let zone = &ring[(placed + shard + distance) % size];
-            let member = zone[(placed / size + lap + replica) % zone.len()];
+            let start = replica * zone.len().max(REPLICAS) / REPLICAS;
+            let member = zone[(turn + start) % zone.len()];
             Placement { member, layout: replica % layouts, newcomer: false }
         };
         let replicas: Vec<Placement> = distances.into_iter().enumerate().map(replica).collect();
         ShardPlan { leader: replicas[0].member.node, replicas }
     };
-    (0..shards).map(plan).collect()
+    let mut plans: Vec<ShardPlan> = (0..shards).map(plan).collect();
+    let zones = ring.iter().enumerate();
+    let zones: HashMap<MemberId, usize> =
+        zones.flat_map(|(zone, members)| members.iter().map(move |&it| (it, zone))).collect();
+    // In a ring of nodes, full laps meet new neighbours by themselves, and more evenly than chance would.
+    if shards < size || zones.len() > size {
+        shuffle(&mut plans, &zones, placed);
+    }
+    plans
+}
+
+/// Swaps replicas of one layout between shards at random, where that keeps each shard's zones apart.
+/// The first replicas stay, and with them the leads.
+fn shuffle(plans: &mut [ShardPlan], zones: &HashMap<MemberId, usize>, seed: usize) {
+    /// With three zones, only a third of the pairs can swap.
+    const TRIES: usize = 4;
+    let random = FixedState::with_seed(seed as u64);
+    for attempt in 0..TRIES * plans.len() {
+        let a = attempt % plans.len();
+        for replica in 1..plans[a].replicas.len() {
+            let b = (random.hash_one((attempt, replica)) % plans.len() as u64) as usize;
+            let fits = |from: usize, to: usize| {
+                let zone = zones[&plans[from].replicas[replica].member];
+                let mut others = plans[to].replicas.iter().enumerate();
+                others.all(|(at, other)| at == replica || zones[&other.member] != zone)
+            };
+            if fits(a, b) && fits(b, a) {
+                let moved = plans[a].replicas[replica];
+                plans[a].replicas[replica] = replace(&mut plans[b].replicas[replica], moved);
+            }
+        }
+    }
 }
 
 /// The nodes of each zone. With too few zones to keep replicas apart, each node stands alone.
@@ -139,6 +182,20 @@ mod tests {
             assert_eq!(nodes_of(plan).into_iter().map(zone).collect::<BTreeSet<_>>().len(), 3);
         }
         assert_eq!(widest_gap(6, &plans), 0);
+    }
+
+    #[test]
+    fn a_window_with_a_replica_for_each_node_of_three_zones_uses_them_all() {
+        let zone = |node: u32| ["north", "south", "east"][node as usize % 3];
+        let nodes: Vec<_> =
+            (1..=54).map(|node| NodeEntry::numbered(node, Some(zone(node)))).collect();
+        for placed in [0, 18, 1800] {
+            let plans = place(&Vec::from_iter(&nodes), &[], 18, 3, placed);
+            assert_eq!(plans.iter().flat_map(nodes_of).collect::<BTreeSet<_>>().len(), 54);
+            for plan in &plans {
+                assert_eq!(nodes_of(plan).into_iter().map(zone).collect::<BTreeSet<_>>().len(), 3);
+            }
+        }
     }
 
     #[test]

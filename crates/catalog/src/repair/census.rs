@@ -31,8 +31,19 @@ impl Share {
     }
 }
 
+/// How much nearer to their fair shares two nodes come if the first hands one to the second, when so
+/// many `nodes` share a `total`. A fair share is the mean, rounded either way.
+fn relief([from, to]: [i64; 2], total: i64, nodes: i64) -> i64 {
+    let (least, most) = (total / nodes, (total + nodes - 1) / nodes);
+    let unfairness = |share: i64| (share - share.clamp(least, most)).abs();
+    unfairness(from) - unfairness(from - 1) + unfairness(to) - unfairness(to + 1)
+}
+
 #[derive(Default)]
 pub(super) struct Census {
+    /// The replicas of each layout, and the leads: in each window, and in all.
+    window_totals: HashMap<(TableId, i64, Duty), i64>,
+    totals: HashMap<Duty, i64>,
     in_window: HashMap<(TableId, i64, Duty, NodeId), i64>,
     overall: HashMap<(Duty, NodeId), i64>,
     building: HashMap<NodeId, usize>,
@@ -61,6 +72,18 @@ impl Census {
         }
     }
 
+    /// How much handing over this duty brings both nodes nearer to their fair shares, among so many
+    /// `nodes`: those of the window and those of everything, counted alike.
+    ///
+    /// It is greatest from a node that must give to one that must take. Any other handover may well be
+    /// followed by a second that makes up for it.
+    pub fn relief(&self, partition: &Partition, duty: Duty, ends: [NodeId; 2], nodes: i64) -> i64 {
+        let shares = ends.map(|node| self.share(partition, duty, node));
+        let in_window = self.window_totals[&(partition.table, partition.time.first, duty)];
+        relief(shares.map(|it| it.in_window), in_window, nodes)
+            + relief(shares.map(|it| it.overall), self.totals[&duty], nodes)
+    }
+
     pub fn overall(&self, duty: Duty, node: NodeId) -> i64 {
         self.overall.get(&(duty, node)).copied().unwrap_or(0)
     }
@@ -83,5 +106,8 @@ impl Census {
         *self.in_window.entry((partition.table, partition.time.first, duty, node)).or_default() +=
             change;
         *self.overall.entry((duty, node)).or_default() += change;
+        *self.window_totals.entry((partition.table, partition.time.first, duty)).or_default() +=
+            change;
+        *self.totals.entry(duty).or_default() += change;
     }
 }

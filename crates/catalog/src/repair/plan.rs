@@ -15,7 +15,8 @@ use crate::{Catalog, Incoming, NodeEntry, Partition, Placement, REPLICAS};
 
 /// How many replicas a node builds at once: to restore redundancy, and merely to even things out.
 const REBUILDS_PER_NODE: usize = 4;
-const TRANSFERS_PER_NODE: usize = 1;
+/// Much of a small move is waiting for the catalog and the group, which a second move can overlap.
+const TRANSFERS_PER_NODE: usize = 2;
 
 /// Which nodes do not answer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,8 +37,7 @@ pub fn plan_repairs(catalog: &Catalog, health: &Health) -> Vec<Step> {
     let mut steps = Vec::from_iter(planner.voters());
     steps.extend(partitions.iter().filter_map(|partition| planner.restore(partition)));
     if steps.is_empty() && health.down == health.lost {
-        partitions.retain(|partition| partition.incoming.is_none() && !partition.unsettled);
-        steps.extend(partitions.iter().filter_map(|partition| planner.even_out(partition)));
+        steps = planner.even_out(&partitions);
     }
     steps
 }
@@ -66,6 +66,14 @@ fn crowding(
 ) -> usize {
     let others = partition.replicas.iter().map(|replica| replica.member);
     zone_mates(catalog, &catalog.nodes[&node], others.filter(|&other| Some(other) != without))
+}
+
+/// What a move does for evenness. Zones come before shares.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Gain {
+    parts_replicas: bool,
+    /// See [`Census::relief`].
+    relief: i64,
 }
 
 struct Planner<'a> {
@@ -141,22 +149,48 @@ impl Planner<'_> {
         (0..layouts).min_by_key(copies).expect("a table has a layout")
     }
 
-    /// A move that parts two replicas in one zone or spreads a layout, or else a change of leader.
-    fn even_out(&mut self, partition: &Partition) -> Option<Step> {
-        for old in &partition.replicas {
-            let Some(incoming) = self.best_move(partition, old.layout, Some(old.member)) else {
-                continue;
-            };
-            let (from, to) = (old.member.node, incoming.placement.member.node);
-            let crowding = |node| crowding(self.catalog, partition, node, Some(old.member));
-            let share = |node| self.queues.census.share(partition, Duty::Layout(old.layout), node);
-            let is_better = crowding(to) < crowding(from)
-                || (crowding(to) == crowding(from) && share(from).should_give_to(share(to)));
-            if is_better {
-                return self.begin(partition, incoming, TRANSFERS_PER_NODE);
-            }
-        }
+    /// The moves of the greatest [`Gain`] that any has. Lesser ones wait, even for a node that is busy,
+    /// since the greater ones usually make them needless. With nothing to move, it evens out the leads.
+    fn even_out(&mut self, partitions: &[&Partition]) -> Vec<Step> {
+        let (idle, moving): (Vec<&Partition>, Vec<_>) =
+            partitions.iter().partition(|it| it.incoming.is_none() && !it.unsettled);
+        let gains: Vec<_> = idle.iter().map(|it| Some(self.best_transfer(it)?.0)).collect();
+        // A move that brings no node nearer to its share only makes way for another. There may be a
+        // direct one among the partitions that are moving now, so it waits for those.
+        let least = Gain { parts_replicas: false, relief: 1 };
+        let wanted = gains.iter().flatten().copied().max();
+        let wanted = if moving.is_empty() { wanted } else { wanted.max(Some(least)) };
 
+        let step = |(partition, gain): (&Partition, Option<Gain>)| match gain {
+            None => self.better_leader(partition),
+            Some(_) if gain < wanted => None,
+            // The moves that were begun meanwhile may have lessened it.
+            Some(_) => {
+                let (gain, incoming) = self.best_transfer(partition)?;
+                (Some(gain) >= wanted)
+                    .then(|| self.begin(partition, incoming, TRANSFERS_PER_NODE))?
+            }
+        };
+        idle.into_iter().zip(gains).filter_map(step).collect()
+    }
+
+    /// The best move that parts two of a partition's replicas in one zone, or spreads a layout.
+    fn best_transfer(&mut self, partition: &Partition) -> Option<(Gain, Incoming)> {
+        let transfer = |old: &Placement| {
+            let incoming = self.best_move(partition, old.layout, Some(old.member))?;
+            let ends = [old.member.node, incoming.placement.member.node];
+            let [before, after] =
+                ends.map(|node| crowding(self.catalog, partition, node, Some(old.member)));
+            let (census, duty) = (&self.queues.census, Duty::Layout(old.layout));
+            let [from, to] = ends.map(|node| census.share(partition, duty, node));
+            let is_better = after < before || (after == before && from.should_give_to(to));
+            let relief = || census.relief(partition, duty, ends, self.queues.takers.len() as i64);
+            is_better.then(|| (Gain { parts_replicas: after < before, relief: relief() }, incoming))
+        };
+        partition.replicas.iter().filter_map(transfer).min_by_key(|&(gain, _)| Reverse(gain))
+    }
+
+    fn better_leader(&mut self, partition: &Partition) -> Option<Step> {
         let share = |node| self.queues.census.share(partition, Duty::Lead, node);
         let fit = partition.replicas.iter().filter(|replica| !self.must_go(replica.member));
         let to = fit.map(|replica| replica.member.node).min_by_key(|&node| share(node))?;

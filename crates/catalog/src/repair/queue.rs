@@ -16,7 +16,7 @@ type Place = (i64, usize, NodeId);
 /// A [`Census`], and the takers in its order.
 pub(super) struct Queues {
     pub census: Census,
-    takers: Vec<NodeId>,
+    pub takers: Vec<NodeId>,
     by_layout: HashMap<usize, BTreeSet<Place>>,
     /// The least share that any taker has of a window's layout, where that has been worked out.
     least: HashMap<(TableId, i64, usize), i64>,

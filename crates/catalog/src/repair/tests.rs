@@ -47,7 +47,12 @@ impl Story {
         let nodes: Vec<&NodeEntry> = self.catalog.nodes.values().map(|entry| &**entry).collect();
         let shards = place(&nodes, &[], shards, 3, self.catalog.partitions_placed);
         let time = self.catalog.tables[&TableId(1)].windows.len() as i64 * 86_400_000_000;
-        self.change(Change::OpenWindow { table: TableId(1), time, shards });
+        self.change(Change::OpenWindow {
+            table: TableId(1),
+            time,
+            shards,
+            map: Default::default(),
+        });
     }
 
     fn stop(&mut self, node: u32, past_grace: bool) {
@@ -184,6 +189,55 @@ fn new_nodes_take_their_share_with_few_more_moves_than_that_needs() {
     // Half of the 36 replicas must move. Choosing greedily, a few move that need not have.
     assert!((18..=20).contains(&story.repair()));
     assert_eq!(story.shares(1..=6), (2, 2));
+}
+
+#[test]
+fn a_node_that_returns_too_late_gets_its_share_back_with_hardly_a_needless_move() {
+    let (mut moves, mut needed) = (0, 0);
+    for (nodes, shards, windows) in [
+        (5, 4, 6),
+        (5, 3, 8),
+        (5, 12, 2),
+        (4, 4, 6),
+        (6, 12, 5),
+        (7, 4, 20),
+        (12, 4, 30),
+        (12, 64, 3),
+    ] {
+        for away in 1..=nodes {
+            let mut story = Story::with(nodes, shards);
+            (1..windows).for_each(|_| story.open_window(shards));
+            story.stop(away, true);
+            story.repair();
+            story.health = Health::default();
+            moves += story.repair();
+            // It had nothing left, so each replica that it has now took one move.
+            let holders = story.catalog.partitions().flat_map(|partition| partition.nodes());
+            needed += holders.filter(|&node| node == NodeId(away)).count();
+            let (least, most) = story.shares(1..=nodes);
+            assert!(most - least <= 2, "{shards} shards on {nodes} nodes: {least} to {most}");
+        }
+    }
+    assert!(moves * 10 <= needed * 11, "{moves} moves, where {needed} were needed");
+}
+
+/// The nodes that hold another replica of something that this one holds.
+fn partners(catalog: &Catalog, node: u32) -> BTreeSet<NodeId> {
+    let shared = catalog.partitions().filter(|it| it.nodes().any(|it| it == NodeId(node)));
+    shared.flat_map(|it| it.nodes()).filter(|&it| it != NodeId(node)).collect()
+}
+
+#[test]
+fn in_a_large_cluster_a_node_can_be_rebuilt_from_many_others() {
+    for zones in [[None; 3], ["a", "b", "c"].map(Some)] {
+        let mut story = Story::default();
+        (1..=192).for_each(|node| story.join(node, zones[node as usize % 3]));
+        (0..30).for_each(|_| story.open_window(64));
+        assert_eq!(story.repair(), 0);
+        // Each has some 30 replicas, and so at most 60 partners.
+        let fewest = (1..=192).map(|node| partners(&story.catalog, node).len()).min().unwrap();
+        assert!(fewest >= 24, "{fewest} partners, with zones {zones:?}");
+    }
 }
 
 #[test]
