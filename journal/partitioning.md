@@ -52,11 +52,38 @@ partitions being read, which are those of the newest window.
 `cargo test -p trefoil-catalog placement` checks every cluster of 3 to 13 nodes with 1 to 39 shards: no
 node is more than one ahead of another in leads or in any layout.
 
+## Large sites
+
+Sites have 10 to 400 turbines, and a hash puts large ones together as often as apart. Placement can give a node one heavy and one light shard, but only while it has several. On 192 machines with 64 shards
+each has one replica, and the heaviest shard sets the pace of the cluster. More shards make it worse.
+
+| option | verdict |
+| --- | --- |
+| `shard_by = 'site, turbine'` | It is even, and always was possible. But every site's panel then asks every shard, and every site's batch is a write to each. |
+| Split a busy partition while it is open | A key would change its partition, and a replica could no longer replace a row without asking another. Not built. |
+| Hash sites into many slots, and deal the slots out for each window | As even as the next option, but the catalog would hold thousands of slots for every window, and it cannot split a site. Not built. |
+| **List the exceptions for each window** | Built. The hash decides, except for the large keys that a window's map names. |
+
+When a window is planned, each partition of the window before names its 16 largest keys. It counts their series, since rows are not counted by key. The keys are placed from the largest down, and each stays where
+the hash puts it unless that shard would be over a tenth heavier than the mean. A map never changes, so a key still has one partition for ever.
+
+A site that is larger than a shard's share has to be split, and then its batch is no longer one write that is all or nothing. Clients may rely on that, as our own benchmark's checker does. So splitting
+is done only for a table that names `split_by`, while moving a whole site needs nobody's consent.
+
+These are the heaviest shard's rows over the mean, **worked out** by the real code for 20 fleets of 400 sites, as the mean and the worst of them:
+
+| shards | by the hash alone | with the map | with `split_by` too |
+| --- | --- | --- | --- |
+| 16 | 1.54, 1.80 | 1.10, 1.13 | |
+| 64 | 2.51, 3.20 | 1.10, 1.10 | |
+| 256 | 5.82, 7.33 | 2.41, 2.41 | 1.10, 1.10 |
+
+    cargo test -p trefoil-catalog assignment -- --nocapture
+
 ## What is left
 
-- Shards are equal in number, not in weight. Sites have 10 to 400 turbines, so hashing leaves some
-  shards much heavier than others.
-- With fewer shards than nodes there is no full lap, and a node again has only two partners.
+- A table's first window has no weights, so its shards are as uneven as the hash makes them. The benchmark's short runs have only that window.
+- Weights are of rows. A small site that everybody looks at is left to the router, which has three replicas to spread it over.
 - Evening out only moves replicas, and never swaps two. A single node that grows to three keeps the first layout of
   every old partition. New windows are even.
-- It chooses greedily. Growing from three nodes to six with 12 shards takes 19 moves where 18 would do.
+- It chooses greedily, so a few moves in a hundred [may be needless](rebuilding.md#evening-out-without-needless-moves).

@@ -107,7 +107,7 @@ shard has, and shards swap their whole plans while that lowers the sum of the sq
 zones stay as they were, so the planner of repairs finds nothing to undo.
 
 A table's first window has no weights, and rebuilding and evening out still go by count. Nor does placement know which
-sites people look at: that is left to the router.
+sites people look at: that is left to the router. Since then, large sites have been [moved between shards, and split](partitioning.md#large-sites).
 
 ## Growing
 
@@ -122,8 +122,6 @@ A node takes one replica at a time, and even an empty one takes 1.5 s, so window
 ## What still grows
 
 - Every node holds the whole catalog and applies every change: 20 MiB in all at this size.
-- With fewer shards than nodes, a node shares partitions with about four others. That saves connections and makes a double
-  loss rare, but a rebuild reads from only those four, however large the cluster.
 - A node that allows stale reads fences every open partition five times a second. That was not tried at this size.
 - The `system` tables, `status` and a query of every site connect the node that is asked to all the others, for 30 s.
 - `trefoil bench` was not run on many nodes.

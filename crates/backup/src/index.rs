@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::User;
-use trefoil_model::{Content, ErrorKind, NodeId, Result, Stamp, Table, format};
+use trefoil_model::{Content, ErrorKind, NodeId, Result, ShardMap, Stamp, Table, format};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::Repository;
@@ -43,6 +43,8 @@ pub struct WindowBackup {
     pub first: i64,
     /// The rows of each shard, unless it had none.
     pub shards: Vec<Option<Part>>,
+    /// Which of those its large keys are in.
+    pub map: Arc<ShardMap>,
 }
 
 /// The rows of one partition, as the files of one of its replicas.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    Error, ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, Table, TableChanges, TableId,
+    Error, ErrorKind, MemberId, NodeId, PartitionId, Result, ShardMap, Stamp, Table, TableChanges,
+    TableId,
 };
 
 use crate::retention::{has_expired, window_has_expired};
@@ -40,6 +41,8 @@ pub enum Change {
         time: i64,
         /// Where each shard goes.
         shards: Vec<ShardPlan>,
+        /// Which shards its large keys go to.
+        map: ShardMap,
     },
     /// Starts moving everything off a node, or calls that off.
     Drain {
@@ -147,8 +150,8 @@ impl Catalog {
             }
             Change::Reinstate(applicant) => self.reinstate(applicant)?,
             Change::RemoveNode(node) => self.remove_node(*node)?,
-            Change::OpenWindow { table, time, shards } => {
-                self.open_window(stamp, *table, *time, shards)?;
+            Change::OpenWindow { table, time, shards, map } => {
+                self.open_window(stamp, *table, *time, shards, map)?;
             }
         }
         self.version += 1;
@@ -298,6 +301,7 @@ impl Catalog {
         table: TableId,
         time: i64,
         shards: &[ShardPlan],
+        map: &ShardMap,
     ) -> Result<()> {
         let now = self.time.for_retention(stamp);
         let entry = self.table_mut(table)?;
@@ -310,6 +314,9 @@ impl Catalog {
         }
         if entry.restoring.is_none() && has_expired(&entry.table, time, now) {
             return Err(window_has_expired());
+        }
+        if !map.fits(&entry.table, shards.len() as u32) {
+            return Err(ErrorKind::Internal.error("a window's map of keys does not fit its shards"));
         }
         self.check_room(table, &[time], stamp)?;
         let is_replaced =
@@ -339,7 +346,7 @@ impl Catalog {
             })
         };
         let partitions = shards.iter().enumerate().map(partition).collect();
-        let window = Arc::new(Window { time, partitions });
+        let window = Arc::new(Window { time, partitions, map: map.clone().into() });
         Arc::make_mut(self.table_mut(table)?).windows.insert(time.first, window);
         self.last_id += shards.len() as u64;
         self.partitions_placed += shards.len() as u64;

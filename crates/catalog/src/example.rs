@@ -46,7 +46,7 @@ pub fn open_window(second: i64) -> Change {
 
 pub fn open_window_of(table: TableId, second: i64) -> Change {
     let shards = place(&[&NodeEntry::numbered(1, None)], &[], 1, 1, 0);
-    Change::OpenWindow { table, time: second * SECOND, shards }
+    Change::OpenWindow { table, time: second * SECOND, shards, map: Default::default() }
 }
 
 /// The second at which each window that a snapshot sees begins.

@@ -3,6 +3,7 @@
 //! The [`Catalog`] is a deterministic state machine, replicated by a Raft group of its own and
 //! copied to every node. Nothing here touches a socket, a disk or a clock.
 
+mod assignment;
 mod audit;
 mod balance;
 mod capacity;
@@ -25,6 +26,7 @@ mod time;
 mod trash;
 mod users;
 
+pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
 pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;
 pub use capacity::{Usage, is_current};

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Filter, MemberId, NodeId, PartitionId, Stamp, Table, TableId, TimeRange};
+use trefoil_model::{
+    Filter, MemberId, NodeId, PartitionId, ShardMap, Stamp, Table, TableId, TimeRange,
+};
 
 use crate::{AuditLog, Epoch, Phase, Timekeeping, Trash, Users};
 
@@ -106,6 +108,8 @@ pub struct Window {
     pub time: TimeRange,
     /// One partition for each shard. Their number never changes.
     pub partitions: Vec<Arc<Partition>>,
+    /// The large keys that are not in the shard which their hash picks. It never changes either.
+    pub map: Arc<ShardMap>,
 }
 
 /// One shard of one window: one log, and its replicas.
@@ -306,7 +310,8 @@ impl TableEntry {
     pub fn partitions_matching(&self, filter: &Filter) -> Vec<Arc<Partition>> {
         let mut matching = Vec::new();
         for window in self.windows.values().filter(|window| window.time.overlaps(filter.time)) {
-            let shards = self.table.shards_matching(filter, window.partitions.len() as u32);
+            let shards =
+                window.map.shards_matching(&self.table, filter, window.partitions.len() as u32);
             matching.extend(shards.iter().map(|&shard| window.partitions[shard as usize].clone()));
         }
         matching

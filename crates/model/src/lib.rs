@@ -11,6 +11,7 @@ mod id;
 mod problem;
 mod report;
 mod rows;
+mod sharding;
 mod stamp;
 mod table;
 mod tag_test;
@@ -31,6 +32,7 @@ pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };
 pub use rows::{EncodedRows, Rows, Tag, TagColumn};
+pub use sharding::{ShardKey, ShardMap};
 pub use stamp::Stamp;
 pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableChanges, TableDefinition};
 pub use tag_test::{Evaluator, TagTest};

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::stamp::micros;
-use crate::{Error, ErrorKind, Filter, Result, Tag, TimeRange};
+use crate::{Error, ErrorKind, Result, ShardKey, Tag, TimeRange};
 
 const MAX_COLUMNS: usize = 256;
 const MAX_SHARDS: u32 = 1024;
@@ -122,6 +121,8 @@ pub struct TableDefinition {
     pub layouts: Vec<(String, Vec<String>)>,
     /// The tags whose hash picks the shard. If empty, all of them.
     pub shard_by: Vec<String>,
+    /// The tags by which a key that is too large for one shard may be split. If empty, none is.
+    pub split_by: Vec<String>,
     /// Shards in each window; one by default.
     pub shards: Option<u32>,
     /// The time that one partition covers; a day by default.
@@ -137,6 +138,8 @@ pub struct TableDefinition {
 pub struct TableChanges {
     /// Shards in each new window.
     pub shards: Option<u32>,
+    /// The tags by which new windows may split large keys, or none.
+    pub split_by: Option<Vec<String>>,
     /// How long rows are kept, or that they are kept for ever.
     pub retention: Option<Option<Duration>>,
     /// How long the table or a window of it waits in the trash, or that this is the default.
@@ -160,6 +163,8 @@ pub struct Table {
     pub layouts: Vec<Layout>,
     /// The tags whose hash picks the shard.
     pub shard_by: Vec<usize>,
+    /// The tags by which a new window may split a key that is too large for one shard, if any.
+    pub split_by: Vec<usize>,
     /// Shards in each new window.
     pub shards: u32,
     /// The time that one partition covers.
@@ -214,7 +219,7 @@ impl Table {
             return Err(ErrorKind::InvalidParameter.error(message));
         }
 
-        Ok(Self {
+        let table = Self {
             name: name.clone(),
             values: (0..columns.len()).filter(|column| !key.contains(column)).collect(),
             layouts: layouts(&definition, &key, time, &tags)?,
@@ -222,16 +227,20 @@ impl Table {
             time,
             tags,
             shard_by,
+            split_by: Vec::new(),
             shards,
             time_window,
             retention: checked_retention(definition.retention)?,
             trash_retention: definition.trash_retention,
-        })
+        };
+        Ok(Self { split_by: table.split_columns(&definition.split_by)?, ..table })
     }
 
     /// The same table, with other options.
     pub fn altered(&self, changes: &TableChanges) -> Result<Self> {
+        let split_by = changes.split_by.as_ref().map(|names| self.split_columns(names));
         Ok(Self {
+            split_by: split_by.transpose()?.unwrap_or_else(|| self.split_by.clone()),
             shards: checked_shards(changes.shards.unwrap_or(self.shards))?,
             retention: checked_retention(changes.retention.unwrap_or(self.retention))?,
             trash_retention: changes.trash_retention.unwrap_or(self.trash_retention),
@@ -296,41 +305,24 @@ impl Table {
         TimeRange { first: self.retention.map_or(DAWN, oldest), last }
     }
 
-    /// The shard, out of `shards`, of the rows whose `shard_by` tags have these values.
-    ///
-    /// Stored data depends on this function, so it can never change.
+    /// The shard, out of `shards`, of the rows whose `shard_by` tags have these values, unless their
+    /// window's [`ShardMap`](crate::ShardMap) says otherwise.
     pub fn shard_of<'a>(tags: impl IntoIterator<Item = &'a Tag>, shards: u32) -> u32 {
-        let hash = tags.into_iter().fold(0u64, |hash, tag| {
-            let own = match tag {
-                Tag::Integer(integer) => xxh3_64(&integer.to_le_bytes()),
-                Tag::Text(text) => xxh3_64(text.as_bytes()),
-            };
-            hash.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(own)
-        });
-        (hash % u64::from(shards)) as u32
+        ShardKey::of(tags).among(shards)
     }
 
-    /// The shards, out of `shards`, that can hold rows which pass `filter`, in ascending order.
-    pub fn shards_matching(&self, filter: &Filter, shards: u32) -> Vec<u32> {
-        /// Beyond this many keys, nearly every shard is hit anyway.
-        const MAX_KEYS: usize = 4096;
-
-        let mut keys: Vec<Vec<&Tag>> = vec![Vec::new()];
-        for column in &self.shard_by {
-            let points = filter.tags.get(column).and_then(|set| set.points());
-            let Some(points) = points.filter(|points| points.len() * keys.len() <= MAX_KEYS) else {
-                return (0..shards).collect();
-            };
-            keys = keys
-                .iter()
-                .flat_map(|key| points.iter().map(|&tag| [key.as_slice(), &[tag]].concat()))
-                .collect();
+    /// The columns with these names, if they can divide the rows of one shard key.
+    fn split_columns(&self, names: &[String]) -> Result<Vec<usize>> {
+        let columns = resolve(&self.columns, names, "split_by")?;
+        match columns.iter().find(|it| !self.tags.contains(it) || self.shard_by.contains(it)) {
+            None => Ok(columns),
+            Some(&column) => {
+                let name = &self.columns[column].name;
+                Err(invalid(format!(
+                    "split_by names \"{name}\", which is not a tag outside shard_by"
+                )))
+            }
         }
-        let mut matching: Vec<u32> =
-            keys.into_iter().map(|key| Self::shard_of(key, shards)).collect();
-        matching.sort_unstable();
-        matching.dedup();
-        matching
     }
 }
 

@@ -142,7 +142,8 @@ fn encode(entry: &TableEntry, rows: Rows, now: i64) -> Result<Vec<Part>> {
         let may_be_repeats = may_be_repeats(&rows, now);
         Ok(Part { partition, count: rows.len(), rows: encoded, may_be_repeats })
     };
-    let split = rows.split(&entry.table, |window| partitions(window).len() as u32);
+    let shards = |window| (partitions(window).len() as u32, &*entry.windows[&window].map);
+    let split = rows.split(&entry.table, shards);
     split.into_iter().map(write).collect()
 }
 

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, UInt32Array};
 use arrow::compute::take;
 
 use super::{Rows, TagColumn};
-use crate::{ColumnRole, Table, TimeRange};
+use crate::{ColumnRole, ShardKey, ShardMap, Table, TimeRange};
 
 impl Rows {
     /// The windows that the rows fall in, oldest first. The table must accept their times.
@@ -24,14 +24,21 @@ impl Rows {
     }
 
     /// The rows of each partition, by its window's first microsecond and its shard.
-    /// `shards_of` says how many shards the window that starts at a given time has.
-    pub fn split(self, table: &Table, shards_of: impl Fn(i64) -> u32) -> Vec<((i64, u32), Self)> {
-        let shard_by: Vec<&TagColumn> = (table.shard_by.iter())
-            .map(|&column| match table.role(column) {
-                ColumnRole::Tag(tag) => &self.tags[tag],
-                _ => unreachable!("shard_by names only tags"),
-            })
-            .collect();
+    /// `shards_of` gives the number of shards and the map of the window that starts at a given time.
+    pub fn split<'a>(
+        self,
+        table: &Table,
+        shards_of: impl Fn(i64) -> (u32, &'a ShardMap),
+    ) -> Vec<((i64, u32), Self)> {
+        let tag = |column: &usize| match table.role(*column) {
+            ColumnRole::Tag(tag) => &self.tags[tag],
+            _ => unreachable!("only tags pick a shard"),
+        };
+        let key_at = |columns: &[usize], row: usize| {
+            let tags = columns.iter().map(tag);
+            ShardKey::of(tags.map(|tag| &tag.dictionary[tag.codes[row] as usize]))
+        };
+        let shard_by: Vec<&TagColumn> = table.shard_by.iter().map(tag).collect();
 
         let mut partitions: BTreeMap<(i64, u32), Vec<Range<u32>>> = BTreeMap::new();
         // Where each tag next changes.
@@ -43,10 +50,18 @@ impl Rows {
                 }
             }
             let window = table.window_of(self.times[start]);
-            let times = &self.times[start..changes.iter().copied().min().unwrap_or(self.len())];
+            let ((shards, map), key) = (shards_of(window.first), key_at(&table.shard_by, start));
+            let mut end = changes.iter().copied().min().unwrap_or(self.len());
+            if map.is_split(key) {
+                let differs = |row: &usize| {
+                    map.split_by.iter().map(tag).any(|tag| tag.codes[*row] != tag.codes[start])
+                        || !window.contains(self.times[*row])
+                };
+                end = (start..end).find(differs).unwrap_or(end);
+            }
+            let times = &self.times[start..end];
             let end = start + times.iter().take_while(|&&time| window.contains(time)).count();
-            let key = shard_by.iter().map(|tag| &tag.dictionary[tag.codes[start] as usize]);
-            let shard = Table::shard_of(key, shards_of(window.first));
+            let shard = map.shard(key, || key_at(&map.split_by, start), shards);
             partitions.entry((window.first, shard)).or_default().push(start as u32..end as u32);
             start = end;
         }

@@ -8,7 +8,10 @@ use arrow::array::{
 use arrow::datatypes::{Float64Type, Int8Type};
 use proptest::prelude::*;
 
-use crate::{Column, ColumnType, ErrorKind, Filter, Rows, Table, TableDefinition, Tag, TagSet};
+use crate::{
+    Column, ColumnType, ErrorKind, Filter, Rows, ShardKey, ShardMap, Table, TableDefinition, Tag,
+    TagSet,
+};
 
 type Row = (i64, String, i32, Option<u64>);
 
@@ -72,12 +75,20 @@ proptest! {
 
         let windows = rows.windows(&table);
         let mut arrived = 0;
-        for ((window, shard), part) in rows.split(&table, |_| 4) {
+        // In every other window, one site is moved and another is split by meter.
+        let key = |site| ShardKey::of([&Tag::from(site)]);
+        let keys = [(key("a"), vec![(key("a").among(4) + 1) % 4]), (key(""), vec![3, 0, 1])];
+        let maps = [ShardMap::default(), ShardMap { keys: keys.into(), split_by: vec![2] }];
+        let map = |window: i64| &maps[(window / 1_000_000).rem_euclid(2) as usize];
+        for ((window, shard), part) in rows.split(&table, |window| (4, map(window))) {
             let belongs = |row: &&Row| {
                 let site = TagSet::of([Tag::from(row.1.as_str())]);
-                let filter = Filter { tags: [(1, site)].into(), ..Filter::default() };
-                table.window_of(row.0).first == window
-                    && table.shards_matching(&filter, 4) == [shard]
+                let mut filter = Filter { tags: [(1, site)].into(), ..Filter::default() };
+                let of_site = map(window).shards_matching(&table, &filter, 4);
+                filter.tags.insert(2, TagSet::of([Tag::Integer(row.2.into())]));
+                let of_meter = map(window).shards_matching(&table, &filter, 4);
+                assert!(of_meter.len() == 1 && of_site.contains(&of_meter[0]));
+                table.window_of(row.0).first == window && of_meter == [shard]
             };
             let expected: Vec<Row> = sent.iter().filter(belongs).cloned().collect();
             prop_assert_eq!(listed(&part.encode().unwrap().decode().unwrap()), expected);

@@ -136,7 +136,7 @@ impl Job<'_> {
         Ok(stream::iter(fills))
     }
 
-    /// A window has the shards that it had, whatever its table's are now.
+    /// A window has the shards that it had, with the same keys in each, whatever its table's are now.
     async fn open(&self, table: TableId, window: &WindowBackup) -> Result<Vec<Arc<Partition>>> {
         let catalog = self.cluster.snapshot(None).await?.catalog;
         if catalog.nodes.len() < catalog.expected_nodes {
@@ -150,8 +150,9 @@ impl Job<'_> {
         let (table_then, windows) = (entry.table.altered(&changes)?.into(), Default::default());
         let entry = TableEntry { table: table_then, windows, ..TableEntry::clone(entry) };
         let (peers, time) = (&self.cluster.leaders.peers, window.first);
-        let shards = windows::plan(peers, &catalog, &entry, time).await;
-        self.cluster.catalog.change(Change::OpenWindow { table, time, shards }).await?;
+        let (shards, _) = windows::plan(peers, &catalog, &entry, time).await;
+        let map = (*window.map).clone();
+        self.cluster.catalog.change(Change::OpenWindow { table, time, shards, map }).await?;
         let catalog = self.cluster.catalog();
         let opened = catalog.tables.get(&table).and_then(|entry| entry.windows.get(&time));
         Ok(opened.ok_or_else(restore_was_dropped)?.partitions.clone())

@@ -4,23 +4,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use trefoil_catalog::{Catalog, NodeEntry, Partition, ShardPlan, TableEntry, balance, place};
+use trefoil_catalog::{
+    Catalog, NodeEntry, Partition, ShardPlan, TableEntry, Weight, assign_keys, balance, place,
+};
+use trefoil_model::ShardMap;
 
 use crate::net::peers::{Peers, Ping};
 use crate::net::vigil::SMALL_CLUSTER;
-use crate::replica::roster::Inspect;
+use crate::replica::weigh::Weigh;
 use crate::threads::blocking;
 
 /// A write may be waiting for the window, and a weight that is missing only makes it less even.
 const WEIGHING_PATIENCE: Duration = Duration::from_millis(200);
 
-/// Where the shards of the window that holds `time` should go.
+/// Where the shards of the window that holds `time` should go, and which of them its large keys.
 pub(crate) async fn plan(
     peers: &Arc<Peers>,
     catalog: &Catalog,
     entry: &TableEntry,
     time: i64,
-) -> Vec<ShardPlan> {
+) -> (Vec<ShardPlan>, ShardMap) {
     // A node that has been written off has no disk, and may never have one again.
     let nodes = catalog.nodes.values().filter(|entry| !entry.draining && entry.disk != 0);
     let nodes: Vec<&NodeEntry> = nodes.map(|entry| &**entry).collect();
@@ -37,29 +40,26 @@ pub(crate) async fn plan(
     }
     let (shards, layouts) = (entry.table.shards, entry.table.layouts.len());
     let plans = place(&up, &away, shards, layouts, catalog.partitions_placed);
-    let Some(weights) = weights else { return plans };
-    blocking(move || balance(&plans, &weights)).await
+    let Some(weights) = weights else { return (plans, ShardMap::default()) };
+    let table = entry.table.clone();
+    blocking(move || {
+        let (map, rows) = assign_keys(&table, &weights);
+        (balance(&plans, &rows), map)
+    })
+    .await
 }
 
-/// The rows that each new shard's sites have in the window before, or else in the one after.
-///
-/// If shards have been multiplied since, each has a part of one old shard. If they have changed
-/// otherwise, the old ones say nothing.
-async fn weigh(peers: &Arc<Peers>, entry: &TableEntry, time: i64) -> Option<Vec<u64>> {
+/// The shards of the window before, or else of the one after. One that does not say counts as average.
+async fn weigh(peers: &Arc<Peers>, entry: &TableEntry, time: i64) -> Option<Vec<Weight>> {
     let (_, like) = entry.windows.range(..time).next_back().or(entry.windows.first_key_value())?;
-    let shards = entry.table.shards as usize;
-    if !shards.is_multiple_of(like.partitions.len()) {
-        return None;
-    }
-    let rows = join_all(like.partitions.iter().map(|partition| rows_in(peers, partition))).await;
-    let known = rows.iter().flatten();
-    let mean = known.clone().sum::<u64>().checked_div(known.count() as u64)?;
-    Some(rows.iter().map(|rows| rows.unwrap_or(mean)).cycle().take(shards).collect())
+    let weights = join_all(like.partitions.iter().map(|it| weight_of(peers, it))).await;
+    let known = weights.iter().flatten().map(|weight| weight.rows);
+    let rows = known.clone().sum::<u64>().checked_div(known.count() as u64)?;
+    Some(weights.into_iter().map(|it| it.unwrap_or(Weight { rows, largest: Vec::new() })).collect())
 }
 
-async fn rows_in(peers: &Arc<Peers>, partition: &Partition) -> Option<u64> {
+async fn weight_of(peers: &Arc<Peers>, partition: &Partition) -> Option<Weight> {
     let node = partition.nodes().find(|&node| !peers.is_suspect(node))?;
-    let call = Inspect { partition: partition.id, revision: 0 };
-    let report = tokio::time::timeout(WEIGHING_PATIENCE, peers.call(node, &call)).await;
-    Some(report.ok()?.ok()?.ok()?.stats.rows)
+    let call = Weigh(partition.id);
+    tokio::time::timeout(WEIGHING_PATIENCE, peers.call(node, &call)).await.ok()?.ok()?.ok()
 }

@@ -20,7 +20,7 @@ use super::damage::{self, Finding};
 use super::lead::{self, Inbox};
 use super::leisure::Leisure;
 use super::pace::{Meter, Throttle};
-use super::{Progress, Replica, delay, lend, quorum, roster, strain, upkeep};
+use super::{Progress, Replica, delay, lend, quorum, roster, strain, upkeep, weigh};
 use crate::Config;
 use crate::catalog::client::CatalogClient;
 use crate::crew::Crew;
@@ -149,6 +149,7 @@ impl Host {
         lead::serve(&host, handlers);
         quorum::serve(&host, handlers);
         roster::serve(&host, handlers);
+        weigh::serve(&host, handlers);
         upkeep::serve(&host, handlers);
         lend::serve(&host, handlers);
         damage::serve(&host, handlers);

@@ -44,6 +44,7 @@ mod threshold;
 mod transfer;
 mod unsynced;
 pub(crate) mod upkeep;
+pub(crate) mod weigh;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

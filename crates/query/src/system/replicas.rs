@@ -203,4 +203,7 @@ pub(super) fn table_columns(columns: &mut Columns<'_, TableRow>) {
     columns.integer("partitions", |TableRow { entry, .. }| Some(entry.partitions().count()));
     columns.time("created", |row| Some(row.created));
     columns.integer("claimed_partitions", |row| Some(row.entry.claim()));
+    columns.text("split_by", |TableRow { entry, .. }| {
+        Some(names(&entry.table, &entry.table.split_by)).filter(|names| !names.is_empty())
+    });
 }

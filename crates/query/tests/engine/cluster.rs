@@ -191,13 +191,19 @@ impl Cluster for Node {
 
     async fn write(&self, _: &Snapshot, id: TableId, rows: Rows) -> Result<()> {
         let table = self.catalog().tables[&id].table.clone();
-        for ((time, shard), rows) in rows.split(&table, |_| table.shards) {
+        let map = Default::default();
+        for ((time, shard), rows) in rows.split(&table, |_| (table.shards, &map)) {
             let catalog = self.catalog();
             if !catalog.tables[&id].windows.contains_key(&time) {
                 let up: Vec<_> = catalog.nodes.values().map(|node| &**node).collect();
                 let placed = catalog.partitions_placed;
                 let shards = place(&up, &[], table.shards, table.layouts.len(), placed);
-                self.world.change(Change::OpenWindow { table: id, time, shards })?;
+                self.world.change(Change::OpenWindow {
+                    table: id,
+                    time,
+                    shards,
+                    map: Default::default(),
+                })?;
             }
             let window = self.catalog().tables[&id].windows[&time].clone();
             let mut replicas = self.world.replicas.lock();
@@ -339,6 +345,7 @@ impl TestCluster {
         let columns = columns.zip([Timestamp, Text, Text, Int32, Text, Float64]);
         let orders = ["time site", "region turbine time", "sensor time"].map(names);
         let table = Table::new(TableDefinition {
+            split_by: Vec::new(),
             name: "readings".into(),
             columns: columns.map(|(name, ty)| Column { name, ty }).collect(),
             primary_key: names("time region site turbine sensor"),

@@ -6,6 +6,7 @@
 
 mod cohorts;
 mod handle;
+mod keys;
 mod posting;
 mod ranking;
 mod selection;

@@ -85,7 +85,7 @@ pub(super) fn alter_table(lexer: &mut Lexer) -> Result<Command> {
     let name = table_name(lexer)?;
     let only_options = || {
         ErrorKind::Unsupported
-            .error("only a table's shards, retention and trash_retention can be altered")
+            .error("only a table's shards, split_by, retention and trash_retention can be altered")
             .with_hint("Write ALTER TABLE name SET (shards = 16, retention = '90 days').")
     };
     let is_set = lexer.any_of(&["set", "reset"]).ok_or_else(only_options)? == "set";
@@ -100,6 +100,10 @@ pub(super) fn alter_table(lexer: &mut Lexer) -> Result<Command> {
         let duration = || value.as_deref().map(|it| literal::duration(it, "s")).transpose();
         match option.as_str() {
             "shards" => changes.shards = Some(value.as_deref().map_or(Ok(1), shards)?),
+            "split_by" => {
+                let names = |list| list_in(list, |lexer| lexer.name());
+                changes.split_by = Some(value.as_deref().map_or(Ok(Vec::new()), names)?);
+            }
             "retention" => changes.retention = Some(duration()?),
             "trash_retention" => changes.trash_retention = Some(duration()?),
             _ => return Err(only_options()),
@@ -173,13 +177,14 @@ fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<(
             definition.layouts = list_in(value, layout)?;
         }
         "shard_by" => definition.shard_by = list_in(value, |lexer| lexer.name())?,
+        "split_by" => definition.split_by = list_in(value, |lexer| lexer.name())?,
         "shards" => definition.shards = Some(shards(value)?),
         "time_window" => definition.time_window = Some(literal::duration(value, "s")?),
         "retention" => definition.retention = Some(literal::duration(value, "s")?),
         "trash_retention" => definition.trash_retention = Some(literal::duration(value, "s")?),
         _ => {
             return Err(ErrorKind::InvalidParameter.error("there is no such option").with_hint(
-                "The options are layouts, shard_by, shards, time_window, retention and trash_retention.",
+                "The options are layouts, shard_by, split_by, shards, time_window, retention and trash_retention.",
             ));
         }
     }
