@@ -6,7 +6,6 @@
 #
 # All the containers share one volume of certificates, the authority's key included. On separate
 # hosts, give each only its own folder, as docs/security.md does.
-name: trefoil
 
 x-node: &node
   image: trefoil

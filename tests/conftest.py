@@ -1,6 +1,7 @@
 """The fixtures that give a test its clusters, and clean up after it."""
 
 import contextlib
+import os
 
 import pytest
 
@@ -68,6 +69,11 @@ def shared_secure_cluster(tmp_path_factory):
 def postgres():
     """A real PostgreSQL, which tests share. Each should drop the tables that it makes."""
     return shared()
+
+
+def pytest_xdist_auto_num_workers():
+    """Each test runs a cluster of its own, which keeps about three cores busy."""
+    return max(2, len(os.sched_getaffinity(0)) // 3) if hasattr(os, "sched_getaffinity") else 2
 
 
 def pytest_configure():

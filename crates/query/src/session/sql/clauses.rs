@@ -26,19 +26,33 @@ const UNSUPPORTED: &[(&str, &str, &str)] = &[
     (") . *", "expanding a value with .*", "Name the columns."),
 ];
 
-/// A query's tokens, without white space, each with its place among all.
-struct Words<'a>(Vec<(usize, &'a Token)>);
+/// A query's tokens, without white space.
+struct Words<'a> {
+    /// Each with its place among all.
+    tokens: Vec<(usize, &'a Token)>,
+    /// For each opening bracket, the place after the one that closes it, or else the end.
+    after_brackets: Vec<usize>,
+}
 
 impl<'a> Words<'a> {
     fn of(tokens: &'a [TokenWithSpan]) -> Self {
         let tokens = tokens.iter().map(|it| &it.token).enumerate();
-        Self(tokens.filter(|(_, token)| !matches!(token, Token::Whitespace(_))).collect())
+        let tokens = Vec::from_iter(tokens.filter(|(_, it)| !matches!(it, Token::Whitespace(_))));
+        let (mut after_brackets, mut open) = (vec![tokens.len(); tokens.len()], Vec::new());
+        for (at, (_, token)) in tokens.iter().enumerate() {
+            match token {
+                Token::LParen => open.push(at),
+                Token::RParen => open.pop().into_iter().for_each(|it| after_brackets[it] = at + 1),
+                _ => {}
+            }
+        }
+        Self { tokens, after_brackets }
     }
 
     /// Whether the tokens from `at` on are those of a pattern, in which `|` divides alternatives.
     fn are(&self, at: usize, pattern: &str) -> bool {
         pattern.split(' ').enumerate().all(|(step, choices)| {
-            let Some((_, token)) = self.0.get(at.wrapping_add(step)) else { return false };
+            let Some((_, token)) = self.tokens.get(at.wrapping_add(step)) else { return false };
             let text = match token {
                 Token::Word(word) if word.quote_style.is_none() => word.value.as_str(),
                 Token::LParen => "(",
@@ -56,25 +70,16 @@ impl<'a> Words<'a> {
         })
     }
 
-    /// The place after the bracket that closes the one at `at`.
-    fn after_brackets(&self, at: usize) -> usize {
-        let mut depth = 0;
-        let is_last = |(_, token): &(usize, &Token)| {
-            depth += i32::from(**token == Token::LParen) - i32::from(**token == Token::RParen);
-            depth == 0
-        };
-        self.0[at..].iter().position(is_last).map_or(self.0.len(), |length| at + length + 1)
-    }
-
     fn ends_clause(&self, at: usize) -> bool {
         let clauses = ")|having|window|qualify|order|limit|offset|fetch|union|intersect|except";
-        self.are(at, clauses) || self.0.get(at).is_none_or(|(_, token)| **token == Token::SemiColon)
+        self.are(at, clauses)
+            || self.tokens.get(at).is_none_or(|(_, token)| **token == Token::SemiColon)
     }
 
     /// Whether the next `ON` comes before any further `JOIN`, and within the same brackets.
     fn has_another_on(&self, mut at: usize) -> bool {
         while !self.ends_clause(at) && !self.are(at, "join|on") {
-            at = if self.are(at, "(") { self.after_brackets(at) } else { at + 1 };
+            at = if self.are(at, "(") { self.after_brackets[at] } else { at + 1 };
         }
         self.are(at, "on")
     }
@@ -86,10 +91,11 @@ impl<'a> Words<'a> {
         let starts_query = || {
             self.are(at, "values (")
                 || self.are(at, "(")
-                    && self.are(self.after_brackets(at), "union|intersect|except|limit|offset")
+                    && self.are(self.after_brackets[at], "union|intersect|except|limit|offset")
         };
         let starts_body = || at == 0 || self.are(before, "(|)|union|intersect|except|all|distinct");
-        let is_last = || self.0.get(at + 1).is_none_or(|(_, token)| **token == Token::SemiColon);
+        let is_last =
+            || self.tokens.get(at + 1).is_none_or(|(_, token)| **token == Token::SemiColon);
         Some(match () {
             () if self.are(at, "select") && !self.are(before, ".|as") && is_last() => {
                 (1, "select from ( select null )")
@@ -118,8 +124,8 @@ impl<'a> Words<'a> {
 pub(super) fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let words = Words::of(&tokens);
     let (mut respelled, mut copied) = (Vec::new(), 0);
-    for at in 0..words.0.len() {
-        let place = words.0[at].0;
+    for at in 0..words.tokens.len() {
+        let place = words.tokens[at].0;
         let Some((count, text)) = words.respelling(at).filter(|_| place >= copied) else {
             continue;
         };
@@ -133,7 +139,7 @@ pub(super) fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             };
             TokenWithSpan::new(token, tokens[place].span)
         }));
-        copied = if count == 0 { place } else { words.0[at + count - 1].0 + 1 };
+        copied = if count == 0 { place } else { words.tokens[at + count - 1].0 + 1 };
     }
     if respelled.is_empty() {
         return tokens;
@@ -145,8 +151,8 @@ pub(super) fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 /// The error for a query that could not be parsed, if it has a clause that the parser is known to lack.
 pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
     let words = Words::of(tokens);
-    let (what, instead) = (0..words.0.len()).find_map(|at| {
-        if words.are(at, "using (") && words.are(words.after_brackets(at + 1), "as") {
+    let (what, instead) = (0..words.tokens.len()).find_map(|at| {
+        if words.are(at, "using (") && words.are(words.after_brackets[at + 1], "as") {
             return Some(("an alias for USING", "Name the columns without a table."));
         }
         if words.are(at, "using") && !words.are(at + 1, "(|<|>") {
