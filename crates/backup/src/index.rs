@@ -132,7 +132,7 @@ impl Repository {
         let bytes = self.get_bytes(&object).await?;
         let damaged = |error: serde_json::Error| self.damaged(&object, &error.to_string());
         let Versioned { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
-        if format != format::VERSION {
+        if format::readable_version(&format::header_of(format)).is_none() {
             return Err(format::unknown_version(format_args!("backup {name}"), format));
         }
         serde_json::from_slice(&bytes).map_err(damaged)

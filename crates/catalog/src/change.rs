@@ -89,6 +89,13 @@ pub enum Change {
     RemoveNode(NodeId),
     /// Takes a step of the restore from a backup that has drawn this number.
     Restore(u64, crate::RestoreStep),
+    /// Has every node write a newer version of the formats.
+    SetFormat {
+        /// The version.
+        format: u8,
+        /// [`Catalog::nodes_version`], when every node promised to know it.
+        nodes_version: u64,
+    },
 }
 
 /// A node that asks to be in the cluster.
@@ -149,6 +156,14 @@ impl Catalog {
                 self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;
             }
             Change::Reinstate(applicant) => self.reinstate(applicant)?,
+            Change::SetFormat { format, nodes_version } if *format > self.format => {
+                if *nodes_version != self.nodes_version {
+                    let changed = "a node has joined or moved meanwhile";
+                    return Err(ErrorKind::InvalidParameter.error(changed).with_hint("Try again."));
+                }
+                self.format = *format;
+            }
+            Change::SetFormat { .. } => {}
             Change::RemoveNode(node) => self.remove_node(*node)?,
             Change::OpenWindow { table, time, shards, map } => {
                 self.open_window(stamp, *table, *time, shards, map)?;

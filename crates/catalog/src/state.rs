@@ -48,6 +48,8 @@ pub struct Catalog {
     pub changed: Stamp,
     /// The version at which a node last joined, moved or changed its disk.
     pub nodes_version: u64,
+    /// The version of the formats that every node writes. Zero stands for the oldest that they know.
+    pub format: u8,
 }
 
 /// A node of the cluster.

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
 
-use trefoil_model::format::{HEADER, check_version, unknown_version};
+use trefoil_model::format::{check_version, header, readable_version, unknown_version};
 use trefoil_model::{ErrorKind, Result};
 
 const FILE: &str = "format";
@@ -56,7 +56,7 @@ pub(crate) fn check_alignment(dir: &Path) -> Result<()> {
 /// Writes the header if it is missing or damaged. Without room for it, the next start does.
 pub(crate) fn note_format(dir: &Path) {
     let path = dir.join(FILE);
-    if fs::read(&path).ok().is_none_or(|found| found != HEADER) {
-        let _ = fs::write(path, HEADER);
+    if fs::read(&path).ok().is_none_or(|found| readable_version(&found).is_none()) {
+        let _ = fs::write(path, header());
     }
 }

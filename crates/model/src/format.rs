@@ -1,27 +1,87 @@
-//! The version of the format on disk, and how another version is told from a damaged header.
+//! The version of the formats on disk and between nodes.
 //!
-//! The two call for opposite things. A damaged file is replaced from the other replicas. A file of
+//! A release knows two versions: its own, and that of the release before it. It reads both, and writes
+//! the *active* one, which the catalog names for the whole cluster. So a new program behaves like the old
+//! until every node runs it and an operator finishes the upgrade. Code that writes something new, to a file
+//! or to a peer, asks [`active`] first. Code that reads a file goes by the version in its header.
+//!
+//! A file of an unknown version must be told from one with a damaged header. The two call for opposite things. A damaged file is replaced from the other replicas. A file of
 //! another version is sound, and is there because the wrong program was started: the node must stop and
 //! leave it alone. No checksum can decide between them, since another version may keep its checksums
 //! elsewhere. So any two version numbers differ in at least two bits, and one that is a single bit away
 //! from ours is damage. Worse damage that spares the name before it only stops a node needlessly.
 
 use std::fmt::Display;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
 use crate::{ErrorKind, Result};
 
-/// The version of every file that a node writes. It must have an even number of one bits, so the
+/// This release's own version. It must have an even number of one bits, so the
 /// next are 12, 15 and 17.
 pub const VERSION: u8 = 10;
 const _: () = assert!(VERSION.count_ones().is_multiple_of(2));
 
-/// What a file begins with: a name, and the version.
-pub const HEADER: [u8; 8] = [b't', b'r', b'e', b'f', b'o', b'i', b'l', VERSION];
+/// The version of the release before this one. There has been none whose files can be read.
+const PREVIOUS: u8 = VERSION;
 
-/// Fails if a file that begins with `bytes` is of another version. A damaged header passes.
+/// A version that no release will have. It lets tests upgrade a cluster before there are two releases.
+pub const REHEARSAL: u8 = u8::MAX;
+
+/// What a file begins with. Its version follows.
+pub const NAME: [u8; 7] = *b"trefoil";
+/// The length of the name and the version.
+pub const HEADER_LEN: usize = NAME.len() + 1;
+
+static NEWEST: AtomicU8 = AtomicU8::new(VERSION);
+static ACTIVE: AtomicU8 = AtomicU8::new(PREVIOUS);
+
+/// Has this process act as the next release would, with [`REHEARSAL`] as its own version.
+pub fn rehearse_next_release() {
+    NEWEST.store(REHEARSAL, SeqCst);
+    activate(VERSION);
+}
+
+/// The newest version that this process knows.
+pub fn newest() -> u8 {
+    NEWEST.load(SeqCst)
+}
+
+/// The version in which it writes files and speaks to its peers.
+pub fn active() -> u8 {
+    ACTIVE.load(SeqCst)
+}
+
+/// Raises the active version, once the whole cluster has agreed to. It never goes down.
+pub fn activate(version: u8) {
+    ACTIVE.fetch_max(version.min(newest()), SeqCst);
+}
+
+/// What a file of some version begins with.
+pub fn header_of(version: u8) -> [u8; HEADER_LEN] {
+    std::array::from_fn(|at| NAME.get(at).copied().unwrap_or(version))
+}
+
+/// What a new file begins with.
+pub fn header() -> [u8; HEADER_LEN] {
+    header_of(active())
+}
+
+/// The version of a file that begins with `bytes`, if it is one that can be read.
+pub fn readable_version(bytes: &[u8]) -> Option<u8> {
+    let found = *bytes.strip_prefix(&NAME)?.first()?;
+    readable().contains(&found).then_some(found)
+}
+
+fn readable() -> [u8; 3] {
+    [PREVIOUS, VERSION, newest()]
+}
+
+/// Fails if a file that begins with `bytes` is of a version that cannot be read. A damaged header passes.
 pub fn check_version(file: impl Display, bytes: &[u8]) -> Result<()> {
-    match bytes.strip_prefix(&HEADER[..7]).and_then(<[u8]>::first) {
-        Some(&found) if (found ^ VERSION).count_ones() > 1 => Err(unknown_version(file, found)),
+    match bytes.strip_prefix(&NAME).and_then(<[u8]>::first) {
+        Some(&found) if readable().iter().all(|known| (found ^ known).count_ones() > 1) => {
+            Err(unknown_version(file, found))
+        }
         _ => Ok(()),
     }
 }
@@ -42,12 +102,12 @@ mod tests {
     #[test]
     fn no_flipped_bit_passes_for_another_version_and_no_other_version_for_damage() {
         for bit in 0..64 {
-            let flipped = (u64::from_le_bytes(HEADER) ^ (1 << bit)).to_le_bytes();
+            let flipped = (u64::from_le_bytes(header()) ^ (1 << bit)).to_le_bytes();
             assert_eq!(check_version("file", &flipped), Ok(()));
         }
-        assert_eq!(check_version("file", &HEADER[..7]), Ok(()));
+        assert_eq!(check_version("file", &NAME), Ok(()));
         for version in (0..=u8::MAX).filter(|it| it.count_ones() % 2 == 0 && *it != VERSION) {
-            let refusal = check_version("file", &[&HEADER[..7], &[version]].concat()).unwrap_err();
+            let refusal = check_version("file", &header_of(version)).unwrap_err();
             assert_eq!(refusal.kind, ErrorKind::UnknownFormat);
         }
     }

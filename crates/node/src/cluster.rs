@@ -13,6 +13,7 @@ use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
 use trefoil_model::{
     ErrorKind, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId, Threshold,
+    format,
 };
 use trefoil_query::{
     Class, Cluster, Cut, CutLease, MonitorRequest, NodeReport, NodeStatus, QueriesRequest,
@@ -33,6 +34,7 @@ use crate::replica::lead::Firmness;
 use crate::replica::upkeep::Tidy;
 use crate::report::{Report, Reporter};
 use crate::threads::finish;
+use crate::upgrade;
 use crate::verify::verify;
 use crate::write::Writer;
 
@@ -155,6 +157,14 @@ impl Cluster for ClusterHandle {
 
     async fn accept_clocks(&self) -> Result<()> {
         self.catalog.accept_clocks().await
+    }
+
+    async fn finish_upgrade(&self) -> Result<()> {
+        let is_newer = |report: NodeReport| report.formats[1] > format::newest();
+        if self.reports().await.into_iter().any(|(_, report)| report.is_ok_and(is_newer)) {
+            return Err(upgrade::not_ready(self.node(), "it runs the old release"));
+        }
+        upgrade::finish(&self.catalog, &self.leaders).await
     }
 
     async fn drop_table(&self, name: &str) -> Result<()> {

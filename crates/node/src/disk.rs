@@ -6,6 +6,7 @@
 //! identity      its cluster and its name there, once it has joined
 //! catalog       its latest copy of the catalog, to find its peers and replicas after a restart
 //! voter         on a voter of the catalog: its state machine, as of a position in its log
+//! format        present once an upgrade is being finished: the version that its program must know
 //! log/          the write-ahead log of all its Raft groups
 //! replicas/N/   its replica of partition N, and any checkpoint that is on its way in
 //! backups/      hard links to the files that a backup has yet to send
@@ -23,7 +24,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trefoil_model::format::{HEADER, check_version, unknown_version};
+use trefoil_model::format::{self, HEADER_LEN, NAME, check_version, unknown_version};
 use trefoil_model::{Error, ErrorKind, PartitionId, Result};
 
 /// How many of the replicas' files, beside their manifests, are checked for their version at a start.
@@ -81,11 +82,16 @@ impl Disk {
 
     /// Replaces a small file, atomically and durably.
     pub fn save(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        self.save_as(format::active(), name, value)
+    }
+
+    /// The same, in some version of the format.
+    pub fn save_as(&self, version: u8, name: &str, value: &impl Serialize) -> Result<()> {
         let body = postcard::to_stdvec(value).expect("small files always serialise");
         let (path, draft) = (self.root.join(name), self.root.join(format!("{name}.new")));
         let write = || {
             let mut file = File::create(&draft)?;
-            let content = [&HEADER[..], &body].concat();
+            let content = [&format::header_of(version)[..], &recode(version, &body)].concat();
             file.write_all(&[&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat())?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;
@@ -109,7 +115,7 @@ impl Disk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             outcome => outcome.map_err(|error| Error::from(error).context(path.display()))?,
         };
-        postcard::from_bytes(body_of(&path, &bytes)?).map(Some).map_err(|_| {
+        postcard::from_bytes(&body_of(&path, &bytes)?).map(Some).map_err(|_| {
             let path = path.display();
             ErrorKind::UnknownFormat.error(format!(
                 "{path} is from another version of Trefoil; run the one that wrote it"
@@ -119,15 +125,22 @@ impl Disk {
 }
 
 /// A small file is a checksum of the rest, the header, and its body.
-fn body_of<'a>(path: &Path, bytes: &'a [u8]) -> Result<&'a [u8]> {
+fn body_of(path: &Path, bytes: &[u8]) -> Result<Vec<u8>> {
     let damaged = || ErrorKind::Corrupt.error(format!("{} is damaged", path.display()));
     let (checksum, content) = bytes.split_first_chunk().ok_or_else(damaged)?;
     check_version(path.display(), content)?;
     let is_intact = crc32fast::hash(content) == u32::from_le_bytes(*checksum);
-    match content.split_first_chunk().filter(|_| is_intact).ok_or_else(damaged)? {
-        (&HEADER, body) => Ok(body),
-        (&[.., version], _) => Err(unknown_version(path.display(), version)),
+    let (&[.., version], body) =
+        content.split_first_chunk::<HEADER_LEN>().filter(|_| is_intact).ok_or_else(damaged)?;
+    match format::readable_version(content) {
+        Some(version) => Ok(recode(version, body)),
+        None => Err(unknown_version(path.display(), version)),
     }
+}
+
+/// Turns a body into that of a version, or back. The version for rehearsals differs on purpose.
+fn recode(version: u8, body: &[u8]) -> Vec<u8> {
+    body.iter().map(|&byte| if version == format::REHEARSAL { !byte } else { byte }).collect()
 }
 
 fn check_formats(root: &Path) -> Result<()> {
@@ -137,7 +150,10 @@ fn check_formats(root: &Path) -> Result<()> {
         let mut bytes = Vec::new();
         let mut read = |most| File::open(&path)?.take(most).read_to_end(&mut bytes);
         // Anything else may have been left here, and may be large.
-        if read(12).is_ok() && bytes.get(4..11) == Some(&HEADER[..7]) && !bytes.ends_with(&HEADER) {
+        if read(12).is_ok()
+            && bytes.get(4..11) == Some(&NAME)
+            && format::readable_version(&bytes[4..]).is_none()
+        {
             match body_of(&path, &fs::read(&path).unwrap_or_default()) {
                 Err(error) if error.kind == ErrorKind::UnknownFormat => return Err(error),
                 _ => {}

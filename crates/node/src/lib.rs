@@ -33,6 +33,7 @@ mod room;
 #[cfg(all(test, target_os = "linux"))]
 mod simulation;
 mod threads;
+mod upgrade;
 mod verify;
 mod vital;
 mod write;
@@ -159,6 +160,7 @@ async fn assemble(
     cores: usize,
     vitals: &Vitals,
 ) -> Result<(Arc<Engine>, Arc<Log>)> {
+    upgrade::recall(&disk)?;
     let renewed = renew::renew_if_retired(&config, &disk).await?;
     // A disk that already has an id may be known to the cluster, however little else is on it.
     let new_disk = renewed || (!join::has_disk_id(&disk)? && !disk.log().exists());
@@ -178,6 +180,7 @@ async fn assemble(
     let me = identity.member;
 
     let copy = CatalogCopy::load(&disk)?;
+    let is_founding = copy.get().founder.is_none();
     let applicant = join::as_founder_if_first(applicant, &config, &copy.get());
     if let Some(file) = join::peers_file(&config)? {
         vitals.spawn("noting peers", acquaintances::keep_noting(file, identity, copy.clone()));
@@ -214,6 +217,7 @@ async fn assemble(
         worker_command: WorkerCommand::this_program(&["worker"])?,
         workers: cluster.reporter.workers.clone(),
     };
+    let leaders = cluster.leaders.clone();
     let engine = {
         let _on_query_threads = threads.queries.enter();
         Engine::new(Arc::new(cluster), options)?
@@ -223,6 +227,9 @@ async fn assemble(
 
     if known.is_none() {
         catalog.announce(&applicant).await;
+        if is_founding && let Err(error) = upgrade::finish(&catalog, &leaders).await {
+            tracing::warn!("the new cluster has the previous release's format: {error}");
+        }
     }
     tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
     Ok((engine, log))
@@ -274,6 +281,8 @@ async fn take_part(
         applicant: applicant.clone(),
     };
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
+    upgrade::serve(&disk, &mut handlers);
+    vitals.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
     renew::serve(&log, &mut handlers);
     let engine = queries::serve(&mut handlers);
     reinstate::serve(copy.clone(), log.clone(), &mut handlers);

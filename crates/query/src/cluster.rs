@@ -66,6 +66,10 @@ pub struct NodeReport {
     pub clock: i64,
     /// The cluster's time at that moment, if it is a voter of the catalog and knows it.
     pub cluster_time: Option<i64>,
+    /// The release of Trefoil that it runs.
+    pub release: String,
+    /// The version of the formats that it writes, and the newest that it knows.
+    pub formats: [u8; 2],
     /// Its certificates, if it uses TLS.
     pub certificate: Option<CertificateReport>,
     /// Its replicas.
@@ -175,6 +179,11 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Starts moving every replica and vote off a node, or calls that off.
     async fn drain(&self, node: NodeId, draining: bool) -> Result<()>;
+
+    /// Has the cluster write this release's formats, if every node knows them. There is no way back.
+    async fn finish_upgrade(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// Writes off the disks of nodes that are gone for good, and has every group that was waiting
     /// for them carry on from its most advanced survivor. Writes that only they held are lost.

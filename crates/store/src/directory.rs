@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trefoil_model::format::{HEADER, check_version};
+use trefoil_model::format::{HEADER_LEN, check_version, header, readable_version};
 use trefoil_model::{Error, ErrorKind, Result};
 
 use crate::wire::{Cursor, put_compressed};
@@ -218,7 +218,7 @@ pub fn corrupt(path: &Path, fault: &str) -> Error {
 }
 
 pub fn check_header(path: &Path, bytes: &[u8]) -> Result<()> {
-    if bytes.starts_with(&HEADER) {
+    if readable_version(bytes).is_some() {
         return Ok(());
     }
     // Either way the file cannot be read. The node looks again before it replaces one.
@@ -228,7 +228,7 @@ pub fn check_header(path: &Path, bytes: &[u8]) -> Result<()> {
 
 /// The bytes of a small file that holds `value`: the header, the value compressed, and a checksum.
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = HEADER.to_vec();
+    let mut bytes = header().to_vec();
     put_compressed(&mut bytes, &postcard::to_stdvec(value).expect("plain data serialises"));
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
@@ -242,7 +242,7 @@ pub fn unseal<T: DeserializeOwned>(path: &Path) -> Result<T> {
         let (body, checksum) = bytes.split_last_chunk()?;
         (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then_some(())?;
         let mut scratch = Vec::new();
-        let value = Cursor(body.get(HEADER.len()..)?).compressed()?.expand(&mut scratch)?;
+        let value = Cursor(body.get(HEADER_LEN..)?).compressed()?.expand(&mut scratch)?;
         postcard::from_bytes(value.0).ok()
     };
     decode().ok_or_else(|| corrupt(path, "fails its checksum"))

@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use trefoil_model::Result;
-use trefoil_model::format::{HEADER, check_version};
+use trefoil_model::format::{HEADER_LEN, check_version};
 
 use crate::directory::{Kind, MANIFEST};
 
@@ -22,7 +22,7 @@ pub fn check_format(dir: &Path, most: usize) -> Result<usize> {
 }
 
 fn check_file(path: &Path) -> Result<()> {
-    let mut header = [0; HEADER.len()];
+    let mut header = [0; HEADER_LEN];
     match File::open(path).and_then(|mut file| file.read_exact(&mut header)) {
         Ok(()) => check_version(path.display(), &header),
         Err(_) => Ok(()),

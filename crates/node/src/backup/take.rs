@@ -132,7 +132,7 @@ impl Job<'_> {
             TableBackup { table: entry.table.clone(), windows: windows.collect() }
         };
         let backup = Backup {
-            format: format::VERSION,
+            format: format::active(),
             stamp: *stamp,
             time: snapshot.now(),
             tables: entries.iter().map(table).collect(),

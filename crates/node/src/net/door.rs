@@ -126,7 +126,14 @@ impl Door {
             Some(tls) => tls.accept(socket, Protocol::Peer).await?.0,
             None => socket.into(),
         };
-        let greeting = lane::hear(&mut stream).await?;
+        let greeting = match lane::hear(&mut stream).await {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                // A caller that asks for our cluster finds the same from our versions, and says so.
+                lane::say(&mut stream, &()).await?;
+                return Err(io::Error::other(error));
+            }
+            greeting => greeting?,
+        };
         // Only strangers are limited.
         drop(slot);
         let Greeting::Open { cluster, lane, ends } = greeting else {

@@ -11,11 +11,13 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tonic::transport::{Channel, Endpoint};
 use trefoil_auth::{Stream, Tls};
-use trefoil_model::MemberId;
+use trefoil_model::{MemberId, format};
 use trefoil_wire::Caller;
 
+use crate::upgrade;
+
 /// The last byte is the version of everything that nodes send each other.
-const MAGIC: [u8; 8] = *b"trefoil\x03";
+const MAGIC: [u8; 8] = *b"trefoil\x04";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A paused process still accepts connections, but answers no handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -142,11 +144,13 @@ pub(crate) fn channel(
         .connect_with_connector_lazy(connector)
 }
 
-/// Sends one short message, outside any lane.
+/// Sends one short message, outside any lane. The versions that this node can speak go before it, in
+/// two bytes whose place no release may change.
 pub(crate) async fn say(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
     let length = u16::try_from(body.len()).map_err(io::Error::other)?;
-    stream.write_all(&[&MAGIC[..], &length.to_be_bytes(), &body].concat()).await?;
+    let versions = [upgrade::oldest_allowed(), format::newest()];
+    stream.write_all(&[&MAGIC[..], &versions, &length.to_be_bytes(), &body].concat()).await?;
     stream.flush().await
 }
 
@@ -159,7 +163,9 @@ pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut Stream) ->
             "the other end is not a peer port of this version of Trefoil, or only one end uses TLS",
         ));
     }
+    let theirs = stream.read_u8().await?..=stream.read_u8().await?;
     let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
+    upgrade::check_peer(theirs).map_err(|why| io::Error::new(io::ErrorKind::Unsupported, why))?;
     postcard::from_bytes(&body).map_err(io::Error::other)
 }

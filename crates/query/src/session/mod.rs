@@ -376,6 +376,10 @@ impl Session {
                     .await?;
                 Outcome::Done("ALTER TABLE")
             }
+            Command::FinishUpgrade => {
+                self.define(engine.cluster().finish_upgrade(), None).await?;
+                Outcome::Done("FINISH UPGRADE")
+            }
             Command::AcceptClocks => {
                 self.define(engine.cluster().accept_clocks(), None).await?;
                 Outcome::Done("ACCEPT CLOCKS")

@@ -40,7 +40,9 @@ impl Access {
             InsertValues(..) | InsertQuery(..) | CopyIn(..) => Self::Write,
             Users(statement) if statement.sets_own_password(client) => Self::Own,
             CreateTable { .. } | AlterTable { .. } | DropTables { .. } | Users(_) => Self::Admin,
-            Checkpoint | Drain { .. } | RemoveNode(_) | AcceptClocks | Trash(_) => Self::Admin,
+            Checkpoint | Drain { .. } | RemoveNode(_) | AcceptClocks | FinishUpgrade | Trash(_) => {
+                Self::Admin
+            }
             Backup(_) => Self::Admin,
             ShowBackupProgress(_) => Self::Read,
             Recover { .. } | CancelQuery(_) => Self::Rescue,

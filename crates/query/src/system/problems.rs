@@ -29,6 +29,11 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
     let memberships = answered().map(|(node, report)| (node, &report.memberships));
     problems.extend(risks(catalog, &memberships.collect()));
     problems.extend(catalog.clock_problems(&clocks::leads(reports)));
+    if answered().any(|(_, report)| report.formats[0] < report.formats[1]) {
+        let unfinished =
+            "an upgrade is under way: once every node runs the new release, run FINISH UPGRADE";
+        problems.push(Severity::Warning.problem("upgrade_unfinished", unfinished.to_owned()));
+    }
     problems.extend(catalog.usage().problem());
     problems.sort_by_key(|problem| problem.severity);
     problems

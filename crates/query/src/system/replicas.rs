@@ -56,6 +56,9 @@ pub(super) fn node_columns(columns: &mut Columns<'_, NodeRow>) {
     columns.text("zone", |row| row.entry.zone.clone());
     columns.integer("incarnation", |row| Some(row.entry.member.incarnation));
     columns.integer("max_replicas", |row| Some(row.max_replicas));
+    columns.text("release", |row| Some(row.report.as_ref()?.release.clone()));
+    columns.integer("format", |row| Some(row.report.as_ref()?.formats[0]));
+    columns.integer("newest_format", |row| Some(row.report.as_ref()?.formats[1]));
     let certificate = |row: &NodeRow| row.report.as_ref()?.certificate.clone();
     columns.time("certificate_expires", |row| certificate(row)?.expires.checked_mul(1_000_000));
     columns.text("signed_by", |row| Some(certificate(row)?.signed_by));

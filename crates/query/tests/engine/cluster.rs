@@ -269,6 +269,8 @@ impl Cluster for Node {
                 progress: None,
             });
             Ok(NodeReport {
+                release: String::new(),
+                formats: [0; 2],
                 certificate: None,
                 catalog_voter: true,
                 catalog_leader: node == NodeId(1),

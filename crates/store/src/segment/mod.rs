@@ -52,7 +52,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
-use trefoil_model::format::HEADER;
+use trefoil_model::format::HEADER_LEN;
 use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
 
 use crate::directory::{StoredFile, check_header, corrupt, unreadable};
@@ -233,7 +233,7 @@ fn read_index(path: &Path, extent: Extent) -> Result<Index> {
     if file.metadata().map_err(unreadable(path))?.len() != extent.end() {
         return Err(corrupt(path, "is not as long as it was written"));
     }
-    let mut header = [0; HEADER.len()];
+    let mut header = [0; HEADER_LEN];
     file.read_exact_at(&mut header, 0).map_err(unreadable(path))?;
     check_header(path, &header)?;
     postcard::from_bytes(&extent.read(&file, path)?)

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use trefoil_model::Result;
-use trefoil_model::format::HEADER;
+use trefoil_model::format::{HEADER_LEN, header};
 
 use super::census::Census;
 use super::page::{self, PAGE_RANKS};
@@ -24,8 +24,8 @@ pub struct Output {
 impl Output {
     pub fn create(path: &Path) -> Result<Self> {
         let mut file = BufWriter::with_capacity(1 << 18, File::create(path).map_err(failed(path))?);
-        file.write_all(&HEADER).map_err(failed(path))?;
-        Ok(Self { path: path.into(), file, offset: HEADER.len() as u64, scratch: Vec::new() })
+        file.write_all(&header()).map_err(failed(path))?;
+        Ok(Self { path: path.into(), file, offset: HEADER_LEN as u64, scratch: Vec::new() })
     }
 
     pub fn put_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {
