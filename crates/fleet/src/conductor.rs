@@ -140,8 +140,8 @@ impl Conductor<'_> {
             let outage = Outage { from: clock::now(), until: Micros::MAX, speed: FLAT_OUT };
             self.pace.interrupt(outage);
             let history = self.desk.since..outage.from;
-            trial.choices =
-                routing::try_layouts((fleet, cluster), setup, &settings, history).await?;
+            let subjects = (&**fleet, self.grammar.as_deref(), cluster);
+            trial.choices = routing::try_layouts(subjects, setup, &settings, history).await?;
             self.pace.interrupt(Outage { until: clock::now(), ..outage });
         }
         Ok(trial)
@@ -184,7 +184,7 @@ impl Conductor<'_> {
         let grammar = self.grammar.clone();
         let draw = move |(mix, rate)| {
             if let Some(grammar) = &grammar {
-                return grammar.dashboards(rate).into();
+                return grammar.audience(mix, rate).into();
             }
             let mut dashboards = dashboards_of(mix, &fleet, seed, rate);
             if looks_back {
@@ -257,7 +257,7 @@ impl Conductor<'_> {
         let fixed =
             fixed.filter_map(|(class, query)| Some((*class, now - query.window?.seconds * SECOND)));
         let pages =
-            dashboards.iter().filter_map(|d| Some(self.grammar.as_ref()?.page(d.number, now)));
+            dashboards.iter().filter_map(|d| Some(self.grammar.as_ref()?.panels_of(d, now)));
         let varied = pages
             .flatten()
             .filter_map(|panel| Some((panel.class, panel.window?.literal_bounds(now).0)));
@@ -297,6 +297,7 @@ impl Conductor<'_> {
                 let command = self.setup.fault_command.as_deref().context("no --fault-command")?;
                 let replicas = system::replicas(self.pool).await?;
                 let victim = load::victim(&replicas).context("the table has no replicas")?;
+                eprintln!("  the fault falls on node {victim} at {}", clock::iso(period.start));
                 sleep(clock::until(period.start)).await;
                 let rebuilding = async {
                     if fault == Fault::Lose {

@@ -250,10 +250,9 @@ impl Setup {
             self.pools.is_none_or(|pools| (1..=10_000).contains(&pools)),
             "--pools is from 1 to 10000"
         );
-        let needs_layouts = |scenario| matches!(scenario, &Scenario::Skew | &Scenario::Routing);
         ensure!(
-            self.panels == Panels::Fixed || !self.scenarios.iter().any(needs_layouts),
-            "skew and routing are played only with --panels fixed"
+            self.panels == Panels::Varied || !self.scenarios.contains(&Scenario::Opening),
+            "opening is played only with --panels varied"
         );
         ensure!(self.duration.min(self.step).as_secs() > 0, "--duration and --step are 1s or more");
         if let Some(scenario) = self.scenarios.iter().find(|scenario| scenario.needs_faults()) {
@@ -294,7 +293,7 @@ mod tests {
             &["--scenario=loss", faults, "--versus=trefoil.shortcuts=off"],
             &["--panel-rate=NaN"],
             &["--step=0s"],
-            &["--panels=varied", "--scenario=skew"],
+            &["--scenario=opening"],
             &["--panels=varied", "--pools=0"],
         ] {
             assert!(Setup::parse(arguments).is_err(), "{arguments:?}");

@@ -28,6 +28,8 @@ pub enum Scenario {
     Steady,
     /// Three times the panels
     Burst,
+    /// Twice the varied panels for a minute, the extra ones all of newly opened pages
+    Opening,
     /// The capacity when 80% of panels favour one layout, and that of an even mix
     Skew,
     /// One node's replicas apply their logs seconds late
@@ -48,7 +50,7 @@ pub enum Scenario {
     Overload,
     /// The CPU time of panels and of ingest, together and apart
     Cost,
-    /// How near the router's choice comes to the fewest blocks, on an idle cluster
+    /// How near the router's choice comes to the cheapest replica, on an idle cluster
     Routing,
     /// What new queries read from disk on each layout, once the writes have ended
     Cold,
@@ -109,7 +111,7 @@ impl Stage {
 /// The act that tries one rate.
 pub fn probe(setup: &Setup, mix: Mix, panel_rate: f64) -> Vec<Stage> {
     let name = match mix {
-        Mix::Usual => "probe",
+        Mix::Usual | Mix::Opening => "probe",
         Mix::Even => "probe even",
         Mix::Favouring(_) => "probe skewed",
     };
@@ -157,6 +159,10 @@ impl Scenario {
                 Stage { panel_rate: 3.0 * steady.panel_rate, ..main("burst") },
                 after,
             ]),
+            Self::Opening => {
+                let (mix, panel_rate) = (Mix::Opening, 2.0 * steady.panel_rate);
+                beside_steady(&[briefly(60, Stage { mix, panel_rate, ..main("opening") }), after])
+            }
             Self::Lag => beside_steady(&[during("lag", Event::Fault(Fault::Lag))]),
             Self::Slow => beside_steady(&[during("slow", Event::Fault(Fault::Slow))]),
             Self::Loss => beside_steady(&[during("loss", Event::Fault(Fault::Lose))]),

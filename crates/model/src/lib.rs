@@ -3,6 +3,7 @@
 //! Nothing here does I/O or reads a clock.
 
 mod content;
+mod cost;
 mod error;
 mod filter;
 pub mod format;
@@ -19,6 +20,7 @@ mod untrusted;
 mod user;
 
 pub use content::Content;
+pub use cost::Cost;
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Band, Filter, TagRange, TagSet, TimeRange};
 pub use grouping::{

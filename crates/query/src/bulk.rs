@@ -9,12 +9,12 @@
 //! task here outlives its handle.
 
 use std::cell::Cell;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{ErrorKind, Result};
@@ -28,8 +28,6 @@ const ITEMS_AHEAD: usize = 2;
 /// A large scan gives way a little to writes and small panels, and an analyst to all of them and to merges.
 /// At 13, a thread gets a twentieth of a core that another wants: little, but its work does end.
 pub(crate) const NICENESS: [i32; 2] = [2, 13];
-/// Enough that a short job seldom finds all the places taken by long ones.
-const PLACES_PER_THREAD: usize = 2;
 
 thread_local! {
     static CLASS: Cell<Class> = const { Cell::new(Class::Panel) };
@@ -46,14 +44,11 @@ pub(crate) struct Bulk {
     threads: usize,
     /// Each is started when it is first wanted. Most workers never want one.
     runtimes: [OnceLock<Runtime>; 2],
-    /// For each class, those of the jobs that [run in order](Self::run_in_order).
-    places: [Arc<Semaphore>; 2],
 }
 
 impl Bulk {
     pub fn new(threads: usize) -> Self {
-        let places = [(); 2].map(|()| Semaphore::new(PLACES_PER_THREAD * threads).into());
-        Self { threads, runtimes: Default::default(), places }
+        Self { threads, runtimes: Default::default() }
     }
 
     pub fn handle(&self, class: Class) -> &Handle {
@@ -78,20 +73,6 @@ impl Bulk {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         self.run_on(class(), work).await
-    }
-
-    /// The same, for a job that waits for no later one. Only a few of those take turns, and the rest
-    /// queue: if hundreds shared the threads, all would end late and none would fill a cache early.
-    pub async fn run_in_order<T: Send + 'static>(
-        &self,
-        job: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<T> {
-        let places = self.places[class() as usize].clone();
-        self.run(async move {
-            let _place = places.acquire().await;
-            job.await
-        })
-        .await
     }
 
     /// Runs a part of a query of this class: a panel's here, and an analyst's on analysts' threads.

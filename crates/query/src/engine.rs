@@ -245,7 +245,9 @@ impl Engine {
         let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
         let answer = contain(async {
             let form = Form::of(&query.text, (settings.shortcuts, &settings.layout));
-            let run = Some((running.clone(), self.admission.enter(form, &running).await?));
+            let connection = settings.client.as_ref().map(|client| client.address);
+            let pass = self.admission.enter(form, connection, &running).await?;
+            let (mut refused, run) = (Box::pin(pass.refused()), Some((running.clone(), pass)));
             running.enter(Phase::Planning);
             let statement =
                 Arc::new(Statement { engine: self.clone(), settings: settings.clone(), run });
@@ -254,12 +256,19 @@ impl Engine {
             let keyed = shape.and_then(|it| Some((it, Key::new(it, &zone, &parameters)?)));
             let mut start =
                 Start { statement, query, parameters, keyed, native: true, is_outdated: false };
-            let (answer, is_run) = match self.run_here(&mut start).await? {
-                Some(answer) => (answer, true),
-                // On the heap, so that a run from a template does not carry its state about.
-                None => Box::pin(self.run_in_worker(&mut start)).await?,
+            let starting = async {
+                match self.run_here(&mut start).await? {
+                    Some(answer) => Ok(answer),
+                    // On the heap, so that a run from a template does not carry its state about.
+                    None => Box::pin(self.run_in_worker(&mut start)).await,
+                }
             };
-            Ok(recorded(answer, start.statement, is_run))
+            let answer = tokio::select! {
+                biased;
+                answer = starting => answer?,
+                error = &mut refused => return Err(error),
+            };
+            Ok(recorded(answer.until(refused), start.statement))
         });
         running.unless_cancelled(answer).await.inspect_err(|error| running.finish(Some(error)))
     }
@@ -295,25 +304,24 @@ impl Engine {
         }
     }
 
-    /// Also says whether the query is really run, and not only explained.
-    async fn run_in_worker(self: &Arc<Self>, start: &mut Start<'_>) -> Result<(Answer, bool)> {
+    async fn run_in_worker(self: &Arc<Self>, start: &mut Start<'_>) -> Result<Answer> {
         let has_template = |(_, key): &(_, Key)| self.plans.template(key).is_some();
         let had_template = start.keyed.as_ref().is_some_and(has_template);
-        start.statement.run.iter().for_each(|(_, pass)| pass.leave_if_unknown());
+        start.statement.run.iter().for_each(|(_, pass)| pass.leave_gate());
         let mut place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         // After a restart, many like it may have been waiting while the first were planned.
         if !had_template && start.keyed.as_ref().is_some_and(has_template) {
             drop(place);
             if let Some(answer) = self.run_here(start).await? {
-                return Ok((answer, true));
+                return Ok(answer);
             }
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
         if let Some((_, pass)) = &start.statement.run
-            && let Some(cost) = pass.likely_analyst()
+            && let Some(price) = pass.likely_analyst()
         {
             drop(place);
-            pass.join(Class::Analyst, cost).await?;
+            pass.join_analysts(price).await?;
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
         let Start { statement, query, parameters, keyed, native, is_outdated } = &*start;
@@ -335,12 +343,12 @@ impl Engine {
                 (Some(Report::Rehearsed(venue)), Some((_, key)), _) => {
                     self.plans.decline(key.clone(), venue);
                 }
-                (Some(Report::Planned { columns, is_cached, is_run }), ..) => {
+                (Some(Report::Planned { columns, is_cached }), ..) => {
                     if is_cached {
                         statement.note_cached();
                     }
                     let schema = worker::decode_schema(&columns)?;
-                    return Ok((Answer { schema, batches: batches_of(job) }, is_run));
+                    return Ok(Answer { schema, batches: batches_of(job) });
                 }
                 _ => return Err(out_of_turn()),
             }
@@ -405,7 +413,7 @@ fn batches_of(mut job: Job) -> BoxStream<'static, Result<RecordBatch>> {
 }
 
 /// The same answer, which counts its rows and records its end as it is read.
-fn recorded(Answer { schema, batches }: Answer, statement: Arc<Statement>, is_run: bool) -> Answer {
+fn recorded(Answer { schema, batches }: Answer, statement: Arc<Statement>) -> Answer {
     let batches =
         stream::try_unfold((batches, statement), move |(mut batches, statement)| async move {
             statement.enter(Phase::Running);
@@ -413,7 +421,7 @@ fn recorded(Answer { schema, batches }: Answer, statement: Arc<Statement>, is_ru
             statement.enter(Phase::Sending);
             match &batch {
                 Ok(Some(batch)) => statement.note_rows(batch.num_rows()),
-                end => statement.finish(end.as_ref().map(drop), is_run),
+                end => statement.finish(end.as_ref().map(drop)),
             }
             Ok(batch?.map(|batch| (batch, (batches, statement))))
         });

@@ -127,11 +127,14 @@ impl Execution {
 
     /// Routes the scans of an optimised plan, and plans for the sizes that this reveals.
     async fn attempt(&self, plan: &LogicalPlan) -> Result<Attempt> {
-        let scans = table::scans(plan).map_err(from_datafusion)?;
+        let mut scans = table::scans(plan).map_err(from_datafusion)?;
+        if self.native {
+            table::find_groupings(plan, &self.states, &mut scans).map_err(from_datafusion)?;
+        }
         let is_explained = self.wanted != Wanted::Rows;
         let route = |scan| {
-            let table::PlannedScan { table, filter, .. }: &table::PlannedScan = scan;
-            self.host.route(&table.entry, filter, table.stamp, is_explained)
+            let table::PlannedScan { table, filter, grouping }: &table::PlannedScan = scan;
+            self.host.route(&table.entry, filter, grouping.as_ref(), table.stamp, is_explained)
         };
         let routes = try_join_all(scans.iter().map(route)).await?;
         let plan = table::with_routes(plan.clone(), scans, &routes).map_err(from_datafusion)?;

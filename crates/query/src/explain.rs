@@ -12,6 +12,8 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion_distributed::{DistributedExec, display_plan_ascii};
 use trefoil_model::{Filter, Result, Table, Tag, TagRange, TagSet};
+use trefoil_router::Quote;
+use trefoil_store::Reads;
 
 use crate::failure::from_arrow;
 use crate::leaf::Route;
@@ -78,15 +80,19 @@ fn describe_scan(route: &Route, analyzed: bool, lines: &mut Vec<String>) {
     lines.push(format!("scan of {}", table.name));
     lines.push(format!("  filter: {}", describe_filter(table, &route.filter)));
     lines.push(format!("  partitions: {partitions} of {}", route.all_partitions));
-    for (layout, blocks) in table.layouts.iter().zip(&route.blocks) {
-        let (name, silent) = (&layout.name, partitions - blocks.len());
-        if !blocks.is_empty() || silent == 0 {
-            lines.push(format!("  {name}: {} blocks estimated", blocks.iter().sum::<u64>()));
+    let mut prices = Vec::new();
+    for (layout, quotes) in table.layouts.iter().zip(&route.quotes) {
+        let (name, silent) = (&layout.name, partitions - quotes.len());
+        if !quotes.is_empty() || silent == 0 {
+            let blocks: u64 = quotes.iter().map(|quote| quote.blocks).sum();
+            lines.push(format!("  {name}: {blocks} blocks estimated"));
+            prices.push(format!("{name} {}", describe_price(quotes)));
         }
         if silent > 0 {
             lines.push(format!("  {name}: no estimate for {silent} of the partitions"));
         }
     }
+    lines.push(format!("  price: {}", prices.join(", ")));
     let read = route.tally.get();
     let chosen: BTreeSet<usize> = match read.layouts.is_empty() {
         true => route.targets.iter().map(|target| target.replicas[0].layout).collect(),
@@ -95,7 +101,25 @@ fn describe_scan(route: &Route, analyzed: bool, lines: &mut Vec<String>) {
     lines.extend(chosen.iter().map(|&layout| format!("  chosen: {}", table.layouts[layout].name)));
     if analyzed {
         lines.push(format!("  blocks read: {}", read.blocks));
+        let (work, Reads { bytes, requests }) = (milliseconds(read.work), read.reads);
+        lines.push(format!(
+            "  took: {work} of the replicas' time, {bytes} bytes in {requests} reads"
+        ));
     }
+}
+
+fn describe_price(quotes: &[Quote]) -> String {
+    let price = milliseconds(quotes.iter().map(Quote::price).sum());
+    match quotes.iter().any(|quote| quote.cached > 0.0) {
+        true => {
+            format!("{price} ({} uncached)", milliseconds(quotes.iter().map(|it| it.cold).sum()))
+        }
+        false => price,
+    }
+}
+
+fn milliseconds(time: Duration) -> String {
+    format!("{:.2} ms", time.as_secs_f64() * 1000.0)
 }
 
 fn describe_filter(table: &Table, filter: &Filter) -> String {

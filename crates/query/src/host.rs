@@ -10,11 +10,11 @@ use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use trefoil_catalog::TableEntry;
-use trefoil_model::{ErrorKind, Filter, NodeId, Result, Stamp};
+use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp};
 use trefoil_router::{Class, Kind};
 
 use crate::admission::Pass;
-use crate::leaf::{Purpose, Route};
+use crate::leaf::Route;
 use crate::monitor::Phase;
 use crate::stages::Staging;
 use crate::system::{Running, SystemTables};
@@ -22,11 +22,13 @@ use crate::{Engine, Settings, Snapshot};
 
 #[async_trait]
 pub(crate) trait Host: SystemTables {
-    /// Routes a scan. One that `is_explained` waits for every replica's estimate.
+    /// Routes a scan, of whose rows the replicas are to make a `grouping` if there is one. One that
+    /// `is_explained` waits for every replica's quote.
     async fn route(
         &self,
         entry: &Arc<TableEntry>,
         filter: &Filter,
+        grouping: Option<&Arc<Grouping>>,
         stamp: Stamp,
         is_explained: bool,
     ) -> Result<Arc<Route>>;
@@ -90,14 +92,18 @@ impl Statement {
 
     /// Counts rows that are on their way to the client.
     pub fn note_rows(&self, rows: usize) {
-        self.run.iter().for_each(|(running, _)| running.note_rows(rows));
+        if let Some((running, pass)) = &self.run {
+            running.note_rows(rows);
+            pass.note_answer();
+        }
     }
 
-    /// Records how it ended. If it `is_typical`, the next query like it is priced by its cost.
-    pub fn finish(&self, outcome: Result<(), &trefoil_model::Error>, is_typical: bool) {
+    /// Records how it ended.
+    pub fn finish(&self, outcome: Result<(), &trefoil_model::Error>) {
         if let Some((running, pass)) = &self.run {
             running.finish(outcome.err());
-            pass.finish(outcome.is_ok() && is_typical);
+            pass.note_answer();
+            pass.leave_gate();
         }
     }
 }
@@ -122,13 +128,16 @@ impl Host for Statement {
         &self,
         entry: &Arc<TableEntry>,
         filter: &Filter,
+        grouping: Option<&Arc<Grouping>>,
         stamp: Stamp,
         is_explained: bool,
     ) -> Result<Arc<Route>> {
         self.enter(Phase::Routing);
-        let pass = self.run.as_ref().filter(|_| !is_explained);
-        let purpose = pass.map_or(Purpose::Explain, |(_, pass)| pass.purpose());
-        self.engine.dispatcher.route(entry, filter, stamp, &self.settings, purpose).await
+        let is_explained = is_explained || self.run.is_none();
+        self.engine
+            .dispatcher
+            .route(entry, (filter, grouping), stamp, &self.settings, is_explained)
+            .await
     }
 
     async fn proceed(

@@ -23,6 +23,7 @@ mod pg_catalog;
 mod plan;
 mod query;
 mod recency;
+mod scheduler;
 pub mod session;
 mod settings;
 mod stages;

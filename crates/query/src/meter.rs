@@ -1,7 +1,6 @@
-//! The processor time that a scan uses, on however many threads.
+//! The processor time that a scan uses and what it reads, on however many threads.
 //!
-//! Blocks are all that is known of a scan beforehand, but they say little of what it did cost: a
-//! page of summaries, a block of one sensor and a block under a regular expression are each one.
+//! A scan's price can be far from this: it takes a block under a regular expression for any other.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -10,15 +9,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+use trefoil_store::Reads;
 
 /// A sum of turns on threads. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct Meter(Arc<Nanos>);
+pub(crate) struct Meter(Arc<Sums>);
 
 #[derive(Default)]
-struct Nanos {
+struct Sums {
+    /// In nanoseconds, as is the next.
     on_processor: AtomicU64,
     by_clock: AtomicU64,
+    bytes: AtomicU64,
+    requests: AtomicU64,
 }
 
 tokio::task_local! {
@@ -35,9 +38,13 @@ impl Meter {
     pub async fn measure<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(CURRENT.scope(self.clone(), work));
         poll_fn(|context| {
+            let before = Reads::of_this_thread();
             let (at, began, poll) = (Instant::now(), thread_nanos(), work.as_mut().poll(context));
             self.0.on_processor.fetch_add(thread_nanos().saturating_sub(began), Relaxed);
             self.0.by_clock.fetch_add(at.elapsed().as_nanos() as u64, Relaxed);
+            let reads = Reads::of_this_thread() - before;
+            self.0.bytes.fetch_add(reads.bytes, Relaxed);
+            self.0.requests.fetch_add(reads.requests, Relaxed);
             poll
         })
         .await
@@ -45,6 +52,10 @@ impl Meter {
 
     pub fn total(&self) -> Duration {
         Duration::from_nanos(self.0.on_processor.load(Relaxed))
+    }
+
+    pub fn reads(&self) -> Reads {
+        Reads { bytes: self.0.bytes.load(Relaxed), requests: self.0.requests.load(Relaxed) }
     }
 
     /// How long those turns took, with any waits for a core.

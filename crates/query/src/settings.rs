@@ -25,6 +25,8 @@ pub struct Settings {
     pub routing: Policy,
     /// `trefoil.shortcuts`: whether summaries and result caches may stand in for a scan.
     pub shortcuts: bool,
+    /// `trefoil.tiles`: whether the shortcuts include tiles that earlier queries have cached.
+    pub tiles: bool,
     /// `trefoil.plan_cache`: whether the plan of an earlier query of the same shape may be used.
     pub plan_cache: bool,
     /// `trefoil.distribute`.
@@ -58,6 +60,7 @@ impl Default for Settings {
             layout: None,
             routing: Policy::default(),
             shortcuts: true,
+            tiles: true,
             plan_cache: true,
             distribute: Distribute::default(),
             time_zone: "+00:00".into(),

@@ -37,6 +37,8 @@ const BRIEFS_FULL: u32 = 3;
 /// A panel also waits for its stamp, its writes and the network, and no less on a small node. With the
 /// budget of fewer threads than this, one would refuse panels while it had processor time to spare.
 const LEAST_THREADS: usize = 2;
+/// A backlog that has a known cause is kept for so many times as long.
+const EXCUSED_PATIENCES: u32 = 4;
 const MAX_BACKLOG: usize = 8192;
 
 /// The limits of one gate.
@@ -145,6 +147,7 @@ pub struct Gate {
     /// Since when it has had no room to spare.
     full_since: Option<Instant>,
     last_refusal: Option<Instant>,
+    is_excused: bool,
     verdicts: Vec<(Ticket, Verdict)>,
 }
 
@@ -162,6 +165,7 @@ impl Gate {
             spell: None,
             full_since: None,
             last_refusal: None,
+            is_excused: false,
             verdicts: Vec::new(),
         }
     }
@@ -213,12 +217,18 @@ impl Gate {
         else {
             return;
         };
-        if spell.shows_overload(self.backlog.cost, &self.budget, now)
-            || now - oldest > patience
+        if spell.shows_overload(self.backlog.cost, &self.budget, now) && !self.is_excused
+            || now - oldest > patience * if self.is_excused { EXCUSED_PATIENCES } else { 1 }
             || self.is_still_overloaded(now)
         {
             self.refuse_backlog(now);
         }
+    }
+
+    /// Says whether something is known to be slowing every query for now, such as the loss of a node. A
+    /// backlog then shows no overload, and is kept for longer.
+    pub fn excuse(&mut self, is_excused: bool) {
+        self.is_excused = is_excused;
     }
 
     /// Takes the decisions that have been made since the last call.

@@ -11,7 +11,6 @@
 use std::time::{Duration, Instant};
 
 use crate::UsualWait;
-use crate::cost::read_time;
 
 /// Hedges may have one part in so many of the threads' time...
 const SHARE: u32 = 20;
@@ -20,9 +19,9 @@ const SAVING: Duration = Duration::from_secs(1);
 /// What a hedge costs even if it reads nothing.
 const REQUEST_TIME: Duration = Duration::from_micros(500);
 
-/// How long to wait before asking a replica that would read so many blocks.
-pub fn hedge_delay(usual: UsualWait, blocks: u64) -> Duration {
-    usual.tolerated() + read_time(blocks)
+/// How long to wait before asking a replica at this price.
+pub fn hedge_delay(usual: UsualWait, price: Duration) -> Duration {
+    usual.tolerated() + price
 }
 
 /// What one node may still spend on hedges.
@@ -39,9 +38,9 @@ impl Allowance {
         Self { threads: threads.max(1) as u32, even_at: None }
     }
 
-    /// Pays for a hedge that would read so many blocks, if it can.
-    pub fn spend(&mut self, blocks: u64, now: Instant) -> bool {
-        let to_earn = (REQUEST_TIME + read_time(blocks)) * SHARE / self.threads;
+    /// Pays for a hedge of this price, if it can.
+    pub fn spend(&mut self, price: Duration, now: Instant) -> bool {
+        let to_earn = (REQUEST_TIME + price) * SHARE / self.threads;
         let even_at = self.even_at.map_or(now, |at| at.max(now)) + to_earn;
         let can = even_at <= now + SAVING;
         if can {
@@ -57,13 +56,13 @@ mod tests {
 
     #[test]
     fn hedges_take_a_twentieth_of_the_threads_however_many_are_wanted() {
-        for (case, blocks, expected) in
-            [("cheap", 10, 2_199), ("dear", 990, 43), ("too dear ever", 5_000, 0)]
+        for (case, micros, expected) in
+            [("cheap", 500, 2_199), ("dear", 49_500, 43), ("too dear ever", 250_000, 0)]
         {
             let (mut allowance, start) = (Allowance::new(4), Instant::now());
             let wanted = (0..10_000).map(|ms| start + Duration::from_millis(ms));
             assert_eq!(
-                wanted.filter(|&now| allowance.spend(blocks, now)).count(),
+                wanted.filter(|&now| allowance.spend(Duration::from_micros(micros), now)).count(),
                 expected,
                 "{case}"
             );

@@ -1,8 +1,9 @@
 //! The order in which to ask each partition's replicas: the first is chosen, the rest are fallbacks.
 //!
-//! A replica caches the parts of the panels that it serves, so the same panel should go to the same
+//! A replica caches the tiles of the panels that it serves, so the same panel should go to the same
 //! replica from every node. No node knows what another has sent. Instead each scan has a *home* that
-//! all of them agree on, the replica with the fewest blocks, and leaves it only for a clear gain.
+//! all of them agree on, the replica with the lowest price, and leaves it only for a clear gain. The
+//! price counts the tiles that a replica has, so a panel that has had to move stays where it is warm.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,15 +11,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::NodeId;
 
-use crate::cost::{Load, discount, finish_time, read_time};
+use crate::{Load, Quote, SMALL};
 
-/// Estimates that differ by less than one part in so many are a tie, which the layouts' order breaks.
-const TIE: u64 = 16;
-/// To leave home, a scan must gain this much, and one part in so many of its reading.
-const LEAST_GAIN: (Duration, u64) = (Duration::from_millis(4), 4);
-/// A block that a new replica has yet to sort counts so many times. Else the replica would draw
-/// panels from a warm one as soon as it was a little better, and they would all start cold on it.
-const UNSORTED_WEIGHT: u64 = 8;
+/// Prices that differ by less than one part in so many are a tie, which the layouts' order breaks.
+const TIE: u32 = 32;
+/// To leave home, a scan must gain this much, and one part in so many of its price.
+const LEAST_GAIN: (Duration, u32) = (Duration::from_millis(4), 4);
+
+/// A panel that leaves home for being late or busy is expected back after so many runs at most.
+const DETOUR_RUNS: u32 = 4;
 
 /// How to choose among a partition's replicas: the setting `trefoil.routing`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,66 +34,62 @@ pub enum Policy {
 }
 
 /// A replica that could serve one partition of a scan.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Candidate {
     /// The node that holds it.
     pub node: NodeId,
     /// Its position in the table's layouts.
     pub layout: usize,
-    /// The blocks that it would read, if it has said.
-    pub blocks: Option<u64>,
-    /// Those of them that are not yet in its own order.
-    pub unsorted_blocks: u64,
+    /// What the scan would take there, if it has said.
+    pub quote: Option<Quote>,
     /// What its node is busy with.
     pub load: Load,
     /// How much later than the others it has been answering.
     pub lateness: Duration,
     /// Whether it, or its node, has lately failed to answer.
     pub suspect: bool,
-    /// The blocks that it should take as a hedge, if [`rank`] finds it fit to be one.
-    pub hedge_blocks: Option<u64>,
+    /// Its price as a hedge, if [`rank`] finds it fit to be one.
+    pub hedge_price: Option<Duration>,
 }
 
 impl Candidate {
     fn is_doubtful(&self) -> (bool, bool) {
-        (self.suspect, self.blocks.is_none())
+        (self.suspect, self.quote.is_none())
     }
 
-    fn weight(&self) -> u64 {
-        let surcharge = self.unsorted_blocks.saturating_mul(UNSORTED_WEIGHT - 1);
-        self.blocks.unwrap_or(0).saturating_add(surcharge)
+    fn price_over(&self, runs: u32) -> Duration {
+        self.quote.map_or(Duration::ZERO, |quote| quote.price_over(runs))
     }
 }
 
 /// Sorts the candidates of each partition of one scan, best first. `turn` counts the scans so far.
+/// The price of filling a replica's cache is spread over so many `runs` of the scan.
 ///
-/// Under every policy suspects come last, behind those that gave no estimate. An estimate may have
-/// been made for other constants, so a partition that had nothing to read is given the blocks of one
-/// that had. `cost` is what such queries have lately cost, if that is known.
-pub fn rank(policy: Policy, turn: u64, cost: Option<Duration>, partitions: &mut [Vec<Candidate>]) {
-    let fewest = |all: &Vec<Candidate>| all.iter().filter_map(|one| one.blocks).min();
-    let blocks = partitions.iter().filter_map(fewest).fold(0, u64::saturating_add);
-    let discount = cost.map_or(1, |cost| discount(blocks, cost));
+/// Under every policy suspects come last, behind those that gave no quote. A quote may have been made
+/// for other constants, so a partition that had nothing to read is given the quotes of one that had.
+pub fn rank(policy: Policy, turn: u64, runs: u32, partitions: &mut [Vec<Candidate>]) {
     fill_in_empty(partitions);
     for candidates in partitions.iter_mut().filter(|candidates| !candidates.is_empty()) {
         // Each sort is stable, so the order so far settles whatever its key leaves open.
         candidates.sort_by_key(|candidate| (candidate.layout, candidate.node));
         match policy {
             Policy::Adaptive => {
-                let home = home(candidates);
+                let home = home(candidates, runs);
                 candidates.sort_by_key(|candidate| {
-                    let blocks = candidate.weight().div_ceil(discount);
-                    let toll = LEAST_GAIN.0 + read_time(blocks / LEAST_GAIN.1);
-                    let toll = if Some(candidate.node) == home { Duration::ZERO } else { toll };
-                    finish_time(blocks, candidate.load, candidate.lateness) + toll
+                    let detour = candidate.price_over(runs.min(DETOUR_RUNS));
+                    let price = match Some(candidate.node) == home {
+                        true => candidate.price_over(runs),
+                        false => detour + LEAST_GAIN.0 + detour / LEAST_GAIN.1,
+                    };
+                    price + candidate.load.wait_for(candidate.price_over(1)) + candidate.lateness
                 });
                 for one in
                     candidates.iter_mut().filter(|one| !one.suspect && one.lateness.is_zero())
                 {
-                    one.hedge_blocks = one.blocks.map(|blocks| blocks / discount);
+                    one.hedge_price = one.quote.map(|quote| quote.price());
                 }
             }
-            Policy::FewestBlocks => candidates.sort_by_key(|candidate| candidate.blocks),
+            Policy::FewestBlocks => candidates.sort_by_key(|it| it.quote.map(|it| it.blocks)),
             Policy::RoundRobin => {
                 let first = turn % candidates.len() as u64;
                 candidates.rotate_left(first as usize);
@@ -102,24 +99,39 @@ pub fn rank(policy: Policy, turn: u64, cost: Option<Duration>, partitions: &mut 
     }
 }
 
-fn home(candidates: &[Candidate]) -> Option<NodeId> {
+/// Whether the first of these ranked candidates must work out tiles that a suspect one has.
+pub fn is_displaced(ranked: &[Candidate]) -> bool {
+    let cached = |candidate: &Candidate| candidate.quote.map_or(0.0, |quote| quote.cached);
+    ranked.iter().any(|other| other.suspect && cached(other) > cached(&ranked[0]))
+}
+
+fn home(candidates: &[Candidate], runs: u32) -> Option<NodeId> {
+    // A cache that is small to fill is no reason to stay away from the best layout.
+    let price = |candidate: &Candidate| match candidate.quote {
+        Some(quote) if quote.cold <= SMALL => Quote { cached: 1.0, ..quote }.price(),
+        _ => candidate.price_over(runs),
+    };
     let mut sound = candidates.iter().filter(|candidate| candidate.is_doubtful() == (false, false));
-    let fewest = sound.clone().map(Candidate::weight).min()?;
-    sound.find(|candidate| candidate.weight() - fewest <= fewest / TIE).map(|home| home.node)
+    let least = sound.clone().map(price).min()?;
+    sound.find(|candidate| price(candidate) - least <= least / TIE).map(|home| home.node)
 }
 
 fn fill_in_empty(partitions: &mut [Vec<Candidate>]) {
-    let is_empty = |all: &[Candidate]| all.iter().all(|one| one.blocks.unwrap_or(0) == 0);
-    let mut most = BTreeMap::<usize, u64>::new();
-    for candidates in partitions.iter() {
-        let worst = candidates.iter().filter_map(|candidate| candidate.blocks).max();
+    let is_empty =
+        |all: &[Candidate]| all.iter().all(|it| it.quote.is_none_or(|it| it.blocks == 0));
+    let mut dearest = BTreeMap::<usize, Quote>::new();
+    for candidates in partitions.iter().filter(|all| !is_empty(all)) {
+        let worst = candidates.iter().filter_map(|it| it.quote).max_by_key(|it| it.cold);
         for candidate in candidates {
-            let most = most.entry(candidate.layout).or_default();
-            *most = candidate.blocks.or(worst).unwrap_or(0).max(*most);
+            let most = dearest.entry(candidate.layout).or_default();
+            let quote = candidate.quote.or(worst).unwrap_or_default();
+            *most = std::cmp::max_by_key(*most, quote, |it| it.cold);
         }
     }
     for candidate in partitions.iter_mut().filter(|all| is_empty(all)).flatten() {
-        candidate.blocks = candidate.blocks.map(|_| most[&candidate.layout]);
+        if let (Some(quote), Some(like)) = (&mut candidate.quote, dearest.get(&candidate.layout)) {
+            *quote = Quote { cached: quote.cached, ..*like };
+        }
     }
 }
 
@@ -128,14 +140,25 @@ mod tests {
     use super::Policy::*;
     use super::*;
 
-    fn replicas(blocks: [u64; 3]) -> Vec<Candidate> {
+    const MS: Duration = Duration::from_millis(1);
+
+    /// With these cold prices in milliseconds, and as many blocks. The last layout comes first.
+    fn replicas(prices: [u32; 3]) -> Vec<Candidate> {
         let candidate = |layout: usize| Candidate {
             node: NodeId(9 - layout as u32),
             layout,
-            blocks: Some(blocks[layout]),
+            quote: Some(Quote {
+                blocks: prices[layout].into(),
+                cold: MS * prices[layout],
+                ..Quote::default()
+            }),
             ..Candidate::default()
         };
         vec![candidate(2), candidate(0), candidate(1)]
+    }
+
+    fn quote(candidate: &mut Candidate) -> &mut Quote {
+        candidate.quote.as_mut().unwrap()
     }
 
     fn layouts(candidates: &[Candidate]) -> Vec<usize> {
@@ -146,27 +169,26 @@ mod tests {
     fn each_policy_orders_the_replicas_as_documented() {
         type Change = fn(&mut Candidate);
         let idle: Change = |_| {};
-        let busy: Change = |best| best.load = Load { scans: 2, blocks: 9000, threads: 4 };
-        let swamped: Change = |best| best.load = Load { scans: 80, blocks: 9000, threads: 4 };
+        let busy: Change = |best| best.load = Load::of_requests(8, MS * 5_000, 4);
+        let crowded: Change = |best| best.load = Load::of_requests(20, MS * 9, 4);
+        let swamped: Change = |best| best.load = Load::of_requests(50, MS * 9, 4);
         let lagging: Change = |best| best.lateness = Duration::from_secs(2);
-        let crowded: Change = |best| best.load = Load { scans: 20, blocks: 9000, threads: 4 };
-        let half_sorted: Change = |best| (best.blocks, best.unsorted_blocks) = (Some(30), 25);
-        let nearly_sorted: Change = |best| (best.blocks, best.unsorted_blocks) = (Some(12), 3);
-        let nearly_tied: Change = |best| best.blocks = Some(48);
-        let silent: Change = |best| best.blocks = None;
+        let dear_blocks: Change = |best| quote(best).cold = MS * 90;
+        let nearly_tied: Change = |best| quote(best).cold = MS * 49;
+        let silent: Change = |best| best.quote = None;
         let suspect: Change = |best| best.suspect = true;
         for (case, policy, turn, change, expected) in [
             ("idle", Adaptive, 0, idle, [2, 1, 0]),
-            ("a little busy", Adaptive, 0, busy, [2, 1, 0]),
+            ("dearer work gives way", Adaptive, 0, busy, [2, 1, 0]),
             ("a small gain is not worth a cold cache", Adaptive, 0, crowded, [2, 1, 0]),
-            ("half sorted", Adaptive, 0, half_sorted, [1, 0, 2]),
-            ("nearly sorted", Adaptive, 0, nearly_sorted, [2, 1, 0]),
+            ("few blocks that are dear", Adaptive, 0, dear_blocks, [1, 2, 0]),
             ("nearly tied", Adaptive, 0, nearly_tied, [1, 2, 0]),
             ("swamped", Adaptive, 0, swamped, [1, 2, 0]),
             ("lagging", Adaptive, 0, lagging, [1, 0, 2]),
             ("silent", Adaptive, 0, silent, [1, 0, 2]),
             ("suspect", Adaptive, 0, suspect, [1, 0, 2]),
             ("load is ignored", FewestBlocks, 0, swamped, [2, 1, 0]),
+            ("the price is ignored", FewestBlocks, 0, dear_blocks, [2, 1, 0]),
             ("lateness is ignored", FewestBlocks, 0, lagging, [2, 1, 0]),
             ("suspect", FewestBlocks, 0, suspect, [1, 0, 2]),
             ("first turn", RoundRobin, 0, idle, [0, 1, 2]),
@@ -176,32 +198,49 @@ mod tests {
         ] {
             let mut partitions = [replicas([200, 50, 10])];
             change(&mut partitions[0][0]);
-            rank(policy, turn, None, &mut partitions);
+            rank(policy, turn, 1, &mut partitions);
             assert_eq!(layouts(&partitions[0]), expected, "{case} under {policy:?}");
         }
     }
 
     #[test]
-    fn a_scan_that_shortcuts_make_cheap_leaves_a_late_replica_sooner() {
-        for (cost_ms, expected) in [(None, 2), (Some(10), 2), (Some(0), 1)] {
-            let mut partitions = [replicas([9_000, 4_000, 200])];
-            partitions[0][0].lateness = Duration::from_millis(50);
-            rank(Adaptive, 0, cost_ms.map(Duration::from_millis), &mut partitions);
-            assert_eq!(partitions[0][0].layout, expected, "{cost_ms:?}");
+    fn a_panel_stays_where_it_is_warm_until_a_move_pays() {
+        for (case, best_ms, best_cached, runs, expected) in [
+            ("the best layout is cold", 300, 0.0, 32, 1),
+            ("it has been warmed", 300, 1.0, 32, 2),
+            ("it is so much better that the refreshes repay it", 100, 0.0, 32, 2),
+            ("but one run does not", 100, 0.0, 1, 1),
+        ] {
+            let mut partitions = [replicas([9_000, 640, best_ms])];
+            quote(&mut partitions[0][2]).cached = 1.0;
+            quote(&mut partitions[0][0]).cached = best_cached;
+            rank(Adaptive, 0, runs, &mut partitions);
+            assert_eq!(partitions[0][0].layout, expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_panel_is_displaced_until_it_is_as_warm_as_on_the_replica_that_it_lost() {
+        for (cached, expected) in [(0.0, true), (1.0, false)] {
+            let mut partitions = [replicas([900, 90, 9])];
+            let [lost, _, second] = &mut partitions[0][..] else { unreachable!() };
+            (lost.suspect, quote(lost).cached, quote(second).cached) = (true, 0.9, cached);
+            rank(Adaptive, 0, 1, &mut partitions);
+            assert_eq!(is_displaced(&partitions[0]), expected);
         }
     }
 
     #[test]
     fn each_partition_has_its_own_best_and_an_empty_one_follows_the_rest() {
         let mut partitions = [replicas([90, 80, 5]), replicas([3, 9, 4]), replicas([0, 0, 0])];
-        rank(Adaptive, 0, None, &mut partitions);
+        rank(Adaptive, 0, 1, &mut partitions);
         assert_eq!(partitions.map(|candidates| candidates[0].layout), [2, 0, 2]);
     }
 
     #[test]
     fn a_complete_tie_goes_to_the_first_layout() {
         let mut partitions = [replicas([7, 7, 7])];
-        rank(Adaptive, 5, None, &mut partitions);
+        rank(Adaptive, 5, 1, &mut partitions);
         assert_eq!(layouts(&partitions[0]), [0, 1, 2]);
     }
 }

@@ -9,24 +9,27 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use trefoil_model::Filter;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{Filter, TimeRange};
 
 /// So many filters in a row must have been suited by one layout...
 const AGREEING: u32 = 32;
-/// ...which read at most one part in so many more than the best.
-const NEARLY: u64 = 10;
+/// ...which cost at most one part in so many more than the best.
+const NEARLY: u32 = 16;
 
 /// What matters of a filter, with sizes to the nearest power of two. Two that collide only share
 /// their estimates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shape(u64);
 
 impl Shape {
     /// The shapes of the filter of a query that reads at `now`: with its tags' values, and without.
-    pub fn of(filter: &Filter, now: i64) -> (Self, Self) {
+    /// `work` is whatever else decides the price, such as the aggregate.
+    pub fn of(filter: &Filter, work: impl Hash, now: i64) -> (Self, Self) {
         let since_first =
             |time: i64| magnitude(time.saturating_sub(filter.time.first).max(0) as u64);
         let mut general = DefaultHasher::new();
+        work.hash(&mut general);
         // How long ago its time range starts, and how much of the past it covers.
         (since_first(now), since_first(filter.time.last.min(now))).hash(&mut general);
         for (column, set) in &filter.tags {
@@ -48,6 +51,17 @@ impl Shape {
     }
 }
 
+/// Whether a scan of `window` is a dashboard's next refresh of one of `earlier`, which was `elapsed`
+/// before: the window has slid along with the clock.
+pub fn is_refresh(earlier: TimeRange, window: TimeRange, elapsed: Duration) -> bool {
+    const SLACK: u64 = 2_000_000;
+    let (elapsed, moved) = (elapsed.as_micros() as u64, window.first.saturating_sub(earlier.first));
+    let end_moved = window.last.saturating_sub(earlier.last);
+    moved > 0
+        && elapsed.abs_diff(moved as u64) <= SLACK + elapsed / 2
+        && (window.last == i64::MAX || end_moved.abs_diff(moved) <= SLACK)
+}
+
 fn magnitude(size: u64) -> u32 {
     u64::BITS - size.leading_zeros()
 }
@@ -60,12 +74,12 @@ pub struct Agreement {
 }
 
 impl Agreement {
-    /// Notes the blocks that each layout would read for one more filter.
-    pub fn note(&mut self, blocks: &[u64]) {
-        let best = blocks.iter().copied().zip(0..).min().filter(|&(fewest, _)| fewest > 0);
-        let Some((fewest, layout)) = best else { return };
-        *self = match blocks.get(self.layout) {
-            Some(own) if own - fewest <= fewest / NEARLY => {
+    /// Notes each layout's price for one more filter.
+    pub fn note(&mut self, prices: &[Duration]) {
+        let best = prices.iter().copied().zip(0..).min().filter(|(least, _)| !least.is_zero());
+        let Some((least, layout)) = best else { return };
+        *self = match prices.get(self.layout) {
+            Some(&own) if own - least <= least / NEARLY => {
                 Self { streak: self.streak.saturating_add(1), ..*self }
             }
             _ => Self { layout, streak: 1 },
@@ -80,14 +94,14 @@ impl Agreement {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_model::{Tag, TagSet, TimeRange};
+    use trefoil_model::{Tag, TagSet};
 
     use super::*;
 
     fn shapes(now: i64, seconds: i64, column: usize, values: &[&str]) -> (Shape, Shape) {
         let time = TimeRange { first: now - seconds * 1_000_000, last: i64::MAX };
         let set = TagSet::of(values.iter().map(|&value| Tag::from(value)));
-        Shape::of(&Filter { time, tags: [(column, set)].into(), ..Filter::default() }, now)
+        Shape::of(&Filter { time, tags: [(column, set)].into(), ..Filter::default() }, (), now)
     }
 
     #[test]
@@ -105,6 +119,24 @@ mod tests {
     }
 
     #[test]
+    fn a_refresh_is_a_window_that_has_slid_with_the_clock() {
+        let seconds = |first: i64, last: i64| TimeRange {
+            first: first * 1_000_000,
+            last: last.saturating_mul(1_000_000),
+        };
+        for (case, earlier, window, expected) in [
+            ("literal bounds", seconds(0, 3_600), seconds(10, 3_610), true),
+            ("up to now", seconds(0, i64::MAX), seconds(11, i64::MAX), true),
+            ("the same query again", seconds(0, 3_600), seconds(0, 3_600), false),
+            ("another hour", seconds(0, 3_600), seconds(500, 4_100), false),
+            ("another length", seconds(0, 3_600), seconds(10, 3_000), false),
+            ("all of time", TimeRange::default(), TimeRange::default(), false),
+        ] {
+            assert_eq!(is_refresh(earlier, window, Duration::from_secs(10)), expected, "{case}");
+        }
+    }
+
+    #[test]
     fn estimates_are_shared_only_while_one_layout_keeps_suiting() {
         for (case, usual, last, holds) in [
             ("always the same", [900, 50, 10], [90, 8, 7], true),
@@ -114,8 +146,8 @@ mod tests {
             ("another layout is better", [900, 50, 10], [900, 5, 10], false),
         ] {
             let mut agreement = Agreement::default();
-            (0..100).for_each(|_| agreement.note(&usual));
-            agreement.note(&last);
+            (0..100).for_each(|_| agreement.note(&usual.map(Duration::from_millis)));
+            agreement.note(&last.map(Duration::from_millis));
             assert_eq!(agreement.holds(), holds, "{case}");
         }
     }

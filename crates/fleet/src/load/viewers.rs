@@ -179,8 +179,9 @@ impl Audience {
     }
 
     async fn refresh(self: Arc<Self>, index: usize, due: Micros) {
-        let Dashboard { number, panels, .. } = &self.dashboards[index];
-        let page = self.grammar.as_ref().map_or(vec![], |grammar| grammar.page(*number, due));
+        let dashboard @ Dashboard { panels, .. } = &self.dashboards[index];
+        let page =
+            self.grammar.as_ref().map_or(vec![], |grammar| grammar.panels_of(dashboard, due));
         let fixed = panels.iter().map(|(class, query)| (*class, Shown::Fixed(query)));
         let panels = fixed.chain(page.iter().map(|panel| (panel.class, Shown::Varied(panel))));
         let slowest = match self.lane(index).0.room.try_acquire() {

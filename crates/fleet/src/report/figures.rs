@@ -1,5 +1,7 @@
 //! What each scenario is about: a few figures, most of which compare a stage with the steady one.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 
 use super::stage::{Phase, StageReport, Write, worst_window};
@@ -7,7 +9,8 @@ use super::waits::milliseconds;
 use super::{ChoiceReport, Run};
 use crate::clock::{self, Micros, SECOND};
 use crate::conductor::{Played, Trial};
-use crate::load::Ending;
+use crate::load::{Ending, Subject};
+use crate::routing::Way;
 use crate::scenario::{Role, Scenario};
 use crate::traffic::Mix;
 
@@ -85,6 +88,15 @@ pub fn figures(
         Scenario::Steady => vec![],
         Scenario::Cold => super::cold::figures(&run.cold),
         Scenario::Burst => vec![slowdown(), recovery(named("after").0)],
+        Scenario::Opening => {
+            let over = main.classes.iter().map(|it| it.queries.waits.p99_ms / it.target_ms);
+            vec![
+                Figure::new("worst class's p99 over its target", over.reduce(f64::max))
+                    .at_most(1.0),
+                Figure::new("missed", main.panels.misses as f64).at_most(0.0),
+                recovery(named("after").0),
+            ]
+        }
         Scenario::Slow => vec![victim, slowdown()],
         Scenario::Lag => {
             let behind = samples.map(|sample| sample.entries_behind as f64).reduce(f64::max);
@@ -147,11 +159,22 @@ pub fn figures(
             Figure::new("in bulk", Phase::rows_per_cpu_second(&run.history)),
         ],
         Scenario::Routing => {
-            let sum = |of: fn(&ChoiceReport) -> usize| choices.iter().map(of).sum::<usize>() as f64;
-            let (queries, near) = (sum(|class| class.queries), sum(|class| class.near_fewest));
+            let sum = |way, of: fn(&ChoiceReport) -> f64| {
+                choices.iter().filter(|class| class.way == way).map(of).sum::<f64>()
+            };
+            let queries = sum(Way::Scan, |class| class.queries as f64);
+            let near = |way| sum(way, |class| class.near_cheapest as f64) / queries;
+            let excess = |way| sum(way, |class| class.chosen) / sum(way, |class| class.cheapest);
             vec![
                 Figure::new("queries", queries),
-                Figure::new("share within 10% of the fewest blocks", near / queries).at_least(0.95),
+                Figure::new(
+                    "share within 10% of the cheapest, at first sight",
+                    near(Way::FirstSight),
+                )
+                .at_least(0.95),
+                Figure::new("as scans", near(Way::Scan)).at_least(0.95),
+                Figure::new("cost over the cheapest's, at first sight", excess(Way::FirstSight)),
+                Figure::new("and as scans", excess(Way::Scan)),
             ]
         }
     }
@@ -165,8 +188,13 @@ fn loss(steady: &Played, lost: &Played, writes: &[Write], steady_p99: f64) -> Ve
     let writes = writes.iter().filter(|write| write.saved.span.done >= lost.start);
     let write_waits = writes.clone().flat_map(|w| w.due.iter().map(|due| w.saved.span.done - due));
     let longest = |waits: &mut dyn Iterator<Item = Micros>| waits.max().map(milliseconds);
-    let waits = panels.clone().map(|panel| (panel.due, lost.outcomes.wait(panel)));
-    let worst = worst_window(lost.start + STALL..lost.end, waits);
+    let worst_of = |includes: &dyn Fn(Subject) -> bool| {
+        let panels = panels.clone().filter(|panel| includes(panel.subject));
+        worst_window(lost.start + STALL..lost.end, panels.map(|p| (p.due, lost.outcomes.wait(p))))
+    };
+    let worst = worst_of(&|_| true);
+    let classes = BTreeSet::from_iter(panels.clone().map(|panel| panel.subject)).into_iter();
+    let over_target = classes.map(|own| worst_of(&|it| it == own) / milliseconds(own.target()));
     let after = |time: Option<Micros>| time.map(|time| clock::seconds(time - lost.start));
     let stall = milliseconds(STALL);
     vec![
@@ -175,6 +203,7 @@ fn loss(steady: &Played, lost: &Played, writes: &[Write], steady_p99: f64) -> Ve
         Figure::new("longest write, ms", longest(&mut write_waits.clone())).at_most(stall),
         Figure::new("worst 10 s p99 after 2 s, ms", worst),
         Figure::new("over steady's", worst / steady_p99).at_most(3.0),
+        Figure::new("worst class's, over its target", over_target.reduce(f64::max)).at_most(3.0),
         Figure::new("panels rerouted", panels.clone().filter(|p| p.rerouted).count() as f64),
         Figure::new("missed", panels.filter(|p| p.ending != Ending::Answered).count() as f64)
             .at_most(0.0),

@@ -23,7 +23,7 @@ use crate::conductor::Trial;
 use crate::load::Subject;
 use crate::monitor::Sample;
 use crate::options::Setup;
-use crate::routing::Choice;
+use crate::routing::{Choice, Way};
 use crate::scenario::{Role, Scenario};
 
 /// How many wrong answers a report spells out.
@@ -88,15 +88,18 @@ struct TrialReport {
     choices: Vec<ChoiceReport>,
 }
 
-/// The blocks that the queries of one class read, in all.
-#[derive(Debug, Default, Serialize)]
+/// What the queries of one class cost in one way, in milliseconds in all.
+#[derive(Debug, Serialize)]
 struct ChoiceReport {
     class: &'static str,
+    way: Way,
     queries: usize,
-    /// Those for which the router's choice read within 10% of the best layout's blocks.
-    near_fewest: usize,
-    chosen: u64,
-    forced: BTreeMap<&'static str, u64>,
+    /// Those for which the router's choice cost within 10% of the cheapest layout.
+    near_cheapest: usize,
+    chosen: f64,
+    /// With the cheapest layout for each query.
+    cheapest: f64,
+    forced: BTreeMap<&'static str, f64>,
 }
 
 /// All the replicas of one layout.
@@ -159,16 +162,24 @@ impl TrialReport {
 }
 
 fn by_class(choices: &[Choice]) -> Vec<ChoiceReport> {
-    let mut classes = BTreeMap::<Subject, ChoiceReport>::new();
-    for Choice { subject, chosen, forced } in choices {
-        let class = classes.entry(*subject).or_default();
-        class.class = subject.name();
+    let mut classes = BTreeMap::<(Way, Subject), ChoiceReport>::new();
+    for &Choice { subject, way, chosen, ref forced } in choices {
+        let class = classes.entry((way, subject)).or_insert(ChoiceReport {
+            class: subject.name(),
+            way,
+            queries: 0,
+            near_cheapest: 0,
+            chosen: 0.0,
+            cheapest: 0.0,
+            forced: BTreeMap::new(),
+        });
+        let cheapest = forced.iter().map(|&(_, cost)| cost).fold(f64::MAX, f64::min);
         class.queries += 1;
-        class.near_fewest +=
-            usize::from(forced.iter().all(|(_, blocks)| chosen * 10 <= blocks * 11));
+        class.near_cheapest += usize::from(chosen <= 1.1 * cheapest);
         class.chosen += chosen;
-        for (layout, blocks) in forced {
-            *class.forced.entry(layout.name()).or_default() += blocks;
+        class.cheapest += cheapest;
+        for (layout, cost) in forced {
+            *class.forced.entry(layout.name()).or_default() += cost;
         }
     }
     classes.into_values().collect()

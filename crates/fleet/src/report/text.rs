@@ -6,7 +6,7 @@ use indicatif::HumanCount;
 
 use super::stage::{ClassReport, Queries, WRITE_TARGET};
 use super::waits::{Waits, milliseconds};
-use super::{Phase, Report, StageReport, TrialReport};
+use super::{ChoiceReport, Phase, Report, StageReport, TrialReport};
 use crate::scenario::Role;
 
 impl Display for Report {
@@ -38,16 +38,10 @@ impl Display for TrialReport {
             }
         }
         for class in &self.choices {
-            let (name, near, all) = (class.class, class.near_fewest, class.queries);
-            write!(
-                f,
-                "{name:<15}{near:>4} of {all:<4} near the fewest; blocks: chosen {}",
-                class.chosen
-            )?;
-            class
-                .forced
-                .iter()
-                .try_for_each(|(layout, blocks)| write!(f, ", {layout} {blocks}"))?;
+            let ChoiceReport { class: name, near_cheapest: near, queries: all, .. } = class;
+            write!(f, "{:<12}{name:<15}{near:>4} of {all:<4} near the cheapest", class.way.name())?;
+            write!(f, "; ms: chosen {:.1}, cheapest {:.1}", class.chosen, class.cheapest)?;
+            class.forced.iter().try_for_each(|(layout, ms)| write!(f, ", {layout} {ms:.1}"))?;
             writeln!(f)?;
         }
         writeln!(f)

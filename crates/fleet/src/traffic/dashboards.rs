@@ -5,6 +5,7 @@
 
 use serde::Serialize;
 
+use super::varied::Source;
 use super::{Bucket, Edges, Key, Layout, Measure, Mix, Popularity, Query, Scope, Window};
 use crate::chance::{Chance, Dice};
 use crate::clock::{MILLISECOND, Micros, SECOND};
@@ -129,7 +130,9 @@ pub struct Dashboard {
     /// How far into each period of [`REFRESH`] it refreshes.
     pub phase: Micros,
     pub protocol: Protocol,
+    /// Its fixed panels. A dashboard of varied ones has none, and takes those from its `source`.
     pub panels: Vec<(Class, Query)>,
+    pub source: Source,
 }
 
 /// How a dashboard's driver speaks to PostgreSQL.
@@ -166,6 +169,7 @@ pub fn dashboards_of(mix: Mix, fleet: &Fleet, seed: u64, panel_rate: f64) -> Vec
             phase: author.dice.within(0..REFRESH),
             protocol: if author.dice.happens(0.5) { Protocol::Simple } else { Protocol::Extended },
             panels: deck.drain(..PANELS).map(|class| (class, author.panel(class))).collect(),
+            source: Source::default(),
         }
     };
     let mut dashboards: Vec<Dashboard> = (0..count).map(dashboard).collect();

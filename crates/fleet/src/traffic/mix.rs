@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::Class;
 
 /// The three orders of the table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 #[value(rename_all = "snake_case")]
 pub enum Layout {
@@ -41,6 +41,8 @@ pub enum Mix {
     Even,
     /// 80% favour this one, and 10% each of the others.
     Favouring(Layout),
+    /// Half of the panels are the usual varied ones, and half are of pages that are being opened.
+    Opening,
 }
 
 impl Mix {
@@ -55,9 +57,9 @@ impl Mix {
         deck
     }
 
-    fn share(self, layout: Layout) -> f64 {
+    pub(super) fn share(self, layout: Layout) -> f64 {
         match self {
-            Self::Usual => usual_percent(layout) / 100.0,
+            Self::Usual | Self::Opening => usual_percent(layout) / 100.0,
             Self::Even => 1.0 / 3.0,
             Self::Favouring(favourite) if favourite == layout => 0.8,
             Self::Favouring(_) => 0.1,

@@ -1,178 +1,266 @@
-//! Remembering what replicas have said a scan would cost, for scans of the same shape.
+//! Remembering what replicas have quoted for a scan, and which of them have its tiles.
 //!
 //! Only a replica knows the orders that its segments really have. Asking costs a round trip to
 //! every node, though, and no answer is worth waiting long for: a poor choice is only slower. So a
-//! panel waits only for the first estimates of its shape. After that, one that finds them ageing
-//! goes ahead with them, and has them renewed on the side.
+//! panel waits only for the first quotes of its shape. After that, one that finds them ageing goes
+//! ahead with them, and has them renewed on the side.
+//!
+//! A quote says how much of the window its replica has cached. From then on this node keeps that
+//! figure by itself: a replica that has just answered has all of it, and loses it as the window slides.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quick_cache::sync::Cache;
+use parking_lot::Mutex;
 use trefoil_catalog::Partition;
-use trefoil_model::{Estimate, Filter, NodeId, PartitionId, Stamp, TableId};
-use trefoil_router::{Agreement, Class, Shape};
+use trefoil_model::{NodeId, PartitionId, TableId, TimeRange};
+use trefoil_resources::{Cache, Share};
+use trefoil_router::{Agreement, Quote, Shape, is_refresh};
 
-use super::inquiry::{ByNode, PATIENCE};
-use super::route::{Dispatcher, Purpose};
+use super::inquiry::{ByNode, PATIENCE, Subject};
+use super::route::Dispatcher;
 
-const MAX_MEMORIES: usize = 1 << 17;
-const MAX_AGREEMENTS: usize = 1 << 12;
 /// A large load that has yet to be flushed costs the same in every layout, but not for long.
-const MAX_BUFFERED_BLOCKS: u64 = 100;
+const MAX_UNSETTLED_PRICE: Duration = Duration::from_millis(5);
+/// A scan that is this dear, and is no dashboard's refresh, is worth quotes of its own.
+const WORTH_ASKING: Duration = Duration::from_millis(50);
+/// About the memory that is kept for one scan, and for each of its partitions.
+const BYTES: (u64, u64) = (256, 320);
 
-/// When estimates are renewed.
+/// When quotes are renewed.
 #[derive(Clone, Copy)]
 struct Life {
     usual: Duration,
-    /// If a replica is missing from them, or has not [settled](is_settled).
+    /// If a replica is missing from them, or has not [settled](Quote::is_settled).
     unsettled: Duration,
 }
 
-/// A general shape's estimates are used by many queries. An exact one's may serve only one panel, and
+/// A general shape's quotes are used by many queries. An exact one's may serve only one panel, and
 /// renewing them at each refresh would cost as much as the refresh.
 const GENERAL: Life = Life { usual: Duration::from_secs(30), unsettled: Duration::from_secs(5) };
 const EXACT: Life = Life { usual: Duration::from_secs(180), unsettled: Duration::from_secs(25) };
-/// After so many usual lives in which nobody has wanted them, estimates are not used at all.
+/// After so many usual lives in which nobody has wanted them, quotes are not used at all.
 const MAX_LIVES: u32 = 10;
 
-#[derive(Clone)]
+/// What is known of the scans of one shape.
+#[derive(Default)]
 struct Memory {
-    estimates: Arc<[(NodeId, Estimate)]>,
-    /// When they were last asked for.
-    asked: Instant,
+    /// Each partition's quotes, and when they were last asked for.
+    quotes: BTreeMap<PartitionId, (Vec<(NodeId, Quote)>, Instant)>,
+    /// Of a general shape: whether its quotes may stand for those of its exact shapes.
+    agreement: Agreement,
+    /// Of an exact shape, as are the rest: the share of the window that a replica had cached, and when.
+    cached: BTreeMap<(PartitionId, NodeId), (f32, Instant)>,
+    /// The window of the last scan, and when that was.
+    last: Option<(TimeRange, Instant)>,
+    is_refreshed: bool,
+    /// The partitions that its weight in the cache allows for.
+    weighed: usize,
 }
 
-pub(super) struct Remembered {
-    memories: Cache<(PartitionId, Shape), Memory>,
-    agreements: Cache<(TableId, Shape), Agreement>,
+type Shared = Arc<Mutex<Memory>>;
+
+pub(super) struct Remembered(Cache<(TableId, Shape), Shared>);
+
+/// The quotes for each partition of a scan.
+pub(super) struct Quoted {
+    pub partitions: Vec<ByNode>,
+    /// The scan's exact shape, unless it is only being explained.
+    pub shape: Option<Shape>,
+    /// Whether it is a dashboard's refresh.
+    pub is_refresh: bool,
 }
 
 impl Default for Remembered {
     fn default() -> Self {
-        Self { memories: Cache::new(MAX_MEMORIES), agreements: Cache::new(MAX_AGREEMENTS) }
+        Self(Cache::new("quotes", Share::Plans, Share::Plans.bytes() / 4, BYTES.0 + 8 * BYTES.1))
     }
 }
 
 impl Remembered {
-    /// Returns the estimates as the next query will find them, so that both choose alike.
-    fn learn(
+    fn of(&self, key: (TableId, Shape), partitions: usize) -> Shared {
+        let memory = self.0.get(&key).unwrap_or_default();
+        let mut known = memory.lock();
+        let partitions = partitions.max(known.quotes.len()).max(known.cached.len() / 2);
+        if partitions > known.weighed {
+            known.weighed = partitions;
+            self.0.insert(key, memory.clone(), BYTES.0 + BYTES.1 * partitions as u64);
+        }
+        drop(known);
+        memory
+    }
+
+    /// Notes that these replicas have just cached all that they can of a scan.
+    pub fn note_cached(
         &self,
-        (exact, general): (Shape, Shape),
-        partitions: &[Arc<Partition>],
-        mut fresh: Vec<ByNode>,
-    ) -> Vec<ByNode> {
-        let is_fleeting = |estimate: &Estimate| {
-            estimate.flushed_blocks.is_none() && estimate.blocks > MAX_BUFFERED_BLOCKS
-        };
-        let now = Instant::now();
-        for (partition, known) in partitions.iter().zip(&mut fresh) {
-            if !known.values().any(is_fleeting) {
-                known
-                    .values_mut()
-                    .for_each(|it| it.blocks = it.flushed_blocks.unwrap_or(it.blocks));
-                self.keep((partition.id, exact), known, now);
-                self.keep((partition.id, general), known, now);
-            }
-        }
-        self.note_agreement(general, partitions, &fresh);
-        fresh
-    }
-
-    /// Remembers `fresh`, after filling its gaps from older estimates: a replica that was late to
-    /// answer once should not lose its queries to one that reads twenty times as much.
-    fn keep(&self, key: (PartitionId, Shape), fresh: &mut ByNode, asked: Instant) {
-        let old = self.memories.peek(&key).map(|old| old.estimates).unwrap_or_default();
-        // An old figure for no rows would look better than it is.
-        for &(node, old) in old.iter().filter(|(_, old)| old.matching_rows > 0) {
-            fresh.entry(node).or_insert(old);
-        }
-        let estimates = fresh.iter().map(|(&node, &estimate)| (node, estimate)).collect();
-        self.memories.insert(key, Memory { estimates, asked });
-    }
-
-    fn note_agreement(&self, general: Shape, partitions: &[Arc<Partition>], fresh: &[ByNode]) {
-        let mut blocks = Vec::new();
-        for (partition, known) in partitions.iter().zip(fresh) {
-            for replica in &partition.replicas {
-                let estimate = known.get(&replica.member.node);
-                let Some(estimate) = estimate.filter(|it| is_settled(it)) else { return };
-                blocks.resize(blocks.len().max(replica.layout + 1), 0);
-                blocks[replica.layout] += estimate.blocks;
-            }
-        }
-        let key = (partitions[0].table, general);
-        let mut agreement = self.agreements.peek(&key).unwrap_or_default();
-        agreement.note(&blocks);
-        self.agreements.insert(key, agreement);
+        key: (TableId, Shape),
+        replicas: impl Iterator<Item = (PartitionId, NodeId)>,
+    ) {
+        let (Some(memory), now) = (self.0.peek(&key), Instant::now()) else { return };
+        memory.lock().cached.extend(replicas.map(|replica| (replica, (1.0, now))));
     }
 }
 
-/// Whether it shows what the replica's own order is worth. In a new window all rows are in the
-/// buffer, where every layout costs the same.
-fn is_settled(estimate: &Estimate) -> bool {
-    estimate.unsorted_blocks == 0 && (estimate.blocks == 0 || estimate.flushed_blocks.is_some())
+impl Memory {
+    /// Notes a scan of this window, and says whether it is a refresh. Several dashboards may show the
+    /// same panel, so one that has been refreshed stays so for as long as its window keeps moving.
+    fn note_scan(&mut self, window: TimeRange, now: Instant) -> bool {
+        if let Some((earlier, at)) = self.last.replace((window, now)) {
+            self.is_refreshed = is_refresh(earlier, window, now - at)
+                || self.is_refreshed && earlier != window && now - at < GENERAL.usual;
+        }
+        self.is_refreshed
+    }
+
+    /// Remembers `fresh`, after filling its gaps from older quotes: a replica that was late to
+    /// answer once should not lose its queries to one that reads twenty times as much.
+    fn keep(&mut self, partition: PartitionId, fresh: &mut ByNode, now: Instant) {
+        let old = self.quotes.remove(&partition).map(|(old, _)| old).unwrap_or_default();
+        // An old figure for no rows would look better than it is.
+        for (node, old) in old.into_iter().filter(|(_, old)| old.rows > 0) {
+            fresh.entry(node).or_insert(old);
+        }
+        self.quotes.insert(partition, (fresh.clone().into_iter().collect(), now));
+    }
+
+    fn forget_old(&mut self, now: Instant) {
+        self.quotes.retain(|_, (_, asked)| now - *asked < EXACT.usual * MAX_LIVES);
+        self.cached.retain(|_, (_, noted)| now - *noted < EXACT.usual * MAX_LIVES);
+    }
+
+    fn note_agreement(&mut self, partitions: &[Arc<Partition>], fresh: &[ByNode]) {
+        let mut prices = Vec::new();
+        for (partition, known) in partitions.iter().zip(fresh) {
+            for replica in &partition.replicas {
+                let quote = known.get(&replica.member.node);
+                let Some(quote) = quote.filter(|quote| quote.is_settled) else { return };
+                prices.resize(prices.len().max(replica.layout + 1), Duration::ZERO);
+                prices[replica.layout] += quote.cold;
+            }
+        }
+        self.agreement.note(&prices);
+    }
+}
+
+/// The memories of a scan's exact shape and of its general one. They are never locked together.
+#[derive(Clone)]
+struct Memories {
+    exact: Shared,
+    general: Shared,
+}
+
+impl Memories {
+    /// Returns the quotes as the next query will find them, so that both choose alike.
+    fn learn(&self, partitions: &[Arc<Partition>], mut fresh: Vec<ByNode>) -> Vec<ByNode> {
+        let now = Instant::now();
+        let lasts = |known: &ByNode| {
+            known.values().any(|quote| quote.is_settled)
+                || known.values().all(|quote| quote.price() <= MAX_UNSETTLED_PRICE)
+        };
+        let mut exact = self.exact.lock();
+        exact.forget_old(now);
+        for (partition, known) in partitions.iter().zip(&mut fresh) {
+            for (&node, quote) in known.iter().filter(|(_, quote)| quote.blocks > 0) {
+                exact.cached.insert((partition.id, node), (quote.cached, now));
+            }
+            if lasts(known) {
+                exact.keep(partition.id, known, now);
+            }
+        }
+        drop(exact);
+        let mut general = self.general.lock();
+        general.note_agreement(partitions, &fresh);
+        // Most shapes are never shared, and their quotes would only take room.
+        if general.agreement.holds() {
+            general.forget_old(now);
+            for (partition, known) in partitions.iter().zip(&mut fresh).filter(|it| lasts(it.1)) {
+                general.keep(partition.id, known, now);
+            }
+        }
+        fresh
+    }
 }
 
 impl Dispatcher {
-    /// Estimates for each partition.
-    pub(super) async fn estimates(
+    /// Quotes for each partition of a scan that reads at `time`.
+    pub(super) async fn quotes(
         self: &Arc<Self>,
         partitions: &[Arc<Partition>],
-        filter: &Filter,
-        stamp: Stamp,
-        purpose: Purpose,
-    ) -> Vec<ByNode> {
-        let table = match (purpose, partitions.first()) {
-            (Purpose::Explain, _) | (_, None) => {
-                return self.inquire(partitions, filter).wait(PATIENCE).await;
-            }
-            (Purpose::Run(Class::Analyst, _), _) => {
-                return self.inquire(partitions, filter).wait(self.estimate_grace).await;
-            }
-            (Purpose::Run(Class::Panel, _), Some(first)) => first.table,
+        subject: &Subject,
+        time: i64,
+        is_explained: bool,
+    ) -> Quoted {
+        let Some(first) = partitions.first().filter(|_| !is_explained) else {
+            let partitions = self.inquire(partitions, subject).wait(PATIENCE).await;
+            return Quoted { partitions, shape: None, is_refresh: false };
         };
-        let time = self.cluster.catalog().time.at(stamp);
-        let (shapes @ (exact, general), now) = (Shape::of(filter, time), Instant::now());
-        let is_shared =
-            self.remembered.agreements.get(&(table, general)).is_some_and(Agreement::holds);
-        let (shape, life) = if is_shared { (general, GENERAL) } else { (exact, EXACT) };
+        let Subject { filter, grouping, uses_tiles } = subject;
+        let ((exact, general), now) =
+            (Shape::of(filter, (grouping, uses_tiles), time), Instant::now());
+        let memories = Memories {
+            exact: self.remembered.of((first.table, exact), partitions.len()),
+            general: self.remembered.of((first.table, general), 1),
+        };
+        let is_refresh = memories.exact.lock().note_scan(filter.time, now);
+        let is_shared = memories.general.lock().agreement.holds();
+        let (memory, shape, life) = match is_shared {
+            true => (&memories.general, general, GENERAL),
+            false => (&memories.exact, exact, EXACT),
+        };
 
         let mut due = Vec::new();
-        let recall =
-            |partition: &Arc<Partition>| self.recall(partition, shape, life, now, &mut due);
-        let mut recalled: Vec<_> = partitions.iter().map(recall).collect();
+        let mut recalled: Vec<_> = {
+            let memory = &mut *memory.lock();
+            partitions
+                .iter()
+                .map(|it| self.recall(memory, it, (shape, life), now, &mut due))
+                .collect()
+        };
+        let least = |known: &ByNode| known.values().map(|quote| quote.cold).min();
+        let price: Duration = recalled.iter().flatten().filter_map(least).sum();
         // A partition that lacked the last value cost nothing in any layout, which says nothing of
         // the next value. The router has it follow the others, so one of those must have had rows.
-        if recalled.iter().flatten().flat_map(ByNode::values).all(|e| e.matching_rows == 0) {
+        if recalled.iter().flatten().flat_map(ByNode::values).all(|quote| quote.rows == 0)
+            || price > WORTH_ASKING && !is_refresh
+        {
             recalled.fill(None);
         } else if !due.is_empty() {
-            let (dispatcher, filter) = (self.clone(), filter.clone());
-            tokio::spawn(async move { dispatcher.learn(due, &filter, shapes).await });
+            let (dispatcher, subject, memories) = (self.clone(), subject.clone(), memories.clone());
+            tokio::spawn(async move { dispatcher.learn(due, &subject, memories).await });
         }
         let unknown = partitions.iter().zip(&recalled).filter(|(_, known)| known.is_none());
         let unknown: Vec<_> = unknown.map(|(partition, _)| partition.clone()).collect();
-        let mut fresh = self.learn(unknown, filter, shapes).await.into_iter();
-        recalled
-            .into_iter()
-            .map(|known| known.or_else(|| fresh.next()).unwrap_or_default())
-            .collect()
+        let mut fresh = self.learn(unknown, subject, memories.clone()).await.into_iter();
+
+        let window = filter.time.last.min(time).saturating_sub(filter.time.first).max(1) as f32;
+        let (memory, now) = (memories.exact.lock(), Instant::now());
+        let complete = |(partition, known): (&Arc<Partition>, Option<ByNode>)| {
+            let mut known = known.or_else(|| fresh.next()).unwrap_or_default();
+            for (&node, quote) in &mut known {
+                let left =
+                    |&(share, at): &(f32, Instant)| share - (now - at).as_micros() as f32 / window;
+                quote.cached = memory.cached.get(&(partition.id, node)).map_or(0.0, left).max(0.0);
+            }
+            known
+        };
+        let partitions = partitions.iter().zip(recalled).map(complete).collect();
+        Quoted { partitions, shape: Some(exact), is_refresh }
     }
 
     /// What is remembered of a partition. If the caller is to renew that, it is added to `due`.
     fn recall(
         &self,
+        memory: &mut Memory,
         partition: &Arc<Partition>,
-        shape: Shape,
-        life: Life,
+        (shape, life): (Shape, Life),
         now: Instant,
         due: &mut Vec<Arc<Partition>>,
     ) -> Option<ByNode> {
-        let memory = self.remembered.memories.get(&(partition.id, shape))?;
-        let (known, age) =
-            (ByNode::from_iter(memory.estimates.iter().copied()), now - memory.asked);
+        let (quotes, asked) = memory.quotes.get_mut(&partition.id)?;
+        let (known, age) = (ByNode::from_iter(quotes.iter().copied()), now - *asked);
         let is_unsettled = |node| match known.get(&node) {
-            Some(estimate) => !is_settled(estimate),
+            Some(quote) => !quote.is_settled,
             None => !self.is_suspect(node),
         };
         if age > life.usual * MAX_LIVES {
@@ -181,7 +269,7 @@ impl Dispatcher {
         if age > shape.spread(life.usual)
             || age > life.unsettled && partition.nodes().any(is_unsettled)
         {
-            self.remembered.memories.insert((partition.id, shape), Memory { asked: now, ..memory });
+            *asked = now;
             due.push(partition.clone());
         }
         Some(known)
@@ -191,20 +279,16 @@ impl Dispatcher {
     async fn learn(
         self: &Arc<Self>,
         partitions: Vec<Arc<Partition>>,
-        filter: &Filter,
-        shapes: (Shape, Shape),
+        subject: &Subject,
+        memories: Memories,
     ) -> Vec<ByNode> {
         if partitions.is_empty() {
             return Vec::new();
         }
-        let mut inquiry = self.inquire(&partitions, filter);
-        let fresh = inquiry.wait(self.estimate_grace).await;
-        let fresh = self.remembered.learn(shapes, &partitions, fresh);
+        let mut inquiry = self.inquire(&partitions, subject);
+        let fresh = memories.learn(&partitions, inquiry.wait(self.estimate_grace).await);
         if !inquiry.is_over() {
-            let dispatcher = self.clone();
-            tokio::spawn(async move {
-                dispatcher.remembered.learn(shapes, &partitions, inquiry.wait(PATIENCE).await);
-            });
+            tokio::spawn(async move { memories.learn(&partitions, inquiry.wait(PATIENCE).await) });
         }
         fresh
     }

@@ -122,9 +122,9 @@ impl Fetch {
         };
         let mut totals = Vec::new();
         for Reply { node, layouts, summary, mut held } in replies {
-            self.dispatcher.weather.note_loads(node, summary.loads);
-            let Summary { blocks, work, .. } = summary;
-            self.tally.add(Reading { blocks, work, layouts, interrupted: false });
+            self.dispatcher.weather.note_loads(node, summary.load);
+            let Summary { blocks, work, reads, .. } = summary;
+            self.tally.add(Reading { blocks, work, reads, layouts, interrupted: false });
             self.pass_on(&mut held).await;
             totals.extend(summary.totals);
         }
@@ -175,7 +175,7 @@ impl Fetch {
                 Some(Piece::End(end)) => {
                     match &end {
                         Ok(summary) if !held.is_streaming() => {
-                            note_wait(began.elapsed(), summary.work)
+                            note_wait(began.elapsed().saturating_sub(summary.queued), summary.work)
                         }
                         Err(failure) if failure.behind.values().any(Option::is_none) => {
                             note_wait(began.elapsed(), Duration::ZERO)

@@ -40,8 +40,8 @@ impl Fetch {
         if bulk::class() != Class::Panel {
             return None;
         }
-        let blocks = targets.iter().map(|target| target.stand_in()?.hedge_blocks);
-        self.until_worth_hedging(node, blocks.sum::<Option<u64>>()?).await;
+        let price = targets.iter().map(|target| target.stand_in()?.hedge_price);
+        self.until_worth_hedging(node, price.sum::<Option<Duration>>()?).await;
         metrics::HEDGES.inc();
         let moved =
             |target: &Target| Target { replicas: Vec::from_iter(target.stand_in()), ..*target };
@@ -49,18 +49,19 @@ impl Fetch {
         try_join_all(by_node(targets.iter().map(moved)).map(ask)).await.ok()
     }
 
-    async fn until_worth_hedging(&self, node: NodeId, blocks: u64) {
+    async fn until_worth_hedging(&self, node: NodeId, price: Duration) {
         let (dispatcher, weather, began) =
             (&self.dispatcher, &self.dispatcher.weather, Instant::now());
         loop {
-            tokio::time::sleep(weather.hedge_delay(0).max(Duration::from_millis(1))).await;
-            let (silence, delay) = (weather.silence(node), weather.hedge_delay(blocks));
+            tokio::time::sleep(weather.hedge_delay(Duration::ZERO).max(Duration::from_millis(1)))
+                .await;
+            let (silence, delay) = (weather.silence(node), weather.hedge_delay(price));
             if silence >= delay
                 || began.elapsed() >= delay
                     && !dispatcher.is_saturated(Class::Panel)
-                    && weather.pay_for_hedge(blocks)
+                    && weather.pay_for_hedge(price)
             {
-                return tracing::debug!(%node, blocks, ?silence, "hedging a request");
+                return tracing::debug!(%node, ?price, ?silence, "hedging a request");
             }
             if node != dispatcher.cluster.node() && weather.begin_knock(node) {
                 self.knock(node);

@@ -7,9 +7,11 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use trefoil_catalog::Partition;
-use trefoil_model::{Estimate, Filter, NodeId};
+use trefoil_model::{Filter, Grouping, NodeId};
+use trefoil_router::Quote;
 
 use super::route::Dispatcher;
 use super::wire;
@@ -17,11 +19,20 @@ use super::wire;
 /// The longest wait for any estimate.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The estimates of those of a partition's replicas that gave one.
-pub(super) type ByNode = BTreeMap<NodeId, Estimate>;
+/// What replicas are asked to quote for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Subject {
+    pub filter: Filter,
+    /// The aggregate that they are to work out, if they may take shortcuts to it.
+    pub grouping: Option<Arc<Grouping>>,
+    pub uses_tiles: bool,
+}
+
+/// The quotes of those of a partition's replicas that gave one.
+pub(super) type ByNode = BTreeMap<NodeId, Quote>;
 
 /// What one node said, of the partitions at some positions.
-type Heard = (NodeId, Vec<(usize, Option<Estimate>)>);
+type Heard = (NodeId, Vec<(usize, Option<Quote>)>);
 
 /// Calls that are under way, and what the others have brought.
 pub(super) struct Inquiry {
@@ -34,7 +45,7 @@ impl Dispatcher {
     pub(super) fn inquire(
         self: &Arc<Self>,
         partitions: &[Arc<Partition>],
-        filter: &Filter,
+        subject: &Subject,
     ) -> Inquiry {
         let mut by_node = BTreeMap::<NodeId, Vec<usize>>::new();
         for (index, partition) in partitions.iter().enumerate() {
@@ -43,14 +54,14 @@ impl Dispatcher {
         by_node.retain(|&node, _| !self.is_suspect(node));
         let call = |(node, indexes): (NodeId, Vec<usize>)| {
             let ids: Vec<_> = indexes.iter().map(|&index| partitions[index].id).collect();
-            let (dispatcher, filter) = (self.clone(), filter.clone());
+            let (dispatcher, subject) = (self.clone(), subject.clone());
             async move {
                 let reply = match node == dispatcher.cluster.node() {
-                    true => Ok(dispatcher.scanner.estimate(&ids, &filter).await),
-                    false => wire::estimate(&*dispatcher.cluster, node, ids, filter).await,
+                    true => dispatcher.scanner.quote(&ids, subject).await,
+                    false => wire::estimate(&*dispatcher.cluster, node, ids, subject).await,
                 };
                 let Ok(reply) = reply else { return (node, Vec::new()) };
-                dispatcher.weather.note_loads(node, reply.loads);
+                dispatcher.weather.note_loads(node, reply.load);
                 (node, indexes.into_iter().zip(reply.replicas).collect())
             }
             .boxed()

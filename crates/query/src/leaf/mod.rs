@@ -1,7 +1,7 @@
 //! The leaves of a plan: where a query leaves the gateway and reaches the replicas.
 //!
 //! On the gateway, each scan gets a [`route`]: for each partition a threshold, and its replicas in
-//! the order in which to ask them, by their [`estimates`] and the [`weather`] on their nodes. The
+//! the order in which to ask them, by their [`quotes`], of which it keeps [`estimates`], and by the [`weather`] on their nodes. The
 //! [`pushdown`] rule moves as much of the plan as it can into the leaf's [`fragment`]. Running the
 //! leaf ([`exec`]) sends that to each chosen node ([`fetch`], over the [`wire`]), whose [`scanner`]
 //! runs it over its replicas' [`morsels`]. A request that is overdue gets a [`hedge`].
@@ -29,6 +29,7 @@ mod inquiry;
 mod morsels;
 mod past;
 mod pushdown;
+mod quotes;
 mod replicas;
 mod route;
 mod sample;
@@ -45,7 +46,7 @@ pub(crate) use formula::encode as encode_formula;
 pub(crate) use morsels::ScanExec;
 pub(crate) use pushdown::PushIntoLeaves;
 pub(crate) use replicas::Replicas;
-pub(crate) use route::{Dispatcher, Purpose, Route, Target};
+pub(crate) use route::{Dispatcher, Route, Target};
 pub(crate) use scanner::{Scan, Scanner};
 pub(crate) use tally::{Reading, Tally, TallyId};
 pub(crate) use totals::{FEW_GROUPS, Groups, TotalsExec};

@@ -31,17 +31,9 @@ pub(super) const TURN: Duration = Duration::from_micros(500);
 const STEP_BYTES: usize = 8 << 20;
 const MAX_ROW_BYTES: usize = 256 << 20;
 
-/// The scans that a node has begun, and the blocks that they have yet to read.
-#[derive(Debug, Default)]
-pub(super) struct Backlog {
-    pub scans: AtomicU64,
-    pub blocks: AtomicU64,
-}
-
-/// The morsels of one request, of all its partitions. They count in the backlog until taken.
+/// The morsels of one request, of all its partitions.
 pub(super) struct Morsels {
     waiting: Mutex<std::vec::IntoIter<(PartitionId, Morsel)>>,
-    backlog: Arc<Backlog>,
     /// That of the fragment which reads them.
     footprint: Footprint,
     pub count: usize,
@@ -52,18 +44,11 @@ pub(super) struct Morsels {
 }
 
 impl Morsels {
-    pub fn new(
-        morsels: Vec<(PartitionId, Morsel)>,
-        backlog: Arc<Backlog>,
-        footprint: Footprint,
-    ) -> Self {
+    pub fn new(morsels: Vec<(PartitionId, Morsel)>, footprint: Footprint) -> Self {
         let blocks = morsels.iter().map(|(_, morsel)| morsel.blocks()).sum();
-        backlog.scans.fetch_add(1, Relaxed);
-        backlog.blocks.fetch_add(blocks, Relaxed);
         Self {
             count: morsels.len(),
             waiting: Mutex::new(morsels.into_iter()),
-            backlog,
             footprint,
             blocks,
             blocks_taken: AtomicU64::new(0),
@@ -74,15 +59,7 @@ impl Morsels {
     fn take(&self) -> Option<(PartitionId, Morsel)> {
         let (partition, morsel) = self.waiting.lock().next()?;
         self.blocks_taken.fetch_add(morsel.blocks(), Relaxed);
-        self.backlog.blocks.fetch_sub(morsel.blocks(), Relaxed);
         Some((partition, morsel))
-    }
-}
-
-impl Drop for Morsels {
-    fn drop(&mut self) {
-        self.backlog.scans.fetch_sub(1, Relaxed);
-        self.backlog.blocks.fetch_sub(self.blocks - *self.blocks_taken.get_mut(), Relaxed);
     }
 }
 

@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
 use futures::{StreamExt, TryStreamExt, stream};
 use trefoil_model::{Error, PartitionId, Result};
 use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
 
-use super::aggregations::{self, Turnstiles};
-use super::morsels::Backlog;
-use super::scanner::{Failure, Scan, Scanner};
+use super::aggregations::{Job, Turnstiles};
+use super::scanner::{Failure, Scan};
+use crate::scheduler::Request;
 
 /// What is asked of each replica.
 #[derive(Clone)]
@@ -49,22 +50,22 @@ impl Question {
 pub(super) async fn run(
     all: Vec<(PartitionId, View, Option<Whole>)>,
     question: &Question,
-    (scanner, lanes): (&Scanner, usize),
-    shared: (&Arc<Backlog>, &Arc<Turnstiles>),
+    (turnstiles, pool): (&Arc<Turnstiles>, &Arc<dyn MemoryPool>),
+    (request, lanes): (&Request, usize),
 ) -> Result<Vec<(Totals, u64)>, Failure> {
     let run = |(partition, view, whole): (PartitionId, View, Option<Whole>)| {
-        let (question, memory) = (question.clone(), scanner.memory().clone());
-        let (backlog, turnstiles) = (shared.0.clone(), shared.1.clone());
+        let (question, turnstiles) = (question.clone(), turnstiles.clone());
+        let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
         let job = async move {
             let blame = |error: Error| Failure { partitions: vec![partition], ..error.into() };
-            let one = vec![(partition, question.plan(&view).map_err(blame)?)];
-            let done = aggregations::run(one, &backlog, &turnstiles, &memory, None).await?;
+            let aggregation = question.plan(&view).map_err(blame)?;
+            let done = Job { partition, aggregation, memory, turnstiles }.finish().await?;
             if let Some((cache, whole)) = question.cache.zip(whole) {
                 cache.remember(whole, done.0.clone());
             }
             Ok::<_, Failure>(done)
         };
-        async { scanner.bulk().run_in_order(async { Ok(job.await) }).await? }
+        async { request.run_in_queue(async { Ok(job.await) }).await? }
     };
     let runs: Vec<_> = all.into_iter().map(run).collect();
     stream::iter(runs).buffer_unordered(lanes).try_collect().await

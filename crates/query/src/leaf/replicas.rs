@@ -52,7 +52,11 @@ impl Replicas for Dispatcher {
         route: &Route,
         grouping: &Arc<Grouping>,
     ) -> Result<Option<Groups>> {
-        let work = Work::Totals { grouping: grouping.clone(), shortcuts: route.shortcuts };
+        let work = Work::Totals {
+            grouping: grouping.clone(),
+            shortcuts: route.shortcuts,
+            tiles: route.tiles,
+        };
         let fetch = Fetch {
             dispatcher: self,
             scan: Arc::new(Scan { stamp: route.stamp, filter: route.filter.clone(), work }),
@@ -63,6 +67,7 @@ impl Replicas for Dispatcher {
             Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),
             totals => totals?,
         };
+        fetch.dispatcher.note_cached(route);
         let scanner = &fetch.dispatcher.scanner;
         let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
         memory.try_grow(totals.iter().map(Totals::bytes).sum()).map_err(from_datafusion)?;

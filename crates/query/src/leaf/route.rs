@@ -1,5 +1,6 @@
 //! Where a scan goes: for each partition a threshold, and its replicas in the order to ask them.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,13 +11,14 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_model::{
-    Error, ErrorKind, Filter, NodeId, PartitionId, Result, Stamp, Table, Threshold, TimeRange,
+    Error, ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp, Table, Threshold,
+    TimeRange,
 };
-use trefoil_router::{Candidate, Class, rank, wait_in};
+use trefoil_router::{Candidate, Class, Quote, SMALL, Shape, is_displaced, rank, wait_in};
 
 use super::cancellation::Cancellations;
-use super::estimates::Remembered;
-use super::inquiry::ByNode;
+use super::estimates::{Quoted, Remembered};
+use super::inquiry::{ByNode, Subject};
 use super::replicas::Replicas;
 use super::sample::Sample;
 use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
@@ -30,6 +32,8 @@ const SUSPICION_CHECK: Duration = Duration::from_millis(50);
 const PROBE_PATIENCE: Duration = Duration::from_millis(500);
 /// On a saturated node, more work must save so many times as much waiting.
 const SATURATED_PRICE: u32 = 4;
+/// A dashboard is expected to refresh so many more times, which share the price of filling a cache.
+const REFRESHES_AHEAD: u32 = 32;
 
 /// One node's means of sending scans to replicas, its own included.
 pub(crate) struct Dispatcher {
@@ -64,7 +68,7 @@ impl Target {
     pub(super) fn patience(&self, weather: &Weather) -> Option<Patience> {
         let lag = self.relief().and_then(|at| match self.replicas[at] {
             Choice { lag: Some(lag), .. } => Some(lag / 2),
-            Choice { hedge_blocks, .. } => hedge_blocks.map(|blocks| weather.hedge_delay(blocks)),
+            Choice { hedge_price, .. } => hedge_price.map(|price| weather.hedge_delay(price)),
         });
         let wait = FIRST_WAIT * (self.replicas[0].passes + 1);
         (self.replicas.len() > 1).then_some(Patience { wait, lag })
@@ -96,25 +100,16 @@ pub(crate) struct Choice {
     pub layout: usize,
     /// How often it has been passed over for being behind.
     pub passes: u32,
-    /// The blocks that it would read as a hedge, if it may be one.
-    pub hedge_blocks: Option<u64>,
+    /// Its price as a hedge, if it may be one.
+    pub hedge_price: Option<Duration>,
     /// The lag that it has told this scan of.
     pub lag: Option<Duration>,
 }
 
 impl Choice {
     fn may_stand_in(&self) -> bool {
-        self.hedge_blocks.is_some() && self.passes == 0 && self.lag.is_none()
+        self.hedge_price.is_some() && self.passes == 0 && self.lag.is_none()
     }
-}
-
-/// What a scan is routed for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Purpose {
-    /// A query of this class, with its predicted cost. An analyst's is worth estimates of its own.
-    Run(Class, Option<Duration>),
-    /// `EXPLAIN`, which waits for every replica's estimate.
-    Explain,
 }
 
 /// One scan, ready to be sent.
@@ -136,11 +131,21 @@ pub(crate) struct Routing {
     pub times: TimeRange,
     /// Whether summaries and caches may stand in for its rows.
     pub shortcuts: bool,
+    /// Whether those include cached tiles.
+    pub tiles: bool,
     pub targets: Vec<Target>,
-    /// For each layout, the blocks that it would read in each partition that has an estimate.
-    pub blocks: Vec<Vec<u64>>,
-    /// The blocks that the chosen replicas would read, if they had nothing cached.
-    pub chosen_blocks: u64,
+    /// For `EXPLAIN`: each layout's quotes, in each partition that has given one.
+    pub quotes: Vec<Vec<Quote>>,
+    /// What the chosen replicas are to take in all, given what they have cached.
+    pub price: Duration,
+    /// Whether some node's share of that is large enough to wait in its queue.
+    pub is_queued: bool,
+    /// Whether it is a dashboard's refresh.
+    pub is_refresh: bool,
+    /// Whether it must work out tiles that a failed replica has.
+    pub is_displaced: bool,
+    /// Under which its quotes are remembered, if they are.
+    shape: Option<Shape>,
     /// About how many rows pass the filter.
     pub rows: u64,
     /// How many partitions the whole table has. They are counted only for `EXPLAIN`.
@@ -163,7 +168,7 @@ impl Route {
 }
 
 fn matching_rows(estimates: &[ByNode]) -> u64 {
-    let rows = |known: &ByNode| known.values().map(|estimate| estimate.matching_rows).min();
+    let rows = |known: &ByNode| known.values().map(|quote| quote.rows).min();
     estimates.iter().filter_map(rows).sum()
 }
 
@@ -186,6 +191,11 @@ impl Dispatcher {
         self.scanner.is_saturated(class)
     }
 
+    /// Whether this node's threads are waiting for cores.
+    pub fn is_starved(&self) -> bool {
+        self.scanner.is_starved()
+    }
+
     pub(super) fn is_suspect(&self, node: NodeId) -> bool {
         node != self.cluster.node() && self.cluster.is_suspect(node)
     }
@@ -200,14 +210,15 @@ impl Dispatcher {
         }
     }
 
-    /// Routes a scan at `stamp`.
+    /// Routes a scan at `stamp`, of whose rows the replicas are to make `grouping` if there is one. One
+    /// that `is_explained` waits for every replica's quote.
     pub async fn route(
         self: &Arc<Self>,
         entry: &Arc<TableEntry>,
-        filter: &Filter,
+        (filter, grouping): (&Filter, Option<&Arc<Grouping>>),
         stamp: Stamp,
         settings: &Settings,
-        purpose: Purpose,
+        is_explained: bool,
     ) -> Result<Arc<Route>> {
         entry.check_readable(stamp)?;
         let table = &entry.table;
@@ -218,51 +229,45 @@ impl Dispatcher {
         let thresholds = self.cluster.thresholds(&partitions, stamp);
         assert_eq!(thresholds.len(), partitions.len(), "a partition would go unread");
         let sample = Sample::of(&partitions);
-        let estimates = sample.spread(self.estimates(&sample.asked, filter, stamp, purpose).await);
+        let grouping = grouping.filter(|_| settings.shortcuts).cloned();
+        let subject = Subject { filter: filter.clone(), grouping, uses_tiles: settings.tiles };
+        let time = self.cluster.catalog().time.at(stamp);
+        let Quoted { partitions: known, shape, is_refresh } =
+            self.quotes(&sample.asked, &subject, time, is_explained).await;
+        let estimates = sample.spread(known);
 
-        let mut blocks = vec![Vec::new(); table.layouts.len()];
-        self.weather.note_loads(self.cluster.node(), self.scanner.loads());
-        let (class, cost, lateness_divisor) = match purpose {
-            // With no processor to spare, another replica's cold cache is paid for in full, and by all.
-            Purpose::Run(class, _) if self.is_saturated(class) => (class, None, SATURATED_PRICE),
-            Purpose::Run(class, cost) => (class, cost, 1),
-            Purpose::Explain => (Class::Panel, None, 1),
+        self.weather.note_loads(self.cluster.node(), self.scanner.load());
+        // With no processor to spare, another replica's cold cache is paid for in full, and by all.
+        let (runs, lateness_divisor) = match !is_explained && self.is_saturated(Class::Panel) {
+            true => (1, SATURATED_PRICE),
+            false => (if is_refresh { REFRESHES_AHEAD } else { 1 }, 1),
         };
+        let mut quotes = vec![Vec::new(); if is_explained { table.layouts.len() } else { 0 }];
         let mut candidates = Vec::with_capacity(partitions.len());
         for ((partition, known), &threshold) in partitions.iter().zip(&estimates).zip(&thresholds) {
-            let mut all = self.candidates(partition, known, class, |node| {
+            let mut all = self.candidates(partition, known, |node| {
                 self.probe(node, (partition.id, threshold), stamp);
             });
             all.iter_mut().for_each(|candidate| candidate.lateness /= lateness_divisor);
-            for (layout, blocks) in blocks.iter_mut().enumerate() {
+            for (layout, quotes) in quotes.iter_mut().enumerate() {
                 let of_layout = all.iter().filter(|candidate| candidate.layout == layout);
-                blocks.extend(of_layout.filter_map(|candidate| candidate.blocks).min());
+                quotes.extend(of_layout.filter_map(|it| it.quote).min_by_key(Quote::price));
             }
             candidates.push(all);
         }
-        rank(settings.routing, self.turns.fetch_add(1, Relaxed), cost, &mut candidates);
-
-        for ranked in &candidates {
-            if ranked.iter().any(|other| other.blocks < ranked[0].blocks) {
-                tracing::trace!(
-                    ?ranked,
-                    "the replica that is chosen may not read the fewest blocks"
-                );
-            }
-        }
+        rank(settings.routing, self.turns.fetch_add(1, Relaxed), runs, &mut candidates);
+        let is_displaced = candidates.iter().any(|ranked| is_displaced(ranked));
 
         let choice = |candidate: &Candidate| Choice {
             node: candidate.node,
             layout: candidate.layout,
             passes: 0,
-            hedge_blocks: candidate.hedge_blocks,
+            hedge_price: candidate.hedge_price,
             lag: None,
         };
         let mut targets = Vec::with_capacity(partitions.len());
-        for ((partition, threshold), candidates) in
-            partitions.iter().zip(thresholds).zip(candidates)
-        {
-            let allowed = candidates.iter().filter(|c| forced.is_none_or(|only| c.layout == only));
+        for ((partition, threshold), ranked) in partitions.iter().zip(thresholds).zip(candidates) {
+            let allowed = ranked.iter().filter(|it| forced.is_none_or(|only| it.layout == only));
             let replicas: Vec<_> = allowed.map(choice).collect();
             if replicas.is_empty() {
                 let message = format!("partition {} has no replica in that layout", partition.id);
@@ -270,12 +275,15 @@ impl Dispatcher {
                     .error(message)
                     .with_hint("RESET trefoil.layout."));
             }
-            let is_long_ago = !sample.has(targets.len());
-            targets.push(Target { partition: partition.id, threshold, replicas, is_long_ago });
+            let (partition, is_long_ago) = (partition.id, !sample.has(targets.len()));
+            targets.push(Target { partition, threshold, replicas, is_long_ago });
         }
-        let chosen = targets.iter().zip(&estimates);
-        let chosen = chosen.filter_map(|(target, known)| known.get(&target.replicas[0].node));
-        let chosen_blocks = chosen.map(|estimate| estimate.blocks).sum();
+        let mut prices = BTreeMap::<NodeId, Duration>::new();
+        for (target, known) in targets.iter().zip(&estimates) {
+            let node = target.replicas[0].node;
+            *prices.entry(node).or_default() +=
+                known.get(&node).map_or(Duration::ZERO, Quote::price);
+        }
         let first = partitions.iter().map(|partition| partition.time.first).min().unwrap_or(0);
         let last = partitions.iter().map(|partition| partition.time.last).max().unwrap_or(0);
         let routing = Routing {
@@ -283,24 +291,36 @@ impl Dispatcher {
             stamp,
             filter: filter.clone(),
             shortcuts: settings.shortcuts,
+            tiles: settings.tiles,
             targets,
-            blocks,
-            chosen_blocks,
+            quotes,
+            price: prices.values().sum(),
+            is_queued: prices.values().any(|&price| price > SMALL),
+            is_refresh,
+            is_displaced,
+            shape,
             rows: matching_rows(&estimates),
-            all_partitions: match purpose {
-                Purpose::Explain => entry.partitions().count(),
-                Purpose::Run(..) => 0,
-            },
+            all_partitions: if is_explained { entry.partitions().count() } else { 0 },
         };
         let (entry, replicas) = (entry.clone(), self.clone());
         Ok(Arc::new(Route { entry, routing, tally: Arc::default(), replicas }))
+    }
+
+    /// Notes that the replicas which a route chose have worked out its aggregate, and so have its tiles.
+    pub(super) fn note_cached(&self, route: &Route) {
+        if let Some(shape) = route.shape.filter(|_| route.shortcuts && route.tiles) {
+            let asked = route.targets.iter().filter(|target| !target.is_long_ago);
+            let chosen = asked.map(|target| (target.partition, target.replicas[0].node));
+            self.remembered.note_cached((route.entry.id, shape), chosen);
+        }
     }
 
     /// About how many of a table's rows would pass a filter.
     pub(super) async fn count(self: &Arc<Self>, entry: &TableEntry, filter: &Filter) -> u64 {
         let partitions = entry.partitions_matching(filter);
         let sample = Sample::of(&partitions);
-        let known = self.inquire(&sample.asked, filter).wait(Duration::ZERO).await;
+        let subject = Subject { filter: filter.clone(), grouping: None, uses_tiles: false };
+        let known = self.inquire(&sample.asked, &subject).wait(Duration::ZERO).await;
         matching_rows(&sample.spread(known))
     }
 
@@ -308,21 +328,19 @@ impl Dispatcher {
         &self,
         partition: &Partition,
         estimates: &ByNode,
-        class: Class,
         probe: impl Fn(NodeId),
     ) -> Vec<Candidate> {
         let now = Instant::now();
         let candidate = |replica: &Placement| {
             let node = replica.member.node;
-            let (known, needs_probe) = self.weather.candidate((node, partition.id), class, now);
-            let (estimate, is_silent) = (estimates.get(&node), self.is_suspect(node));
+            let (known, needs_probe) = self.weather.candidate((node, partition.id), now);
+            let (quote, is_silent) = (estimates.get(&node).copied(), self.is_suspect(node));
             if needs_probe && !is_silent {
                 probe(node);
             }
             Candidate {
                 layout: replica.layout,
-                blocks: estimate.map(|estimate| estimate.blocks),
-                unsorted_blocks: estimate.map_or(0, |estimate| estimate.unsorted_blocks),
+                quote,
                 suspect: known.suspect || is_silent,
                 ..known
             }

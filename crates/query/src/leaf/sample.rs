@@ -48,9 +48,7 @@ impl<'a> Sample<'a> {
             for replica in &partition.replicas {
                 let Some(&estimate) = known.get(&replica.member.node) else { continue };
                 let best = usual.entry((partition.shard, replica.layout)).or_insert(estimate);
-                *best = std::cmp::max_by_key(*best, estimate, |it| {
-                    (it.unsorted_blocks == 0, it.matching_rows)
-                });
+                *best = std::cmp::max_by_key(*best, estimate, |it| (it.is_settled, it.rows));
             }
         }
         let guess = |partition: &Partition| {

@@ -1,8 +1,9 @@
-//! The replicas' side of a leaf: estimates scans, and runs them.
+//! The replicas' side of a leaf: runs scans.
 //!
-//! A small scan for totals runs at once, on the thread that received it. A large one moves to the
-//! *bulk* threads, and so does any fragment, whose expressions may cost anything. There they take
-//! turns, so that however many of them there are, the threads that serve panels and sockets stay free.
+//! A scan is planned on the thread that received it, which gives it its price. A small scan for totals
+//! then runs there too, and a large one waits its turn in the [scheduler](crate::scheduler). A
+//! fragment's expressions may cost anything, so it moves to the *bulk* threads before it is planned.
+//! However many scans there are, the threads that serve panels and sockets stay free.
 
 use std::collections::BTreeMap;
 use std::future::pending;
@@ -21,27 +22,23 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use trefoil_model::{
-    Error, ErrorKind, Estimate, Filter, Grouping, PartitionId, Result, Stamp, Threshold,
-};
-use trefoil_router::{Class, Load, Loads, Starvation};
-use trefoil_store::{Aggregate, Cache, Totals, View};
+use trefoil_model::{Error, ErrorKind, Filter, Grouping, PartitionId, Result, Stamp, Threshold};
+use trefoil_router::{Class, Load, SMALL, Starvation, price};
+use trefoil_store::{Aggregate, Cache, Reads, Totals, View};
 
 use super::aggregations::{self, Turnstiles};
 use super::formula::Formulas;
-use super::morsels::{Backlog, Morsels};
+use super::morsels::Morsels;
 use super::past::{self, Begun, Question};
+use super::quotes::cost_of_blocks;
 use super::{fragment, tag_tests};
 use crate::Cluster;
 use crate::bounded::Footprint;
 use crate::bulk::{self, Bulk};
 use crate::failure::{contain, from_datafusion};
-use crate::meter::Meter;
 use crate::operators::{coded, with_stand_ins};
 use crate::plan::states::States;
-
-/// A scan gets a thread for each so many blocks, and is large if it could use two.
-const BLOCKS_PER_LANE: u64 = 128;
+use crate::scheduler::{Request, Scheduler};
 
 /// Which rows to read, and what to make of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +53,7 @@ pub(super) enum Work {
     /// Run DataFusion's operators over them, and send the batches that come out.
     Fragment(Fragment),
     /// Have the store aggregate them, and send the totals with the [`Summary`].
-    Totals { grouping: Arc<Grouping>, shortcuts: bool },
+    Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool },
     /// Nothing: only how soon they could be read is of interest.
     Probe,
 }
@@ -97,12 +94,15 @@ pub(super) enum Piece<Batch = RecordBatch> {
 }
 
 /// Says that a reply is complete.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Summary {
     pub blocks: u64,
     /// The processor time that it took.
     pub work: Duration,
-    pub loads: Loads,
+    pub reads: Reads,
+    /// For how long it waited behind cheaper scans.
+    pub queued: Duration,
+    pub load: Load,
     /// Of all its partitions together, if they were asked for.
     pub totals: Option<Totals>,
 }
@@ -123,23 +123,16 @@ impl From<Error> for Failure {
     }
 }
 
-/// What each replica that was asked would read, if it is in a state to say.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Estimates {
-    pub replicas: Vec<Option<Estimate>>,
-    pub loads: Loads,
-}
-
 /// Reads one node's replicas, for any node's queries.
 pub(crate) struct Scanner {
-    cluster: Arc<dyn Cluster>,
-    states: Arc<States>,
+    pub(super) cluster: Arc<dyn Cluster>,
+    pub(super) states: Arc<States>,
     bulk: Arc<Bulk>,
-    /// That of panels, and that of analysts.
-    backlogs: [Arc<Backlog>; 2],
+    scheduler: Arc<Scheduler>,
+    /// Those of panels, and those of analysts.
     turnstiles: [Arc<Turnstiles>; 2],
     starvation: Mutex<Starvation>,
-    cache: Cache,
+    pub(super) cache: Cache,
     formulas: Formulas,
 }
 
@@ -150,8 +143,9 @@ impl Scanner {
         bulk: Arc<Bulk>,
         cache: Cache,
     ) -> Self {
-        let (backlogs, turnstiles, starvation, formulas) = Default::default();
-        Self { cluster, states, bulk, backlogs, turnstiles, starvation, cache, formulas }
+        let scheduler = Scheduler::new(cluster.node(), states.threads, bulk.clone());
+        let (turnstiles, starvation, formulas) = Default::default();
+        Self { cluster, states, bulk, scheduler, turnstiles, starvation, cache, formulas }
     }
 
     pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
@@ -167,68 +161,43 @@ impl Scanner {
         &self.bulk
     }
 
-    pub(super) fn loads(&self) -> Loads {
-        let [panels, analysts] = self.backlogs.each_ref().map(|backlog| Load {
-            scans: backlog.scans.load(Relaxed),
-            blocks: backlog.blocks.load(Relaxed),
-            threads: self.states.threads as u64,
-        });
-        Loads { panels, analysts }
+    pub(super) fn load(&self) -> Load {
+        self.scheduler.load()
     }
 
     /// Whether scans are waiting for threads, or panels' threads for cores.
     pub(super) fn is_saturated(&self, class: Class) -> bool {
-        self.loads().met_by(class).is_saturated() || self.starvation.lock().holds(Instant::now())
+        self.load().is_saturated(class) || self.is_starved()
     }
 
-    fn summary(&self, blocks: u64, totals: Option<Totals>) -> Summary {
-        Summary { blocks, work: Duration::ZERO, loads: self.loads(), totals }
-    }
-
-    fn backlog(&self) -> &Arc<Backlog> {
-        &self.backlogs[bulk::class() as usize]
-    }
-
-    /// The threads that a scan of so many blocks could use, unless it is refused.
-    fn lanes_for(&self, blocks: u64) -> Result<usize> {
-        let lanes = (blocks / BLOCKS_PER_LANE) as usize;
-        if lanes > 1 && bulk::class() == Class::Panel && self.loads().panels.is_swamped() {
-            let message = format!("node {} has more scans than it can run", self.cluster.node());
-            return Err(ErrorKind::Overloaded.error(message));
-        }
-        Ok(lanes)
-    }
-
-    pub(super) async fn estimate(&self, partitions: &[PartitionId], filter: &Filter) -> Estimates {
-        tag_tests::prepare(filter, &self.states);
-        let views = join_all(partitions.iter().map(|&id| self.cluster.view(id, None))).await;
-        let estimate = |view: Result<View>| async move {
-            let view = view.ok()?;
-            tag_tests::evaluate(filter, &view).await;
-            if view.is_at_hand() {
-                return view.estimate(filter).ok();
-            }
-            let filter = filter.clone();
-            self.bulk.run(async move { view.estimate(&filter) }).await.ok()
-        };
-        Estimates { replicas: join_all(views.into_iter().map(estimate)).await, loads: self.loads() }
+    pub(super) fn is_starved(&self) -> bool {
+        self.starvation.lock().holds(Instant::now())
     }
 
     /// Runs a scan, until it ends or the stream is dropped.
     pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
         tag_tests::prepare(&read.scan.filter, &self.states);
         match read.scan.work.clone() {
-            Work::Totals { grouping, shortcuts } => {
-                stream::once(async move { self.end(self.total(&read, grouping, shortcuts)).await })
-                    .boxed()
+            Work::Totals { grouping, shortcuts, tiles } => {
+                let total = async move {
+                    let request = self.scheduler.request();
+                    self.end(&request, self.total(&read, &request, grouping, (shortcuts, tiles)))
+                        .await
+                };
+                stream::once(total).boxed()
             }
             Work::Probe => stream::once(async move {
-                self.end(self.open(&read, |_| Ok(())).map_ok(|_| self.summary(0, None))).await
+                let opened = self.open(&read, |_| Ok(())).map_ok(|_| Summary::default());
+                self.end(&self.scheduler.request(), opened).await
             })
             .boxed(),
             Work::Fragment(fragment) => {
                 bulk::produce(&self.bulk.handle(bulk::class()).clone(), |pieces| async move {
-                    let _ = pieces.send(self.end(self.run(&read, &fragment, &pieces)).await).await;
+                    let request = self.scheduler.request();
+                    let end =
+                        self.end(&request, self.run(&read, &request, &fragment, &pieces)).await;
+                    drop(request);
+                    let _ = pieces.send(end).await;
                 })
             }
         }
@@ -237,25 +206,32 @@ impl Scanner {
     /// The last piece of a reply, with what the `work` cost.
     fn end(
         &self,
+        request: &Request,
         work: impl Future<Output = Result<Summary, Failure>>,
     ) -> impl Future<Output = Piece> {
-        let (meter, work) = (Meter::default(), Box::pin(contain(work.map(Ok))));
+        let (meter, work) = (&request.meter, Box::pin(contain(work.map(Ok))));
         async move {
             let end = meter.measure(work).await.unwrap_or_else(|panic| Err(panic.into()));
-            if bulk::class() == Class::Panel {
+            // What has been queued runs at a lower priority, and so loses time by design.
+            if bulk::class() == Class::Panel && !request.is_queued() {
                 self.starvation.lock().note(meter.total(), meter.took(), Instant::now());
             }
-            Piece::End(end.map(|summary| Summary { work: meter.total(), ..summary }))
+            // This scan is over, and must not count in the load that its own reply reports.
+            let (queued, load) = (request.finish(), self.load());
+            let (work, reads) = (meter.total(), meter.reads());
+            Piece::End(end.map(|summary| Summary { work, reads, queued, load, ..summary }))
         }
     }
 
     async fn total(
         &self,
         read: &Read,
+        request: &Request,
         grouping: Arc<Grouping>,
-        shortcuts: bool,
+        (shortcuts, tiles): (bool, bool),
     ) -> Result<Summary, Failure> {
-        let cache = shortcuts.then(|| self.cache.clone());
+        let cache =
+            shortcuts.then(|| if tiles { self.cache.clone() } else { self.cache.without_tiles() });
         let aggregate = self.compile(&grouping)?;
         let question = Question { scan: read.scan.clone(), aggregate, cache };
         let (mut begun, mut put_off, mut done) = (Vec::new(), Vec::new(), Vec::new());
@@ -267,20 +243,21 @@ impl Scanner {
             }
         }
         let blocks: u64 = begun.iter().map(|(_, aggregation)| aggregation.blocks()).sum();
-        let lanes = self.lanes_for(blocks)?;
-        let turnstiles = &self.turnstiles[bulk::class() as usize];
-        let bulk = (lanes > 1).then_some((&*self.bulk, lanes.min(self.states.threads)));
-        done.push(aggregations::run(begun, self.backlog(), turnstiles, self.memory(), bulk).await?);
-        let (lanes, shared) = ((self, self.states.threads), (self.backlog(), turnstiles));
-        done.extend(past::run(put_off, &question, lanes, shared).await?);
+        // Nothing is known of those that were put off, except that they are not small.
+        let lanes = request.priced_at(price(cost_of_blocks(blocks)) + SMALL * put_off.len() as u32);
+        let shared = (&self.turnstiles[bulk::class() as usize], self.memory());
+        done.push(aggregations::run(begun, shared, (request, lanes)).await?);
+        done.extend(past::run(put_off, &question, shared, (request, self.states.threads)).await?);
         let blocks = done.iter().map(|(_, blocks)| blocks).sum();
         let totals = Totals::merge(done.into_iter().map(|(totals, _)| totals).collect());
-        Ok(self.summary(blocks, Some(totals.compacted(&question.aggregate)?)))
+        let totals = Some(totals.compacted(&question.aggregate)?);
+        Ok(Summary { blocks, totals, ..Summary::default() })
     }
 
     async fn run(
         &self,
         read: &Read,
+        request: &Request,
         fragment: &Fragment,
         pieces: &mpsc::Sender<Piece>,
     ) -> Result<Summary, Failure> {
@@ -289,33 +266,22 @@ impl Scanner {
         let morsels = scans.into_iter().flat_map(|(partition, morsels)| {
             morsels.into_iter().map(move |morsel| (partition, morsel))
         });
-        let morsels =
-            Arc::new(Morsels::new(morsels.collect(), self.backlog().clone(), fragment.footprint));
+        let morsels = Arc::new(Morsels::new(morsels.collect(), fragment.footprint));
         if morsels.count == 0 && !fragment.needs_empty_input {
-            drop(morsels);
-            return Ok(self.summary(0, None));
+            return Ok(Summary::default());
         }
-        let lanes = self.lanes_for(morsels.blocks)?;
-        let is_large = lanes > 1;
-        let lanes = lanes.min(morsels.count).clamp(1, self.states.threads);
+        let lanes =
+            request.priced_at(price(cost_of_blocks(morsels.blocks))).min(morsels.count).max(1);
 
         let task = self.states.in_zone(&fragment.zone)?.task.clone();
         let plan = fragment::decode(&fragment.operators, &task, Some(morsels.clone()), lanes)
             .and_then(with_stand_ins)
             .map_err(from_datafusion)?;
         let lane = |lane| run_lane(plan.clone(), lane, task.clone(), pieces.clone());
-        let outcome = if is_large {
-            try_join_all((0..lanes).map(|index| self.bulk.run(lane(index)))).await.map(drop)
-        } else {
-            lane(0).await
-        };
+        let outcome = try_join_all((0..lanes).map(|index| request.run(lane(index)))).await;
         let partitions = std::mem::take(&mut *morsels.unreadable.lock());
         outcome.map_err(|error| Failure { partitions, ..error.into() })?;
-
-        // This scan is over, and must not count in the load that its own reply reports.
-        let blocks = morsels.blocks_taken.load(Relaxed);
-        drop((plan, morsels));
-        Ok(self.summary(blocks, None))
+        Ok(Summary { blocks: morsels.blocks_taken.load(Relaxed), ..Summary::default() })
     }
 
     /// Waits for each replica to reach its threshold, and has `begin` plan its part.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_model::NodeId;
+use trefoil_store::Reads;
 
 /// The work of some of a scan's requests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -15,6 +16,8 @@ pub(crate) struct Reading {
     pub blocks: u64,
     /// The processor time of the replicas.
     pub work: Duration,
+    /// What they read from their files.
+    pub reads: Reads,
     /// The layouts that were read, by position.
     pub layouts: BTreeSet<usize>,
     /// Whether a replica was lost after some of its rows had been used, so that only starting the
@@ -48,6 +51,7 @@ impl Tally {
         let mut sum = self.reading.lock();
         sum.blocks += reading.blocks;
         sum.work += reading.work;
+        sum.reads += reading.reads;
         sum.layouts.extend(reading.layouts);
         sum.interrupted |= reading.interrupted;
     }

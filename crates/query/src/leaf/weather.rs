@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use trefoil_model::{NodeId, PartitionId};
-use trefoil_router::{Allowance, Candidate, Class, Loads, RecentWait, UsualWait, hedge_delay};
+use trefoil_router::{Allowance, Candidate, Load, RecentWait, UsualWait, hedge_delay};
 
 use crate::EngineOptions;
 
@@ -21,7 +21,7 @@ const PROBE_EVERY: Duration = Duration::from_millis(100);
 pub(super) struct Weather(Mutex<State>);
 
 struct State {
-    loads: HashMap<NodeId, (Loads, Instant)>,
+    loads: HashMap<NodeId, (Load, Instant)>,
     replicas: HashMap<(NodeId, PartitionId), Record>,
     /// When each [knock](super::hedge) that is unanswered was sent.
     knocks: HashMap<NodeId, Instant>,
@@ -56,8 +56,8 @@ impl Weather {
         Self(Mutex::new(State { loads, replicas, knocks, swept: Instant::now(), usual, hedges }))
     }
 
-    pub fn note_loads(&self, node: NodeId, loads: Loads) {
-        self.0.lock().loads.insert(node, (loads, Instant::now()));
+    pub fn note_loads(&self, node: NodeId, load: Load) {
+        self.0.lock().loads.insert(node, (load, Instant::now()));
     }
 
     /// Notes the wait of one request to these replicas of a node.
@@ -78,12 +78,10 @@ impl Weather {
         of.for_each(|partition| state.record(node, partition, now).failed = Some(now));
     }
 
-    /// What is known of a replica at `now`, as it concerns a query of this class, and whether the
-    /// caller is to probe it.
+    /// What is known of a replica at `now`, and whether the caller is to probe it.
     pub fn candidate(
         &self,
         (node, partition): (NodeId, PartitionId),
-        class: Class,
         now: Instant,
     ) -> (Candidate, bool) {
         let State { loads, replicas, knocks, usual, .. } = &mut *self.0.lock();
@@ -91,10 +89,10 @@ impl Weather {
         let silence = knocks.get(&node).map_or(Duration::ZERO, |&sent| now - sent);
         let lateness = silence.saturating_sub(usual.tolerated());
         let mut candidate = Candidate { node, lateness, ..Candidate::default() };
-        if let Some(&(loads, noted)) = loads.get(&node)
+        if let Some(&(load, noted)) = loads.get(&node)
             && now - noted < LOAD_LIFE
         {
-            candidate.load = loads.met_by(class);
+            candidate.load = load;
         }
         let Some(record) = replicas.get_mut(&(node, partition)) else { return (candidate, false) };
         candidate.suspect = record.failed.is_some_and(|failed| now - failed < FAILURE_LIFE);
@@ -123,13 +121,13 @@ impl Weather {
         self.0.lock().knocks.get(&node).map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// How long to wait before a hedge that would read so many blocks.
-    pub fn hedge_delay(&self, blocks: u64) -> Duration {
-        hedge_delay(self.0.lock().usual, blocks)
+    /// How long to wait before a hedge of this price.
+    pub fn hedge_delay(&self, price: Duration) -> Duration {
+        hedge_delay(self.0.lock().usual, price)
     }
 
     /// Pays for that hedge, if this node can afford it.
-    pub fn pay_for_hedge(&self, blocks: u64) -> bool {
-        self.0.lock().hedges.spend(blocks, Instant::now())
+    pub fn pay_for_hedge(&self, price: Duration) -> bool {
+        self.0.lock().hedges.spend(price, Instant::now())
     }
 }

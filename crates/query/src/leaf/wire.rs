@@ -9,20 +9,22 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Error, ErrorKind, Filter, NodeId, PartitionId, Result};
+use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result};
 use trefoil_wire::Service;
 
 use super::batches;
 use super::cancellation::CancellationId;
+use super::inquiry::Subject;
+use super::quotes::Estimates;
 use super::route::Dispatcher;
-use super::scanner::{Estimates, Piece, Read};
+use super::scanner::{Piece, Read};
 use super::tally::{Reading, TallyId};
 use crate::failure::{contain, from_arrow};
 use crate::{Cluster, bulk};
 
 #[derive(Serialize, Deserialize)]
 enum Call {
-    Estimate(Vec<PartitionId>, Filter),
+    Estimate(Vec<PartitionId>, Subject),
     Read(Read),
     /// From a stage's leaf to its query's gateway. It has no reply.
     Report(TallyId, Reading),
@@ -40,9 +42,9 @@ pub(super) async fn estimate(
     cluster: &dyn Cluster,
     node: NodeId,
     partitions: Vec<PartitionId>,
-    filter: Filter,
+    subject: Subject,
 ) -> Result<Estimates> {
-    match call(cluster, node, &Call::Estimate(partitions, filter)).try_next().await? {
+    match call(cluster, node, &Call::Estimate(partitions, subject)).try_next().await? {
         Some(Reply::Estimates(estimates)) => Ok(estimates),
         _ => Err(unreachable_node(node, "it sent no estimates")),
     }
@@ -107,8 +109,8 @@ impl Dispatcher {
     async fn reply_to(self: Arc<Self>, call: Call) -> BoxStream<'static, Reply> {
         let scanner = self.scanner.clone();
         match call {
-            Call::Estimate(partitions, filter) => {
-                let estimates = contain(async { Ok(scanner.estimate(&partitions, &filter).await) });
+            Call::Estimate(partitions, subject) => {
+                let estimates = contain(scanner.quote(&partitions, subject));
                 stream::iter(estimates.await.map(Reply::Estimates)).boxed()
             }
             Call::Read(read) => {

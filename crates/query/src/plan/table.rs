@@ -1,5 +1,6 @@
 //! A user's table, as one query sees it.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
@@ -19,7 +20,8 @@ use datafusion::physical_plan::filter::FilterExecBuilder;
 use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Grouping, Stamp};
 
-use super::filter;
+use super::states::ZoneStates;
+use super::{filter, native};
 use crate::bounded::{self, Footprint};
 use crate::leaf::{LeafExec, Route, ScanExec, Source, TotalsExec};
 
@@ -30,8 +32,11 @@ pub(crate) struct UserTable {
     pub stamp: Stamp,
     pub zone: Arc<str>,
     schema: SchemaRef,
-    /// Once the plan is optimised: where this scan goes, and the predicates left after its filter.
-    routed: Option<(Arc<Route>, Vec<Expr>)>,
+    /// Once the plan is optimised: which of its [`scans`] this is, and the predicates left after its filter.
+    place: usize,
+    residual: Option<Vec<Expr>>,
+    /// After that: where it goes.
+    route: Option<Arc<Route>>,
 }
 
 /// The groups that the store makes of a table's rows: a bucket's start, tags, and measures.
@@ -53,7 +58,8 @@ impl GroupedTable {
 pub(crate) struct PlannedScan {
     pub table: UserTable,
     pub filter: Filter,
-    residual: Vec<Expr>,
+    /// What the store would be asked to make of its rows.
+    pub grouping: Option<Arc<Grouping>>,
 }
 
 impl UserTable {
@@ -62,7 +68,9 @@ impl UserTable {
         let time = &mut fields[entry.table.time];
         let ty = DataType::Timestamp(TimeUnit::Microsecond, Some(zone.clone()));
         *time = Arc::new(Field::new(time.name(), ty, false));
-        Self { entry, stamp, zone, schema: Arc::new(Schema::new(fields)), routed: None }
+        let (schema, (place, residual, route)) =
+            (Arc::new(Schema::new(fields)), Default::default());
+        Self { entry, stamp, zone, schema, place, residual, route }
     }
 
     /// The table that a scan reads, unless it reads something else.
@@ -71,15 +79,12 @@ impl UserTable {
     }
 
     pub fn route(&self) -> Option<&Route> {
-        self.routed.as_ref().map(|(route, _)| &**route)
+        self.route.as_deref()
     }
 
-    /// Those of its scan's predicates that do not fit its route's filter, or all until it has one.
+    /// Those of its scan's predicates that do not fit its filter, or all until it has one.
     pub fn residual(&self, scan: &TableScan) -> Vec<Expr> {
-        match &self.routed {
-            Some((_, residual)) => residual.clone(),
-            None => unnormalize_cols(scan.filters.iter().cloned()),
-        }
+        self.residual.clone().unwrap_or_else(|| unnormalize_cols(scan.filters.iter().cloned()))
     }
 }
 
@@ -96,11 +101,27 @@ pub(crate) fn scans(plan: &LogicalPlan) -> Result<Vec<PlannedScan>> {
                 true => (filter, residual),
                 false => (Filter { time: filter.time, ..Filter::default() }, predicates),
             };
-            scans.push(PlannedScan { table: table.clone(), filter, residual });
+            let table = UserTable { place: scans.len(), residual: Some(residual), ..table.clone() };
+            scans.push(PlannedScan { table, filter, grouping: None });
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(scans)
+}
+
+/// Finds which of the plan's [`scans`] the store would aggregate, since that decides their prices.
+pub(crate) fn find_groupings(
+    plan: &LogicalPlan,
+    states: &ZoneStates,
+    scans: &mut [PlannedScan],
+) -> Result<()> {
+    let plan = with_tables(plan.clone(), scans.iter().map(|scan| scan.table.clone()))?;
+    let scans = RefCell::new(scans);
+    let note = |table: &UserTable, _: &TableScan, grouping: &Grouping| {
+        scans.borrow_mut()[table.place].grouping.get_or_insert_with(|| Arc::new(grouping.clone()));
+        false
+    };
+    native::rewrite(plan, states, note).map(drop)
 }
 
 /// Gives each of the plan's [`scans`] its route.
@@ -109,10 +130,17 @@ pub(crate) fn with_routes(
     scans: Vec<PlannedScan>,
     routes: &[Arc<Route>],
 ) -> Result<LogicalPlan> {
-    let mut tables = scans.into_iter().zip(routes).map(|(scan, route)| UserTable {
-        routed: Some((route.clone(), scan.residual)),
-        ..scan.table
-    });
+    let routed = scans.into_iter().zip(routes);
+    with_tables(
+        plan,
+        routed.map(|(scan, route)| UserTable { route: Some(route.clone()), ..scan.table }),
+    )
+}
+
+fn with_tables(
+    plan: LogicalPlan,
+    mut tables: impl Iterator<Item = UserTable>,
+) -> Result<LogicalPlan> {
     let routed = plan.transform_down(|node| match node {
         LogicalPlan::TableScan(mut scan) if UserTable::of(&scan).is_some() => {
             scan.source = provider_as_source(Arc::new(tables.next().ok_or_else(unrouted)?));
@@ -169,10 +197,11 @@ impl TableProvider for UserTable {
         _predicates: &[Expr],
         _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let (route, residual) = self.routed.as_ref().ok_or_else(unrouted)?;
+        let route = self.route.as_ref().ok_or_else(unrouted)?;
         let all = || (0..self.schema.fields().len()).collect();
         let mut columns = projection.cloned().unwrap_or_else(all);
         let wanted = columns.len();
+        let residual = self.residual.as_ref().ok_or_else(unrouted)?;
         for column in residual.iter().flat_map(Expr::column_refs) {
             let position = self.schema.index_of(&column.name)?;
             if !columns.contains(&position) {
@@ -231,7 +260,7 @@ impl TableProvider for GroupedTable {
         _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         assert!(projection.is_none(), "groups are put into a plan after it has been optimised");
-        let (route, _) = self.rows.routed.as_ref().ok_or_else(unrouted)?;
+        let route = self.rows.route.as_ref().ok_or_else(unrouted)?;
         Ok(Arc::new(TotalsExec::new(route.clone(), self.grouping.clone(), self.schema())))
     }
 }

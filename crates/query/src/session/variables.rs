@@ -38,6 +38,7 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("trefoil.layout", "auto", Rule::Applied(layout)),
     ("trefoil.routing", "adaptive", Rule::Applied(routing)),
     ("trefoil.shortcuts", "on", Rule::Applied(shortcuts)),
+    ("trefoil.tiles", "on", Rule::Applied(tiles)),
     ("trefoil.plan_cache", "on", Rule::Applied(plan_cache)),
     ("trefoil.distribute", "auto", Rule::Applied(distribute)),
     ("TimeZone", "UTC", Rule::Applied(time_zone)),
@@ -230,6 +231,10 @@ fn routing(variables: &mut Variables, value: &str) -> Result<String> {
 
 fn shortcuts(variables: &mut Variables, value: &str) -> Result<String> {
     switch(&mut variables.settings.shortcuts, value)
+}
+
+fn tiles(variables: &mut Variables, value: &str) -> Result<String> {
+    switch(&mut variables.settings.tiles, value)
 }
 
 fn plan_cache(variables: &mut Variables, value: &str) -> Result<String> {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Stamp, Table, UserId};
 use trefoil_resources::metrics;
 use trefoil_router::Class;
+use trefoil_store::Reads;
 
 use super::cancel::Canceller;
 use super::computed::Columns;
@@ -53,6 +54,7 @@ pub struct QueryReport {
     started: i64,
     pub(crate) phases: PhaseTimes,
     pub(crate) replica_cpu: Duration,
+    reads: Reads,
     pub(crate) error: Option<String>,
 }
 
@@ -267,6 +269,10 @@ impl Record {
             started: self.started,
             phases,
             replica_cpu,
+            reads: progress
+                .scans
+                .iter()
+                .fold(Reads::default(), |sum, (_, it)| sum + it.get().reads),
             error: error.map(|error| discreet(&self.sql, error).message),
         }
     }
@@ -333,6 +339,8 @@ pub(super) fn query_columns<Row>(columns: &mut Columns<'_, Row>, query: fn(&Row)
     columns.text("phase", |row| Some(query(row).phase.clone()));
     phase_columns(columns, |row| &query(row).phases);
     columns.float("replica_cpu_ms", |row| millis(query(row).replica_cpu));
+    columns.integer("bytes_read", |row| Some(query(row).reads.bytes));
+    columns.integer("requests", |row| Some(query(row).reads.requests));
 }
 
 pub(super) fn phase_columns<Row>(

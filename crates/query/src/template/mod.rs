@@ -198,7 +198,7 @@ async fn run_tail(
     now: ScalarValue,
     Execution { host, bulk, .. }: &Execution,
 ) -> Result<Option<Option<RecordBatch>>> {
-    let route = host.route(entry, filter, snapshot.stamp, false).await?;
+    let route = host.route(entry, filter, Some(&tail.grouping), snapshot.stamp, false).await?;
     if !native::holds_for(&tail.grouping, route.times) {
         return Ok(None);
     }

@@ -59,7 +59,6 @@ pub(crate) enum Report {
     Planned {
         columns: Bytes,
         is_cached: bool,
-        is_run: bool,
     },
     Batch(Bytes),
     End(Result<()>),
@@ -85,6 +84,7 @@ pub(super) enum Question {
     Route {
         table: TableId,
         filter: Filter,
+        grouping: Option<Arc<Grouping>>,
         stamp: Stamp,
         is_explained: bool,
     },

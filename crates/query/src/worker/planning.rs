@@ -134,7 +134,7 @@ impl Planning<'_> {
         {
             let answer =
                 template.answer(bound, &mut execution(Some(snapshot), Wanted::Rows)).await?;
-            return self.send(answer, Wanted::Rows, true).await;
+            return self.send(answer, true).await;
         }
 
         let tree = parse(&self.query.text)?;
@@ -142,7 +142,7 @@ impl Planning<'_> {
         let types = parameters::types_of(parameters);
         let evaluate = |query: &_, database| pg_catalog::answer(query, parameters, database);
         if let Some(answer) = self.if_of_catalog(admitted, &types, evaluate).await? {
-            return self.send(answer, Wanted::Rows, false).await;
+            return self.send(answer, false).await;
         }
         let (plan, snapshot) = self.plan(admitted, &types).await?;
         let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
@@ -152,12 +152,12 @@ impl Planning<'_> {
                 .await?;
         }
         let answer = execution(snapshot, admitted.wanted).answer(plan).await?;
-        self.send(answer, admitted.wanted, false).await
+        self.send(answer, false).await
     }
 
-    async fn send(&self, mut answer: Answer, wanted: Wanted, is_cached: bool) -> Result<()> {
-        let (columns, is_run) = (encode_schema(&answer.schema)?, wanted != Wanted::Plan);
-        self.report(Report::Planned { columns, is_cached, is_run }).await?;
+    async fn send(&self, mut answer: Answer, is_cached: bool) -> Result<()> {
+        let columns = encode_schema(&answer.schema)?;
+        self.report(Report::Planned { columns, is_cached }).await?;
         while let Some(mut batch) = answer.batches.try_next().await? {
             while batch.num_rows() > 0 {
                 self.report(Report::Batch(next_piece(&mut batch)?)).await?;

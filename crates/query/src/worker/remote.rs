@@ -137,12 +137,13 @@ impl Host for Remote {
         &self,
         entry: &Arc<TableEntry>,
         filter: &Filter,
+        grouping: Option<&Arc<Grouping>>,
         stamp: Stamp,
         is_explained: bool,
     ) -> Result<Arc<Route>> {
-        let (table, filter) = (entry.id, filter.clone());
+        let (table, filter, grouping) = (entry.id, filter.clone(), grouping.cloned());
         let (id, routing) =
-            self.ask(Question::Route { table, filter, stamp, is_explained }).await?;
+            self.ask(Question::Route { table, filter, grouping, stamp, is_explained }).await?;
         let (tally, replicas) = (Tally::copy_of(Some(id)), Arc::new(self.clone()));
         Ok(Arc::new(Route { entry: entry.clone(), routing, tally, replicas }))
     }

@@ -144,9 +144,11 @@ impl NodeService {
                 *served.snapshot.lock() = Some(snapshot);
                 one(reply)
             }
-            Question::Route { table, filter, stamp, is_explained } => {
+            Question::Route { table, filter, grouping, stamp, is_explained } => {
                 let entry = served.entry(table, stamp)?;
-                let route = statement.route(&entry, &filter, stamp, is_explained).await?;
+                let route = statement
+                    .route(&entry, &filter, grouping.as_ref(), stamp, is_explained)
+                    .await?;
                 let mut routes = served.routes.lock();
                 if routes.len() >= MAX_SCANS {
                     let message = format!("a query scans tables at most {MAX_SCANS} times");

@@ -10,12 +10,11 @@
 
 use std::time::{Duration, Instant};
 
-use super::{BRIEFS_FULL, Budget};
+use super::{BRIEFS_FULL, Budget, EXCUSED_PATIENCES};
 
-/// Something else is to blame while one start in so many has overstayed...
+/// Something else is to blame while one start in so many has overstayed, unless the spell has lasted for
+/// [`EXCUSED_PATIENCES`].
 const EXCUSING_SHARE: u64 = 16;
-/// ...and the spell is no longer than so many times a query's patience.
-const EXCUSED_PATIENCES: u32 = 4;
 
 pub(super) struct Spell {
     began: Instant,

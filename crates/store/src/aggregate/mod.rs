@@ -114,6 +114,13 @@ impl View {
         Ok(aggregation)
     }
 
+    /// The share of the filter's time, as far as that may have rows, which is not [`uncached`](Self::uncached).
+    pub fn cached_share(&self, filter: &Filter, grouping: &Arc<Grouping>, cache: &Cache) -> f32 {
+        let length = |time: &TimeRange| time.last.abs_diff(time.first) as f64 + 1.0;
+        let uncached: f64 = self.uncached(filter, grouping, cache).iter().map(length).sum();
+        (1.0 - uncached / length(&filter.time.intersect(times_held(&self.0)))) as f32
+    }
+
     /// The parts of the filter's time that may have rows and that no cached tile of this aggregate
     /// covers, whatever has been written since. It is far quicker than planning, and reads nothing.
     pub fn uncached(

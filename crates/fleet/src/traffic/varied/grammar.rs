@@ -26,7 +26,7 @@ const RANGES: [(i64, usize); 9] =
 const ROUND_WIDTHS: [i64; 12] = [1, 2, 5, 10, 15, 20, 30, 60, 120, 180, 300, 600];
 
 /// One viewer in so many is browsing: opening a new page, zooming in on it, opening another.
-const BROWSING_ONE_IN: usize = 10;
+pub(super) const BROWSING_ONE_IN: usize = 10;
 
 /// The share of panels that can be checked. Such a panel says its snapshot in every refresh, so that
 /// the answers which are kept are made in the same way as those before and after them.
@@ -55,7 +55,8 @@ impl Grammar {
         let dashboard = |number: usize| {
             let mut dice = self.chance.named("viewer").at(number as i64).dice();
             let protocol = pick(&mut dice, &[Protocol::Simple, Protocol::Extended]);
-            Dashboard { number, phase: dice.within(0..REFRESH), protocol, panels: vec![] }
+            let phase = dice.within(0..REFRESH);
+            Dashboard { number, phase, protocol, panels: vec![], source: Default::default() }
         };
         let mut dashboards: Vec<_> = (0..dashboard_count(panel_rate)).map(dashboard).collect();
         dashboards.sort_by_key(|dashboard| dashboard.phase);

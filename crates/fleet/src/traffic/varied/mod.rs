@@ -3,11 +3,13 @@
 //! This file says what a panel can be, `grammar` draws panels, and `sql` writes them out. The
 //! checker works from the description here and never from the SQL, so a mistake in either shows.
 
+mod audience;
 mod grammar;
 mod sql;
 #[cfg(test)]
 mod tests;
 
+pub use self::audience::Source;
 pub use self::grammar::{Grammar, SHARE_SAMPLED};
 pub use self::sql::{ASSETS, asset_statements};
 use super::{Bucket, Class, Edges};

@@ -1,0 +1,274 @@
+//! The order in which a node's threads work on scans: shortest job first, in slices.
+//!
+//! A *request* is one query's work on one node, made of tasks that each give up their thread after a
+//! fraction of a millisecond. A free thread takes a task of the smallest request, and the oldest
+//! among those of about one size. A request's size is its price, or the work that it has really done
+//! if that is far more. So a cheap panel waits for no dear one, a wrong price is soon put right, and
+//! nothing has to be guessed from what a statement cost before.
+//!
+//! Very large requests, and those of analysts, have threads of a low priority, so that they give way to
+//! writes and merges too. When there is more work than the threads can do, the dearest requests
+//! starve, until their gateways' [shedders](crate::Shedder) give them up.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Class;
+
+/// Work up to this price is not worth queueing: it is done on the thread that received it.
+pub const SMALL: Duration = Duration::from_millis(2);
+/// Each level is for requests twice as large as the one before. From this one on, which begins at two
+/// seconds, they run on the analysts' threads.
+const LOW: usize = 11;
+/// A request keeps its place until it has done so many times its price. If each fell behind the newcomers
+/// as soon as it passed its price, then under overload all would be begun and none finished.
+const OVERRUN: u32 = 4;
+/// Each gateway bounds only what it sends itself, and a thousand of them may all want one node.
+const MAX_REQUESTS_PER_THREAD: usize = 256;
+/// A panel's request that would wait for longer is refused.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// With so much of panels' work for each thread, a node has no processor to spare.
+const SATURATED: Duration = Duration::from_millis(25);
+
+/// The work that a node has yet to do. The default is an idle node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// For a new request of each level, in units of 100 µs.
+    waits: [u32; LOW + 1],
+}
+
+impl Load {
+    const UNIT: Duration = Duration::from_micros(100);
+
+    /// How long a new request of this price would wait for the work that is ahead of it.
+    pub fn wait_for(&self, price: Duration) -> Duration {
+        if price <= SMALL { Duration::ZERO } else { self.wait_at(level_of(price)) }
+    }
+
+    /// Whether more work of this class would have to wait for a thread.
+    pub fn is_saturated(&self, class: Class) -> bool {
+        self.wait_at(if class == Class::Panel { LOW - 1 } else { LOW }) > SATURATED
+    }
+
+    fn wait_at(&self, level: usize) -> Duration {
+        Self::UNIT * self.waits[level.min(LOW)]
+    }
+
+    #[cfg(test)]
+    pub(crate) fn of_requests(count: usize, price: Duration, threads: usize) -> Self {
+        let mut queue = Queue::<()>::new(threads);
+        (0..count).for_each(|_| _ = queue.enter(Class::Panel, price));
+        queue.load()
+    }
+}
+
+fn level_of(size: Duration) -> usize {
+    (size.as_micros() / SMALL.as_micros()).checked_ilog2().map_or(0, |log| log as usize + 1)
+}
+
+/// Names a request in its queue. Later ones are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestId(u64);
+
+struct Request<Task> {
+    class: Class,
+    price: Duration,
+    done: Duration,
+    /// Those of its tasks that want a thread, and how many have one.
+    ready: VecDeque<Task>,
+    running: usize,
+    /// For how long it has wanted a thread and had none: before the present wait, and since when.
+    waited: Duration,
+    waiting_since: Option<Instant>,
+}
+
+impl<Task> Request<Task> {
+    fn size(&self) -> Duration {
+        if self.done / OVERRUN > self.price { self.done } else { self.price }
+    }
+
+    fn level(&self) -> usize {
+        level_of(self.size()) + if self.class == Class::Analyst { LOW } else { 0 }
+    }
+
+    /// What has outrun its price will, on average, go on for about as long again.
+    fn work_left(&self) -> Duration {
+        self.price.abs_diff(self.done)
+    }
+
+    fn waited(&self, now: Instant) -> Duration {
+        self.waited + self.waiting_since.map_or(Duration::ZERO, |since| now - since)
+    }
+}
+
+/// The requests of one node. A `Task` is whatever the caller runs.
+pub struct Queue<Task> {
+    threads: usize,
+    last_id: u64,
+    requests: BTreeMap<RequestId, Request<Task>>,
+    /// For each class's threads: the requests that have a task ready, in order, and how many tasks.
+    ready: [(BTreeSet<(usize, RequestId)>, usize); 2],
+    /// For each level, with all the low ones in the last.
+    work_left: [Duration; LOW + 1],
+}
+
+impl<Task> Queue<Task> {
+    /// An empty queue, for a node that has so many threads for each class.
+    pub fn new(threads: usize) -> Self {
+        let (last_id, requests, ready, work_left) = Default::default();
+        Self { threads: threads.max(1), last_id, requests, ready, work_left }
+    }
+
+    /// Adds a request, unless there is far too much ahead of it.
+    pub fn enter(&mut self, class: Class, price: Duration) -> Option<RequestId> {
+        if self.requests.len() >= MAX_REQUESTS_PER_THREAD * self.threads
+            || class == Class::Panel && self.load().wait_for(price) > PATIENCE
+        {
+            return None;
+        }
+        self.last_id += 1;
+        let (done, ready, running, waited, waiting_since) = Default::default();
+        let request = Request { class, price, done, ready, running, waited, waiting_since };
+        self.account(RequestId(self.last_id), &request, true);
+        self.requests.insert(RequestId(self.last_id), request);
+        Some(RequestId(self.last_id))
+    }
+
+    /// Ends a request, and gives back those of its tasks that were waiting.
+    pub fn leave(&mut self, id: RequestId) -> VecDeque<Task> {
+        let Some(request) = self.requests.remove(&id) else { return VecDeque::new() };
+        self.account(id, &request, false);
+        request.ready
+    }
+
+    /// A task wants a thread, and its request has `done` so much by now. The task is given back if the
+    /// request has ended.
+    pub fn push(
+        &mut self,
+        id: RequestId,
+        task: Task,
+        done: Duration,
+        now: Instant,
+    ) -> Option<Task> {
+        let mut task = Some(task);
+        self.change(id, now, |request| {
+            request.done = request.done.max(done);
+            request.ready.extend(task.take());
+        });
+        task
+    }
+
+    /// The task that a thread of this class is to run next. [`Self::end_turn`] must follow it.
+    pub fn pop(&mut self, class: Class, now: Instant) -> Option<(RequestId, Task)> {
+        let &(_, id) = self.ready[class as usize].0.first()?;
+        let task = self.change(id, now, |request| {
+            request.running += 1;
+            request.ready.pop_front()
+        });
+        Some((id, task??))
+    }
+
+    /// A task has given up its thread.
+    pub fn end_turn(&mut self, id: RequestId, now: Instant) {
+        self.change(id, now, |request| request.running -= 1);
+    }
+
+    /// How many tasks want a thread of this class.
+    pub fn ready(&self, class: Class) -> usize {
+        self.ready[class as usize].1
+    }
+
+    /// For how long a request has wanted a thread and had none.
+    pub fn waited(&self, id: RequestId, now: Instant) -> Duration {
+        self.requests.get(&id).map_or(Duration::ZERO, |request| request.waited(now))
+    }
+
+    /// What other nodes should know of it.
+    pub fn load(&self) -> Load {
+        let mut ahead = Duration::ZERO;
+        let waits = self.work_left.map(|work| {
+            ahead = ahead.saturating_add(work);
+            (ahead.as_micros() / Load::UNIT.as_micros() / self.threads as u128)
+                .try_into()
+                .unwrap_or(u32::MAX)
+        });
+        Load { waits }
+    }
+
+    fn change<T>(
+        &mut self,
+        id: RequestId,
+        now: Instant,
+        change: impl FnOnce(&mut Request<Task>) -> T,
+    ) -> Option<T> {
+        let mut request = self.requests.remove(&id)?;
+        self.account(id, &request, false);
+        let outcome = change(&mut request);
+        request.waited = request.waited(now);
+        request.waiting_since = (request.running == 0 && !request.ready.is_empty()).then_some(now);
+        self.account(id, &request, true);
+        self.requests.insert(id, request);
+        Some(outcome)
+    }
+
+    /// Adds a request to the order and to the sums, or takes it out of them.
+    fn account(&mut self, id: RequestId, request: &Request<Task>, adds: bool) {
+        let level = request.level();
+        let (order, tasks) = &mut self.ready[usize::from(level >= LOW)];
+        let work = &mut self.work_left[level.min(LOW)];
+        if adds {
+            order.extend((!request.ready.is_empty()).then_some((level, id)));
+            (*tasks, *work) = (*tasks + request.ready.len(), *work + request.work_left());
+        } else {
+            order.remove(&(level, id));
+            (*tasks, *work) = (*tasks - request.ready.len(), *work - request.work_left());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn the_smallest_request_goes_first_and_the_oldest_among_equals() {
+        let (now, mut queue) = (Instant::now(), Queue::new(1));
+        for (name, price, done) in
+            [("dear", 900, 0), ("older", 40, 0), ("newer", 35, 0), ("liar", 3, 200)]
+        {
+            let id = queue.enter(Class::Panel, MS * price).unwrap();
+            queue.push(id, name, MS * done, now);
+        }
+        let order = std::iter::from_fn(|| queue.pop(Class::Panel, now)).map(|(_, name)| name);
+        assert_eq!(Vec::from_iter(order), ["older", "newer", "liar", "dear"]);
+        assert_eq!(
+            [1, 50, 1_000].map(|ms| queue.load().wait_for(MS * ms).as_millis()),
+            [0, 75, 1_172]
+        );
+    }
+
+    #[test]
+    fn analysts_and_whatever_has_grown_very_large_run_on_the_low_threads() {
+        let (now, mut queue) = (Instant::now(), Queue::new(4));
+        let [study, panel] = [Class::Analyst, Class::Panel].map(|class| {
+            let id = queue.enter(class, 5 * MS).unwrap();
+            queue.push(id, (), MS, now);
+            id
+        });
+        assert_eq!([Class::Panel, Class::Analyst].map(|class| queue.ready(class)), [1, 1]);
+        assert_eq!(queue.pop(Class::Panel, now + MS), Some((panel, ())));
+        queue.end_turn(panel, now + 9 * MS);
+        queue.push(panel, (), 3_000 * MS, now + 9 * MS);
+        assert_eq!([Class::Panel, Class::Analyst].map(|class| queue.ready(class)), [0, 2]);
+        assert_eq!(queue.waited(panel, now + 10 * MS), 2 * MS);
+        assert!(
+            !queue.load().is_saturated(Class::Panel) && queue.load().is_saturated(Class::Analyst)
+        );
+        [study, panel].into_iter().for_each(|id| _ = queue.leave(id));
+        assert_eq!((queue.load(), queue.push(panel, (), MS, now)), (Load::default(), Some(())));
+    }
+}
