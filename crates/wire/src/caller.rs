@@ -3,20 +3,21 @@
 use std::collections::HashMap;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Pipe;
-use crate::frame::{Frame, Kind, MAX_CALLS, MAX_MESSAGE_BYTES, WINDOW, nonsense, weight};
+use crate::frame::{Frame, Kind, MAX_CALLS, MAX_MESSAGE_BYTES, WINDOW, nonsense, position, weight};
+use crate::grants::{Inflow, Progress};
 use crate::outlet::Outlet;
 use crate::pump::{End, pump};
 
@@ -42,6 +43,7 @@ pub struct Caller {
     runtime: Handle,
     probe_after: Duration,
     dial: Dial,
+    inflow: Option<Inflow>,
     current: Mutex<Option<Connection>>,
 }
 
@@ -54,6 +56,8 @@ struct Connection {
 /// What a connection's task shares with its callers.
 #[derive(Default)]
 struct Line {
+    me: Weak<Self>,
+    inflow: Option<Inflow>,
     outlet: Outlet,
     calls: Mutex<Calls>,
     /// A note leaves a permit here, since nothing else shows afterwards that it was sent.
@@ -72,6 +76,38 @@ struct OpenCall {
     replies: mpsc::UnboundedSender<Result<Bytes, Broken>>,
     /// The weight of the replies that have come, less the credit that has been given.
     owed: usize,
+    /// The bytes of its replies that have come, and those of them that begin one which is not whole yet.
+    received: u64,
+    unfinished: BytesMut,
+    /// From its first offer on, the task that grants.
+    granting: Option<(watch::Sender<Progress>, AbortOnDropHandle<()>)>,
+}
+
+impl OpenCall {
+    /// Takes some bytes of a reply, and hands the reply on if they were its last.
+    fn receive(&mut self, bytes: Bytes, are_last: bool) -> io::Result<()> {
+        self.received += bytes.len() as u64;
+        if let Some((progress, _)) = &self.granting {
+            progress.send_modify(|now| now.received = self.received);
+        }
+        if self.unfinished.len() + bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(nonsense("too long a reply"));
+        }
+        let mut reply = bytes;
+        if !are_last || !self.unfinished.is_empty() {
+            self.unfinished.extend_from_slice(&reply);
+            if !are_last {
+                return Ok(());
+            }
+            reply = std::mem::take(&mut self.unfinished).freeze();
+        }
+        self.owed += weight(&reply);
+        if self.owed > WINDOW {
+            return Err(nonsense("more replies than it has credit for"));
+        }
+        let _ = self.replies.send(Ok(reply));
+        Ok(())
+    }
 }
 
 impl Caller {
@@ -89,8 +125,14 @@ impl Caller {
             runtime,
             probe_after,
             dial: Box::new(move || dial().boxed()),
+            inflow: None,
             current: Mutex::default(),
         }
+    }
+
+    /// The same caller, whose long replies come no faster than `inflow` lets them.
+    pub fn paced_by(self, inflow: Option<Inflow>) -> Self {
+        Self { inflow, ..self }
     }
 
     /// Sends a request at once. It is `prefix` and then `rest`, which is not copied.
@@ -101,7 +143,8 @@ impl Caller {
         let opened = line.admit(prefix.len() + rest.len()).and_then(|()| line.open(sender.clone()));
         let id = opened.map_err(|why| sender.send(Err(Broken { maybe_received: false, why }))).ok();
         if let Some(id) = id {
-            line.send(Kind::Request, id, prefix, rest);
+            let kind = if line.inflow.is_some() { Kind::PacedRequest } else { Kind::Request };
+            line.send(kind, id, prefix, rest);
             line.used.notify_waiters();
         }
         Replies { connection, id, replies, read: 0 }
@@ -128,7 +171,8 @@ impl Caller {
             line.calls.lock().broken.as_ref().is_some_and(|(_, since)| since.elapsed() >= pause)
         });
         let connect = || {
-            let line = Arc::new(Line::default());
+            let inflow = self.inflow.clone();
+            let line = Arc::new_cyclic(|me| Line { me: me.clone(), inflow, ..Line::default() });
             let task = self.runtime.spawn(line.clone().run((self.dial)(), self.probe_after));
             Connection { line, _task: AbortOnDropHandle::new(task).into() }
         };
@@ -169,8 +213,28 @@ impl Line {
             return Err("too many calls are under way".into());
         }
         calls.last_id += 1;
-        calls.open.insert(calls.last_id, OpenCall { replies, owed: 0 });
+        let (owed, received, unfinished, granting) = Default::default();
+        calls
+            .open
+            .insert(calls.last_id, OpenCall { replies, owed, received, unfinished, granting });
         Ok(calls.last_id)
+    }
+
+    fn note_offer(&self, id: u64, call: &mut OpenCall, offered: u64) -> io::Result<()> {
+        let inflow = self.inflow.as_ref().ok_or_else(|| nonsense("an offer that nobody wanted"))?;
+        let start = || {
+            let (progress, watched) = watch::channel(Progress { offered, received: call.received });
+            let line = self.me.clone();
+            let grant = move |end: u64| {
+                if let Some(line) = line.upgrade() {
+                    line.send(Kind::Grant, id, &end.to_le_bytes(), Bytes::new());
+                }
+            };
+            let task = tokio::spawn(inflow.clone().keep_granting(watched, grant));
+            (progress, AbortOnDropHandle::new(task))
+        };
+        call.granting.get_or_insert_with(start).0.send_modify(|now| now.offered = offered);
+        Ok(())
     }
 
     fn send(&self, kind: Kind, call: u64, prefix: &[u8], rest: Bytes) {
@@ -188,14 +252,9 @@ impl End for Line {
     fn receive(&self, Frame { kind, call, body }: Frame) -> io::Result<()> {
         let open = &mut self.calls.lock().open;
         match (kind, open.get_mut(&call)) {
-            (Kind::Reply, Some(call)) => {
-                call.owed += weight(&body);
-                if call.owed > WINDOW {
-                    return Err(nonsense("more replies than it has credit for"));
-                }
-                let _ = call.replies.send(Ok(body));
-            }
-            (Kind::Reply, None) => {}
+            (Kind::Reply | Kind::Part, Some(open)) => open.receive(body, kind == Kind::Reply)?,
+            (Kind::Offer, Some(open)) => self.note_offer(call, open, position(&body)?)?,
+            (Kind::Reply | Kind::Part | Kind::Offer, None) => {}
             (Kind::End, _) => _ = open.remove(&call),
             _ => return Err(nonsense("a frame that only a caller may send")),
         }

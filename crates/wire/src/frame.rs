@@ -36,12 +36,20 @@ pub(crate) enum Kind {
     /// Asks for a sign of life.
     Probe,
     Alive,
+    /// Begins a call whose replies are sent [as they are granted](crate::grants).
+    PacedRequest,
+    /// Replies are ready, up to this position.
+    Offer,
+    /// They may be sent, up to this position.
+    Grant,
+    /// Some bytes of a reply. Its last ones come as a `Reply`.
+    Part,
 }
 
 impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
         use Kind::*;
-        [Request, Reply, End, Cancel, Credit, Note, Probe, Alive]
+        [Request, Reply, End, Cancel, Credit, Note, Probe, Alive, PacedRequest, Offer, Grant, Part]
             .into_iter()
             .find(|&kind| kind as u8 == byte)
     }
@@ -69,6 +77,11 @@ pub(crate) fn head(kind: Kind, call: u64, prefix: &[u8], rest: usize) -> Bytes {
     head.put_u32_le(length as u32);
     head.put_slice(prefix);
     head.into()
+}
+
+/// The body of an offer or a grant.
+pub(crate) fn position(body: &[u8]) -> io::Result<u64> {
+    body.try_into().map(u64::from_le_bytes).map_err(|_| nonsense("a position that is no number"))
 }
 
 pub(crate) fn nonsense(what: &str) -> io::Error {

@@ -7,12 +7,14 @@
 //!
 //! - Dropping a call's [`Replies`] drops the stream that produces them.
 //! - A call's replies run only a window ahead of its reader, so a slow one holds up no other.
+//! - Callers that share an [`Inflow`] have only so many bytes of long replies on their way (`grants`).
 //! - A connection on which an answer is overdue is probed, and then given up (`pump`).
 //!
 //! The crate knows nothing of sockets. It takes any [`Pipe`], such as the halves of a TLS stream.
 
 mod caller;
 mod frame;
+mod grants;
 mod outlet;
 mod pump;
 mod server;
@@ -21,6 +23,7 @@ use std::pin::Pin;
 
 pub use caller::{Broken, Caller, Replies};
 pub use frame::MAX_MESSAGE_BYTES;
+pub use grants::Inflow;
 pub use server::{Service, serve};
 use tokio::io::{AsyncRead, AsyncWrite};
 

@@ -17,7 +17,8 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Pipe;
-use crate::frame::{Frame, Kind, MAX_CALLS, MAX_MESSAGE_BYTES, WINDOW, nonsense, weight};
+use crate::frame::{Frame, Kind, MAX_CALLS, MAX_MESSAGE_BYTES, WINDOW, nonsense, position, weight};
+use crate::grants::Backlog;
 use crate::outlet::Outlet;
 use crate::pump::{End, pump};
 
@@ -52,8 +53,14 @@ struct Shared {
 }
 
 struct Served {
-    credit: Arc<Semaphore>,
+    flow: Arc<Flow>,
     _task: AbortOnDropHandle<()>,
+}
+
+/// What holds back a call's replies: their reader, and the way to it.
+struct Flow {
+    credit: Semaphore,
+    backlog: Mutex<Backlog>,
 }
 
 impl End for Server {
@@ -64,14 +71,21 @@ impl End for Server {
     fn receive(&self, Frame { kind, call, body }: Frame) -> io::Result<()> {
         let calls = &self.shared.calls;
         match kind {
-            Kind::Request => return self.begin(call, body),
+            Kind::Request => return self.begin(call, body, false),
+            Kind::PacedRequest => return self.begin(call, body, true),
+            Kind::Grant => {
+                let (end, flow) =
+                    (position(&body)?, calls.lock().get(&call).map(|it| it.flow.clone()));
+                let Some(flow) = flow else { return Ok(()) };
+                self.shared.send(call, &flow, |backlog| backlog.grant(end, call, self.outlet()));
+            }
             Kind::Note => self.service.take_note(body),
             Kind::Cancel => _ = calls.lock().remove(&call),
             Kind::Credit => match calls.lock().get(&call) {
-                Some(call) if call.credit.available_permits() > WINDOW / 2 => {
+                Some(call) if call.flow.credit.available_permits() > WINDOW / 2 => {
                     return Err(nonsense("credit for replies that it never had"));
                 }
-                Some(call) => call.credit.add_permits(WINDOW / 2),
+                Some(call) => call.flow.credit.add_permits(WINDOW / 2),
                 None => {}
             },
             _ => return Err(nonsense("a frame that only a server may send")),
@@ -83,7 +97,7 @@ impl End for Server {
 }
 
 impl Server {
-    fn begin(&self, call: u64, request: Bytes) -> io::Result<()> {
+    fn begin(&self, call: u64, request: Bytes, is_paced: bool) -> io::Result<()> {
         let mut calls = self.shared.calls.lock();
         if calls.len() >= MAX_SERVED {
             return Err(nonsense("too many calls"));
@@ -91,10 +105,10 @@ impl Server {
         let Entry::Vacant(entry) = calls.entry(call) else {
             return Err(nonsense("two calls under one number"));
         };
-        let credit = Arc::new(Semaphore::new(WINDOW));
-        let answer =
-            self.shared.clone().answer(call, self.service.clone(), request, credit.clone());
-        entry.insert(Served { credit, _task: AbortOnDropHandle::new(tokio::spawn(answer)) });
+        let backlog = Mutex::new(Backlog::new(is_paced));
+        let flow = Arc::new(Flow { credit: Semaphore::new(WINDOW), backlog });
+        let answer = self.shared.clone().answer(call, self.service.clone(), request, flow.clone());
+        entry.insert(Served { flow, _task: AbortOnDropHandle::new(tokio::spawn(answer)) });
         Ok(())
     }
 }
@@ -113,16 +127,16 @@ impl Shared {
         call: u64,
         service: Arc<dyn Service>,
         request: Bytes,
-        credit: Arc<Semaphore>,
+        flow: Arc<Flow>,
     ) {
         let replying = async {
             let mut replies = service.answer(request);
             while let Some(reply) = replies.next().await.filter(|it| it.len() <= MAX_MESSAGE_BYTES)
             {
-                let granted = credit.acquire_many(weight(&reply) as u32).await;
+                let granted = flow.credit.acquire_many(weight(&reply) as u32).await;
                 granted.expect("it is never closed").forget();
                 self.outlet.room().await;
-                self.outlet.push(Kind::Reply, call, &[], reply);
+                flow.backlog.lock().add(reply, call, &self.outlet);
             }
         };
         let mut replying = pin!(AssertUnwindSafe(replying).catch_unwind());
@@ -135,7 +149,20 @@ impl Shared {
             progress
         })
         .await;
-        let _ended = self.calls.lock().remove(&call);
-        self.outlet.signal(Kind::End, call);
+        self.send(call, &flow, |backlog| backlog.is_complete = true);
+    }
+
+    /// Sends what a `change` to a call's backlog lets go, and ends the call if that was the last of it.
+    fn send(&self, call: u64, flow: &Flow, change: impl FnOnce(&mut Backlog)) {
+        let is_over = {
+            let mut backlog = flow.backlog.lock();
+            change(&mut backlog);
+            backlog.is_complete && backlog.is_empty()
+        };
+        let ended = is_over.then(|| self.calls.lock().remove(&call)).flatten();
+        match ended {
+            Some(_) => self.outlet.signal(Kind::End, call),
+            None => self.outlet.flush(),
+        }
     }
 }

@@ -6,16 +6,18 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::io::{AsyncWriteExt, DuplexStream, duplex, split};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
 use tokio::runtime::Handle;
-use trefoil_wire::{Caller, Replies, Service, serve};
+use trefoil_wire::{Caller, Inflow, Replies, Service, serve};
 
 const MIB: usize = 1 << 20;
+const NEVER: Duration = Duration::from_secs(3600);
 const TICK: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -98,6 +100,74 @@ async fn a_slow_reader_holds_up_only_its_own_call_and_dropping_it_stops_the_work
 }
 
 #[tokio::test]
+async fn paced_replies_come_whole_and_in_order_and_a_slow_reader_holds_up_no_other() {
+    let inflow = Inflow::new(100_000, TICK);
+    let callers = [(); 3].map(|()| parrot().0.paced_by(Some(inflow.clone())));
+    let mut unread = callers[0].call(b"endless", Bytes::new());
+    assert_eq!(unread.next().await.unwrap().unwrap().len(), MIB);
+
+    let sizes = [0, 1, 16_384, 16_385, 32_768, 32_769, 57_768, 3 * MIB];
+    let requests = sizes.map(|size| Bytes::from_iter((0..size).map(|at| (at % 251) as u8)));
+    let each = callers.iter().flat_map(|caller| requests.iter().map(move |it| (caller, it)));
+    let calls: Vec<_> = each.map(|(caller, it)| (it, caller.call(&[], it.clone()))).collect();
+    for (request, replies) in calls.into_iter().rev() {
+        assert!(all(replies).await == Ok(vec![request.clone(); 2]));
+    }
+    assert_eq!(unread.take(10).count().await, 10);
+}
+
+/// A caller of a parrot whose bytes take a while to come back. `on_the_way` counts them meanwhile, and
+/// keeps the most that there ever were. Once so many have come, the rest never do.
+fn far_away(on_the_way: Arc<[AtomicUsize; 2]>, stalls_after: usize) -> Caller {
+    Caller::new(Handle::current(), NEVER, move || {
+        let [(requests, heard), (said, mut sent), (mut arrived, replies)] =
+            [8 * MIB; 3].map(duplex);
+        tokio::spawn(serve((heard, said).into(), Arc::new(Parrot::default())));
+        let on_the_way = on_the_way.clone();
+        tokio::spawn(async move {
+            let ([now, most], mut bytes, mut total) =
+                (&*on_the_way, Vec::with_capacity(8 * MIB), 0);
+            while sent.read_buf(&mut bytes).await.is_ok_and(|read| read > 0) {
+                most.fetch_max(now.fetch_add(bytes.len(), SeqCst) + bytes.len(), SeqCst);
+                let delay = if total < stalls_after { Duration::from_millis(1) } else { NEVER };
+                tokio::time::sleep(delay).await;
+                now.fetch_sub(bytes.len(), SeqCst);
+                total += bytes.len();
+                let _ = arrived.write_all(&bytes).await;
+                bytes.clear();
+            }
+        });
+        async { Ok((replies, requests).into()) }
+    })
+}
+
+#[tokio::test]
+async fn many_servers_together_send_no_more_at_once_than_the_inflow_and_what_is_free() {
+    let most_on_the_way = async |inflow: Option<Inflow>| {
+        let on_the_way = Arc::<[AtomicUsize; 2]>::default();
+        let callers =
+            [(); 20].map(|()| far_away(on_the_way.clone(), usize::MAX).paced_by(inflow.clone()));
+        join_all(callers.iter().map(|it| it.call(b"endless", Bytes::new()).take(1).count())).await;
+        on_the_way[1].load(SeqCst)
+    };
+    assert!(most_on_the_way(None).await > 20 * MIB);
+    assert!(most_on_the_way(Some(Inflow::new(400_000, NEVER))).await < 400_000 + 20 * 34_000);
+}
+
+#[tokio::test]
+async fn servers_that_stall_with_grants_in_hand_hold_up_no_other_for_good() {
+    let (inflow, on_the_way) = (Inflow::new(400_000, TICK), Arc::<[AtomicUsize; 2]>::default());
+    let call = |stalls_after| {
+        let caller = far_away(on_the_way.clone(), stalls_after).paced_by(Some(inflow.clone()));
+        caller.call(b"endless", Bytes::new())
+    };
+    let _stalled = [1; 5].map(call);
+    until(|| on_the_way[0].load(SeqCst) >= 400_000).await;
+    let reading = tokio::time::timeout(Duration::from_secs(60), call(usize::MAX).take(2).count());
+    assert_eq!(reading.await, Ok(2));
+}
+
+#[tokio::test]
 async fn a_panic_ends_one_call_and_a_long_wait_ends_none() {
     let (caller, _) = parrot();
     let hanging = caller.call(b"hang", Bytes::new());
@@ -138,7 +208,7 @@ async fn garbage_ends_the_connection_at_either_end_without_a_panic() {
     for seed in 0..300 {
         // Small numbers, so that most of it reads as frames.
         let mut rng = SmallRng::seed_from_u64(seed);
-        let byte = |_| if rng.random_ratio(1, 12) { rng.random_range(0..9) } else { 0 };
+        let byte = |_| if rng.random_ratio(1, 12) { rng.random_range(0..13) } else { 0 };
         let garbage = Bytes::from_iter((0..2000).map(byte));
 
         let (mut near, far) = duplex(10_000);
@@ -148,6 +218,7 @@ async fn garbage_ends_the_connection_at_either_end_without_a_panic() {
 
         let babble = async |mut far: DuplexStream, garbage: Bytes| far.write_all(&garbage).await;
         let caller = caller(move |far| _ = tokio::spawn(babble(far, garbage.clone())));
+        let caller = caller.paced_by((seed % 2 == 0).then(|| Inflow::new(1000, TICK)));
         caller.call(b"x", Bytes::new()).count().await;
     }
 }

@@ -56,6 +56,11 @@ pub(crate) enum Lane {
 impl Lane {
     pub const COUNT: usize = Self::Stages as usize + 1;
 
+    /// Whether its replies may be rows or files, which [wait their turn](trefoil_wire::Inflow).
+    pub fn has_long_replies(self) -> bool {
+        matches!(self, Self::Bulk | Self::Panels | Self::Analysts)
+    }
+
     pub fn carries_packets(self) -> bool {
         matches!(self, Self::Heartbeats | Self::Entries)
     }

@@ -20,7 +20,7 @@ use tonic::transport::Channel;
 use trefoil_auth::Tls;
 use trefoil_catalog::{Catalog, NodeEntry};
 use trefoil_model::{MemberId, NodeId};
-use trefoil_wire::Caller;
+use trefoil_wire::{Caller, Inflow};
 
 use super::call::{self, Call, Handlers, NoReply};
 use super::lane::{self, ClusterId, Ends, Greeting, Lane};
@@ -30,6 +30,11 @@ use crate::clock::{Reading, RunningClock};
 
 /// All peers are looked at on the same beat, which then wakes a thread only once.
 const BEAT: Duration = Duration::from_millis(200);
+
+/// The bytes of long replies that may be on their way over each kind of lane, for each query thread. That is
+/// a few milliseconds of what a thread can take in, and enough to keep it busy across zones.
+const INFLOW_PER_THREAD: u32 = 512 << 10;
+const GRANT_LAPSE: Duration = Duration::from_millis(30);
 
 /// Asks whether a node is there, and what its clocks say.
 #[derive(Serialize, Deserialize)]
@@ -72,6 +77,8 @@ pub(crate) struct Peers {
     control: Handle,
     queries: Handle,
     analysts: OnceLock<Handle>,
+    /// Each kind of lane has its own, since threads of a low priority may be slow to read theirs.
+    inflows: [Inflow; Lane::COUNT],
 }
 
 impl Peers {
@@ -84,7 +91,9 @@ impl Peers {
     ) -> Arc<Self> {
         let (in_use, moved, own_handlers, analysts) = Default::default();
         let (first_beat, control) = (Instant::now(), Handle::current());
+        let inflow = INFLOW_PER_THREAD * queries.metrics().num_workers().min(64) as u32;
         Arc::new(Self {
+            inflows: std::array::from_fn(|_| Inflow::new(inflow, GRANT_LAPSE)),
             me,
             running_clock: RunningClock::default(),
             cluster,
@@ -338,6 +347,7 @@ impl Peers {
                 self.tls.clone(),
                 self.greeter(peer, lane),
             )
+            .paced_by(lane.has_long_replies().then(|| self.inflows[lane as usize].clone()))
         };
         peer.caller(lane, create)
     }
