@@ -87,6 +87,8 @@ impl Context {
 pub(crate) type RowBody = fn(&[Value], &Context) -> Result<Value<'static>>;
 pub(crate) type BatchBody = fn(&[Argument], usize) -> Result<ArrayRef>;
 
+pub(crate) type QuickBody = fn(&[Argument], usize) -> Option<ArrayRef>;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Body {
     /// Computes one row, and is not asked if an argument is null.
@@ -115,6 +117,8 @@ pub struct Function {
     /// What it gives.
     pub returns: Parameter,
     pub(crate) body: Body,
+    /// Gives the same results as a body of one row, for those batches that it has a quicker way for.
+    pub(crate) quick: Option<QuickBody>,
 }
 
 impl Function {
@@ -130,6 +134,7 @@ impl Function {
             is_variadic: parameters.ends_with("..."),
             returns: Parameter::named(returns),
             body,
+            quick: None,
         }
     }
 
@@ -205,6 +210,9 @@ impl Function {
         let results = match self.body {
             _ if self.is_strict() && arguments.iter().any(is_null) => {
                 Ok(new_null_array(&output, rows))
+            }
+            _ if let Some(results) = self.quick.and_then(|quick| quick(&arguments, rows)) => {
+                Ok(results)
             }
             Body::Batch(body) | Body::LenientBatch(body) => body(&arguments, rows),
             Body::Strict(body) | Body::Lenient(body) => {

@@ -1,10 +1,12 @@
 //! Comparisons, and the functions that choose a value by comparing.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::compute::is_not_null;
 use arrow::compute::kernels::zip::zip;
+use arrow::datatypes::Float64Type;
 use trefoil_model::Result;
 
 use super::{MIXED_NUMBERS, Table};
@@ -41,6 +43,8 @@ pub(super) fn add_to(table: &mut Table) {
     table.add("first_present(T...) T", Body::LenientBatch(first_present));
     table.lenient("greatest(T...) T", |a, _| Ok(extreme(a, Ordering::Greater)));
     table.lenient("least(T...) T", |a, _| Ok(extreme(a, Ordering::Less)));
+    table.quick("greatest", |a, rows| extreme_doubles(a, rows, is_above));
+    table.quick("least", |a, rows| extreme_doubles(a, rows, |it, best| is_above(best, it)));
     table.lenient("num_nulls(any...) int4", |a, _| {
         Ok(a.iter().filter(|it| it.is_null()).count().into())
     });
@@ -57,6 +61,32 @@ fn extreme(values: &[Value], better: Ordering) -> Value<'static> {
     let values = values.iter().filter_map(Value::non_null);
     let best = values.reduce(|best, it| if it.compare(best) == better { it } else { best });
     best.map_or(Value::Null, Value::owned)
+}
+
+/// The same for a batch of doubles, if none is null. Dashboards clip readings in this way.
+fn extreme_doubles(
+    arguments: &[Argument],
+    rows: usize,
+    is_better: impl Fn(f64, f64) -> bool,
+) -> Option<ArrayRef> {
+    let mut best = Vec::new();
+    for Argument { values, is_constant } in arguments {
+        let doubles =
+            values.as_primitive_opt::<Float64Type>().filter(|_| values.null_count() == 0)?;
+        let keep = |best: &mut f64, it: f64| *best = if is_better(it, *best) { it } else { *best };
+        match (best.is_empty(), is_constant, &doubles.values()[..]) {
+            (true, true, &[only]) => best.resize(rows, only),
+            (true, _, all) => best.extend_from_slice(all),
+            (false, true, &[only]) => best.iter_mut().for_each(|best| keep(best, only)),
+            (false, _, all) => best.iter_mut().zip(all).for_each(|(best, &it)| keep(best, it)),
+        }
+    }
+    Some(Arc::new(Float64Array::from(best)))
+}
+
+/// NaN is above all numbers.
+fn is_above(a: f64, b: f64) -> bool {
+    (a > b) | (a.is_nan() & !b.is_nan())
 }
 
 /// Whether a comparison or a match holds for two values that are not null.

@@ -18,7 +18,7 @@ use std::sync::LazyLock;
 pub use casts::cast;
 pub use strings::quote_name;
 
-use crate::function::{BatchBody, Body, RowBody};
+use crate::function::{BatchBody, Body, QuickBody, RowBody};
 use crate::{Function, Parameter};
 
 static TABLE: LazyLock<Table> = LazyLock::new(|| {
@@ -78,6 +78,11 @@ impl Table {
 
     fn batch(&mut self, signatures: &str, body: BatchBody) {
         self.add(signatures, Body::Batch(body));
+    }
+
+    /// Gives all the signatures that a name has so far a quicker way for some batches.
+    fn quick(&mut self, name: &str, body: QuickBody) {
+        self.0.get_mut(name).into_iter().flatten().for_each(|it| it.quick = Some(body));
     }
 
     /// Signatures that only steer the choice, and are computed by the one that takes `types`.

@@ -1,11 +1,15 @@
 //! The operators and functions on dates, times and intervals.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{Float64Type, TimestampMicrosecondType};
 use trefoil_model::{ErrorKind, Result};
 
 use super::Table;
 use crate::function::Context;
 use crate::time::*;
-use crate::{Type, Value};
+use crate::{Argument, Type, Value};
 
 pub(super) fn add_to(table: &mut Table) {
     operators(table);
@@ -167,6 +171,8 @@ fn fields(table: &mut Table) {
     }
     table.strict("extract(text, date) decimal", field);
     table.widened("date_part(text, date) float8", "text, timestamp");
+    table.quick("date_part", epochs);
+    table.quick("extract", epochs);
 
     table.strict(
         "date_trunc(text, timestamp) timestamp; date_trunc(text, timestamptz) timestamptz",
@@ -243,4 +249,17 @@ fn constructors(table: &mut Table) {
         Ok(Interval::new(years * 12 + months, weeks * 7 + days, micros)?.into())
     });
     table.strict("to_timestamp(float8) timestamptz", |a, _| Ok(of_epoch(a[0].float())?.into()));
+}
+
+/// `extract(epoch from ...)` for a batch of finite timestamps, on which buckets and trends are built.
+fn epochs(arguments: &[Argument], _: usize) -> Option<ArrayRef> {
+    let [unit, times] = arguments else { return None };
+    let is_epoch = unit.is_constant && unit.values.as_string_view_opt()?.value(0) == "epoch";
+    let times = times.values.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| is_epoch)?;
+    let seconds = || times.unary::<_, Float64Type>(|time| crate::time::in_seconds(time.into()));
+    times
+        .values()
+        .iter()
+        .all(|&time| crate::time::is_finite(time))
+        .then(|| Arc::new(seconds()) as ArrayRef)
 }
