@@ -57,10 +57,19 @@ impl Grouping {
     /// Whether a count, a sum, a least and a greatest value can tell all that it asks about a series,
     /// provided that the last two settle its conditions on values.
     pub fn fits_summaries(&self) -> bool {
-        let fits = |measure: &Measure| {
-            use Function::{Count, Distinct, Max, Mean, Min, Sum};
-            matches!(measure.function, Count | Sum | Mean | Min | Max | Distinct)
-                && !matches!(measure.of, Operand::Formula(_))
+        self.fits_summaries_but_for_ends() && !self.has_ends()
+    }
+
+    /// Whether it asks for a first or a last value. Summaries tell only which period holds that.
+    pub fn has_ends(&self) -> bool {
+        self.measures.iter().any(|it| matches!(it.function, Function::First | Function::Last))
+    }
+
+    /// Whether summaries can tell all else that it asks.
+    pub fn fits_summaries_but_for_ends(&self) -> bool {
+        let fits = |measure: &Measure| match measure.function {
+            Function::First | Function::Last => true,
+            _ => !matches!(measure.of, Operand::Formula(_)),
         };
         self.row_keys.is_empty()
             && self.measures.iter().all(fits)

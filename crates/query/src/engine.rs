@@ -28,7 +28,7 @@ use crate::bulk::{self, Bulk};
 use crate::execution::{Execution, needs_worker};
 use crate::failure::contain;
 use crate::host::Statement;
-use crate::leaf::{Dispatcher, Scanner};
+use crate::leaf::{Buckets, Dispatcher, Scanner};
 use crate::memory::QueryMemory;
 use crate::monitor::{Monitor, Phase};
 use crate::plan::logical::Planner;
@@ -125,7 +125,7 @@ impl Engine {
         let bulk = Arc::new(Bulk::new(states.threads));
         // Threads inherit their priority, so both sets are started from here.
         let [_, analysts] = [Class::Panel, Class::Analyst].map(|class| bulk.handle(class).clone());
-        let cache = Cache::new(Share::Tiles.bytes());
+        let cache = Cache::new(Share::Tiles.bytes() - Buckets::bytes());
         let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
         let workers = Pool::new(cluster.node(), &options, memory, dispatcher.clone(), &analysts)?;

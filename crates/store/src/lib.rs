@@ -54,7 +54,7 @@ mod wire;
 mod writers;
 
 pub use aggregate::{
-    Accumulator, Aggregate, Aggregation, Cache, Compiled, Totals, Whole, declined,
+    Accumulator, Aggregate, Aggregation, Cache, Compiled, Known, Totals, Whole, declined,
 };
 pub use apply::Write;
 pub use audit::Scrub;

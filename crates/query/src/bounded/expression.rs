@@ -47,6 +47,7 @@ const AGGREGATES: &[&str] = &[
     "stddev",
     "stddev_",
     "sum",
+    "trefoil_count_distinct",
     "var_",
 ];
 
@@ -90,6 +91,11 @@ impl Default for Footprint {
 }
 
 impl Footprint {
+    /// The most bytes that are made of one row, besides copies of its text.
+    pub fn fixed_bytes(&self) -> usize {
+        self.made.bytes
+    }
+
     /// The most bytes that are made of these rows.
     pub fn bytes_for(&self, rows: &RecordBatch) -> usize {
         let texts = rows.columns().iter().filter(|column| !is_fixed(column.data_type()));

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use datafusion::execution::SessionStateBuilder;
 
-pub(crate) use aggregate::{Framed, LAST, keep_the_same};
+pub(crate) use aggregate::{COUNT_DISTINCT, Framed, LAST, keep_the_same};
 pub(crate) use rewrite::series_column;
 pub(crate) use rewrite::{COUNTERS, ORDERED, RANKS};
 pub(crate) use scalar::bucket::Bucket;

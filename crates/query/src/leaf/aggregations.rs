@@ -78,8 +78,8 @@ impl Job {
     /// Its totals, and the blocks that it read.
     pub async fn finish(mut self) -> Result<(Totals, u64), Failure> {
         let _turn = self.turnstiles.pass(&mut self.aggregation).await;
-        self.memory.try_grow(self.aggregation.bytes()).map_err(from_datafusion)?;
-        let mut turn_began = Instant::now();
+        let (mut reserved, mut turn_began) = (self.aggregation.bytes(), Instant::now());
+        self.memory.try_grow(reserved).map_err(from_datafusion)?;
         loop {
             let blame = |error: Error| Failure { partitions: vec![self.partition], ..error.into() };
             let totals = self.aggregation.step().map_err(blame)?;
@@ -88,6 +88,10 @@ impl Job {
                 return Ok((totals, blocks));
             }
             if turn_began.elapsed() > TURN {
+                // States that grow with the rows are better left to a scan, which can spill.
+                let more = self.aggregation.bytes().saturating_sub(reserved);
+                self.memory.try_grow(more).map_err(trefoil_store::declined)?;
+                reserved += more;
                 tokio::task::yield_now().await;
                 turn_began = Instant::now();
             }

@@ -31,18 +31,22 @@ use crate::plan::states::{States, ZoneStates};
 const MAX_CODE_BYTES: usize = 1 << 20;
 const MAX_TEXT_CHARACTERS: usize = 200;
 /// A formula cannot be stopped within a batch, so it may make no more than this of one.
-const MAX_STEP_BYTES: usize = 64 << 20;
+const MAX_STEP_BYTES: usize = 32 << 20;
 /// Decoded formulas get one part in so many of the memory for plans, and take so many times their code.
 const CACHE_SHARE: u64 = 8;
 const GROWTH: usize = 16;
 
-/// An expression over a table's `rows`, or an aggregate's call without a filter, and its type. There
-/// is none unless it is deterministic and bounded.
-pub(crate) fn encode(
-    expr: &Expr,
-    rows: &Schema,
-    states: &ZoneStates,
-) -> Option<(Formula, DataType)> {
+/// A formula, and what planning needs to know of it.
+pub(crate) struct Encoded {
+    pub formula: Formula,
+    pub ty: DataType,
+    /// What it makes of each row, besides copies of texts. Its time is roughly in proportion.
+    pub row_bytes: usize,
+}
+
+/// An expression over a table's `rows`, or an aggregate's call without a filter, unless it is volatile
+/// or not bounded.
+pub(crate) fn encode(expr: &Expr, rows: &Schema, states: &ZoneStates) -> Option<Encoded> {
     let columns = expr.column_refs().into_iter().map(|column| rows.index_of(&column.name).ok());
     let mut columns: Vec<usize> = columns.collect::<Option<_>>().filter(|_| !expr.is_volatile())?;
     columns.sort_unstable();
@@ -68,10 +72,11 @@ pub(crate) fn encode(
         let ty = expr.data_type(&schema).ok()?;
         (Arc::new(ProjectionExec::try_new([(expr, "value".to_owned())], scan).ok()?), ty)
     };
-    bounded::operators(&plan)?;
+    let row_bytes = bounded::operators(&plan)?.fixed_bytes();
     let code = fragment::encode(&plan).ok().filter(|code| code.len() <= MAX_CODE_BYTES)?;
     let text: String = expr.human_display().to_string().chars().take(MAX_TEXT_CHARACTERS).collect();
-    Some((Formula { columns, code, zone: states.zone.clone(), text: text.into() }, ty))
+    let formula = Formula { columns, code, zone: states.zone.clone(), text: text.into() };
+    Some(Encoded { formula, ty, row_bytes })
 }
 
 /// The formulas that a node has decoded lately. Decoding takes longer than a refresh does.
@@ -94,7 +99,7 @@ impl Formulas {
         };
         let formulas =
             if all.is_empty() { Arc::default() } else { self.0.get_or_load(all, load)? };
-        Ok(Aggregate { grouping: grouping.clone(), formulas })
+        Ok(Aggregate { grouping: grouping.clone(), formulas, known: None })
     }
 }
 

@@ -9,6 +9,7 @@
 //! An aggregate over a scan is left to the store, which caches its tiles. Whatever the store cannot
 //! compute by itself goes with it as a [`formula`]. Its leaf ([`totals`]) takes
 //! the same route and the same fetch, and the scanner runs the store's [`aggregations`] for it.
+//! The gateway keeps a chart's finished [`buckets`], and asks only for the others.
 //!
 //! A plan that runs in a worker reaches all of this through its node, behind the trait in [`replicas`].
 //!
@@ -18,6 +19,7 @@
 
 mod aggregations;
 pub(crate) mod batches;
+mod buckets;
 mod cancellation;
 mod estimates;
 mod exec;
@@ -40,9 +42,10 @@ mod totals;
 mod weather;
 mod wire;
 
+pub(crate) use buckets::Buckets;
 pub(crate) use cancellation::CancellationId;
 pub(crate) use exec::{LeafCodec, LeafExec, Source};
-pub(crate) use formula::encode as encode_formula;
+pub(crate) use formula::{Encoded, encode as encode_formula};
 pub(crate) use morsels::ScanExec;
 pub(crate) use pushdown::PushIntoLeaves;
 pub(crate) use replicas::Replicas;

@@ -34,15 +34,28 @@ impl Question {
         let (Scan { stamp, filter, .. }, cache) = (&*self.scan, self.cache.as_ref());
         let whole = cache.and_then(|_| view.whole(*stamp, filter, &self.aggregate.grouping));
         match cache.zip(whole.as_ref()).and_then(|(cache, whole)| cache.recall(whole)) {
-            Some(totals) => Ok(Begun::Recalled(totals)),
+            Some(totals) => Ok(Begun::Recalled(self.of_whole(&view, totals))),
             None if whole.is_some() || !view.is_at_hand() => Ok(Begun::PutOff(view, whole)),
-            None => self.plan(&view).map(|planned| Begun::Planned(planned.into())),
+            None => self.plan(&view, false).map(|planned| Begun::Planned(planned.into())),
         }
     }
 
-    fn plan(&self, view: &View) -> Result<Aggregation> {
+    /// Totals that are to be remembered as `whole` must have the known buckets too.
+    fn plan(&self, view: &View, is_whole: bool) -> Result<Aggregation> {
         let Scan { stamp, filter, .. } = &*self.scan;
-        view.aggregate(*stamp, filter, &self.aggregate, self.cache.as_ref())
+        let known = self.aggregate.known.filter(|_| !is_whole);
+        view.aggregate(
+            *stamp,
+            filter,
+            &Aggregate { known, ..self.aggregate.clone() },
+            self.cache.as_ref(),
+        )
+    }
+
+    /// The answer of a replica whose whole totals these are.
+    fn of_whole(&self, view: &View, mut totals: Totals) -> Totals {
+        totals.changed = self.aggregate.known.and_then(|known| view.changed_since(known));
+        totals
     }
 }
 
@@ -58,10 +71,11 @@ pub(super) async fn run(
         let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
         let job = async move {
             let blame = |error: Error| Failure { partitions: vec![partition], ..error.into() };
-            let aggregation = question.plan(&view).map_err(blame)?;
+            let aggregation = question.plan(&view, whole.is_some()).map_err(blame)?;
             let done = Job { partition, aggregation, memory, turnstiles }.finish().await?;
-            if let Some((cache, whole)) = question.cache.zip(whole) {
+            if let Some((cache, whole)) = question.cache.as_ref().zip(whole) {
                 cache.remember(whole, done.0.clone());
+                return Ok((question.of_whole(&view, done.0), done.1));
             }
             Ok::<_, Failure>(done)
         };

@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use trefoil_model::{ErrorKind, Filter, Grouping, Result};
 use trefoil_store::Totals;
 
+use super::buckets::Refresh;
 use super::fetch::Fetch;
 use super::route::{Dispatcher, Route, Target};
 use super::scanner::{Scan, Work};
@@ -52,23 +53,32 @@ impl Replicas for Dispatcher {
         route: &Route,
         grouping: &Arc<Grouping>,
     ) -> Result<Option<Groups>> {
-        let work = Work::Totals {
-            grouping: grouping.clone(),
-            shortcuts: route.shortcuts,
-            tiles: route.tiles,
+        let scanner = &self.scanner;
+        let mut refresh = scanner.buckets.refresh(route, grouping);
+        let totals = loop {
+            let known = refresh.as_ref().and_then(Refresh::known);
+            let work = Work::Totals {
+                grouping: grouping.clone(),
+                shortcuts: route.shortcuts,
+                tiles: route.tiles,
+                known,
+            };
+            let fetch = Fetch {
+                dispatcher: self.clone(),
+                scan: Arc::new(Scan { stamp: route.stamp, filter: route.filter.clone(), work }),
+                tally: route.tally.clone(),
+                batches: None,
+            };
+            let totals = match fetch.run(route.targets.clone()).await {
+                Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),
+                totals => totals?,
+            };
+            match refresh.as_mut().zip(Totals::changed_in(&totals)) {
+                Some((refresh, changed)) => refresh.give_up(changed),
+                None => break totals,
+            }
         };
-        let fetch = Fetch {
-            dispatcher: self,
-            scan: Arc::new(Scan { stamp: route.stamp, filter: route.filter.clone(), work }),
-            tally: route.tally.clone(),
-            batches: None,
-        };
-        let totals = match fetch.run(route.targets.clone()).await {
-            Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),
-            totals => totals?,
-        };
-        fetch.dispatcher.note_cached(route);
-        let scanner = &fetch.dispatcher.scanner;
+        self.note_cached(route);
         let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
         memory.try_grow(totals.iter().map(Totals::bytes).sum()).map_err(from_datafusion)?;
 
@@ -77,6 +87,9 @@ impl Replicas for Dispatcher {
         let finish = async move { Totals::merge(totals).into_batch(&table, &aggregate) };
         match if are_few { finish.await } else { scanner.bulk().run(finish).await } {
             Err(error) if error.kind == ErrorKind::TooLarge => Ok(None),
+            Ok(batch) if let Some(refresh) = refresh => {
+                Ok(Some(Groups::new(refresh.finish(batch)?, memory)))
+            }
             batch => Ok(Some(Groups::new(batch?, memory))),
         }
     }

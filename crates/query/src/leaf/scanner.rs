@@ -24,9 +24,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trefoil_model::{Error, ErrorKind, Filter, Grouping, PartitionId, Result, Stamp, Threshold};
 use trefoil_router::{Class, Load, SMALL, Starvation, price};
-use trefoil_store::{Aggregate, Cache, Reads, Totals, View};
+use trefoil_store::{Aggregate, Cache, Known, Reads, Totals, View};
 
 use super::aggregations::{self, Turnstiles};
+use super::buckets::Buckets;
 use super::formula::Formulas;
 use super::morsels::Morsels;
 use super::past::{self, Begun, Question};
@@ -53,7 +54,7 @@ pub(super) enum Work {
     /// Run DataFusion's operators over them, and send the batches that come out.
     Fragment(Fragment),
     /// Have the store aggregate them, and send the totals with the [`Summary`].
-    Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool },
+    Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool, known: Option<Known> },
     /// Nothing: only how soon they could be read is of interest.
     Probe,
 }
@@ -134,6 +135,7 @@ pub(crate) struct Scanner {
     starvation: Mutex<Starvation>,
     pub(super) cache: Cache,
     formulas: Formulas,
+    pub(super) buckets: Buckets,
 }
 
 impl Scanner {
@@ -144,8 +146,8 @@ impl Scanner {
         cache: Cache,
     ) -> Self {
         let scheduler = Scheduler::new(cluster.node(), states.threads, bulk.clone());
-        let (turnstiles, starvation, formulas) = Default::default();
-        Self { cluster, states, bulk, scheduler, turnstiles, starvation, cache, formulas }
+        let (turnstiles, starvation, formulas, buckets) = Default::default();
+        Self { cluster, states, bulk, scheduler, turnstiles, starvation, cache, formulas, buckets }
     }
 
     pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
@@ -178,11 +180,14 @@ impl Scanner {
     pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
         tag_tests::prepare(&read.scan.filter, &self.states);
         match read.scan.work.clone() {
-            Work::Totals { grouping, shortcuts, tiles } => {
+            Work::Totals { grouping, shortcuts, tiles, known } => {
                 let total = async move {
                     let request = self.scheduler.request();
-                    self.end(&request, self.total(&read, &request, grouping, (shortcuts, tiles)))
-                        .await
+                    self.end(
+                        &request,
+                        self.total(&read, &request, grouping, (shortcuts, tiles, known)),
+                    )
+                    .await
                 };
                 stream::once(total).boxed()
             }
@@ -228,11 +233,11 @@ impl Scanner {
         read: &Read,
         request: &Request,
         grouping: Arc<Grouping>,
-        (shortcuts, tiles): (bool, bool),
+        (shortcuts, tiles, known): (bool, bool, Option<Known>),
     ) -> Result<Summary, Failure> {
         let cache =
             shortcuts.then(|| if tiles { self.cache.clone() } else { self.cache.without_tiles() });
-        let aggregate = self.compile(&grouping)?;
+        let aggregate = Aggregate { known, ..self.compile(&grouping)? };
         let question = Question { scan: read.scan.clone(), aggregate, cache };
         let (mut begun, mut put_off, mut done) = (Vec::new(), Vec::new(), Vec::new());
         for (partition, share) in self.open(read, |view| question.begin(view)).await? {

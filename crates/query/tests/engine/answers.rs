@@ -224,6 +224,18 @@ async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
         ("site", "count(DISTINCT turbine), count(*)", "+00:00", true),
         (epoch, "count(DISTINCT turbine), min(value)", "+00:00", true),
         (epoch, "count(DISTINCT value)", "+00:00", true),
+        (
+            "sensor",
+            "count(DISTINCT value::int), count(DISTINCT time), count(DISTINCT value > 9)",
+            "+00:00",
+            true,
+        ),
+        (
+            "site",
+            "avg(CASE WHEN value > 70 THEN 1.0 ELSE 0 END), avg(CASE WHEN turbine = 1 THEN 1 ELSE 0 END)",
+            "+00:00",
+            true,
+        ),
         ("site", "count(DISTINCT turbine) FILTER (WHERE value > 120), count(*)", "+00:00", true),
         (
             "site",
@@ -296,6 +308,12 @@ async fn a_condition_that_fits_no_filter_is_checked_by_the_store_if_it_is_bounde
         ("turbine, count(*)", "value NOT BETWEEN 5 AND 90 AND value <> 100", "1", true),
         ("turbine, stddev(value)", "value IN (1, 2, 3.5) OR NOT value <= 70", "1", true),
         ("turbine, max(value)", "value < 'NaN' AND value >= -0.0 AND abs(value) < 50", "1", true),
+        (
+            "count(DISTINCT value), sum(CASE WHEN value > 0 THEN 1 ELSE 0 END)",
+            "value > 1e9",
+            "()",
+            true,
+        ),
         ("count(*), stddev(value), bool_and(value > 0)", "value > 1e9", "()", true),
         ("turbine, count(*)", "length(repeat(site, value::int)) > 90", "1", false),
     ] {

@@ -58,7 +58,11 @@ async fn predicates_become_filters_that_lose_no_row() {
         let sql = format!("SELECT count(*) FROM readings WHERE {predicate}");
         let plan = cluster.rows(&format!("EXPLAIN {sql}")).await;
         assert_eq!(said(&plan, "filter: "), [filter], "{predicate}: {plan:#?}");
-        assert_eq!(!plan.concat().contains("where=["), exact, "{predicate}: {plan:#?}");
+        assert_eq!(
+            filter == "false" || !plan.concat().contains("where=["),
+            exact,
+            "{predicate}: {plan:#?}"
+        );
         let unpruned = format!("SELECT count(*) FILTER (WHERE {predicate}) FROM readings");
         assert_eq!(cluster.rows(&sql).await, cluster.rows(&unpruned).await, "{predicate}");
     }

@@ -31,7 +31,7 @@ impl Totals {
     pub fn into_batch(self, table: &Table, aggregate: &Aggregate) -> Result<RecordBatch> {
         let (grouping, parts) = (&*aggregate.grouping, Part::all_for(table, aggregate)?);
         let Grouping { tags, grid, row_keys, .. } = grouping;
-        let cells = self.0.unwrap_or_else(|| {
+        let cells = self.cells.unwrap_or_else(|| {
             let len = usize::from(tags.is_empty() && grid.is_none() && row_keys.is_empty());
             let (keys, sheet) = (vec![(0, 0); len], Sheet::new(&parts).emptied(len));
             let mut names = Names::default();

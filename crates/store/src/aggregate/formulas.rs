@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, LargeBinaryArray};
 use arrow::datatypes::DataType;
-use trefoil_model::{Error, ErrorKind, Grouping, Result};
+use serde::{Deserialize, Serialize};
+use trefoil_model::{Error, ErrorKind, Grouping, Result, Stamp, TimeRange};
 
 /// A grouping, with its formulas ready to run.
 #[derive(Clone)]
@@ -18,12 +19,24 @@ pub struct Aggregate {
     pub grouping: Arc<Grouping>,
     /// One for each of [`Grouping::formulas`].
     pub formulas: Arc<[Box<dyn Compiled>]>,
+    /// Buckets that the asker has already.
+    pub known: Option<Known>,
+}
+
+/// Whole buckets, as they were at a stamp that is no later than the query's. Totals may have any part
+/// of their rows or none, and say instead which of them may have [changed](super::Totals::changed).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Known {
+    /// When they were true.
+    pub stamp: Stamp,
+    /// Their time.
+    pub time: TimeRange,
 }
 
 /// For a grouping that has no formulas.
 impl From<Grouping> for Aggregate {
     fn from(grouping: Grouping) -> Self {
-        Self { grouping: Arc::new(grouping), formulas: Arc::new([]) }
+        Self { grouping: Arc::new(grouping), formulas: Arc::new([]), known: None }
     }
 }
 

@@ -57,7 +57,7 @@ use crate::version::Version;
 pub use cache::Cache;
 use cache::{Entry, Key, Window};
 use excerpt::{Excerpt, Label};
-pub use formulas::{Accumulator, Aggregate, Compiled, declined};
+pub use formulas::{Accumulator, Aggregate, Compiled, Known, declined};
 use groups::Resolved;
 use partial::{Partial, Slab, count_intervals, intervals};
 use question::Question;
@@ -187,6 +187,7 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     }
     sweep.partial.add_intervals(intervals(time, grid));
     if searches {
+        sweep.read_rows_for_ends();
         return Ok((sweep, Strategy::Backwards { earlier: time, rounds: 0 }));
     }
     sweep.cover(&[time]);
@@ -210,17 +211,21 @@ fn plan_tiles(
     let edges = sweep.excerpts_for(edges, &reusable.excerpts(), cache);
     let plan = |tile: Tile| {
         if let Some(slab) = reusable.slab_of(tile.time) {
-            return (tile, Some(Arc::clone(slab)));
+            return Some((tile, Some(Arc::clone(slab))));
+        }
+        let pieces = reusable.pieces_of(tile.time, grid);
+        // A tile that the asker knows is kept up for other askers, but is not worth making anew.
+        if pieces.is_empty() && sweep.question.unknown_in(tile.time).next().is_none() {
+            return None;
         }
         sweep.partial.add_intervals(intervals(tile.time, grid));
-        let pieces = reusable.pieces_of(tile.time, grid);
         for piece in &pieces {
             sweep.partial.add_slab(piece.slab, piece.intervals.clone(), piece.time.first);
         }
         tiles::add_gaps(tile.time, pieces.iter().map(|piece| piece.time), &mut gaps);
-        (tile, None)
+        Some((tile, None))
     };
-    let tiles = tiles.into_iter().map(plan).collect();
+    let tiles = tiles.into_iter().filter_map(plan).collect();
     sweep.cover_from(&gaps, &edges.1);
     (tiles, edges)
 }
@@ -268,7 +273,11 @@ impl Aggregation {
             return Err(declined("its states are too large"));
         }
         self.search_further();
-        self.sweep.is_done().then(|| self.finish()).transpose()
+        if !self.sweep.is_done() {
+            return Ok(None);
+        }
+        let changed = self.question.changed(self.sweep.resolved.series.as_ref());
+        Ok(Some(Totals { changed, ..self.finish()? }))
     }
 
     /// Gives a search that has run out of work its next round, unless it is over.
@@ -303,12 +312,17 @@ impl Aggregation {
 
         let Grouping { grid, row_keys, .. } = question.grouping();
         let mut all = Partial::new(&question.parts, sweep.partial.groups, !row_keys.is_empty());
-        all.add_intervals(intervals(tiles::span(tiles.iter().map(|it| it.0)), *grid));
+        let span = tiles::span(tiles.iter().map(|it| it.0));
+        all.add_intervals(question.unknown_in(span).flat_map(|time| intervals(time, *grid)));
         let missing = tiles.iter().filter(|it| it.1.is_none()).map(|it| it.0.time);
         let (mut new, mut slabs) = (sweep.partial.slabs(missing), Vec::with_capacity(tiles.len()));
         for (tile, cached) in &tiles {
             let slab = cached.clone().or_else(|| new.next().map(Arc::new)).expect("it was missing");
-            all.add_slab(&slab, 0..count_intervals(tile.time, *grid) as usize, tile.time.first);
+            let position =
+                |last| count_intervals(TimeRange { last, ..tile.time }, *grid) as usize - 1;
+            for time in question.unknown_in(tile.time) {
+                all.add_slab(&slab, position(time.first)..position(time.last) + 1, time.first);
+            }
             slabs.extend(tile.lasts.then_some(slab));
         }
         let window = Window {

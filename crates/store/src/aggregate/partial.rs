@@ -113,9 +113,10 @@ impl Partial {
         ((place / groups) as usize, (place % groups) as usize, key)
     }
 
-    /// About the memory that it takes.
+    /// About the memory that it takes, without looking at any cell.
     pub fn bytes(&self) -> usize {
-        self.sheet.bytes() + self.index.as_ref().map_or(0, |it| 2 * it.of_cells.bytes())
+        let cell = size_of::<u64>() + self.sheet.columns.len() * size_of::<trefoil_exact::Sum>();
+        self.sheet.len() * cell + self.index.as_ref().map_or(0, |it| 2 * it.of_cells.bytes())
     }
 
     /// A copy of the cells of each of some tiles, which are made up of its intervals.

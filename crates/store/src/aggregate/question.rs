@@ -2,13 +2,18 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{Filter, Function, Grouping, Result, Stamp};
+use trefoil_model::{Filter, Function, Grouping, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
-use super::formulas::Aggregate;
+use super::formulas::{Aggregate, Known};
 use super::parts::{self, Part};
-use crate::series::Grain;
+use super::totals::around;
+use crate::series::{Grain, Selection};
 use crate::version::Version;
+
+/// First and last values are read from the rows of the periods at each end of an interval, so that
+/// summaries save nothing unless it has more.
+const PERIODS_FOR_ENDS: u64 = 4;
 
 pub struct Question {
     pub version: Arc<Version>,
@@ -28,6 +33,8 @@ pub struct Shortcuts {
     pub summaries: bool,
     /// Whether a series' summary may turn out not to do, so that its rows are read after all.
     pub are_uncertain: bool,
+    /// A period's summaries are used only in an interval that is at least so many times as long.
+    pub periods_in_interval: u64,
     pub stems: bool,
     pub cohorts: bool,
 }
@@ -65,6 +72,27 @@ impl Question {
         self.stamp.min(self.version.applied.stamp)
     }
 
+    /// A range around the known times in which these series' rows may have changed, if any may.
+    pub fn changed(&self, series: Option<&Selection>) -> Option<TimeRange> {
+        let (Known { stamp, time }, version) = (self.aggregate.known?, &self.version);
+        let since = stamp.min(version.applied.stamp);
+        match version.changes.between(since, self.effective_stamp(), series) {
+            Some(touched) => around(touched.into_iter().map(|it| it.intersect(time))),
+            None => Some(time),
+        }
+    }
+
+    /// The parts of a range before the known buckets, and after them.
+    pub fn unknown_in(&self, time: TimeRange) -> impl Iterator<Item = TimeRange> + use<> {
+        let sides =
+            self.aggregate.known.map_or([Some(time), None], |Known { time: known, .. }| {
+                let before = TimeRange { first: i64::MIN, last: known.first.saturating_sub(1) };
+                let after = TimeRange { first: known.last.saturating_add(1), last: i64::MAX };
+                [before, after].map(|side| Some(side.intersect(time)))
+            });
+        sides.into_iter().flatten().filter(|side| !side.is_empty())
+    }
+
     /// Whether the latest rows of each group are all that it needs, and the groups are known beforehand.
     pub fn needs_only_latest(&self) -> bool {
         let Grouping { measures, grid, row_keys, .. } = self.grouping();
@@ -78,17 +106,21 @@ impl Question {
 
     pub fn shortcuts(&self) -> Shortcuts {
         let (table, grouping) = (&*self.version.table, self.grouping());
-        let fits = grouping.fits_summaries();
+        let fits = grouping.fits_summaries_but_for_ends();
         let tests_values = grouping.all_conditions().any(|it| !it.on_values.is_empty());
         // Whatever is asked of the rows that pass, summaries can show that a series has none.
         let summaries = self.cache.is_some() && (fits || !grouping.condition.on_values.is_empty());
         let keeps = |grain: Grain| {
             let mut tags = self.filter.tag_columns().chain(parts::tags_read(table, grouping));
-            summaries && !tests_values && tags.all(|tag| grain.keeps(table, tag))
+            summaries
+                && !tests_values
+                && !grouping.has_ends()
+                && tags.all(|tag| grain.keeps(table, tag))
         };
         Shortcuts {
             summaries,
             are_uncertain: tests_values,
+            periods_in_interval: if fits && grouping.has_ends() { PERIODS_FOR_ENDS } else { 1 },
             stems: self.values.is_empty() && keeps(Grain::Stem),
             cohorts: keeps(Grain::Cohort),
         }

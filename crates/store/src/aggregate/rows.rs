@@ -131,20 +131,34 @@ fn key_converter(question: &Question) -> Result<RowConverter> {
 /// The place of each row.
 fn find_places(rows: &RowSet, partial: &Partial, groups: &Groups) -> Vec<u32> {
     let (intervals, width) = (&partial.intervals[..], partial.groups as u32);
-    let mut places = vec![0; rows.len()];
     // Neighbouring rows are nearly always of one interval, or of one and the next.
-    let (mut at, mut series, mut group) = (0, u32::MAX, 0);
-    let mut interval = intervals[0];
-    for ((place, &time), &own) in places.iter_mut().zip(&rows.times).zip(&rows.series) {
+    let (mut at, mut interval) = (0, intervals[0]);
+    let mut find = |time: i64| {
         if !interval.contains(time) {
             let is_next = intervals.get(at + 1).is_some_and(|next| next.contains(time));
             at = if is_next { at + 1 } else { partial.interval_at(time) };
             interval = intervals[at];
         }
-        if own != series {
-            (series, group) = (own, groups.of(own));
+        (at as u32 * width, interval.last)
+    };
+    let mut places = Vec::with_capacity(rows.len());
+    let runs = rows.long_runs.iter().map(|run| run.start as usize..run.end as usize);
+    for run in runs.chain(std::iter::once(rows.len()..rows.len())) {
+        let between = places.len()..run.start;
+        let singles = rows.times[between.clone()].iter().zip(&rows.series[between]);
+        places.extend(singles.map(|(&time, &series)| find(time).0 + groups.of(series)));
+        let mut times = &rows.times[run.clone()];
+        let group = rows.series.get(run.start).map_or(0, |&series| groups.of(series));
+        while let [first, .., last] | [first @ last] = *times {
+            let (start, end) = find(first);
+            let len = if last <= end {
+                times.len()
+            } else {
+                times.iter().take_while(|&&it| it <= end).count()
+            };
+            places.resize(places.len() + len, start + group);
+            times = &times[len..];
         }
-        *place = at as u32 * width + group;
     }
     places
 }

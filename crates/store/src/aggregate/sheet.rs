@@ -169,10 +169,12 @@ impl Sheet {
     }
 
     /// Whether a value with this key would be a new extreme of a cell, in this one of the parts.
+    /// For a first or last value, the key is a time, as it is in [`Latest`].
     pub fn would_change(&self, part: usize, cell: usize, key: i64) -> bool {
         match &self.columns[part] {
             Column::Least(keys) => key < keys[cell],
             Column::Greatest(keys) => key > keys[cell],
+            Column::Latest(latest) => key >= latest[cell].0,
             _ => false,
         }
     }

@@ -7,8 +7,11 @@
 //! does not matter. Otherwise that series' rows are read after all, or if the summary is a rollup's,
 //! those of its segments.
 //!
+//! A first or last value is a doubt too: the summaries show which period has it, and only that
+//! period's rows are read.
+//!
 //! A summary's least and greatest value also say whether all of its rows pass a condition on the value,
-//! or none. If they leave that open in any of the periods at hand, the series' rows are read instead.
+//! or none. Where they leave that open, the series' rows are read instead.
 
 use std::ops::Range;
 
@@ -27,7 +30,8 @@ use crate::scan::Sieve;
 use crate::segment::{Segment, Skimmed, Summary, Tier};
 use crate::series::Grain;
 
-/// A bound on the least or the greatest value that a series has left in a period of a segment.
+/// A bound on the least or the greatest value that a series has left in a period of a segment, or on
+/// the time of its first or last row there.
 #[derive(Clone, Copy)]
 pub struct Doubt {
     pub source: Source,
@@ -50,13 +54,14 @@ pub struct Division {
     pub scanned: Vec<TimeRange>,
 }
 
-/// A period's summaries will do if all its rows are wanted, and belong to one of the `intervals`.
+/// A period's summaries will do if all its rows are wanted, and belong to one of the `intervals`
+/// that is at least `least_periods` times as long.
 /// Each of the `tiers` in turn takes what it can.
 pub fn divide(
     segment: &Marked<Segment>,
     tiers: impl Iterator<Item = Tier>,
     time: TimeRange,
-    intervals: &[TimeRange],
+    (intervals, least_periods): (&[TimeRange], u64),
     (sieve, columns): (&Sieve, &[Cells]),
 ) -> Division {
     // An infinity cannot be taken off a sum again.
@@ -67,6 +72,11 @@ pub fn divide(
     let is_spoilt = |time: TimeRange| {
         let mut marks = segment.marks.within(time).iter().filter(|mark| sieve.wants(mark.series));
         marks.any(|mark| !columns.iter().all(|cells| is_finite(mark, cells)))
+    };
+
+    let length = |time: &TimeRange| time.last.abs_diff(time.first).saturating_add(1);
+    let is_long = |interval, period| {
+        least_periods == 1 || length(interval) / least_periods >= length(&period)
     };
 
     let (mut summarised, mut scanned) = (Vec::new(), vec![time]);
@@ -82,7 +92,8 @@ pub fn divide(
                     continue;
                 }
                 if wanted == all
-                    && interval.is_some_and(|it| it.last >= all.last)
+                    && interval
+                        .is_some_and(|it| it.last >= all.last && is_long(it, periods.time(period)))
                     && !is_spoilt(all)
                 {
                     match taken.last_mut() {
@@ -129,35 +140,34 @@ impl Skim {
         segment.skim(self.tier, &mut self.rosters, self.periods.clone(), sieve, columns, visit)
     }
 
-    /// The series whose summaries will not do in some period, in order, and whether any other series
-    /// has something to add.
+    /// The summaries that will not do, and whether any other has something to add.
     pub fn find_unsettled(
         &mut self,
         segment: &Segment,
         wanted: (&Sieve, &[Cells]),
         summariser: &Summariser,
-    ) -> Result<(Vec<u32>, bool)> {
-        let (mut unsettled, mut useful) = (Vec::new(), Vec::new());
+    ) -> Result<(Unsettled, bool)> {
+        let (mut unsettled, mut useful) = (Unsettled::default(), Vec::new());
         self.visit(segment, wanted, |it| {
             match summariser.judge(it.series, it.rows, it.summaries) {
-                Verdict::Unsettled => unsettled.push(it.series),
-                Verdict::Passes(_) => useful.push(it.series),
+                Verdict::Unsettled => unsettled.add(it.series, it.period),
+                Verdict::Passes(_) => useful.push((it.series, it.period)),
                 Verdict::Fails => {}
             }
         })?;
-        unsettled.sort_unstable();
-        unsettled.dedup();
-        let is_useful = useful.iter().any(|series| unsettled.binary_search(series).is_err());
+        unsettled.series.sort_unstable();
+        unsettled.series.dedup();
+        let is_useful = useful.iter().any(|&(series, period)| !unsettled.has(series, period));
         Ok((unsettled, is_useful))
     }
 
-    /// Adds those of all series but the `unsettled`. The sieve's time is that of the periods.
+    /// Adds all but the `unsettled`. The sieve's time is that of the periods.
     pub fn add(
         mut self,
         segment: &Marked<Segment>,
         (sieve, columns): (&Sieve, &[Cells]),
         (summariser, partial): (&Summariser, &mut Partial),
-        unsettled: &[u32],
+        unsettled: &Unsettled,
     ) -> Result<Vec<Doubt>> {
         let Summariser { question, resolved, positions, .. } = summariser;
         let Self { source, is_counted, .. } = self;
@@ -172,10 +182,17 @@ impl Skim {
         let bound = marks.last().map_or(0, |((series, _), _)| *series as usize + 1);
         let marked = BitSet::of(bound, marks.iter().map(|&((series, _), _)| series));
 
+        let end = |(at, part): (usize, &Part)| match part.kind {
+            Kind::First => Some((at, part.only, !0)),
+            Kind::Last => Some((at, part.only, 0)),
+            _ => None,
+        };
+        let ends: Vec<_> = question.parts.iter().enumerate().filter_map(end).collect();
+
         let (mut doubts, mut interval) = (Vec::new(), (usize::MAX, 0));
         let add = |Skimmed { series, period, mut rows, summaries }: Skimmed| {
             let Verdict::Passes(passed) = summariser.judge(series, rows, summaries) else { return };
-            if unsettled.binary_search(&series).is_ok() {
+            if unsettled.has(series, period) {
                 return;
             }
             if interval.0 != period {
@@ -200,6 +217,17 @@ impl Skim {
                     }
                 }
             }
+            for &(part, _, flip) in ends.iter().filter(|it| rows > 0 && passed.has(it.1)) {
+                let Column::Latest(latest) = &mut partial.sheet.columns[part] else { continue };
+                let time = periods.time(period);
+                let TimeRange { first, last } = time.intersect(segment.time);
+                let (least, bound) =
+                    ((first ^ flip).min(last ^ flip), (first ^ flip).max(last ^ flip));
+                // Some row is at least that late. This stands in for it until its period has been read.
+                latest[cell] = latest[cell].max((least, None));
+                let doubt = Doubt { source, time, is_leader, series, cell, part, bound };
+                doubts.extend((bound >= latest[cell].0).then_some(doubt));
+            }
             if is_counted {
                 rows = 0;
                 for it in summaries.iter_mut() {
@@ -210,6 +238,28 @@ impl Skim {
         };
         self.visit(&segment.data, (sieve, columns), add)?;
         Ok(doubts)
+    }
+}
+
+/// Some series in some periods, around all the summaries of a skim that do not settle a condition.
+/// It is one box, because a series' rows are read far quicker at once than period by period.
+#[derive(Default)]
+pub struct Unsettled {
+    pub series: Vec<u32>,
+    pub periods: Range<usize>,
+}
+
+impl Unsettled {
+    fn add(&mut self, series: u32, period: usize) {
+        let start = if self.series.is_empty() { period } else { self.periods.start.min(period) };
+        self.periods = start..self.periods.end.max(period + 1);
+        self.series.push(series);
+    }
+
+    /// Its series must be in order.
+    #[inline]
+    fn has(&self, series: u32, period: usize) -> bool {
+        self.periods.contains(&period) && self.series.binary_search(&series).is_ok()
     }
 }
 
@@ -251,7 +301,12 @@ impl<'a> Summariser<'a> {
             _ => None,
         };
         let positions = question.parts.iter().map(position).collect();
-        Self { question, resolved, fits: question.grouping().fits_summaries(), positions }
+        Self {
+            question,
+            resolved,
+            fits: question.grouping().fits_summaries_but_for_ends(),
+            positions,
+        }
     }
 
     #[inline]
@@ -321,6 +376,7 @@ impl<'a> Summariser<'a> {
                 (Column::IntegerSums(sums), Some(it)) => sums[cell] += it.integer_sum,
                 (Column::Least(keys), Some(it)) => keys[cell] = keys[cell].min(it.least),
                 (Column::Greatest(keys), Some(it)) => keys[cell] = keys[cell].max(it.greatest),
+                (Column::Latest(_), _) => {}
                 (Column::Members(_), _) if rows == 0 => {}
                 (Column::Members(sets), _) => {
                     sets[cell].add([self.resolved.members(at).of(series); 2])

@@ -12,7 +12,7 @@ use super::partial::Partial;
 use super::question::{Question, Shortcuts};
 use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
-use super::summaries::{Doubt, Skim, Summariser, Verdict, divide};
+use super::summaries::{Doubt, Skim, Summariser, Unsettled, Verdict, divide};
 use super::tiles::add_gaps;
 use crate::bitset::BitSet;
 use crate::buffer::CONDENSATION;
@@ -111,6 +111,13 @@ impl Sweep {
             blocks: 0,
             blocks_read: 0,
             rows: RowSet::of(values.iter().map(|&at| Cells::new(&version.table, at)).collect()),
+        }
+    }
+
+    /// For a search, which reads only the times in which it expects the last rows.
+    pub fn read_rows_for_ends(&mut self) {
+        if self.shortcuts.periods_in_interval > 1 {
+            self.shortcuts.summaries = false;
         }
     }
 
@@ -221,7 +228,8 @@ impl Sweep {
                 let tiers = self.shortcuts.tiers(file, sieve.stamp);
                 let marked = source.marked(version, sieve, time);
                 let wanted = (sieve, &self.rows.values[..]);
-                let division = divide(&marked, tiers, time, &self.partial.intervals, wanted);
+                let intervals = (&self.partial.intervals[..], self.shortcuts.periods_in_interval);
+                let division = divide(&marked, tiers, time, intervals, wanted);
                 for time in division.scanned {
                     if let Source::Segment(at) = source
                         && let blocks = pruner.blocks_in(file, time)
@@ -274,13 +282,11 @@ impl Sweep {
         unseen > 0
     }
 
+    /// Reads at most one batch of rows, since formulas may take long over it.
     pub fn step(&mut self) -> Result<()> {
         let until = self.blocks_read + STEP_BLOCKS as u64;
-        while self.blocks_read < until && !self.is_done() {
+        while self.blocks_read < until && self.rows.len() < BATCH_ROWS && !self.is_done() {
             self.read_next().inspect_err(|error| self.question.version.alarm.note(error))?;
-            if self.rows.len() >= BATCH_ROWS {
-                self.add_rows(false)?;
-            }
         }
         self.add_rows(false)
     }
@@ -336,13 +342,13 @@ impl Sweep {
     fn skim(&mut self, mut skim: Skim) -> Result<()> {
         let (version, sieve) =
             (&*self.question.version, self.narrower.as_ref().unwrap_or(&self.sieve));
-        let (source, time) = (skim.source, sieve.time);
+        let (source, time, periods) = (skim.source, sieve.time, skim.tier.periods);
         let segment = &source.marked(version, sieve, time);
         let summariser = &Summariser::new(&self.question, &self.resolved);
         let wanted = (sieve, &self.rows.values[..]);
         let (unsettled, is_useful) = match self.shortcuts.are_uncertain {
             true => skim.find_unsettled(&segment.data, wanted, summariser)?,
-            false => (Vec::new(), true),
+            false => (Unsettled::default(), true),
         };
         if is_useful {
             self.doubts.extend(skim.add(
@@ -351,13 +357,21 @@ impl Sweep {
                 (summariser, &mut self.partial),
                 &unsettled,
             )?);
+            if self.shortcuts.periods_in_interval > 1 {
+                // Most doubts about a last value are ended by the next period's summary.
+                let sheet = &self.partial.sheet;
+                self.doubts.retain(|it| sheet.would_change(it.part, it.cell, it.bound));
+            }
         }
-        if unsettled.is_empty() {
+        if unsettled.series.is_empty() {
             return Ok(());
         }
 
-        let sieve =
-            self.sieve_of(time, Selection::of(self.resolved.groups.series_bound, unsettled));
+        let [first, last] =
+            [unsettled.periods.start, unsettled.periods.end - 1].map(|it| periods.time(it));
+        let time = time.intersect(TimeRange { first: first.first, last: last.last });
+        let series = Selection::of(self.resolved.groups.series_bound, unsettled.series);
+        let sieve = self.sieve_of(time, series);
         let (mut pruner, mut tasks) = (sieve.pruner(version), Vec::new());
         match source {
             Source::Segment(at) => {
@@ -467,7 +481,12 @@ impl Sweep {
             self.blocks += skim.pages();
             self.blocks_read += skim.pages();
             let wanted = (sieve, &self.rows.values[..]);
-            self.doubts.extend(skim.add(segment, wanted, (summariser, &mut self.partial), &[])?);
+            self.doubts.extend(skim.add(
+                segment,
+                wanted,
+                (summariser, &mut self.partial),
+                &Unsettled::default(),
+            )?);
         }
         Ok(())
     }

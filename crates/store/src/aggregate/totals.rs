@@ -2,7 +2,7 @@
 
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
-use trefoil_model::Result;
+use trefoil_model::{Result, TimeRange};
 
 use super::formulas::Aggregate;
 use super::groups::Resolved;
@@ -11,11 +11,16 @@ use super::names::Names;
 use super::partial::Partial;
 use super::question::Question;
 use super::sheet::{Column, Sheet};
+use crate::rowset::range_of;
 
 /// The state of a [`Grouping`](trefoil_model::Grouping) over some rows. It names groups by their
 /// tags, so it means the same on every node. The default is that of no rows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Totals(pub(super) Option<Box<Cells>>);
+pub struct Totals {
+    pub(super) cells: Option<Box<Cells>>,
+    /// A range around those of the [known](super::Known) times in which rows may have changed.
+    pub changed: Option<TimeRange>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Cells {
@@ -60,7 +65,7 @@ impl Totals {
         let (grid, sheet) = (question.grouping().grid, &partial.sheet);
         let cells: Vec<usize> = (0..sheet.len()).filter(|&cell| sheet.rows[cell] > 0).collect();
         if cells.is_empty() {
-            return Self(None);
+            return Self::default();
         }
         let bucket = |time| grid.map_or(0, |grid| grid.bucket(time).first);
         let buckets: Vec<i64> = partial.intervals.iter().map(|it| bucket(it.first)).collect();
@@ -85,32 +90,40 @@ impl Totals {
             (0..).zip(&seen).for_each(|(at, it)| names.push(&[tags.get(at), it.1].concat()));
         }
         let members = resolved.names_of_members(&question.version);
-        Self(Some(Cells { names, keys, sheet: sheet.select(cells.into_iter()), members }.into()))
+        let cells = Cells { names, keys, sheet: sheet.select(cells.into_iter()), members };
+        Self { cells: Some(cells.into()), changed: None }
     }
 
     /// How many pairs of a bucket and a group have rows.
     pub fn len(&self) -> usize {
-        self.0.as_ref().map_or(0, |cells| cells.keys.len())
+        self.cells.as_ref().map_or(0, |cells| cells.keys.len())
     }
 
     /// Whether they are of no rows.
     pub fn is_empty(&self) -> bool {
-        self.0.is_none()
+        self.cells.is_none()
     }
 
     /// About the memory that they take.
     pub fn bytes(&self) -> usize {
-        self.0.as_deref().map_or(0, |Cells { names, keys, sheet, members }| {
+        self.cells.as_deref().map_or(0, |Cells { names, keys, sheet, members }| {
             let members = members.iter().map(Names::bytes).sum::<usize>();
             names.bytes() + size_of_val(&keys[..]) + sheet.bytes() + members
         })
     }
 
+    /// A range around all that may have changed in any of these.
+    pub fn changed_in(all: &[Self]) -> Option<TimeRange> {
+        around(all.iter().filter_map(|totals| totals.changed))
+    }
+
     /// The totals of all the rows of some others, which are of one grouping.
     pub fn merge(all: Vec<Self>) -> Self {
-        let mut all: Vec<Cells> = all.into_iter().filter_map(|totals| Some(*totals.0?)).collect();
+        let changed = Self::changed_in(&all);
+        let mut all: Vec<Cells> =
+            all.into_iter().filter_map(|totals| Some(*totals.cells?)).collect();
         if all.len() < 2 {
-            return Self(all.pop().map(Box::new));
+            return Self { cells: all.pop().map(Box::new), changed };
         }
         let members = (0..all[0].members.len()).map(|at| unite_members(&mut all, at)).collect();
         let (names, groups) = Numbering::of(all.iter().map(|it| &it.names));
@@ -128,16 +141,22 @@ impl Totals {
             sheet.grow(keys.len());
             sheet.merge(own_cells.iter().copied().zip(0..), &other.sheet);
         }
-        Self(Some(Cells { names, keys, sheet, members }.into()))
+        Self { cells: Some(Cells { names, keys, sheet, members }.into()), changed }
     }
 
     /// The same totals, made as small as they can be for their journey.
     pub fn compacted(mut self, aggregate: &Aggregate) -> Result<Self> {
-        if let Some(cells) = &mut self.0 {
+        if let Some(cells) = &mut self.cells {
             cells.sheet.compact(aggregate)?;
         }
         Ok(self)
     }
+}
+
+/// The least range that holds some others, unless they hold no time.
+pub(super) fn around(all: impl Iterator<Item = TimeRange>) -> Option<TimeRange> {
+    let ends = all.filter(|time| !time.is_empty()).flat_map(|time| [time.first, time.last]);
+    Some(range_of(ends)).filter(|time| !time.is_empty())
 }
 
 /// Gives one column of members the same numbers in all the totals, and returns what they stand for.

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{Filter, Grouping, Stamp};
+use trefoil_model::{Filter, Grouping, Stamp, TimeRange};
 
 use super::cache::Key;
-use super::times_held;
+use super::{Known, times_held};
 use crate::View;
 
 /// An aggregate of all the times of a replica, as it was after one write.
@@ -25,5 +25,10 @@ impl View {
         let is_within = |held| filter.time.intersect(held) == held;
         let is_whole = self.is_dormant() && stamp >= write && is_within(times_held(&self.0));
         is_whole.then(|| Whole { key: Key::new(&self.0, filter, grouping), write })
+    }
+
+    /// Where its rows may differ from those that are `known`, judged without looking at any series.
+    pub fn changed_since(&self, known: Known) -> Option<TimeRange> {
+        (self.0.applied.stamp > known.stamp).then_some(known.time)
     }
 }

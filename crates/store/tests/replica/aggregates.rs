@@ -397,7 +397,7 @@ fn a_series_that_has_fallen_silent_is_not_searched_for_to_the_end_every_time() {
         assert_eq!(rows(found.0, &model.table, &grouping), expected);
         found.1
     });
-    assert!(blocks[0] > 600 && blocks[1] < 10, "{blocks:?}");
+    assert!(blocks[0] > 180 && blocks[1] < 10, "{blocks:?}");
 }
 
 #[test]

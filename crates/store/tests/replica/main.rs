@@ -12,3 +12,4 @@ mod model;
 mod random;
 mod rollups;
 mod salvage;
+mod tiles;

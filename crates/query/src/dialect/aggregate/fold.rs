@@ -27,7 +27,8 @@ pub trait Fold: Debug + Send + Sync + 'static {
     type Rows;
     /// Whether a state grows with the rows that are added to it.
     const GROWS: bool = false;
-    /// Whether [`add_picked`](Self::add_picked) repays dealing a batch's rows out by group.
+    /// Whether [`add_picked`](Self::add_picked) repays dealing a batch's rows out by group, where
+    /// they do not come in long runs anyway.
     const PICKS: bool = false;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows>;
@@ -128,6 +129,8 @@ struct Grouped<F: Fold> {
 
 /// Rows come sorted, so a group's rows often come together. They are looked for this many at a time.
 const STRIDE: usize = 16;
+/// Fewer rows of one group than this are added one by one.
+const SHORTEST_RUN: usize = 4;
 
 impl<F: Fold> Grouped<F> {
     fn add_stretch(&mut self, rows: &F::Rows, groups: &[usize], stretch: Range<usize>) {
@@ -136,7 +139,7 @@ impl<F: Fold> Grouped<F> {
         while start < stretch.end {
             let ahead = &groups[start..stretch.end];
             let run = run_length(ahead);
-            if run > 0 {
+            if run >= SHORTEST_RUN {
                 tracked::<F>(&mut heap_bytes, &mut states[ahead[0]], |state| {
                     fold.add_run(state, rows, start..start + run);
                 });
@@ -181,7 +184,7 @@ impl<F: Fold> Grouped<F> {
     }
 }
 
-/// How many rows at the front are all of one group, counting only whole strides.
+/// How many rows at the front are all of one group.
 #[inline]
 fn run_length(groups: &[usize]) -> usize {
     let first = groups[0];
@@ -189,7 +192,13 @@ fn run_length(groups: &[usize]) -> usize {
         stride[STRIDE - 1] == first
             && stride.iter().fold(0, |any, group| any | (group ^ first)) == 0
     };
-    groups.as_chunks::<STRIDE>().0.iter().take_while(uniform).count() * STRIDE
+    let whole = groups.as_chunks::<STRIDE>().0.iter().take_while(uniform).count() * STRIDE;
+    whole + groups[whole..].iter().take_while(|&&group| group == first).count()
+}
+
+fn has_long_runs(groups: &[usize]) -> bool {
+    let changes = groups.iter().zip(&groups[1.min(groups.len())..]).filter(|(a, b)| a != b);
+    changes.count() * 8 * STRIDE <= groups.len()
 }
 
 /// Changes a state, and keeps `heap_bytes` up to date with it.
@@ -215,7 +224,7 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
         self.states.resize_with(group_count, Default::default);
         let rows = self.fold.read(args)?;
         let wanted = wanted(self.fold.nulls(args), filter);
-        if F::PICKS && group_count * STRIDE <= groups.len() {
+        if F::PICKS && group_count * STRIDE <= groups.len() && !has_long_runs(groups) {
             self.add_by_group(&rows, groups, wanted);
         } else {
             for_each_stretch(wanted, groups.len(), |it| self.add_stretch(&rows, groups, it));

@@ -1,5 +1,6 @@
 //! The aggregates that Trefoil computes itself, because DataFusion's depend on the order of rows.
 
+mod count_distinct;
 mod distinct;
 mod extreme;
 mod fold;
@@ -36,6 +37,8 @@ pub static MIN: Shared = LazyLock::new(|| function(&["min"], Extreme::<false>));
 pub static MAX: Shared = LazyLock::new(|| function(&["max"], Extreme::<true>));
 pub static FIRST: Shared = LazyLock::new(|| function(&["first"], AtExtreme::<false>));
 pub static LAST: Shared = LazyLock::new(|| function(&["last"], AtExtreme::<true>));
+pub static COUNT_DISTINCT: Shared =
+    LazyLock::new(|| function(&["trefoil_count_distinct"], count_distinct::CountDistinct));
 pub static NTH: Shared = LazyLock::new(|| function(&["nth_value"], Ordered::Nth));
 pub static IN_ORDER: Shared =
     LazyLock::new(|| function(&["trefoil_in_order"], Ordered::ByPosition));
@@ -51,6 +54,7 @@ pub fn all() -> Vec<Arc<AggregateUDF>> {
         Arc::clone(&FIRST),
         Arc::clone(&LAST),
         Arc::clone(&IN_ORDER),
+        Arc::clone(&COUNT_DISTINCT),
         function(&["array_agg"], Ordered::Array),
         function(&["mode"], Ordered::Mode),
         function(&["string_agg"], Ordered::Text),

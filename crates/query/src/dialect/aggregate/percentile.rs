@@ -223,6 +223,10 @@ impl Fold for Approximate {
         sketch.add(rows[row]);
     }
 
+    fn add_run(&self, sketch: &mut Sketch, rows: &Self::Rows, run: Range<usize>) {
+        sketch.add_all(&rows[run]);
+    }
+
     fn merge(&self, sketch: &mut Sketch, other: &Sketch) {
         sketch.merge(other);
     }

@@ -11,11 +11,11 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Case, Cast, Expr};
+use datafusion::logical_expr::{Case, Cast, Expr, cast, lit, when};
 use trefoil_model::{ColumnRole, Function, Grouping, Measure, Operand, WHOLE_NUMBER};
 
 use super::{Request, conditions, position_in};
-use crate::dialect::LAST;
+use crate::dialect::{COUNT_DISTINCT, LAST};
 
 /// These keep every value, so their tiles would be larger than the rows.
 const KEEPING_ALL: [&str; 3] = ["median", "percentile_cont", "percentile_disc"];
@@ -34,7 +34,9 @@ pub(super) fn translate<'a>(
     });
     let calls: Vec<_> = calls.collect::<Option<_>>()?;
     let (mut few, mut each) = (keys.clone(), keys);
-    let columns = calls.iter().map(|call| measure(&mut each, call).map(|it| each.measure(it)));
+    let columns = calls.iter().map(|call| {
+        as_count(&mut each, call).or_else(|| measure(&mut each, call).map(|it| each.measure(it)))
+    });
     let columns: Option<Vec<Expr>> = columns.collect();
 
     let Grouping { tags, grid, row_keys, measures, .. } = &each.grouping;
@@ -57,6 +59,41 @@ pub(super) fn translate<'a>(
     Some((each, columns?))
 }
 
+/// `sum(CASE WHEN condition THEN 1 ELSE 0 END)`, or the same `avg`, in terms of counts. Those need no
+/// formula, so summaries can often answer them.
+fn as_count(request: &mut Request, call: &AggregateFunction) -> Option<Expr> {
+    let (params, name) = (&call.params, call.func.name());
+    let is_plain = !params.distinct && params.filter.is_none() && ["sum", "avg"].contains(&name);
+    let argument = unwidened(request, params.args.first().filter(|_| is_plain)?);
+    let Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(other) }) = argument else {
+        return None;
+    };
+    let is = |expr: &Expr, number: f64| {
+        let value = expr.as_literal().filter(|it| it.data_type().is_numeric());
+        value.is_some_and(|it| it.cast_to(&DataType::Float64).ok() == Some(number.into()))
+    };
+    let [(guard, value)] = &when_then_expr[..] else { return None };
+    let ty = request.type_of(&Expr::AggregateFunction(call.clone()))?;
+    (is(value, 1.0) && is(other, 0.0) && matches!(ty, DataType::Int64 | DataType::Float64))
+        .then_some(())?;
+
+    let only = Some(condition(request, std::slice::from_ref(guard))?);
+    let [some, all] =
+        [Measure { only, ..Measure::ROWS }, Measure::ROWS].map(|it| request.measure(it));
+    let result = match name {
+        "sum" => cast(some, ty),
+        _ => cast(some, ty.clone()) / cast(all.clone(), ty),
+    };
+    when(all.gt(lit(0i64)), result).end().ok()
+}
+
+/// The position of a condition among those of the measures.
+fn condition(request: &mut Request, predicates: &[Expr]) -> Option<usize> {
+    let condition = conditions::of(request, predicates)?;
+    let at = position_in(&mut request.grouping.conditions, condition);
+    (at < Grouping::MAX_CONDITIONS).then_some(at)
+}
+
 /// The measure that a call is, unless a replica may not run it.
 fn measure(request: &mut Request, call: &AggregateFunction) -> Option<Measure> {
     let mut call = call.clone();
@@ -68,14 +105,7 @@ fn measure(request: &mut Request, call: &AggregateFunction) -> Option<Measure> {
         let keys = call.params.order_by.iter_mut().filter(|key| key.expr == argument);
         keys.for_each(|key| key.expr = value.clone());
     }
-    let only = match guards.is_empty() {
-        true => None,
-        false => {
-            let condition = conditions::of(request, &guards)?;
-            let at = position_in(&mut request.grouping.conditions, condition);
-            Some((at < Grouping::MAX_CONDITIONS).then_some(at)?)
-        }
-    };
+    let only = if guards.is_empty() { None } else { Some(condition(request, &guards)?) };
 
     let (whole, mut trial) = (Expr::AggregateFunction(call.clone()), request.clone());
     if let Some((function, of)) = own_measure(&mut trial, &call)
@@ -86,6 +116,15 @@ fn measure(request: &mut Request, call: &AggregateFunction) -> Option<Measure> {
         return Some(measure);
     }
     let function = Function::Call { needs_only_latest: wants_latest(request, &call) };
+    let whole = match (call.func.name(), &call.params.args[..]) {
+        ("count", [number])
+            if call.params.distinct
+                && COUNT_DISTINCT.coerce_types(&[request.type_of(number)?]).is_ok() =>
+        {
+            COUNT_DISTINCT.call(vec![number.clone()])
+        }
+        _ => whole,
+    };
     let formula = request.formula(&whole).filter(|_| !KEEPING_ALL.contains(&call.func.name()))?;
     Some(Measure { function, of: Operand::Formula(formula), only })
 }
@@ -94,14 +133,14 @@ fn measure(request: &mut Request, call: &AggregateFunction) -> Option<Measure> {
 /// argument is `CASE WHEN condition THEN value END`.
 fn guarded(call: &AggregateFunction) -> Option<(Expr, Expr)> {
     SKIPPING_NULLS.iter().any(|name| call.func.name().starts_with(name)).then_some(())?;
-    let (case, cast) = match call.params.args.first()? {
+    let (case, around) = match call.params.args.first()? {
         Expr::Cast(cast) => (&*cast.expr, Some(cast)),
         other => (other, None),
     };
     let Expr::Case(Case { expr: None, when_then_expr, else_expr }) = case else { return None };
     let [(guard, value)] = &when_then_expr[..] else { return None };
     else_expr.iter().all(|it| it.as_literal().is_some_and(ScalarValue::is_null)).then_some(())?;
-    let value = match cast {
+    let value = match around {
         Some(cast) => Expr::Cast(Cast { expr: value.clone(), field: cast.field.clone() }),
         None => (**value).clone(),
     };

@@ -28,10 +28,13 @@ use trefoil_model::{Function, Grouping, Measure, Operand, Table, TimeRange, WHOL
 
 use super::states::ZoneStates;
 use super::table::{GroupedTable, UserTable};
-use crate::leaf::encode_formula;
+use crate::leaf::{Encoded, encode_formula};
 
 /// Each is evaluated for every batch of rows, and decoded by every node that is asked.
 const MAX_FORMULAS: usize = 128;
+/// The store runs formulas on whole batches, perhaps on a panel's thread, and cannot be stopped within
+/// one. Those that together make more than this of a row are left to a scan, which takes smaller steps.
+const MAX_ROW_BYTES: usize = 3 << 10;
 
 /// The same plan, with each such aggregate left to the store if `admits` its scan.
 pub(crate) fn rewrite(
@@ -100,6 +103,8 @@ struct Request<'a> {
     grouping: Grouping,
     /// That of each of the grouping's formulas.
     types: Vec<DataType>,
+    /// What they all make of a row.
+    row_bytes: usize,
 }
 
 impl<'a> Request<'a> {
@@ -107,7 +112,7 @@ impl<'a> Request<'a> {
     fn new(source: &'a UserTable, scan: &TableScan, states: &'a ZoneStates) -> Option<Self> {
         let (table, rows) = (&*source.entry.table, DFSchema::try_from(scan.source.schema()).ok()?);
         let (grouping, types) = Default::default();
-        let mut request = Self { table, rows: rows.into(), states, grouping, types };
+        let mut request = Self { table, rows: rows.into(), states, grouping, types, row_bytes: 0 };
         request.grouping.condition = conditions::of(&mut request, &source.residual(scan))?;
         Some(request)
     }
@@ -145,10 +150,14 @@ impl<'a> Request<'a> {
 
     /// The position of an expression among the formulas, unless a replica may not run it.
     fn formula(&mut self, expr: &Expr) -> Option<usize> {
-        let (formula, ty) = encode_formula(expr, self.rows.as_arrow(), self.states)?;
+        let Encoded { formula, ty, row_bytes } =
+            encode_formula(expr, self.rows.as_arrow(), self.states)?;
         let at = position_in(&mut self.grouping.formulas, formula);
-        self.types.extend((at == self.types.len()).then_some(ty));
-        (at < MAX_FORMULAS).then_some(at)
+        if at == self.types.len() {
+            self.types.push(ty);
+            self.row_bytes += row_bytes;
+        }
+        (at < MAX_FORMULAS && self.row_bytes <= MAX_ROW_BYTES).then_some(at)
     }
 
     /// Asks for a measure, and returns its column.

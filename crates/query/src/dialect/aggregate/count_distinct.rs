@@ -1,0 +1,134 @@
+//! `count(DISTINCT number)`, with a state that is quick to keep in tiles and to merge.
+//!
+//! DataFusion's keeps a hash set for each group, which every refresh would fill again from each tile.
+//! This keeps the numbers in order, so that merging tiles is merging sorted lists.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
+use arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::function::AccumulatorArgs;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::fold::{Accumulators, Fold};
+use super::function::Definition;
+use super::keys::{Floats, Keys, Listed, Words};
+
+/// Numbers are sorted in once at least so many wait.
+const WAITING: usize = 1024;
+/// The bits that choose a place in the table by which most repeats are dropped before a sort.
+const TABLE_BITS: u32 = 11;
+
+/// Floats are told apart by their bits, so they must have been made canonical.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct CountDistinct;
+
+impl Definition for CountDistinct {
+    fn takes(&self) -> &'static str {
+        "one float, integer or time"
+    }
+
+    fn coerce(&self, types: &[DataType]) -> Option<Vec<DataType>> {
+        let [ty] = types else { return None };
+        let fits =
+            ty.is_floating() || ty.is_signed_integer() || matches!(ty, DataType::Timestamp(..));
+        fits.then(|| types.to_vec())
+    }
+
+    fn returns(&self, _: &[DataType]) -> DataType {
+        DataType::Int64
+    }
+
+    fn fold(&self, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
+        Ok(match args.expr_fields[0].data_type().clone() {
+            ty if ty.is_floating() => Arc::new(Counting(Floats(ty))),
+            ty => Arc::new(Counting(Words(ty))),
+        })
+    }
+
+    fn of_nothing(&self) -> Option<ScalarValue> {
+        Some(0i64.into())
+    }
+}
+
+/// The first `sorted` keys are in order, and differ.
+#[derive(Clone, Debug, Default)]
+struct Set {
+    keys: Vec<i64>,
+    sorted: usize,
+}
+
+impl Set {
+    fn extend(&mut self, keys: impl Iterator<Item = i64>) {
+        self.keys.extend(keys);
+        if self.keys.len() - self.sorted >= self.sorted.max(WAITING) {
+            self.tidy();
+        }
+    }
+
+    fn tidy(&mut self) {
+        if self.keys.len() >= self.sorted + WAITING {
+            let (mut table, mut len) = ([self.keys[0]; 1 << TABLE_BITS], 1);
+            for at in 1..self.keys.len() {
+                let key = self.keys[at];
+                let hash = (key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - TABLE_BITS);
+                self.keys[len] = key;
+                len += usize::from(std::mem::replace(&mut table[hash as usize], key) != key);
+            }
+            self.keys.truncate(len);
+        }
+        self.keys.sort();
+        self.keys.dedup();
+        self.sorted = self.keys.len();
+    }
+}
+
+impl Serialize for Set {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let mut tidied = self.clone();
+        tidied.tidy();
+        i64::write_list(&tidied.keys, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Set {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        i64::read_list(from).map(|keys| Self { sorted: keys.len(), keys })
+    }
+}
+
+#[derive(Debug)]
+struct Counting<K>(K);
+
+impl<K: Keys<Key = i64>> Fold for Counting<K> {
+    type State = Set;
+    type Rows = K::Column;
+    const GROWS: bool = true;
+
+    fn read(&self, args: &[ArrayRef]) -> Result<K::Column> {
+        self.0.read(&args[0])
+    }
+
+    fn add(&self, set: &mut Set, column: &K::Column, row: usize) {
+        self.add_run(set, column, row..row + 1);
+    }
+
+    fn add_run(&self, set: &mut Set, column: &K::Column, run: Range<usize>) {
+        set.extend(run.map(|row| K::key(column, row)));
+    }
+
+    fn merge(&self, set: &mut Set, other: &Set) {
+        set.extend(other.keys.iter().copied());
+    }
+
+    fn finish(&self, states: &mut [Set]) -> Result<ArrayRef> {
+        states.iter_mut().for_each(Set::tidy);
+        Ok(Arc::new(Int64Array::from_iter_values(states.iter().map(|set| set.sorted as i64))))
+    }
+
+    fn heap_bytes(set: &Set) -> usize {
+        set.keys.capacity() * size_of::<i64>()
+    }
+}

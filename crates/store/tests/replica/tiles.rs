@@ -1,0 +1,129 @@
+//! What tiles and summaries save, counted in blocks. `aggregates` has the random tests of their answers.
+
+use trefoil_exact::rank;
+use trefoil_model::{
+    ColumnType, Condition, Filter, Function, Grid, Grouping, Measure, TimeRange, ValueSet,
+};
+use trefoil_store::{Aggregate, Cache, Known, Options, Replica};
+
+use crate::aggregates::{aggregate, reading, rows};
+use crate::groupings::{by, expected};
+use crate::model::{EPOCH, Model, SECOND, open, table};
+
+/// An hour of two series, in blocks of a few rows. The first is an alarm that is raised once.
+struct Hour {
+    model: Model,
+    replica: Replica,
+    cache: Cache,
+    _dir: tempfile::TempDir,
+}
+
+fn seconds(first: i64, end: i64) -> TimeRange {
+    TimeRange { first: EPOCH + first * SECOND, last: EPOCH + end * SECOND - 1 }
+}
+
+/// Its buckets are too short for summaries.
+fn chart() -> Grouping {
+    by(
+        Vec::new(),
+        Some(Grid { width: 10 * SECOND, origin: 0 }),
+        vec![Measure::of(Function::Sum, 2)],
+    )
+}
+
+impl Hour {
+    fn new() -> Self {
+        use ColumnType::{Float64, Int32, Timestamp};
+        let table = table(&[("time", Timestamp), ("a", Int32), ("value", Float64)], 2, &[]);
+        let (mut model, dir) = (Model::new(&table), tempfile::tempdir().unwrap());
+        for minute in 0..60 {
+            let both = |at: i64| [reading(at, 0, f64::from(at == 700)), reading(at, 1, 5.0)];
+            model.write(
+                60 * SECOND,
+                &Vec::from_iter((60 * minute..60 * minute + 60).flat_map(both)),
+            );
+        }
+        let options = Options { block_rows: 10, ..Options::default() };
+        let replica = open(dir.path(), &table, 0, &options).unwrap();
+        model.catch_up(&replica);
+        replica.flush().unwrap();
+        Self { model, replica, cache: Cache::new(16 << 20), _dir: dir }
+    }
+
+    /// Checks an answer, and returns the blocks that were read for it.
+    fn blocks(&self, grouping: &Grouping, time: TimeRange) -> u64 {
+        let Self { model, replica, cache, .. } = self;
+        let filter = Filter { time, ..Filter::default() };
+        model.catch_up(replica);
+        let found = aggregate(&replica.view(), model.stamp(), &filter, grouping, Some(cache));
+        let (totals, blocks) = found.unwrap();
+        let expected = expected(model, model.stamp(), &filter, grouping);
+        assert_eq!(rows(totals, &model.table, grouping), expected);
+        blocks
+    }
+}
+
+#[test]
+fn windows_of_one_aggregate_share_their_tiles_and_do_not_push_one_another_out() {
+    let hour = Hour::new();
+    assert!(hour.blocks(&chart(), seconds(0, 3_000)) >= 600);
+    for _ in 0..2 {
+        for time in [seconds(2_400, 3_000), seconds(130, 470), seconds(0, 3_000)] {
+            assert_eq!(hour.blocks(&chart(), time), 0, "{time:?}");
+        }
+    }
+}
+
+#[test]
+fn a_correction_spoils_only_the_bucket_that_it_falls_in() {
+    let mut hour = Hour::new();
+    hour.blocks(&chart(), seconds(0, 3_000));
+    hour.model.write(1, &[reading(1_234, 1, 9.0)]);
+    assert!((1..10).contains(&hour.blocks(&chart(), seconds(0, 3_000))));
+}
+
+#[test]
+fn least_and_greatest_settle_a_condition_on_the_value_except_where_it_changes() {
+    let hour = Hour::new();
+    let on_values = vec![ValueSet { column: 2, keys: vec![[rank(0.5), i64::MAX]] }];
+    let condition = Condition { on_values, ..Condition::default() };
+    let plain = by(vec![1], None, vec![Measure::of(Function::Mean, 2)]);
+    let measures =
+        vec![Measure { only: Some(0), ..Measure::ROWS }, Measure::of(Function::Distinct, 1)];
+    let filtered = Grouping { conditions: vec![condition.clone()], measures, ..plain.clone() };
+    for grouping in [Grouping { condition, ..plain }, filtered] {
+        // Only the minute of the alarm is read by its rows.
+        assert!((1..150).contains(&hour.blocks(&grouping, seconds(0, 3_000))));
+        assert!(hour.blocks(&grouping, seconds(3_000, 3_300)) < 20);
+    }
+}
+
+#[test]
+fn a_last_value_beside_a_mean_reads_only_the_last_rows_of_each_tile() {
+    let measures = [Function::Mean, Function::Last].map(|function| Measure::of(function, 2));
+    assert!(Hour::new().blocks(&by(vec![1], None, measures.into()), seconds(0, 3_000)) < 300);
+}
+
+#[test]
+fn known_buckets_are_neither_read_nor_sent_but_a_change_in_them_is_reported() {
+    let mut hour = Hour::new();
+    let known = Known { stamp: hour.model.stamp(), time: seconds(10, 2_990) };
+    let ask = |Hour { model, replica, cache, .. }: &Hour| {
+        model.catch_up(replica);
+        let filter = Filter { time: seconds(0, 3_000), ..Filter::default() };
+        let asked = Aggregate { known: Some(known), ..chart().into() };
+        let mut work =
+            replica.view().aggregate(model.stamp(), &filter, &asked, Some(cache)).unwrap();
+        let totals = std::iter::repeat_with(|| work.step().unwrap()).flatten().next().unwrap();
+        assert!(work.blocks_read() < 200 && totals.len() == 2);
+        totals.changed
+    };
+    assert_eq!(ask(&hour), None);
+    hour.model.write(1, &[reading(2_995, 0, 1.0)]);
+    assert_eq!(ask(&hour), None);
+    hour.model.write(1, &[reading(77, 2, 1.0)]);
+    assert_eq!(
+        ask(&hour),
+        Some(TimeRange { first: EPOCH + 77 * SECOND, last: EPOCH + 77 * SECOND })
+    );
+}
