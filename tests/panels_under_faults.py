@@ -42,6 +42,12 @@ REFUSED = {"57P03", "53000", "53100"}
 ORIGIN = (int(time.time()) // 86400 - 2) * 86400 + 3000
 TABLE = f"panels_{int(time.time())}"
 TIMES = [time.strftime("%F %T+00", time.gmtime(ORIGIN + second)) for second in range(LONGEST + 1)]
+#: The kinds of panel that the store needs formulas for, and measures of every sort of state.
+GENERAL = ["formulas", "alarms", "histogram"]
+FORMULAS = (
+    "count(*) FILTER (WHERE value > 0), sum(abs(value) * 2), count(DISTINCT turbine) FILTER (WHERE value > 900),"
+    " bool_or(value < -990), approx_percentile_cont(1) WITHIN GROUP (ORDER BY value)"
+)
 now = time.monotonic
 
 Panel = collections.namedtuple("Panel", "kind start end width sensor turbine site")
@@ -54,11 +60,15 @@ def sql_of(panel, stamp="trefoil_snapshot()"):
     where += " AND sensor <> 'raced'" if panel.sensor is None else f" AND sensor = 'n{panel.sensor}'"
     where += "" if panel.turbine is None else f" AND turbine = 't{panel.turbine}'"
     where += "" if panel.site is None else f" AND site = 's{panel.site}'"
+    where += " AND value > 1000" if panel.kind == "alarms" else ""
     totals = "count(*), sum(value), min(value), max(value)"
     key, measures = {
         "buckets": (f"floor(extract(epoch from time) / {panel.width}) * {panel.width}", totals),
         "turbines": ("turbine", totals),
         "latest": ("turbine", "last(value, time)"),
+        "formulas": (f"floor(extract(epoch from time) / {panel.width}) * {panel.width}", FORMULAS),
+        "alarms": ("substr(turbine, 2)::int % 4", FORMULAS if panel.width == 10 else totals),
+        "histogram": ("floor(value / 250)", totals),
     }[panel.kind]
     return f"SELECT {stamp}, site, {key}, {measures} FROM {TABLE} WHERE {where} GROUP BY 2, 3"
 
@@ -71,6 +81,8 @@ def expected(panel, values):
     window = window[: np.count_nonzero(~np.isnan(window[:, 0, 0]))]
     if not len(window):
         return {}
+    if panel.kind in GENERAL:
+        return expected_by_row(panel, window)
     if panel.kind == "buckets":
         buckets = (ORIGIN + panel.start + np.arange(len(window))) // panel.width * panel.width
         keys, starts = np.unique(buckets, return_index=True)
@@ -79,6 +91,29 @@ def expected(panel, values):
         return dict(zip(keys.tolist(), zip(np.diff([*starts, len(flat)]), *folds)))
     totals = lambda v: (v[-1].max(),) if panel.kind == "latest" else (v.size, v.sum(), v.min(), v.max())
     return {f"t{panel.turbine or i}": totals(window[:, i]) for i in range(window.shape[1])}
+
+
+def expected_by_row(panel, window):
+    """The same for the general kinds, given the values that are wanted by second, turbine and sensor."""
+    seconds, turbines, _ = np.indices(window.shape).reshape(3, -1)
+    turbines, values = turbines + (panel.turbine or 0), window.ravel()
+    if panel.kind == "alarms":
+        turbines, values = turbines[values > 1000], values[values > 1000]
+        keys = turbines % 4
+    elif panel.kind == "histogram":
+        keys = (values // 250).astype(int)
+    else:
+        keys = (ORIGIN + panel.start + seconds) // panel.width * panel.width
+    if not len(keys):
+        return {}
+    order = np.argsort(keys, kind="stable")
+    turbines, values, (keys, starts) = turbines[order], values[order], np.unique(keys[order], return_index=True)
+    add, least, greatest = (lambda of, f=f: f.reduceat(of, starts) for f in (np.add, np.minimum, np.maximum))
+    columns = [add(np.ones(len(values), int)), add(values), least(values), greatest(values)]
+    if panel.kind == "formulas" or (panel.kind, panel.width) == ("alarms", 10):
+        distinct = sum(greatest(((values > 900) & (turbines == t)) * 1) for t in range(TURBINES))
+        columns = [add((values > 0) * 1), add(abs(values) * 2), distinct, least(values) < -990, greatest(values)]
+    return dict(zip(keys.tolist(), zip(*columns)))
 
 
 class Run:
@@ -350,9 +385,15 @@ def play(run, seed, meanwhile):
         (kind, rng.choice([70, 600, 3600]), rng.choice([10, 60, 60, 300]), some(SENSORS), some(TURBINES), some(SITES))
         for kind in ["buckets"] * 10 + ["turbines"] * 4 + ["latest"] * 2
     ]
-    with ThreadPoolExecutor(SITES + 6) as pool:
+    # These have chance of their own, so that a seed's other panels and its faults stay as they were.
+    own = random.Random(f"{seed} general")
+    any_of = lambda count: own.choice([None, own.randrange(count)])
+    shapes = [(kind, own.choice([10, 60]), any_of(SENSORS), any_of(TURBINES), any_of(SITES)) for kind in GENERAL * 2]
+    general = [(kind, length, *rest) for kind, *rest in shapes for length in own.sample([70, 600, 3600], 2)]
+    with ThreadPoolExecutor(SITES + 6) as pool, ThreadPoolExecutor(3) as more:
         clients = [pool.submit(site.keep_writing) for site in sites]
         clients += [pool.submit(keep_refreshing, run, sites, dashboards, fork()) for _ in range(6)]
+        clients += [more.submit(keep_refreshing, run, sites, general, random.Random(own.random())) for _ in range(3)]
         try:
             meanwhile(fork())
         finally:

@@ -41,6 +41,18 @@ def test_refreshed_panels_give_the_oracles_answer_from_summaries_and_caches(unst
     assert counts["panels that read fewer blocks by shortcuts"] > 0.15 * counts["panels"]
 
 
+def test_refreshed_panels_with_any_keys_measures_and_conditions_give_the_oracles_answer(unstarted):
+    cluster, outcome = trial.start(unstarted()), trial.Outcome()
+    for seed in range(1, 4):
+        outcome.add(panels.GeneralPanelTrial([node.url for node in cluster.nodes], seed).run())
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+
+    counts = outcome.counts
+    assert counts["queries that return rows"] > 0.6 * counts["panels"]
+    assert counts["panels that read fewer blocks by shortcuts"] > 0.15 * counts["panels"]
+
+
 @pytest.mark.parametrize("seed", range(1, 3))
 def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, seed):
     cluster = trial.start(unstarted())

@@ -31,11 +31,13 @@ def main():
 
     sizes = {
         panels.PanelTrial: panels.QUERIES_IN_A_TRIAL,
+        panels.GeneralPanelTrial: panels.QUERIES_IN_A_TRIAL,
         trial.Trial: trial.QUERIES_IN_A_TRIAL,
         beside.StructureTrial: beside.StructureTrial.QUERIES,
         expressions.ExpressionTrial: expressions.ExpressionTrial.QUERIES,
     }
-    only = [panels.PanelTrial] * options.only_panels + [beside.StructureTrial] * options.only_structures
+    only = [panels.PanelTrial, panels.GeneralPanelTrial] * options.only_panels
+    only += [beside.StructureTrial] * options.only_structures
     only += [expressions.ExpressionTrial] * options.only_expressions
     kinds = only or list(sizes)
     each = sum(sizes[kind] for kind in kinds)

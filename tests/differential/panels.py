@@ -4,12 +4,13 @@ One query at a time seldom meets what a cache kept of another. A *panel* is aske
 with a window that follows the latest rows, now and then for other tags, or at an older snapshot.
 """
 
+import re
 from random import Random
 
 from .calls import Calls
 from .queries import bound
 from .scalars import instant
-from .sql import Expr, as_group, commas, either, order_by, quoted
+from .sql import Expr, as_group, commas, either, order_by, ours, quoted
 from .table import Table
 from .trial import LAYOUTS, Trial
 
@@ -20,6 +21,10 @@ SIZES = [4000, 8000, 12_000]
 
 class Panel:
     """All of a query but its WHERE clause, and what that usually asks for."""
+
+    #: The parts of its WHERE clause that never change.
+    conditions = ()
+    has_oracle = True
 
     def __init__(self, random, table):
         self.random, self.table = random, table
@@ -95,7 +100,7 @@ class Panel:
     def query(self, stamp, latest):
         """As it is asked at a snapshot whose rows reach the time `latest`."""
         maker = Calls(self.random, self.table, stamp, self.zone)
-        tests = []
+        maker.has_oracle, tests = self.has_oracle, list(self.conditions)
         for at, values in maker.one_of(*self.scopes[:1] * 4, self.scopes[1]).items():
             tag = self.tags[at]
             items = [maker.constant(tag, value, bare=True) for value in values]
@@ -110,12 +115,65 @@ class Panel:
         return bound(text, maker, self.ordered)
 
 
+class _Unchanging(Calls):
+    """Writes constants that mean the same in every refresh: no parameter, and no `now()`."""
+
+    def constant(self, *arguments, **options):
+        while True:
+            self.parameters.clear()
+            text = super().constant(*arguments, **options)
+            if not self.parameters and "now()" not in text:
+                return text
+
+
+class GeneralPanel(Panel):
+    """One with any keys, measures and conditions that tiles can be kept for, over windows of two lengths."""
+
+    KEEPS_ALL = re.compile(r"string_agg|nth_value|(?<!approx_)(percentile_|median)")
+
+    def __init__(self, random, table):
+        super().__init__(random, table)
+        maker = _Unchanging(random, table, 0, self.zone)
+        columns = [Expr(c.name, c.type, c.samples) for c in table.declared]
+        values = [column for column in columns if column.sql in {c.name for c in table.values}]
+        self.lengths = [self.length, self.length // 3]
+
+        keys = [maker.one_of(maker.bucket, maker.of_time)(self.time)] * maker.chance(0.6)
+        keys += [maker.one_of(tag, maker.computed([tag])) for tag in maker.some(self.tags, 0, 2)]
+        keys += [maker.computed(values)] * maker.chance(0.2)
+        some = lambda: maker.predicate(maker.one_of(maker.some(values, 1, 1), self.tags, columns))
+        self.conditions = [f"({some()})"] * maker.chance(0.4)
+        if maker.chance(0.4):
+            # Summaries can answer these, wherever the least and the greatest settle the conditions.
+            tails = [f" FILTER (WHERE {some()})" * maker.chance(0.5) for _ in range(random.randint(1, 3))]
+            calls = [self._measure(maker, maker.one_of("count", "sum", "min", "max"), it) for it in tails]
+            calls += [Expr(f"count(DISTINCT {random.choice(self.tags)}){tails[0]}", "int")] * maker.chance(0.4)
+        else:
+            drawn = (maker.aggregate(columns, SIZES[-1]) for _ in range(100))
+            calls = [it for it in drawn if not self.KEEPS_ALL.search(ours(it))][: random.randint(1, 3)]
+        if maker.chance(0.1):
+            # An estimate has no oracle, but must be the same from tiles as from a scan.
+            calls.append(Expr(f"approx_median({maker.number(values)})", "double"))
+            self.has_oracle = False
+
+        names = [Expr(f"c{n}", expr.type) for n, expr in enumerate(keys + calls)]
+        self.items = [f"{e} AS {c}" for e, c in zip([*map(as_group, keys), *calls], names)]
+        self.rest = f" GROUP BY {commas(range(1, len(keys) + 1))}" * bool(keys)
+        self.verb, self.shows_now, self.ordered = "SELECT", False, False
+
+    def query(self, stamp, latest):
+        self.length = self.random.choice(self.lengths)
+        return super().query(stamp, latest)
+
+
 class PanelTrial(Trial):
+    make_panel = Panel
+
     def make_table(self, _sizes):
         return Table(self.random, f"panels_{self.seed}", self.random.choice(SIZES), is_dense=True)
 
     def run(self):
-        panels = [Panel(Random(f"{self.seed} panel {n}"), self.table) for n in range(PANELS)]
+        panels = [self.make_panel(Random(f"{self.seed} panel {n}"), self.table) for n in range(PANELS)]
         latest = {}
         with self.begun():
             for refresh in range(REFRESHES):
@@ -137,7 +195,7 @@ class PanelTrial(Trial):
         layouts = panel.random.sample(LAYOUTS, len(LAYOUTS))
         ways = [usual | {"layout": layout} for layout in [None, *layouts]]
         ways.append(ways[-1] | {"shortcuts": "off", "plan_cache": "off"})
-        expected = self.oracle.ask(stamp, panel.zone, query.oracle_sql)
+        expected = self.oracle.ask(stamp, panel.zone, query.oracle_sql) if query.oracle else None
         if problem := self.check(query, expected, stamp, ways):
             return self.report(name, panel.zone, query, problem)
 
@@ -148,3 +206,7 @@ class PanelTrial(Trial):
         self.outcome.counts["panels"] += 1
         self.outcome.counts["panels with a cached plan"] += plan == "cached"
         self.outcome.counts["panels that read fewer blocks by shortcuts"] += read < scanned
+
+
+class GeneralPanelTrial(PanelTrial):
+    make_panel = GeneralPanel
