@@ -17,3 +17,14 @@ def test_the_operators_guide(tmp_path):
     shown = run_guide("operating.md", tmp_path)
     assert "node 4 is no longer in the cluster" in shown
     assert re.search(r"north +2950\n +south +900\n", shown)
+
+
+def test_the_guide_to_monitoring(tmp_path):
+    shown = run_guide("monitoring.md", tmp_path)
+    for result in ["trefoil_rows_written_total 1", '"message": "a query was slow"', "FROM power WHERE turbine = ?"]:
+        assert result in shown
+
+
+def test_the_guide_to_memory(tmp_path):
+    shown = run_guide("memory.md", tmp_path)
+    assert re.search(r"tiles +\| +327 ", shown) and "trefoil_memory_budget_bytes 2147483648" in shown

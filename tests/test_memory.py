@@ -1,4 +1,4 @@
-"""A query that needs more memory than it may have spills or fails clearly, and its node lives on."""
+"""A node stays within its memory. A query that needs more than it may have spills or fails clearly."""
 
 import psycopg
 import pytest

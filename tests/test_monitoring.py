@@ -2,6 +2,7 @@
 
 import json
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.error import HTTPError
 
@@ -40,7 +41,7 @@ def test_the_metrics_count_what_clients_did_and_pass_promtool(shared_cluster):
     assert total(nodes, "catalog_leader") == 1 and total(nodes, "elections_total", group="catalog") >= 1
     for name, labels in [("fsync_seconds_count", {"file": "log"}), ("fsync_seconds_count", {"file": "replica"})]:
         assert all(total([node], name, **labels) > 0 for node in nodes)
-    for name in ["stored_bytes", "memory_bytes", "cpu_seconds_total", "disk_free_bytes"]:
+    for name in ["cache_misses_total", "stored_bytes", "memory_bytes", "cpu_seconds_total", "disk_free_bytes"]:
         assert total(nodes, name) > 0, name
 
     for node in nodes:
@@ -83,12 +84,17 @@ def test_a_node_without_a_majority_still_says_what_is_wrong(cluster):
     cluster.kill(cluster.nodes[1:])
     survivor = cluster.node(1)
     wait_until(lambda: total([survivor], "groups_without_leader") == 5, "the catalog and four partitions have none")
-    with pytest.raises(psycopg.errors.CannotConnectNow):
-        survivor.sql("SELECT count(*) FROM readings")
-    assert total([survivor], "queries_total", outcome="refused") == 1
+    # Those with parameters are refused when they are prepared, and never run.
+    statements = [("SELECT count(*) FROM readings", None), ("SELECT count(*) FROM readings WHERE site = %s", ["s"])]
+    statements.append(readings.insert_statement(grid(1)))
+    with ThreadPoolExecutor() as threads:
+        errors = [attempt.exception() for attempt in [threads.submit(survivor.sql, *it) for it in statements]]
+    assert [error.sqlstate for error in errors] == ["57P03"] * 3
+    assert total([survivor], "queries_total", outcome="refused") == 2
+    assert total([survivor], "writes_total", outcome="refused") == 1
     assert total([survivor], "peers_suspected") == 2
     assert re.search(r'a query was refused .*mostly="snapshot".*FROM readings', survivor.log())
-    assert survivor.value("SELECT phase FROM system.slow_queries WHERE state = 'refused'") == "snapshot"
+    assert survivor.value("SELECT DISTINCT phase FROM system.slow_queries WHERE state = 'refused'") == "snapshot"
 
 
 def test_metrics_need_a_reader_and_a_reader_sees_only_its_own_queries(up):

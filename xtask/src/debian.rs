@@ -24,12 +24,12 @@ pub fn unpack_packages() -> Result<()> {
         return Ok(());
     }
 
-    let (lists, downloads) = (apt.join("lists"), apt.join("downloads"));
+    let (lists, downloads) = (apt.join("lists"), apt.join("archives"));
     if folder.exists() {
         fs::remove_dir_all(&folder)?;
     }
     fs::create_dir_all(lists.join("partial"))?;
-    fs::create_dir_all(&downloads)?;
+    fs::create_dir_all(downloads.join("partial"))?;
     let apt_get = |verb: &str| {
         let mut command = Command::new("apt-get");
         command.args(["-qq", verb]).current_dir(&downloads);
@@ -39,9 +39,15 @@ pub fn unpack_packages() -> Result<()> {
     };
     run(&mut apt_get("update"))?;
     let names = wanted.lines().filter_map(|line| line.split('#').next()?.split_whitespace().next());
-    run(apt_get("download").args(names))?;
+    // This fetches the packages and what they depend on, apart from whatever the system has already.
+    let only_fetch =
+        ["--download-only", "--no-install-recommends", "--yes", "-oDebug::NoLocking=1"];
+    run(apt_get("install").args(only_fetch).args(names))?;
     for package in fs::read_dir(&downloads)? {
-        run(Command::new("dpkg-deb").arg("--extract").arg(package?.path()).arg(&folder))?;
+        let package = package?.path();
+        if package.extension().is_some_and(|extension| extension == "deb") {
+            run(Command::new("dpkg-deb").arg("--extract").arg(package).arg(&folder))?;
+        }
     }
     fs::remove_dir_all(apt)?;
     Ok(fs::write(unpacked, wanted)?)

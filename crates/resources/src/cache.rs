@@ -159,6 +159,8 @@ pub struct CacheReport {
 /// A cache of any keys and values.
 trait Listed: Send + Sync {
     fn report(&self) -> CacheReport;
+    /// Its share, and its full size.
+    fn claim(&self) -> (Share, u64);
     fn scale(&self, fraction: f64);
 }
 
@@ -176,8 +178,16 @@ impl<K: Eq + Hash + Send + Sync, V: Clone + Send + Sync> Listed for Inner<K, V> 
         }
     }
 
+    fn claim(&self) -> (Share, u64) {
+        (self.share, self.full_bytes)
+    }
+
     fn scale(&self, fraction: f64) {
-        self.entries.set_capacity((self.full_bytes as f64 * fraction) as u64);
+        let bytes = (self.full_bytes as f64 * fraction) as u64;
+        // Setting it takes the lock of every shard.
+        if bytes.abs_diff(self.entries.capacity()) > self.full_bytes / 100 {
+            self.entries.set_capacity(bytes);
+        }
     }
 }
 
@@ -190,9 +200,16 @@ pub fn cache_reports() -> Vec<CacheReport> {
     listed().iter().map(|cache| cache.report()).collect()
 }
 
-/// Sets every cache's capacity to this fraction of what it was made with, and evicts what no longer fits.
-pub fn scale_caches(fraction: f64) {
-    listed().iter().for_each(|cache| cache.scale(fraction));
+/// Sets every cache's capacity to this fraction of its full size, and evicts what no longer fits. Caches that
+/// together have asked for more than their share are cut down to it.
+pub(crate) fn scale_caches(fraction: f64) {
+    let caches = listed();
+    for cache in &caches {
+        let (share, _) = cache.claim();
+        let claims = caches.iter().map(|it| it.claim()).filter(|claim| claim.0 == share);
+        let claimed: u64 = claims.map(|(_, bytes)| bytes).sum();
+        cache.scale(fraction * (share.bytes() as f64 / claimed as f64).min(1.0));
+    }
 }
 
 #[cfg(test)]

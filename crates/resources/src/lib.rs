@@ -1,6 +1,7 @@
 //! What a process has only one of: its memory, and the metrics that describe it.
 //!
 //! - [`Budget`] cuts the one `--memory` setting into a [`Share`] for each thing that holds memory.
+//! - [`Governor`] keeps the whole within the budget, including what no share counts.
 //! - [`Cache`] is the one type of cache. Each has a name, is bounded by its bytes, and counts its hits.
 //! - [`metrics`] lists everything that is counted or timed, and writes it out for Prometheus.
 //!
@@ -11,9 +12,11 @@ mod budget;
 mod cache;
 mod machine;
 pub mod metrics;
+mod pressure;
 mod usage;
 
 pub use budget::{Budget, Share};
-pub use cache::{Cache, CacheReport, cache_reports, scale_caches};
-pub use machine::available_memory;
+pub use cache::{Cache, CacheReport, cache_reports};
+pub use machine::{available_memory, page_bytes, resident_memory};
+pub use pressure::{Governor, is_short, note_worker_bytes};
 pub use usage::usage;

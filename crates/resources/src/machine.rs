@@ -1,10 +1,30 @@
-//! How much memory the machine, or the container, allows this process.
+//! How much memory the machine, or the container, allows this process, and how much it holds.
 
 use std::path::Path;
 
 /// The machine's memory, or the limit of the process's control group if that is lower. Only Linux says.
 pub fn available_memory() -> Option<u64> {
     available(|path| std::fs::read_to_string(path).ok())
+}
+
+/// The process's resident memory. Only Linux says.
+pub fn resident_memory() -> Option<u64> {
+    let pages =
+        std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse::<u64>().ok()?;
+    Some(pages * page_bytes())
+}
+
+/// The size of a page, in which `/proc` counts.
+pub fn page_bytes() -> u64 {
+    static BYTES: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+    let read = || {
+        let maps = std::fs::File::open("/proc/self/smaps").ok()?;
+        let mut lines =
+            std::io::BufRead::lines(std::io::BufReader::new(maps)).map_while(Result::ok);
+        let line = lines.find(|line| line.starts_with("KernelPageSize:"))?;
+        Some(line.split_whitespace().nth(1)?.parse::<u64>().ok()? << 10)
+    };
+    *BYTES.get_or_init(|| read().unwrap_or(4096))
 }
 
 fn available(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {

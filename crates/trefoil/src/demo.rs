@@ -186,6 +186,7 @@ fn invite(cluster: &LocalCluster, dir: &Path) {
     let url = cluster.url();
     let trefoil = std::env::args().next().unwrap_or_else(|| "trefoil".into());
     let victim = cluster.nodes.last().and_then(|node| node.pid());
+    say!("\nWatch it live, and try your own queries, at {}", style(cluster.console_url()).bold());
     say!("\n{}", style("Your turn. In another terminal:").bold());
     let ideas = [
         ("Send your own SQL to the table readings", Some(format!("trefoil sql --url {url}"))),

@@ -221,6 +221,13 @@ impl LocalCluster {
         self.living().next().unwrap_or(&self.nodes[0]).url()
     }
 
+    /// The address of the console, on the same node.
+    pub fn console_url(&self) -> String {
+        let node = self.living().next().unwrap_or(&self.nodes[0]);
+        let scheme = if node.authorities.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}/", node.ports.of(Service::Http))
+    }
+
     /// Where the first password is, if the cluster was made with one.
     pub fn password_file(&self) -> Option<PathBuf> {
         Some(self.certificates.password_file()).filter(|file| file.exists())

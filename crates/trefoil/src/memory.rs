@@ -1,7 +1,7 @@
-//! The setting `--memory`.
+//! The setting `--memory`, and the thread that holds a node to it.
 
 use anyhow::{Result, ensure};
-use trefoil_resources::{Budget, Share, available_memory};
+use trefoil_resources::{Budget, Governor, Share, available_memory, resident_memory};
 
 use crate::settings::{Size, Tuning};
 
@@ -24,6 +24,24 @@ pub fn budget(tuning: &Tuning) -> Result<Budget> {
         "--query-memory comes out of --memory, and so can be {most} at most"
     );
     Ok(budget)
+}
+
+/// Starts the thread that keeps the process within the budget that it has installed.
+pub fn start_governor() -> std::io::Result<()> {
+    let mut governor = Governor::new(Budget::current());
+    let govern = move || {
+        loop {
+            std::thread::sleep(governor.step(|| resident_memory().unwrap_or(0), purge));
+        }
+    };
+    std::thread::Builder::new().name("governor".into()).spawn(govern).map(drop)
+}
+
+/// Has the allocator give back now the free memory that it would otherwise keep for a second.
+#[allow(unsafe_code)]
+fn purge() {
+    // SAFETY: it takes no pointer, and may be called on any thread at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 /// The memory of each of so many nodes on this host.

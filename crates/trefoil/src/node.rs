@@ -51,6 +51,7 @@ pub async fn run(options: Options) -> Result<()> {
     let (security, ports) = (settings.security()?, settings.ports()?);
     let config = Config { tls: security.tls.clone(), ..settings.config()? };
     memory::budget(&settings.tuning)?.install();
+    memory::start_governor()?;
 
     let Some(data_dir) = claim::directory(&config.data_dir).await? else {
         bail!("{} is in use by a node that is still running", config.data_dir.display());

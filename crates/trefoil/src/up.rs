@@ -60,6 +60,7 @@ async fn supervise(cluster: &mut LocalCluster, dir: &Path) -> Result<()> {
     if let Some(warning) = display::redundancy_warning(cluster.nodes.len()) {
         display::warn(warning);
     }
+    say!("The console is at {}", cluster.console_url());
     match cluster.password_file() {
         Some(file) => {
             say!("The first password of the user trefoil is in {}.", file.display());

@@ -5,7 +5,10 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use trefoil_resources::Share;
+use trefoil_resources::{Share, is_short};
+
+/// While the node is short of memory, the buffers make do with this fraction of their share.
+const WHEN_SHORT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Buffers {
@@ -22,7 +25,8 @@ impl Buffers {
     }
 
     pub fn wants_flush(&self, store: &trefoil_store::Replica) -> bool {
-        store.wants_flush() || store.buffer_bytes() >= self.share()
+        store.wants_flush()
+            || store.buffer_bytes() >= self.share() / if is_short() { WHEN_SHORT } else { 1 }
     }
 
     pub fn is_full(&self, store: &trefoil_store::Replica) -> bool {

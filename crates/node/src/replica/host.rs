@@ -70,8 +70,9 @@ impl Workshop {
         cores: usize,
         copy_rate: u64,
     ) -> Self {
-        // A job takes some 40 MB, or 250 MB if it sorts a copy.
-        let slots = (cores / 4).clamp(1, 4);
+        // A job takes some 40 MB, or 250 MB if it sorts a copy. So each slot needs a GiB of the budget.
+        let gibs = (trefoil_resources::Budget::current().total() >> 30) as usize;
+        let slots = (cores / 4).min(gibs).clamp(1, 4);
         Self {
             peers,
             disk,

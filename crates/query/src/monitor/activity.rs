@@ -23,8 +23,8 @@ pub(super) struct Step {
     pub hedges: u64,
     /// Of panels, analysts' queries and writes.
     pub waits: [Buckets; 3],
-    /// By the name of the layout.
-    pub scans: BTreeMap<String, u64>,
+    /// By the names of the table and the layout.
+    pub scans: BTreeMap<(String, String), u64>,
 }
 
 impl Step {
@@ -34,8 +34,9 @@ impl Step {
             classes.map(|class| metrics::QUERIES.with([class, Outcome::Refused.name()]).get());
         let [panels, analysts] = classes.map(|class| metrics::QUERY_WAIT.with([class]).buckets());
         let mut scans = BTreeMap::new();
-        metrics::LAYOUT_SCANS
-            .each(|[_, layout], count| *scans.entry(layout.into()).or_default() += count.get());
+        metrics::LAYOUT_SCANS.each(|[table, layout], count| {
+            _ = scans.insert((table.into(), layout.into()), count.get())
+        });
         Self {
             rows: metrics::ROWS_WRITTEN.get(),
             refused: refused.iter().sum(),

@@ -30,7 +30,7 @@ pub use self::overview::Overview;
 pub(crate) use self::phase::{Phase, PhaseTimes, Stopwatch};
 pub(crate) use self::slow::SlowQuery;
 pub use self::status::{NodeStatus, ReplicaStatus};
-pub(crate) use self::totals::{Ending, Outcome, TotalsRow};
+pub(crate) use self::totals::{Ending, Outcome, TotalsRow, is_refusal};
 use crate::system::QueryReport;
 use crate::{Cluster, Engine};
 

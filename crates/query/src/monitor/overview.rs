@@ -39,6 +39,8 @@ pub struct Overview {
 struct TableView {
     name: String,
     time_column: String,
+    /// A column that an example can take the average of.
+    value_column: Option<String>,
     /// Each one's name, and the columns that it sorts by.
     layouts: Vec<(String, Vec<String>)>,
 }
@@ -83,7 +85,8 @@ struct Point {
     panel_p99: Option<f64>,
     analyst_p95: Option<f64>,
     write_p99: Option<f64>,
-    scans: BTreeMap<String, u64>,
+    /// By table, and then by layout.
+    scans: BTreeMap<String, BTreeMap<String, f64>>,
 }
 
 #[derive(Default)]
@@ -156,6 +159,11 @@ impl TableView {
         Self {
             name: table.name.clone(),
             time_column: name(&table.time),
+            value_column: table
+                .columns
+                .iter()
+                .find(|it| it.ty.sql_name() == "double precision")
+                .map(|it| it.name.clone()),
             layouts: layouts.collect(),
         }
     }
@@ -165,6 +173,10 @@ impl Point {
     fn of(number: i64, step: &Step) -> Self {
         let (rate, [panels, analysts, writes]) =
             (|count| count as f64 / STEP_SECONDS as f64, step.waits);
+        let mut scans = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for ((table, layout), &count) in &step.scans {
+            scans.entry(table.clone()).or_default().insert(layout.clone(), rate(count));
+        }
         Self {
             time: number * STEP_SECONDS,
             rows: rate(step.rows),
@@ -175,7 +187,7 @@ impl Point {
             panel_p99: panels.quantile(0.99),
             analyst_p95: analysts.quantile(0.95),
             write_p99: writes.quantile(0.99),
-            scans: step.scans.clone(),
+            scans,
         }
     }
 }

@@ -44,12 +44,14 @@ pub(crate) enum Outcome {
     Cancelled,
 }
 
+pub(crate) fn is_refusal(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Overloaded | ErrorKind::Unavailable | ErrorKind::OutOfMemory)
+}
+
 impl Outcome {
     pub fn of(error: &Error) -> Self {
         match error.kind {
-            ErrorKind::Overloaded | ErrorKind::Unavailable | ErrorKind::OutOfMemory => {
-                Self::Refused
-            }
+            _ if is_refusal(error) => Self::Refused,
             ErrorKind::Cancelled => Self::Cancelled,
             _ => Self::Failed,
         }

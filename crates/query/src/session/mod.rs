@@ -204,6 +204,25 @@ impl Session {
         statement: &Statement,
         declared: &[Option<DataType>],
     ) -> Result<Signature> {
+        let began = Instant::now();
+        // Many drivers prepare every statement, and one that is refused here is never run.
+        self.signature(statement, declared).await.inspect_err(|error| match &*statement.0 {
+            _ if !crate::monitor::is_refusal(error) => {}
+            Command::Query(query) | Command::Declare(_, query) | Command::CopyOut(query, _) => {
+                self.engine.system.queries.refuse(&query.text, &self.client, began, error);
+            }
+            Command::InsertValues(..) | Command::InsertQuery(..) | Command::CopyIn(..) => {
+                trefoil_resources::metrics::WRITES.with(["refused"]).inc();
+            }
+            _ => {}
+        })
+    }
+
+    async fn signature(
+        &self,
+        statement: &Statement,
+        declared: &[Option<DataType>],
+    ) -> Result<Signature> {
         self.check_transaction(statement)?;
         self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(Instant::now());

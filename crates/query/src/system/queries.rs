@@ -126,6 +126,22 @@ impl Queries {
         Running { queries: self.clone(), record }
     }
 
+    /// Records a query that was refused while it was being prepared, which waits only for a stamp and a worker.
+    pub fn refuse(
+        self: &Arc<Self>,
+        sql: &Arc<str>,
+        client: &Arc<Client>,
+        began: Instant,
+        error: &Error,
+    ) {
+        let (running, mut stopwatch) =
+            (self.begin(sql, &Some(client.clone())), Stopwatch::start(began));
+        let is_overloaded = error.kind == ErrorKind::Overloaded;
+        stopwatch.enter(if is_overloaded { Phase::Worker } else { Phase::Snapshot }, began);
+        running.record.progress.lock().stopwatch = stopwatch;
+        running.finish(Some(error));
+    }
+
     /// How many have begun and not ended.
     pub fn running(&self) -> usize {
         self.records.lock().running.len()

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{Pid, setpriority_process};
 use trefoil_model::{Error, ErrorKind};
-use trefoil_resources::Share;
+use trefoil_resources::{Budget, Share, note_worker_bytes, page_bytes, resident_memory};
 use trefoil_router::Class;
 
 use crate::bulk::NICENESS;
@@ -29,6 +29,8 @@ const OWN_BYTES: u64 = 8 << 20;
 const PROMPT_CPU: Duration = Duration::from_millis(200);
 /// The unit of the times in `/proc`, on every kernel that Rust supports.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
+/// `PF_FORKNOEXEC`, among the flags in `/proc/PID/stat`.
+const FORKED_FLAG: u64 = 0x40;
 
 /// A node's worker processes. Clones share them.
 #[derive(Clone, Debug, Default)]
@@ -66,6 +68,7 @@ pub(super) struct Watched {
     statement: Mutex<Option<Progress>>,
     /// Whether its priority has been lowered, which cannot be undone.
     is_demoted: AtomicBool,
+    has_own_memory: AtomicBool,
     /// Once it has been killed: what its client is to hear, if anything.
     killed: Mutex<Option<Option<Error>>>,
 }
@@ -118,6 +121,7 @@ impl WorkerProcesses {
             borrowed: AtomicUsize::default(),
             statement: Mutex::default(),
             is_demoted: AtomicBool::default(),
+            has_own_memory: AtomicBool::default(),
             killed: Mutex::default(),
         });
         self.0.all.lock().push(watched.clone());
@@ -148,16 +152,18 @@ impl Shared {
             is_dying: worker.killed.lock().is_some(),
         };
         let holdings: Vec<_> = living.iter().map(holding).collect();
-        if let Some(victim) = victim(&holdings, limit) {
+        let (own, held) =
+            (resident_memory().unwrap_or(0), holdings.iter().map(|it| it.bytes).sum());
+        note_worker_bytes(held);
+        // If the node has outgrown its own shares, the workers get only what it leaves of the budget.
+        let left = (Budget::current().total() / 20 * 19)
+            .saturating_sub(own + OWN_BYTES * living.len() as u64);
+        if let Some(victim) = victim(&holdings, limit.min(left.max(Share::Workers.bytes()))) {
             let (worker, mib) = (&living[victim], holdings[victim].bytes >> 20);
             tracing::warn!("killing worker {}, which holds {mib} MiB", worker.pid);
             worker.kill(Some(out_of_memory()));
         }
-        if !living.is_empty() {
-            let own = pages("self").map_or(0, |(resident, _)| resident);
-            let total = own + holdings.iter().map(|holding| holding.bytes).sum::<u64>();
-            self.peak_bytes.fetch_max(total, Relaxed);
-        }
+        self.peak_bytes.fetch_max(own + held, Relaxed);
         living.iter().for_each(|worker| worker.demote_if_slow());
         for worker in dead.into_iter().filter(|worker| worker.spill_dir.exists()) {
             // Removing a large file takes long, and meanwhile nobody would be watching.
@@ -215,6 +221,13 @@ impl Watched {
     }
 
     pub fn private_bytes(&self) -> u64 {
+        // For a moment after it is spawned it still has its node's memory, and would be killed for that.
+        if !self.has_own_memory.load(Relaxed) {
+            if Stat::read(format!("/proc/{}", self.pid)).is_none_or(|stat| stat.is_only_forked) {
+                return 0;
+            }
+            self.has_own_memory.store(true, Relaxed);
+        }
         pages(self.pid).map_or(0, |(resident, shared)| resident.saturating_sub(shared))
     }
 
@@ -263,24 +276,11 @@ impl Watched {
 }
 
 /// A process's resident bytes, and those of them that are backed by files.
-fn pages(process: impl std::fmt::Display) -> Option<(u64, u64)> {
+fn pages(process: u32) -> Option<(u64, u64)> {
     let text = std::fs::read_to_string(format!("/proc/{process}/statm")).ok()?;
     let mut pages = text.split(' ').skip(1).map(str::parse::<u64>);
     let mut bytes = || Some(pages.next()?.ok()? * page_bytes());
     Some((bytes()?, bytes()?))
-}
-
-/// The size of a page, in which `statm` counts.
-fn page_bytes() -> u64 {
-    static BYTES: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-    let read = || {
-        let maps = std::fs::File::open("/proc/self/smaps").ok()?;
-        let mut lines =
-            std::io::BufRead::lines(std::io::BufReader::new(maps)).map_while(Result::ok);
-        let line = lines.find(|line| line.starts_with("KernelPageSize:"))?;
-        Some(line.split_whitespace().nth(1)?.parse::<u64>().ok()? << 10)
-    };
-    *BYTES.get_or_init(|| read().unwrap_or(4096))
 }
 
 /// Some fields of the `stat` file of a process or a thread.
@@ -290,6 +290,8 @@ struct Stat {
     /// That of the children which it has reaped.
     children_cpu: Duration,
     niceness: i32,
+    /// Whether it has yet to start a program of its own.
+    is_only_forked: bool,
 }
 
 impl Stat {
@@ -303,6 +305,7 @@ impl Stat {
             cpu: ticks(14)? + ticks(15)?,
             children_cpu: ticks(16)? + ticks(17)?,
             niceness: fields.get(19 - 3)?.parse().ok()?,
+            is_only_forked: fields.get(9 - 3)?.parse::<u64>().ok()? & FORKED_FLAG != 0,
         })
     }
 }

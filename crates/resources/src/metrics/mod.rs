@@ -89,6 +89,7 @@ metrics! {
     CERTIFICATE_LEFT: Gauge[certificate] = "certificate_left_seconds", "The time until the node's certificate expires, if it has one";
     MEMORY: Gauge = "memory_bytes", "Resident memory";
     MEMORY_BUDGET: Gauge = "memory_budget_bytes", "The setting --memory";
+    MEMORY_SHORT: Seconds = "memory_short_seconds", "The time for which the node has been close to its budget";
     SHARE_SIZE: Gauge[share] = "memory_share_bytes", "The size of each share of the budget";
     SHARE_USED: Gauge[share] = "memory_share_used_bytes", "What is in use of each share";
     CACHE_HITS: Counter[cache] = "cache_hits", "Lookups that found their entry";

@@ -8,6 +8,8 @@
 //! - the rest comes from a larger pool;
 //! - when its pool is empty, one load at a time may overdraw until its batch is saved. That one
 //!   always makes progress, and gives back what it holds.
+//!
+//! While the node is short of memory, the larger pool counts as empty.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +19,8 @@ use trefoil_model::{ErrorKind, Result};
 
 const SMALL_LOAD: usize = 1 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(10);
+/// How often a large load looks whether the node is still short of memory.
+const SHORT_PAUSE: Duration = Duration::from_millis(20);
 
 /// Memory that the connections of one node share. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -66,9 +70,15 @@ impl Reservation {
         let bytes = bytes.next_multiple_of(STEP);
         let pool = if bytes <= SMALL_LOAD { &self.budget.small } else { &self.budget.large };
         let more = u32::try_from(bytes - self.bytes).unwrap_or(u32::MAX);
+        let from_pool = async {
+            while bytes > SMALL_LOAD && trefoil_resources::is_short() {
+                tokio::time::sleep(SHORT_PAUSE).await;
+            }
+            pool.clone().acquire_many_owned(more).await
+        };
         let (permit, covered) = tokio::select! {
             biased;
-            Ok(permit) = pool.clone().acquire_many_owned(more) => (permit, bytes),
+            Ok(permit) = from_pool => (permit, bytes),
             Ok(permit) = self.budget.overdraft.clone().acquire_owned() => (permit, usize::MAX),
             () = tokio::time::sleep(MAX_WAIT) => {
                 trefoil_resources::metrics::WRITES.with(["refused"]).inc();

@@ -1,0 +1,118 @@
+//! Keeps the process within its budget when the shares alone do not.
+//!
+//! The shares bound what can be counted. Much cannot be: the scratch space of flushes and merges, the dictionaries of
+//! replicas that take writes, and above all what the allocator keeps after it was freed. So a [`Governor`] is told
+//! again and again what the process really holds, and as the headroom runs out it does three things, cheapest first:
+//!
+//! 1. it has the allocator give back what is free, which costs page faults later;
+//! 2. it declares memory [short](is_short), so that buffers are flushed sooner and large loads go one at a time;
+//! 3. it shrinks every cache, and lets them grow again slowly once there is room.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use crate::{Budget, Share};
+
+/// The caches always keep this fraction of their size, since a node without them does little but read the disk.
+const LEAST_SCALE: f64 = 0.125;
+/// The fraction of their full size by which caches shrink, or grow, in a second. Freed memory takes a while to
+/// leave the process, so shrinking all at once would overshoot.
+const SHRINK_RATE: f64 = 1.0;
+const GROW_RATE: f64 = 0.05;
+/// The governor looks again before memory could have run out at this many bytes a second, within these bounds.
+const FASTEST_GROWTH: f64 = 4e9;
+const PAUSES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(1));
+
+static IS_SHORT: AtomicBool = AtomicBool::new(false);
+static WORKER_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Whether the process is close to its budget, so that whatever can wait or make do with less should.
+pub fn is_short() -> bool {
+    IS_SHORT.load(Relaxed)
+}
+
+/// Says how much memory the process's workers hold, which counts against its budget too.
+pub fn note_worker_bytes(bytes: u64) {
+    WORKER_BYTES.store(bytes, Relaxed);
+}
+
+/// Decides what to do about the memory that is in use.
+pub struct Governor {
+    total: u64,
+    /// The headroom below which memory is short.
+    reserve: u64,
+    scale: f64,
+    pause: Duration,
+}
+
+impl Governor {
+    /// A governor for this budget.
+    pub fn new(budget: &Budget) -> Self {
+        let (total, reserve) = (budget.total(), budget.of(Share::Runtime));
+        Self { total, reserve, scale: 1.0, pause: Duration::ZERO }
+    }
+
+    /// Takes one look, and says how long to wait for the next. `resident` reads the process's own memory, and
+    /// `purge` has the allocator give back what is free.
+    pub fn step(&mut self, resident: impl Fn() -> u64, purge: impl FnOnce()) -> Duration {
+        let is_short = self.decide(|| resident() + WORKER_BYTES.load(Relaxed), purge);
+        IS_SHORT.store(is_short, Relaxed);
+        crate::cache::scale_caches(self.scale);
+        crate::metrics::MEMORY_SHORT.inc_by(if is_short { self.pause.as_secs_f64() } else { 0.0 });
+        self.pause
+    }
+
+    /// Sets the scale and the pause, and says whether memory is short.
+    fn decide(&mut self, used: impl Fn() -> u64, purge: impl FnOnce()) -> bool {
+        let mut headroom = self.total.saturating_sub(used());
+        if headroom < 2 * self.reserve {
+            purge();
+            headroom = self.total.saturating_sub(used());
+        }
+        let rate = match headroom {
+            _ if headroom < self.reserve / 4 * 3 => -SHRINK_RATE,
+            _ if headroom > self.reserve / 4 * 5 => GROW_RATE,
+            _ => 0.0,
+        };
+        self.scale = (self.scale + rate * self.pause.as_secs_f64()).clamp(LEAST_SCALE, 1.0);
+        let safe = headroom.saturating_sub(self.reserve) as f64 / FASTEST_GROWTH;
+        self.pause = Duration::from_secs_f64(safe).clamp(PAUSES.0, PAUSES.1);
+        headroom < self.reserve
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    const MB: u64 = 1_000_000;
+
+    /// Runs for a minute with so many megabytes that are live, in full caches, and free but not given back. Gives
+    /// the caches' scale, whether memory is short, and whether the allocator was asked.
+    fn settle(governor: &mut Governor, live: u64, cached: u64, free: u64) -> (f64, bool, bool) {
+        let (left, mut time, mut is_short) = (Cell::new(free), Duration::ZERO, false);
+        while time < Duration::from_secs(60) {
+            let cached = (cached as f64 * governor.scale) as u64;
+            is_short = governor.decide(|| (live + cached + left.get()) * MB, || left.set(0));
+            time += governor.pause;
+        }
+        ((governor.scale * 10.0).round() / 10.0, is_short, left.get() < free)
+    }
+
+    #[test]
+    fn the_cheapest_remedy_that_is_enough_is_used_and_caches_recover() {
+        let governor = &mut Governor::new(&Budget::new(1000 * MB));
+        for (case, live, cached, free, expected) in [
+            ("there is room", 200, 300, 100, (1.0, false, false)),
+            ("the allocator holds it", 200, 300, 450, (1.0, false, true)),
+            ("it is close", 560, 300, 0, (1.0, true, false)),
+            ("caches must make room", 730, 300, 0, (0.5, true, false)),
+            ("nothing helps", 1200, 300, 0, (0.1, true, false)),
+            ("it is over", 200, 300, 0, (1.0, false, false)),
+        ] {
+            assert_eq!(settle(governor, live, cached, free), expected, "{case}");
+        }
+    }
+}
