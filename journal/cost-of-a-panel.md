@@ -100,7 +100,7 @@ These are CPU-ms, means of 15 refreshes, from two runs at different times. In th
 | `sensor LIKE 'active_power_0%'`, in which `_` is a wildcard, not grouped by sensor | 35 | 56 | nothing: it scans |
 | the same, grouped by sensor | a scan too; not timed | 7.0 | [checked on the groups](../crates/query/src/plan/native/residual.rs) |
 | `value IS NOT NULL` | 7.7 | 4.7 | the same; both are still planned in full |
-| `DISTINCT ON`, `count(DISTINCT turbine)`, a sum of averages, a pivot | 2.2, 1.4, 2.6, 2.3 | 1.4, 0.8, 1.7, 2.3 | [regrouped](../crates/query/src/template/regroup.rs) without an operator |
+| `DISTINCT ON`, `count(DISTINCT turbine)`, a sum of averages, a pivot | 2.2, 1.4, 2.6, 2.3 | 1.4, 0.8, 1.7, 2.3 | [regrouped](../crates/query/src/template/steps/regroup.rs) without an operator |
 
 **A mistake** that the test of templates caught: regrouping at first used the accumulators for many groups even where there is no key. Of no rows,
 `bool_and` then gave true instead of null, since such an accumulator supposes that each group has had a row.

@@ -188,9 +188,9 @@ too deep or as wrong. That is a short run, and the functions have been rewritten
 
 ## What is left
 
-- A filter or an aggregate that is not bounded makes the replicas send all the rows that it would have reduced. A
-  conjunction is pushed down whole or not at all.
-- A cached panel with a join, or with a window function over rows and not groups, runs in a worker each time.
+- A filter or an aggregate that is not bounded makes the replicas send all the rows that it would have reduced.
+- A conjunction was pushed down whole or not at all, and a cached panel with a join ran in a worker each time. Both
+  were [mended later](generic-plans.md).
 - The node turns an answer into text by itself. It gets the answer in pieces of a mebibyte, but one row may have 64 MiB.
 - Without `/proc`, as on macOS, workers are still killed on a cancel and still contain a crash, but only the memory pool
   limits their memory.

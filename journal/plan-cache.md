@@ -1,5 +1,7 @@
 # Planning a panel once
 
+Cutting out the `WHERE` clause, which this entry chose, has since been replaced by [generic plans](generic-plans.md).
+
 **Problem.** Once the store answers a panel from [summaries and cached tiles](shortcuts.md), what is left is
 mostly getting there: parsing, some thirty rules of the optimiser, a physical plan, and a fragment sent as
 protobuf. A query was even planned twice, once to learn that it needed a snapshot. Dashboards send plain text

@@ -96,14 +96,20 @@ def ask(shared_cluster):
     """Gives the rows of a query, and the blocks that each of its scans read."""
     shared_cluster.sql(readings.create(shards=1))
     readings.copy(shared_cluster, readings.grid(SECONDS, turbines=24, sensors=13))
+    shared_cluster.sql("""
+        CREATE TABLE watched (since timestamptz, seconds int, sensor text, team text, PRIMARY KEY (since, sensor))
+        WITH (shards = 1, layouts = 'by_time (since), by_region (since, sensor), by_sensor (sensor)')""")
+    rows = [f"('{FROM}', 300, 'x{n:03}', '{'ours' if n >= 10 else 'theirs'}')" for n in range(13)]
+    shared_cluster.sql(f"INSERT INTO watched VALUES {', '.join(rows)}")
     shared_cluster.sql("CHECKPOINT")
     with shared_cluster.connect() as connection:
         [[stamp]] = connection.execute("SELECT trefoil_snapshot()")
-        connection.execute(f"SET trefoil.snapshot = {stamp}; SET trefoil.shortcuts = off")
+        connection.execute(f"SET trefoil.snapshot = {stamp}")
         ago = f"{stamp - int(EPOCH) * 10**6} microseconds"
 
-        def ask(layout, query, parameters=None, zone="Europe/Berlin"):
+        def ask(layout, query, parameters=None, zone="Europe/Berlin", shortcuts="off"):
             connection.execute(f"SET trefoil.layout = '{layout}'; SET TimeZone = '{zone}'")
+            connection.execute(f"SET trefoil.shortcuts = {shortcuts}")
             query = query.replace("{ago}", ago)
             plan = str(connection.execute(f"EXPLAIN ANALYZE {query}", parameters).fetchall())
             blocks = [int(count) for count in re.findall(r"blocks read: (\d+)", plan)]
@@ -139,6 +145,52 @@ def test_a_join_of_two_sensors_prunes_both_by_a_condition_on_one(ask):
         SELECT corr(a.value, b.value) FROM readings a JOIN readings b ON a.turbine = b.turbine AND a.time = b.time
         WHERE a.sensor = 'x001' AND b.sensor = 'x002' AND a.time >= '{FROM}' AND a.time < '{UNTIL}'"""
     assert ask("by_time", join)[1] == [blocks, blocks]
+
+
+#: Each of these reads the sensors x010 to x012, or else the five minutes from FROM.
+JOINS = {
+    "by_sensor": [
+        "readings WHERE sensor IN (SELECT sensor FROM watched WHERE team = 'ours')",
+        "readings WHERE sensor NOT IN (SELECT sensor FROM watched WHERE team <> 'ours')",
+        "readings r WHERE EXISTS (SELECT FROM watched w WHERE w.sensor = r.sensor AND team = 'ours')",
+        "readings JOIN watched USING (sensor) WHERE team = 'ours'",
+        "watched LEFT JOIN readings USING (sensor) WHERE team = 'ours'",
+        "readings JOIN (VALUES ('x010'), ('x011'), ('x012')) AS chosen (sensor) USING (sensor)",
+        "readings JOIN (VALUES ('X010'), ('X011'), ('X012')) AS chosen (name) ON upper(sensor) = name",
+    ],
+    "by_time": [
+        "readings r JOIN watched w ON r.sensor = w.sensor AND time >= since AND time < since + (seconds - 1) * interval '1 s'",
+        f"readings, (VALUES (timestamptz '{FROM}')) AS alarm (at) WHERE time BETWEEN at AND at + interval '299 s'",
+    ],
+}
+
+
+@pytest.mark.parametrize("layout", JOINS)
+def test_the_small_side_of_a_join_prunes_the_large_one_as_a_literal_would(ask, layout):
+    rows, [blocks] = ask(layout, f"SELECT time, value FROM readings WHERE {PLAIN[layout]} ORDER BY 1, 2")
+    for source in JOINS[layout]:
+        found, read = ask(layout, f"SELECT time, value FROM {source} ORDER BY 1, 2", shortcuts="on")
+        assert (found == rows, max(read)) == (True, blocks), source
+
+
+def test_the_latest_rows_are_found_without_reading_the_past(ask):
+    _, [all_blocks] = ask("by_time", COUNT.format("true"))
+    series, columns = "turbine, sensor", "turbine, sensor, time, value"
+    numbered = f"SELECT *, row_number() OVER (PARTITION BY {series} ORDER BY time DESC) AS n FROM readings"
+    last = f"SELECT {series}, max(time) AS time FROM readings GROUP BY 1, 2"
+    expected, _ = ask("by_time", f"SELECT {columns} FROM readings WHERE time = '{at(SECONDS[-1])}' ORDER BY 1, 2")
+    for query in [
+        f"SELECT DISTINCT ON ({series}) {columns} FROM readings ORDER BY {series}, time DESC",
+        f"SELECT {columns} FROM ({numbered}) AS r WHERE n <= 1 ORDER BY 1, 2",
+        f"SELECT {columns} FROM readings JOIN ({last}) AS l USING ({series}, time) ORDER BY 1, 2",
+        f"SELECT {columns} FROM readings WHERE ({series}, time) IN ({last}) ORDER BY 1, 2",
+        f"""SELECT r.* FROM watched w, (SELECT DISTINCT turbine FROM readings) AS t, LATERAL (
+              SELECT {columns} FROM readings r WHERE r.turbine = t.turbine AND r.sensor = w.sensor
+              ORDER BY time DESC LIMIT 1) AS r ORDER BY 1, 2""",
+    ]:
+        rows, blocks = ask("by_time", query, shortcuts="on")
+        assert rows == expected, query
+        assert max(blocks) < all_blocks / 4, query
 
 
 def test_a_condition_on_tags_fails_only_for_a_series_whose_rows_are_read(shared_cluster):

@@ -32,6 +32,8 @@ class Panel:
         self.node = random.randrange(3)
         self.length = int(table.span * random.choice([0.05, 0.2, 0.5, 2]))
         self.scopes = [self._scope(), self._scope()]
+        #: Seeds the way in which most of its refreshes are spelled, so that they share a cached plan.
+        self.spelling = random.random()
         maker = Calls(random, table, None, self.zone)
         self.time, *self.tags = (Expr(c.name, c.type, c.samples) for c in table.key)
 
@@ -97,21 +99,42 @@ class Panel:
             case name:
                 return maker.total(name, x, "", tail)
 
+    def _selection(self, maker, tag, values):
+        """A join and a test, of which one selects the rows with these values of a tag."""
+        items = commas(maker.constant(tag, value, bare=True) for value in values)
+        literals = [quoted(value) if tag.type == "text" else f"({value})::bigint" for value in values]
+        # With a value twice, a join has each of its rows twice.
+        rows = commas(f"({literal})" for literal in literals + literals[: maker.chance(0.2)])
+        chosen = f"chosen_{self.tags.index(tag)}"
+        own = f"FROM {self.table.name} AS {chosen} WHERE {chosen}.{tag} IN ({items})"
+        return maker.one_of(
+            *[("", f"{tag} IN ({items})")] * 5,
+            ("", f"coalesce({tag}, {tag}) IN ({items})"),
+            ("", f"({tag}, 1) IN ({commas(f'({literal}, 1)' for literal in literals)})"),
+            ("", f"{tag} IN (SELECT x FROM (VALUES {rows}) AS {chosen} (x))"),
+            ("", f"{tag} IN (SELECT {chosen}.{tag} {own})"),
+            ("", f"{tag} NOT IN (SELECT {chosen}.{tag} {own.replace(' IN ', ' NOT IN ', 1)})"),
+            (f"JOIN (VALUES {rows}) AS {chosen} ({chosen}) ON {tag} = {chosen}.{chosen} ", None),
+            (f"JOIN (SELECT DISTINCT {chosen}.{tag} AS {chosen} {own}) AS {chosen} ON {tag} = {chosen}.{chosen} ", None),
+        )
+
     def query(self, stamp, latest):
         """As it is asked at a snapshot whose rows reach the time `latest`."""
-        maker = Calls(self.random, self.table, stamp, self.zone)
-        maker.has_oracle, tests = self.has_oracle, list(self.conditions)
-        for at, values in maker.one_of(*self.scopes[:1] * 4, self.scopes[1]).items():
-            tag = self.tags[at]
-            items = [maker.constant(tag, value, bare=True) for value in values]
-            tests.append(f"{tag} = {items[0]}" if len(items) == 1 else f"{tag} IN ({commas(items)})")
-        last = latest + maker.one_of(0, self.random.randint(-self.length, self.length) // 4)
+        random = self.random
+        maker = Calls(Random(self.spelling if random.random() < 0.8 else random.random()), self.table, stamp, self.zone)
+        scope = self.scopes[random.random() < 0.2].items()
+        selections = [self._selection(maker, self.tags[at], values) for at, values in scope]
+        joins, tests = "".join(join for join, _ in selections), [test for _, test in selections if test]
+        if len(tests) == 2 and maker.chance(0.2):
+            tests = [f"({' OR '.join(tests)})"]
+        maker.has_oracle, tests = self.has_oracle, [*tests, *self.conditions]
+        last = latest + random.choice([0, random.randint(-self.length, self.length) // 4])
         low, high = (maker.constant(self.time, time) for time in (last - self.length, last))
         closed = [f"time BETWEEN {low} AND {high}", f"time >= {low} AND time < {high}"]
         tests.append(maker.one_of(*closed, f"time > {low}"))
         items = self.items + [f"{either('now()', instant(stamp))} AS as_of"] * self.shows_now
-        where = " AND ".join(self.random.sample(tests, len(tests)))
-        text = f"{self.verb} {commas(items)} FROM {self.table.name} WHERE {where}{self.rest}"
+        where = " AND ".join(maker.random.sample(tests, len(tests)))
+        text = f"{self.verb} {commas(items)} FROM {self.table.name} {joins}WHERE {where}{self.rest}"
         return bound(text, maker, self.ordered)
 
 

@@ -22,6 +22,8 @@ class Relation:
     ordered: bool = False
     #: Whether it ends with an ORDER BY or a LIMIT, and so can take no other.
     closed: bool = False
+    #: The time column, if it selects straight from the table. A bare LIMIT then takes the earliest rows.
+    time: Expr | None = None
 
     def __str__(self):
         where = " AND ".join(f"({condition})" for condition in self.conditions)
@@ -168,7 +170,8 @@ class _Maker(Calls):
             ordered = self.chance(0.8)
             self.has_oracle &= ordered
         keys = [f"{column}{self.direction()}" for column in self.some(sortable) if ordered]
-        sql, rows = f"{select}{order_by(keys, sortable)}", select.rows
+        ties = [select.time] * bool(select.time and not ordered) + sortable
+        sql, rows = f"{select}{order_by(keys, ties)}", select.rows
         if limited:
             rows = most or self.one_of(1, 3, 10, 100)
             sql += f" LIMIT {rows}" + self.one_of("", "", "", " OFFSET 1", " OFFSET 7")
@@ -184,7 +187,9 @@ class _Maker(Calls):
         items, columns = self.listed(
             [self.expression(source.columns) for _ in range(self.random.randint(1, 5))]
         )
-        return Relation(f"SELECT {items} FROM {source}", columns, source.rows)
+        is_stored = depth == 0 and len(source.columns) == len(self.table.declared)
+        time = source.columns[self.table.declared.index(self.table.time)] if is_stored else None
+        return Relation(f"SELECT {items} FROM {source}", columns, source.rows, time=time)
 
     def distinct(self, depth, _outermost):
         source = self.source(depth)

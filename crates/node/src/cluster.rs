@@ -110,6 +110,15 @@ impl Cluster for ClusterHandle {
         partitions.iter().map(threshold).collect()
     }
 
+    fn last_write(&self, partitions: &[PartitionId], stamp: Stamp) -> Stamp {
+        let ledger = self.catalog.ledger.read();
+        let last = |&partition: &PartitionId| match ledger.threshold(partition, stamp) {
+            Threshold::Write(last) | Threshold::Stamp(last) => last,
+            Threshold::Fence(_) => stamp,
+        };
+        partitions.iter().map(last).max().unwrap_or_default()
+    }
+
     async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View> {
         let replica = self.host.replica(partition).await?;
         if !replica.counts_for(self.leaders.peers.me) {

@@ -117,6 +117,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// the catalog of that stamp's snapshot, which this node has taken.
     fn thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold>;
 
+    /// A stamp that no write to these partitions is above, of those that a snapshot at `stamp` sees.
+    fn last_write(&self, _partitions: &[PartitionId], stamp: Stamp) -> Stamp {
+        stamp
+    }
+
     /// This node's replica of a partition: once it has reached `threshold`, or as it is now.
     /// Fails with `Unavailable` if it is missing, or does not get there soon.
     async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View>;

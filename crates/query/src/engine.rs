@@ -1,6 +1,6 @@
 //! Takes a node's queries, and has each run where that is safe.
 //!
-//! A query that differs from earlier ones only in its `WHERE` clause takes its plan from a
+//! A query that differs from earlier ones only in the literals of its conditions takes its plan from a
 //! `template`, and if that is `bounded` it runs here. Any other is planned (`plan`) and run by a
 //! `worker` process. Either way it takes one snapshot, and its scans are routed and sent to replicas
 //! (`leaf`). What is left above them may run in `stages` across nodes.
@@ -25,21 +25,25 @@ use trefoil_store::Cache;
 
 use crate::admission::Admission;
 use crate::bulk::{self, Bulk};
-use crate::execution::{Execution, needs_worker};
+use crate::execution::Execution;
 use crate::failure::contain;
 use crate::host::Statement;
 use crate::leaf::{Buckets, Dispatcher, Scanner};
 use crate::memory::QueryMemory;
 use crate::monitor::{Monitor, Phase};
+use crate::plan::joins::Rewrites;
 use crate::plan::logical::Planner;
 use crate::plan::statement::Wanted;
 use crate::plan::states::States;
 use crate::stages::Relay;
 use crate::system::{Queries, System};
-use crate::template::{Declaration, Key, PlanCache, Shape, Sighting, Template, Venue};
+use crate::template::{
+    Arguments, Declaration, Declined, Key, PlanCache, Rehearsal, Run, Shape, Slot, Template,
+};
 use crate::worker::{self, Job, Order, Pool, Report, Task};
 use crate::{
-    Audit, Cluster, Query, STACK_BYTES, Settings, Snapshot, WorkerCommand, WorkerProcesses, recency,
+    Audit, Cluster, Distribute, Query, STACK_BYTES, Settings, Snapshot, WorkerCommand,
+    WorkerProcesses, recency,
 };
 
 /// A query with more than this in its parameters is not bound to a template in the node.
@@ -176,10 +180,8 @@ impl Engine {
 
     /// Fails if one of these queries does not parse.
     pub async fn check_syntax(&self, mut queries: Vec<&Query>, settings: &Settings) -> Result<()> {
-        let zone = settings.time_zone.as_str().into();
-        let template =
-            |query: &Query| self.plans.template(&Key::new(query.shape.as_ref()?, &zone, &[])?);
-        queries.retain(|query| template(query).is_none());
+        let slot = |query: &Query| self.plans.get(&Key::new(query.shape.as_ref()?, settings, &[])?);
+        queries.retain(|query| !matches!(slot(query), Some(Slot::Rehearsed(_) | Slot::Ready(_))));
         if queries.is_empty() {
             return Ok(());
         }
@@ -251,11 +253,11 @@ impl Engine {
             running.enter(Phase::Planning);
             let statement =
                 Arc::new(Statement { engine: self.clone(), settings: settings.clone(), run });
-            let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
-            let zone = settings.time_zone.as_str().into();
-            let keyed = shape.and_then(|it| Some((it, Key::new(it, &zone, &parameters)?)));
+            let may_share = settings.plan_cache && settings.distribute != Distribute::On;
+            let shape = query.shape.as_ref().filter(|_| may_share);
+            let keyed = shape.and_then(|it| Some((it, Key::new(it, settings, &parameters)?)));
             let mut start =
-                Start { statement, query, parameters, keyed, native: true, is_outdated: false };
+                Start { statement, query, parameters, keyed, native: true, rehearse: None };
             let starting = async {
                 match self.run_here(&mut start).await? {
                     Some(answer) => Ok(answer),
@@ -273,39 +275,61 @@ impl Engine {
         running.unless_cancelled(answer).await.inspect_err(|error| running.finish(Some(error)))
     }
 
-    /// Runs a query from its template, if the node has one that will do.
-    async fn run_here(&self, start: &mut Start<'_>) -> Result<Option<Answer>> {
+    /// Runs a query from its template, if the node has one that will do, or can now build one.
+    async fn run_here(self: &Arc<Self>, start: &mut Start<'_>) -> Result<Option<Answer>> {
         let Start { statement, parameters, .. } = start;
-        let Some((shape, key)) = &start.keyed else { return Ok(None) };
-        let Some(template) = self.plans.template(key) else { return Ok(None) };
-        if parameters.iter().map(ScalarValue::size).sum::<usize>() > MAX_BOUND_BYTES {
+        let (settings, bytes) = (&statement.settings, parameters.iter().map(ScalarValue::size));
+        let is_small = bytes.sum::<usize>() <= MAX_BOUND_BYTES;
+        let Some((shape, key)) = start.keyed.as_ref().filter(|_| is_small) else { return Ok(None) };
+        let (slot, rewrites) = (self.plans.get(key), Rewrites::allowed_by(settings));
+        start.rehearse = slot.is_none().then_some(rewrites);
+        if matches!(slot, None | Some(Slot::Unfit)) {
             return Ok(None);
         }
-        let snapshot = statement.wait(Phase::Snapshot, self.snapshot(&statement.settings)).await?;
-        let Some(bound) = template.bind(shape, parameters, &snapshot) else {
-            start.is_outdated = template.entry_at(&snapshot).is_none();
-            return Ok(None);
+        let snapshot = statement.wait(Phase::Snapshot, self.snapshot(settings)).await?;
+        let template = match slot {
+            Some(Slot::Ready(template)) => Some(template),
+            Some(Slot::Rehearsed(rehearsal)) if rehearsal.holds_at(&snapshot) => {
+                let lesson =
+                    (Shape::clone(shape), key.clone(), parameters.clone(), snapshot.clone());
+                Box::pin(self.learn(statement.clone(), rehearsal, lesson)).await?
+            }
+            _ => {
+                start.rehearse = Some(rewrites);
+                None
+            }
         };
-        statement.note_cached();
+        let Some(template) = template else { return Ok(None) };
+        let states = self.states.in_zone(&settings.time_zone)?;
+        let arguments = Arguments::new(shape, parameters, &snapshot, &states.zone)?;
         let mut execution = Execution {
             host: statement.clone(),
             bulk: self.bulk.clone(),
-            states: self.states.in_zone(&statement.settings.time_zone)?,
-            distribute: statement.settings.distribute,
+            states,
+            distribute: settings.distribute,
             snapshot: Some(snapshot),
             wanted: Wanted::Rows,
             native: true,
+            rewrites,
         };
-        let answer = template.answer(bound, &mut execution).await;
+        let mut run = Run { arguments, execution: &mut execution, caches: Some(&self.plans.runs) };
+        let answer = run.answer(&template).await;
         start.native = execution.native;
-        match answer {
-            Err(error) if error == needs_worker() => Ok(None),
-            answer => answer.map(Some),
-        }
+        start.rehearse = match answer {
+            Ok(answer) => {
+                statement.note_cached();
+                return Ok(Some(answer));
+            }
+            Err(Declined::Failed(error)) => return Err(error),
+            Err(Declined::Outdated) => Some(rewrites),
+            Err(Declined::Misjudged(fewer)) => Some(fewer),
+            Err(Declined::Unsuited) => None,
+        };
+        Ok(None)
     }
 
     async fn run_in_worker(self: &Arc<Self>, start: &mut Start<'_>) -> Result<Answer> {
-        let has_template = |(_, key): &(_, Key)| self.plans.template(key).is_some();
+        let has_template = |(_, key): &(_, Key)| self.plans.get(key).is_some();
         let had_template = start.keyed.as_ref().is_some_and(has_template);
         start.statement.run.iter().for_each(|(_, pass)| pass.leave_gate());
         let mut place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
@@ -324,29 +348,22 @@ impl Engine {
             pass.join_analysts(price).await?;
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
-        let Start { statement, query, parameters, keyed, native, is_outdated } = &*start;
-        let sighting = keyed.as_ref().map(|(_, key)| self.plans.sight(key, *is_outdated));
+        let Start { statement, query, parameters, keyed, native, rehearse } = &*start;
         let task = Task::Run {
             parameters: worker::encode_scalars(parameters)?,
-            sighting: sighting.unwrap_or(Sighting::First),
+            rehearse: *rehearse,
             native: *native,
         };
         let order = Order::Query(query.text.clone(), statement.settings.clone().into(), task);
         let job = self.workers.start(place, order, Some(statement.clone()));
         let mut job = statement.wait(Phase::Worker, job).await?;
         loop {
-            match (job.next().await?, keyed, job.snapshot()) {
-                (Some(Report::Rehearsed(Venue::Node)), Some((shape, key)), Some(snapshot)) => {
-                    let lesson = (Shape::clone(shape), key.clone(), parameters.clone(), snapshot);
-                    self.learn(statement.clone(), lesson).await?;
+            match (job.next().await?, keyed) {
+                (Some(Report::Rehearsed(rehearsal)), Some((_, key))) => {
+                    let slot = rehearsal.map_or(Slot::Unfit, |it| Slot::Rehearsed(it.into()));
+                    self.plans.insert(key.clone(), slot);
                 }
-                (Some(Report::Rehearsed(venue)), Some((_, key)), _) => {
-                    self.plans.decline(key.clone(), venue);
-                }
-                (Some(Report::Planned { columns, is_cached }), ..) => {
-                    if is_cached {
-                        statement.note_cached();
-                    }
+                (Some(Report::Planned { columns }), _) => {
                     let schema = worker::decode_schema(&columns)?;
                     return Ok(Answer { schema, batches: batches_of(job) });
                 }
@@ -355,27 +372,27 @@ impl Engine {
         }
     }
 
-    /// Builds the template that a worker has just built from the same things.
+    /// Builds the template that a worker has built from the same things.
     async fn learn(
         self: &Arc<Self>,
         statement: Arc<Statement>,
+        rehearsal: Arc<Rehearsal>,
         (shape, key, parameters, snapshot): (Shape, Key, Vec<ScalarValue>, Snapshot),
-    ) -> Result<()> {
-        let (engine, (done, ended)) = (self.clone(), tokio::sync::oneshot::channel::<()>());
+    ) -> Result<Option<Arc<Template>>> {
+        let (engine, (done, built)) = (self.clone(), tokio::sync::oneshot::channel());
         let build = move || {
             let states = engine.states.in_zone(&statement.settings.time_zone).ok()?;
-            let planner = Planner::new(&states, &*statement, Some(&snapshot));
-            let build = || Template::build(&shape, &parameters, &planner, &states);
-            engine.plans.keep(key, &snapshot, build);
-            done.send(()).ok()
+            let planner = Planner::new(&states, &*statement, Some(&snapshot)).generic();
+            let template = rehearsal.repeat(&shape, &parameters, &planner).map(Arc::new);
+            engine.plans.insert(key, template.clone().map_or(Slot::Unfit, Slot::Ready));
+            done.send(template?).ok()
         };
         // A thread of its own holds up no panel, and has more stack than the worker had.
         std::thread::Builder::new()
             .name("template".into())
             .stack_size(2 * STACK_BYTES)
             .spawn(build)?;
-        let _ = ended.await;
-        Ok(())
+        Ok(built.await.ok())
     }
 
     async fn snapshot(&self, settings: &Settings) -> Result<Snapshot> {
@@ -392,8 +409,8 @@ struct Start<'a> {
     keyed: Option<(&'a Shape, Key)>,
     /// Unless the store has declined its aggregates.
     native: bool,
-    /// Whether its template is of a table that has since been defined anew.
-    is_outdated: bool,
+    /// If it needs a new template, how far that may rewrite its joins.
+    rehearse: Option<Rewrites>,
 }
 
 /// The rows that a worker sends. A task takes them, so that a short answer frees its worker whether

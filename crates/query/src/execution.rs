@@ -10,7 +10,8 @@ use std::time::Instant;
 use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use datafusion::execution::TaskContext;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::{self, BoxStream};
@@ -26,10 +27,14 @@ use crate::leaf::{FEW_GROUPS, Route, TotalsExec};
 use crate::operators::with_stand_ins;
 use crate::plan::bind::names;
 use crate::plan::edge::Edge;
+use crate::plan::fill::Filler;
+use crate::plan::inputs::{self, Input};
+use crate::plan::joins::{self, Rewrites, Sizes};
 use crate::plan::logical::Planner;
 use crate::plan::size::{self, Size};
 use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
+use crate::plan::table::UserTable;
 use crate::plan::{native, subqueries, table};
 use crate::stages::Staging;
 use crate::{Answer, Distribute, Snapshot, bounded};
@@ -48,6 +53,7 @@ pub(crate) struct Execution {
     pub wanted: Wanted,
     /// Whether the store is offered the aggregates that it can work out. It may decline.
     pub native: bool,
+    pub rewrites: Rewrites,
 }
 
 /// One routing of a query, and the physical plan for it.
@@ -74,7 +80,7 @@ impl Execution {
             let value = cursor.only_value().await?;
             earlier_routes.append(&mut cursor.earlier_routes);
             earlier_routes.append(&mut cursor.attempt.routes);
-            plan = subqueries::substitute(plan, &subquery, &value).map_err(from_datafusion)?;
+            plan = subqueries::substitute(plan, &subquery, &lit(value)).map_err(from_datafusion)?;
         }
         let mut cursor = self.open(plan).await?;
         cursor.earlier_routes.splice(..0, earlier_routes);
@@ -100,11 +106,85 @@ impl Execution {
         Answer { schema, batches: stream::try_unfold(cursor, next).boxed() }
     }
 
+    fn planner(&self) -> Planner<'_> {
+        Planner::new(&self.states, &*self.host, self.snapshot.as_ref())
+    }
+
     async fn open(self, plan: LogicalPlan) -> Result<Cursor> {
-        let plan = Planner::new(&self.states, &*self.host, self.snapshot.as_ref())
-            .optimize(plan)
-            .map_err(from_datafusion)?;
-        self.open_optimized(plan).await
+        let plan = self.planner().optimize(plan).map_err(from_datafusion)?;
+        let sizes = self.sizes(std::slice::from_ref(&plan), &Some).await?;
+        let (mut allowed, mut earlier_routes) = (self.rewrites, Vec::new());
+        let plan = loop {
+            match self.run_small_sides(plan.clone(), &sizes, allowed, &mut earlier_routes).await? {
+                Ok(plan) => break plan,
+                Err(fewer) => allowed = fewer,
+            }
+        };
+        let mut cursor = self.open_optimized(plan).await?;
+        cursor.earlier_routes.splice(..0, earlier_routes);
+        Ok(cursor)
+    }
+
+    /// How large the scans are of those plans whose joins may be rewritten. `fill` gives a predicate's
+    /// placeholders their values, if it can.
+    pub async fn sizes(
+        &self,
+        plans: &[LogicalPlan],
+        fill: &(dyn Fn(Expr) -> Option<Expr> + Sync),
+    ) -> Result<Sizes> {
+        let mut scans = Vec::new();
+        for plan in plans.iter().filter(|it| self.rewrites > Rewrites::None && joins::has_any(it)) {
+            scans.extend(table::scans_of(plan).into_iter().filter_map(|scan| {
+                let table = UserTable::of(&scan)?.clone();
+                let predicates = unnormalize_cols(scan.filters).into_iter().filter_map(fill);
+                Some((scan.table_name, table.split(predicates.collect()).0, table))
+            }));
+        }
+        let routes = scans.iter().map(|(_, filter, table)| {
+            self.host.route(&table.entry, filter, None, table.stamp, false)
+        });
+        let mut sizes = Sizes::default();
+        for ((name, ..), route) in scans.iter().zip(try_join_all(routes).await?) {
+            sizes.note(name.table(), route.rows);
+        }
+        Ok(sizes)
+    }
+
+    /// Rewrites a plan's joins, runs their small sides, and fills in what those give. If their rows
+    /// are not as was assumed, this says how far the joins can be rewritten instead.
+    async fn run_small_sides(
+        &self,
+        plan: LogicalPlan,
+        sizes: &Sizes,
+        allowed: Rewrites,
+        routes: &mut Vec<Arc<Route>>,
+    ) -> Result<Result<LogicalPlan, Rewrites>> {
+        let (mut inputs, mut outcomes) = (Vec::new(), Vec::<Vec<ScalarValue>>::new());
+        let plan = joins::rewrite(plan, sizes, allowed, &mut inputs).map_err(from_datafusion)?;
+        if !plan.transformed {
+            return Ok(Ok(plan.data));
+        }
+        let filled = |plan, outcomes: &[Vec<ScalarValue>]| {
+            let plan = self.planner().optimize_analyzed(plan);
+            let value = |placeholder: &_| inputs::value_of(placeholder, outcomes).cloned();
+            plan.and_then(|plan| Filler::new(&value).plan(plan)).map_err(from_datafusion)
+        };
+        for Input { plan, purpose } in inputs {
+            let mut cursor = self.clone().open_optimized(filled(plan, &outcomes)?).await?;
+            let schema = cursor.plan.schema().inner().clone();
+            let batches = stream::try_unfold(&mut cursor, |cursor| async move {
+                Ok(cursor.next_rows().await?.map(|batch| (batch, cursor)))
+            });
+            let rows = inputs::collect(&schema, batches.boxed()).await?;
+            routes.append(&mut cursor.earlier_routes);
+            routes.append(&mut cursor.attempt.routes);
+            let Some(rows) = rows else { return Ok(Err(Rewrites::None)) };
+            match purpose.outcome(&rows).map_err(from_datafusion)? {
+                Ok(values) => outcomes.push(values),
+                Err(fewer) => return Ok(Err(fewer)),
+            }
+        }
+        filled(plan.data, &outcomes).map(Ok)
     }
 
     async fn open_optimized(self, plan: LogicalPlan) -> Result<Cursor> {
@@ -248,10 +328,7 @@ impl Cursor {
             Some(batch) if batch.num_rows() == 1 && self.next_rows().await?.is_none() => {
                 ScalarValue::try_from_array(batch.column(0), 0)
             }
-            Some(_) => {
-                let message = "a subquery that is used as a value returned more than one row";
-                return Err(ErrorKind::Cardinality.error(message));
-            }
+            Some(_) => return Err(inputs::too_many_rows()),
         };
         value.map_err(from_datafusion)
     }

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use trefoil_catalog::TableEntry;
-use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp};
+use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp};
 use trefoil_router::{Class, Kind};
 
 use crate::admission::Pass;
@@ -45,6 +45,12 @@ pub(crate) trait Host: SystemTables {
     /// Brings the routes' tallies up to date.
     async fn refresh(&self, _routes: &[Arc<Route>]) -> Result<()> {
         Ok(())
+    }
+
+    /// See [`Cluster::last_write`](crate::Cluster::last_write). It gives none if the query is to use
+    /// no earlier results.
+    fn last_write(&self, _partitions: &[PartitionId], _stamp: Stamp) -> Option<Stamp> {
+        None
     }
 
     /// Whether this is a worker. Only a worker may run a plan on several threads, or in stages.
@@ -124,6 +130,11 @@ impl SystemTables for Statement {
 
 #[async_trait]
 impl Host for Statement {
+    fn last_write(&self, partitions: &[PartitionId], stamp: Stamp) -> Option<Stamp> {
+        let is_usual = self.settings.shortcuts && self.settings.layout.is_none();
+        is_usual.then(|| self.engine.cluster().last_write(partitions, stamp))
+    }
+
     async fn route(
         &self,
         entry: &Arc<TableEntry>,

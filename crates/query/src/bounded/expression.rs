@@ -5,21 +5,23 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema};
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::common::ScalarValue;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, InListExpr, Literal};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use serde::{Deserialize, Serialize};
 
 use super::rules::{self, Argument, NUMERIC};
-use super::text::expanded_bytes;
+use super::text::{expanded_bytes, longest};
+use crate::dialect::{ELEMENT, POSITION};
 
 const MAX_DEPTH: usize = 24;
 /// For each row: the operations, the bytes that they make, and the copies of the row's own text.
 const MAX_OPERATIONS: usize = 1024;
 const MAX_BYTES: usize = 16 << 10;
 const MAX_COPIES: usize = 32;
-/// The constants in all `IN` lists together, which are looked up and not compared one by one.
-const MAX_LISTED_BYTES: usize = 1 << 20;
+/// The constants in all `IN` lists and lookups together, which are not compared one by one.
+const MAX_LISTED_BYTES: usize = 3 << 20;
 /// What a value of a fixed width counts as.
 const FIXED_BYTES: usize = 16;
 
@@ -152,6 +154,35 @@ impl Footprint {
         self.longest_numeric = self.longest_numeric.max(self.operator_numeric);
     }
 
+    /// An empty footprint, for a step that is given what this one's operators made, and measures it.
+    pub fn successor(&self) -> Self {
+        Self::default().after(self)
+    }
+
+    /// The same, if its input may also come from another's operators.
+    pub fn after(self, other: &Self) -> Self {
+        let longest = other.longest_numeric.max(other.operator_numeric);
+        Self { longest_numeric: self.longest_numeric.max(longest), ..self }
+    }
+
+    /// The size of a lookup's value. It searches its arrays, and takes one element.
+    fn lookup(&mut self, call: &ScalarFunctionExpr, input: &Schema, depth: usize) -> Option<Size> {
+        let ((keys, arrays), mut widest) = (call.args().split_at(call.args().len() / 2), 0);
+        for key in keys {
+            let size = self.value(key, input, depth - 1)?;
+            self.make(size)?;
+        }
+        for array in arrays {
+            let constant = array.downcast_ref::<Literal>()?.value();
+            let ScalarValue::List(array) = constant else { return None };
+            self.listed_bytes += super::constant_bytes(constant);
+            widest = widest.max(longest(array.values()));
+        }
+        (self.listed_bytes <= MAX_LISTED_BYTES).then_some(())?;
+        let size = Size::of(FIXED_BYTES + if is_fixed(call.return_type()) { 0 } else { widest });
+        self.make(size).map(|()| size)
+    }
+
     fn note_numeric(&mut self, bytes: usize) -> usize {
         self.operator_numeric = self.operator_numeric.max(bytes);
         bytes
@@ -182,9 +213,14 @@ impl Footprint {
             };
             return (bytes <= MAX_BYTES).then_some(Size::of(bytes));
         }
+        if let Some(call) = expr.downcast_ref::<ScalarFunctionExpr>()
+            && [POSITION.name(), ELEMENT.name()].contains(&call.name())
+        {
+            return self.lookup(call, input, depth);
+        }
         let mut operands = expr.children();
         if let Some(list) = expr.downcast_ref::<InListExpr>()
-            && let Some(bytes) = constant_bytes(list.list())
+            && let Some(bytes) = listed_bytes(list.list())
         {
             self.listed_bytes += bytes;
             (self.listed_bytes <= MAX_LISTED_BYTES).then_some(())?;
@@ -210,7 +246,7 @@ impl Footprint {
 }
 
 /// The memory of some expressions, if all are constants of a fixed width or texts.
-fn constant_bytes(list: &[Expression]) -> Option<usize> {
+fn listed_bytes(list: &[Expression]) -> Option<usize> {
     let bytes = |item: &Expression| {
         let value = item.downcast_ref::<Literal>()?.value();
         (is_fixed(&value.data_type()) || is_text(&value.data_type())).then(|| value.size())
@@ -218,7 +254,7 @@ fn constant_bytes(list: &[Expression]) -> Option<usize> {
     list.iter().map(bytes).sum()
 }
 
-pub(super) fn is_fixed(ty: &DataType) -> bool {
+pub(crate) fn is_fixed(ty: &DataType) -> bool {
     ty.is_primitive() || matches!(ty, DataType::Boolean | DataType::Null)
 }
 

@@ -36,8 +36,8 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use trefoil_model::Filter;
 
-pub(crate) use self::expression::Footprint;
-pub(crate) use self::text::expanded_bytes;
+pub(crate) use self::expression::{Footprint, is_fixed};
+pub(crate) use self::text::{constant_bytes, expanded_bytes, widest_row};
 use crate::leaf::ScanExec;
 
 /// Protobuf decodes at most a hundred nested messages. An operator takes two, an expression three.
@@ -106,14 +106,39 @@ pub(crate) fn plan(top: &LogicalPlan) -> Option<Footprint> {
     Some(footprint)
 }
 
+/// What the topmost node of a plan adds to a footprint, if it is bounded for each row that it is given.
+/// How many rows a join may make of those is for its caller to check.
+pub(crate) fn step(mut footprint: Footprint, node: &LogicalPlan) -> Option<Footprint> {
+    match node {
+        LogicalPlan::Join(join) => {
+            let both = join.left.schema().join(join.right.schema()).ok()?;
+            let keys = join.on.iter().flat_map(|(left, right)| [left, right]);
+            for expr in keys.chain(&join.filter) {
+                footprint.add_key(&lower(expr, &both)?, both.as_arrow())?;
+            }
+        }
+        LogicalPlan::Union(_) => {}
+        _ => add_step(&mut footprint, node)?,
+    }
+    Some(footprint)
+}
+
 /// An expression as it is run, and judged. Making that evaluates nothing.
 pub(crate) fn lower(expr: &Expr, input: &DFSchema) -> Option<Arc<dyn PhysicalExpr>> {
+    try_lower(expr, input).ok()
+}
+
+/// The same, with the reason if there is none.
+pub(crate) fn try_lower(
+    expr: &Expr,
+    input: &DFSchema,
+) -> datafusion::common::Result<Arc<dyn PhysicalExpr>> {
     // Each new one builds a whole set of options.
     static PROPS: LazyLock<ExecutionProps> = LazyLock::new(|| ExecutionProps {
         config_options: Some(Arc::default()),
         ..ExecutionProps::new()
     });
-    create_physical_expr(expr, input, &PROPS, &PhysicalPlanningContext::default()).ok()
+    create_physical_expr(expr, input, &PROPS, &PhysicalPlanningContext::default())
 }
 
 fn add_step(all: &mut Footprint, step: &LogicalPlan) -> Option<()> {
@@ -185,7 +210,7 @@ fn keys_in(item: &Expr) -> Option<Vec<&Expr>> {
     (count <= MAX_GROUPING_SETS).then(|| sets.distinct_expr())
 }
 
-/// The expression with a null for each parameter. A template has one only for `now()`.
+/// The expression with a null for each placeholder. It is judged again once it has their values.
 fn filled(expr: &Expr) -> Option<Expr> {
     let filled = expr.clone().transform_up(|expr| match &expr {
         Expr::Placeholder(parameter) if let Some(field) = &parameter.field => {

@@ -162,6 +162,7 @@ fn growth(name: &str, arguments: &[Argument], result: &DataType) -> Option<usize
         _ if is_among(LINEAR, name) => Some(1),
         // Beside a time, a short constant is a unit or a zone.
         _ if has_time && is_fixed(result) && arguments.iter().all(Argument::is_small) => Some(1),
+        ("like_escape" | "similar_to_escape", _) => Some(FORMAT_GROWTH),
         ("to_char", [format]) => format.is_name().then_some(FORMAT_GROWTH),
         _ if is_among(LINEAR_IN_FIRST, name) => {
             rest.iter().all(Argument::is_small).then_some(CASE_GROWTH)

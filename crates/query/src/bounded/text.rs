@@ -1,7 +1,8 @@
 //! How large texts and patterns really are, once what they share or repeat is written out.
 
-use arrow::array::{Array, ArrayRef, AsArray, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, make_array};
 use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 use regex_syntax::hir::{Hir, HirKind};
 
 const MAX_PATTERN_BYTES: usize = 1024;
@@ -45,11 +46,26 @@ pub(crate) fn expanded_bytes(column: &ArrayRef) -> usize {
     values.saturating_add(rows)
 }
 
-/// The bytes of the longest of a dictionary's values.
-fn longest(values: &ArrayRef) -> usize {
-    match values.as_string_view_opt() {
-        Some(texts) => texts.lengths().max().unwrap_or(0) as usize,
-        None => (0..values.len()).map(|at| expanded_bytes(&values.slice(at, 1))).max().unwrap_or(0),
+/// The bytes of the longest of some values.
+pub(super) fn longest(values: &ArrayRef) -> usize {
+    match values.data_type() {
+        DataType::Utf8View => values.as_string_view().lengths().max().unwrap_or(0) as usize,
+        DataType::Utf8 => values.as_string::<i32>().offsets().lengths().max().unwrap_or(0),
+        ty if super::is_fixed(ty) => ty.primitive_width().unwrap_or(1),
+        _ => (0..values.len()).map(|at| expanded_bytes(&values.slice(at, 1))).max().unwrap_or(0),
+    }
+}
+
+/// No row of a batch takes more bytes than this.
+pub(crate) fn widest_row(rows: &RecordBatch) -> usize {
+    rows.columns().iter().map(|column| size_of::<u128>() + longest(column)).sum()
+}
+
+/// About the memory of a constant.
+pub(crate) fn constant_bytes(constant: &ScalarValue) -> usize {
+    match constant {
+        ScalarValue::List(list) => size_of::<ScalarValue>() + expanded_bytes(list.values()),
+        other => other.size(),
     }
 }
 

@@ -24,6 +24,7 @@ pub(crate) use scalar::bucket::Bucket;
 pub(crate) use scalar::builtin::called;
 pub(crate) use scalar::epoch;
 pub(crate) use scalar::float::{CANONICAL, RANK};
+pub(crate) use scalar::lookup::{ELEMENT, POSITION, held_as};
 pub(crate) use scalar::nested::BYTES;
 pub(crate) use scalar::rows::{POSITIONS, SAMPLE, SERIES, SHIFTABLE, SINGLE};
 

@@ -33,6 +33,8 @@ use datafusion::physical_plan::{
     ReplaceChildrenOptions,
 };
 
+pub(crate) use window::with_results;
+
 type Plan = Arc<dyn ExecutionPlan>;
 type Batches = SendableRecordBatchStream;
 

@@ -71,7 +71,7 @@ pub(super) fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Ba
 }
 
 /// The partitions that lie between these rows, with a further column for each call.
-fn with_results(
+pub(crate) fn with_results(
     rows: &RecordBatch,
     starts: &[usize],
     calls: &[Arc<dyn WindowExpr>],

@@ -18,7 +18,7 @@ use trefoil_model::{Filter, Table, Tag, TimeRange};
 
 use super::tag_set::{Cut, Intervals, Side};
 use super::{band, monotone};
-use crate::dialect::called;
+use crate::dialect::{POSITION, called};
 use crate::leaf::tag_tests;
 
 const NO_TIME: TimeRange = TimeRange { first: i64::MAX, last: i64::MIN };
@@ -40,6 +40,7 @@ pub(crate) fn boxed(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, 
         }
         all = all.and(cover);
     }
+    residual.retain(|_| !all.time.is_empty());
     let tags = all.tags.into_iter().map(|(column, set)| (column, set.into())).collect();
     let bands = residual.iter().filter_map(|predicate| band::of(table, predicate)).collect();
     (Filter { time: all.time, tags, bands, tests: Vec::new() }, residual)
@@ -148,12 +149,19 @@ impl Keys<'_> {
                 let values = list.list.iter().map(Expr::as_literal).collect::<Option<Vec<_>>>()?;
                 self.any_of(&list.expr, &values)?.negated_if(list.negated)
             }
+            Expr::IsNotNull(position) => self.among(position)?,
+            Expr::IsNull(position) => self.among(position)?.negated_if(true),
             Expr::Like(like) => self.like(like)?.negated_if(like.negated),
             other => self.pattern(called(other)?)?,
         })
     }
 
     fn comparison(&self, key: &Expr, op: Operator, value: &ScalarValue) -> Option<Cover> {
+        use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        // This is what the bounds of an empty subquery come to.
+        if value.is_null() && matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq) {
+            return Some(Cover::time(NO_TIME).loosely());
+        }
         if let Some(column) = self.tag_column(key) {
             return Some(Cover::tag(column, tags_where(op, tag(value)?)?));
         }
@@ -173,6 +181,25 @@ impl Keys<'_> {
         values.sort_by(|a, b| a.partial_cmp(b).unwrap_or(Ordering::Equal));
         let from = self.comparison(key, Operator::GtEq, values.first()?)?;
         Some(from.and(self.comparison(key, Operator::LtEq, values.last()?)?).loosely())
+    }
+
+    /// The rows whose keys a lookup finds. Many keys are better left to a test, which is one constant.
+    fn among(&self, position: &Expr) -> Option<Cover> {
+        const MAX_POINTS: usize = 128;
+        let (_, arguments) = called(position).filter(|(name, _)| *name == POSITION.name())?;
+        let (keys, lists) = arguments.split_at(arguments.len() / 2);
+        let points = |(key, list): (&Expr, &Expr)| {
+            let ScalarValue::List(list) = list.as_literal()? else { return None };
+            let items = list.iter().next()?.filter(|items| items.len() <= MAX_POINTS)?;
+            let tags =
+                (0..items.len()).map(|at| tag(&ScalarValue::try_from_array(&items, at).ok()?));
+            Some(Cover::tag(
+                self.tag_column(key)?,
+                Intervals::points(tags.collect::<Option<Vec<_>>>()?),
+            ))
+        };
+        let cover = keys.iter().zip(lists).filter_map(points).reduce(Cover::and)?;
+        Some(if keys.len() == 1 { cover } else { cover.loosely() })
     }
 
     fn like(&self, like: &Like) -> Option<Cover> {

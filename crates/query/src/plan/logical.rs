@@ -54,6 +54,8 @@ pub(crate) struct Planner<'a> {
     snapshot: Option<&'a Snapshot>,
     /// Those of the connection, without which `pg_catalog` cannot be read.
     settings: Option<&'a Settings>,
+    /// Whether the plan is for a template, and so must not depend on the snapshot's time.
+    is_generic: bool,
     aliases: Arc<AliasGenerator>,
     needs: Cell<Needs>,
     one_pass: Cell<bool>,
@@ -66,12 +68,30 @@ impl<'a> Planner<'a> {
         snapshot: Option<&'a Snapshot>,
     ) -> Self {
         let (aliases, needs, one_pass) = Default::default();
-        Self { states, system, snapshot, settings: None, aliases, needs, one_pass }
+        Self {
+            states,
+            system,
+            snapshot,
+            settings: None,
+            is_generic: false,
+            aliases,
+            needs,
+            one_pass,
+        }
     }
 
     /// The same planner, for a plan that only one connection will use.
     pub fn for_connection(self, settings: &'a Settings) -> Self {
         Self { settings: Some(settings), ..self }
+    }
+
+    /// The same planner, for a text with blanks, whose plan many queries will use.
+    pub fn generic(self) -> Self {
+        Self { is_generic: true, ..self }
+    }
+
+    pub fn is_generic(&self) -> bool {
+        self.is_generic
     }
 
     /// What the names that were met so far call for, even if planning then failed.
@@ -256,7 +276,7 @@ impl ContextProvider for Planner<'_> {
 
 impl OptimizerConfig for Planner<'_> {
     fn query_execution_start_time(&self) -> Option<DateTime<Utc>> {
-        DateTime::from_timestamp_micros(self.snapshot?.now())
+        DateTime::from_timestamp_micros(self.snapshot.filter(|_| !self.is_generic)?.now())
     }
 
     fn alias_generator(&self) -> &Arc<AliasGenerator> {

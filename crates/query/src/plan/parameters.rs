@@ -5,6 +5,7 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast};
 
 /// The most that the PostgreSQL protocol can bind.
@@ -41,6 +42,11 @@ pub(crate) fn infer(plan: &LogicalPlan, declared: &[Option<DataType>]) -> Result
         })
     })?;
     Ok(types.into_iter().map(|ty| ty.unwrap_or(DataType::Utf8)).collect())
+}
+
+/// Which of the client's parameters a placeholder is, counting from zero, if it is one.
+pub(crate) fn position(placeholder: &Placeholder) -> Option<usize> {
+    placeholder.id.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)
 }
 
 /// The types to plan with, for these values.

@@ -101,10 +101,13 @@ impl Visitor for Gate {
     }
 
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Error> {
-        if let TableFactor::Table { name, args: None, .. } = table
-            && let [ObjectNamePart::Identifier(name)] = &name.0[..]
-        {
-            self.reads_table |= !self.cte_names.contains(&name.value.to_lowercase());
+        if let TableFactor::Table { name, args: None, .. } = table {
+            let folded = |part: &ObjectNamePart| part.as_ident().map(|it| it.value.to_lowercase());
+            self.reads_table |= match &Vec::from_iter(name.0.iter().filter_map(folded))[..] {
+                [name] => !self.cte_names.contains(name),
+                [.., schema, _] => schema == "public",
+                [] => false,
+            };
         }
         ControlFlow::Continue(())
     }

@@ -6,10 +6,10 @@
 
 use std::sync::Arc;
 
+use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 
 /// One such subquery that has no other inside it, if the plan has any.
 pub(crate) fn innermost(plan: &LogicalPlan) -> Result<Option<Arc<LogicalPlan>>> {
@@ -35,11 +35,11 @@ pub(crate) fn innermost(plan: &LogicalPlan) -> Result<Option<Arc<LogicalPlan>>> 
 pub(crate) fn substitute(
     plan: LogicalPlan,
     subquery: &LogicalPlan,
-    value: &ScalarValue,
+    value: &Expr,
 ) -> Result<LogicalPlan> {
     let replace = |expr| match expr {
         Expr::ScalarSubquery(scalar) if *scalar.subquery == *subquery => {
-            Ok(Transformed::yes(lit(value.clone())))
+            Ok(Transformed::yes(value.clone()))
         }
         other => Ok(Transformed::no(other)),
     };

@@ -31,9 +31,11 @@ pub(crate) struct UserTable {
     pub entry: Arc<TableEntry>,
     pub stamp: Stamp,
     pub zone: Arc<str>,
+    /// In a template's run: its filter, which the scan's own predicates can only narrow in time.
+    within: Option<Filter>,
     schema: SchemaRef,
     /// Once the plan is optimised: which of its [`scans`] this is, and the predicates left after its filter.
-    place: usize,
+    pub place: usize,
     residual: Option<Vec<Expr>>,
     /// After that: where it goes.
     route: Option<Arc<Route>>,
@@ -68,9 +70,66 @@ impl UserTable {
         let time = &mut fields[entry.table.time];
         let ty = DataType::Timestamp(TimeUnit::Microsecond, Some(zone.clone()));
         *time = Arc::new(Field::new(time.name(), ty, false));
-        let (schema, (place, residual, route)) =
-            (Arc::new(Schema::new(fields)), Default::default());
-        Self { entry, stamp, zone, schema, place, residual, route }
+        let schema = Arc::new(Schema::new(fields));
+        Self { entry, stamp, zone, within: None, schema, place: 0, residual: None, route: None }
+    }
+
+    pub fn placed(&self, place: usize) -> Self {
+        Self { place, ..self.clone() }
+    }
+
+    pub fn within(self, filter: Filter) -> Self {
+        Self { within: Some(filter), ..self }
+    }
+
+    /// The filter of a scan with these predicates, and those of them that remain to be checked.
+    pub fn split(&self, predicates: Vec<Expr>) -> (Filter, Vec<Expr>) {
+        if let Some(within) = &self.within {
+            let (own, residual) = filter::boxed(&self.entry.table, &self.zone, &predicates);
+            return (Filter { time: within.time.intersect(own.time), ..within.clone() }, residual);
+        }
+        let (filter, residual) = filter::split(&self.entry.table, &self.zone, &predicates);
+        match bounded::is_small_filter(&filter) {
+            true => (filter, residual),
+            false => (Filter { time: filter.time, ..Filter::default() }, predicates),
+        }
+    }
+
+    /// The columns that a scan must read, and the operators that check its residual predicates and
+    /// leave its `projection`. They read what `leaf` makes of those columns and their bare scan.
+    pub fn filtered(
+        &self,
+        projection: Option<&Vec<usize>>,
+        residual: &[Expr],
+        leaf: impl FnOnce(&[usize], Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan>,
+    ) -> Result<(Vec<usize>, Arc<dyn ExecutionPlan>)> {
+        let all = || (0..self.schema.fields().len()).collect();
+        let mut columns = projection.cloned().unwrap_or_else(all);
+        let wanted = columns.len();
+        for column in residual.iter().flat_map(Expr::column_refs) {
+            let position = self.schema.index_of(&column.name)?;
+            if !columns.contains(&position) {
+                columns.push(position);
+            }
+        }
+        let schema = Arc::new(self.schema.project(&columns)?);
+        let mut plan = leaf(&columns, Arc::new(ScanExec::placeholder(schema.clone())));
+
+        // Those that the replicas may run have a filter of their own, which can move there.
+        let (mut footprint, mut groups) = (Footprint::default(), [Vec::new(), Vec::new()]);
+        let fields = DFSchema::try_from(schema.clone())?;
+        for predicate in residual {
+            let predicate = bounded::try_lower(predicate, &fields)?;
+            let is_bounded = footprint.try_add(&predicate, &schema);
+            groups[usize::from(!is_bounded)].push(predicate);
+        }
+        let mut groups = groups.into_iter().filter_map(conjunction_opt).peekable();
+        while let Some(predicate) = groups.next() {
+            let projection = groups.peek().is_none().then(|| (0..wanted).collect());
+            let filter = FilterExecBuilder::new(predicate, plan).apply_projection(projection)?;
+            plan = Arc::new(filter.build()?);
+        }
+        Ok((columns, plan))
     }
 
     /// The table that a scan reads, unless it reads something else.
@@ -88,6 +147,18 @@ impl UserTable {
     }
 }
 
+/// All of a plan's scans, those of its subqueries included.
+pub(crate) fn scans_of(plan: &LogicalPlan) -> Vec<TableScan> {
+    let mut scans = Vec::new();
+    let walk = plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            scans.push(scan.clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    walk.map_or(Vec::new(), |_| scans)
+}
+
 /// The plan's scans of users' tables, in the order in which [`with_routes`] takes their routes.
 pub(crate) fn scans(plan: &LogicalPlan) -> Result<Vec<PlannedScan>> {
     let mut scans = Vec::new();
@@ -95,12 +166,7 @@ pub(crate) fn scans(plan: &LogicalPlan) -> Result<Vec<PlannedScan>> {
         if let LogicalPlan::TableScan(scan) = node
             && let Some(table) = UserTable::of(scan)
         {
-            let predicates = unnormalize_cols(scan.filters.iter().cloned());
-            let (filter, residual) = filter::split(&table.entry.table, &table.zone, &predicates);
-            let (filter, residual) = match bounded::is_small_filter(&filter) {
-                true => (filter, residual),
-                false => (Filter { time: filter.time, ..Filter::default() }, predicates),
-            };
+            let (filter, residual) = table.split(unnormalize_cols(scan.filters.iter().cloned()));
             let table = UserTable { place: scans.len(), residual: Some(residual), ..table.clone() };
             scans.push(PlannedScan { table, filter, grouping: None });
         }
@@ -197,48 +263,14 @@ impl TableProvider for UserTable {
         _predicates: &[Expr],
         _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let route = self.route.as_ref().ok_or_else(unrouted)?;
-        let all = || (0..self.schema.fields().len()).collect();
-        let mut columns = projection.cloned().unwrap_or_else(all);
-        let wanted = columns.len();
-        let residual = self.residual.as_ref().ok_or_else(unrouted)?;
-        for column in residual.iter().flat_map(Expr::column_refs) {
-            let position = self.schema.index_of(&column.name)?;
-            if !columns.contains(&position) {
-                columns.push(position);
-            }
-        }
-
-        let schema = Arc::new(self.schema.project(&columns)?);
-        let source = Source {
-            stamp: self.stamp,
-            filter: route.filter.clone(),
-            columns,
-            zone: self.zone.clone(),
+        let (route, residual) =
+            self.route.as_ref().zip(self.residual.as_ref()).ok_or_else(unrouted)?;
+        let leaf = |columns: &[usize], rows| -> Arc<dyn ExecutionPlan> {
+            let (filter, zone) = (route.filter.clone(), self.zone.clone());
+            let source = Source { stamp: self.stamp, filter, columns: columns.into(), zone };
+            Arc::new(LeafExec::new(source, rows, route, state.config().target_partitions()))
         };
-        let leaf = LeafExec::new(
-            source,
-            Arc::new(ScanExec::placeholder(schema.clone())),
-            route,
-            state.config().target_partitions(),
-        );
-
-        // Those that the replicas may run have a filter of their own, which can move there.
-        let (mut footprint, mut groups) = (Footprint::default(), [Vec::new(), Vec::new()]);
-        let fields = DFSchema::try_from(schema.clone())?;
-        for predicate in residual {
-            let predicate = state.create_physical_expr(predicate.clone(), &fields)?;
-            let is_bounded = footprint.try_add(&predicate, &schema);
-            groups[usize::from(!is_bounded)].push(predicate);
-        }
-        let mut groups = groups.into_iter().filter_map(conjunction_opt).peekable();
-        let mut plan: Arc<dyn ExecutionPlan> = Arc::new(leaf);
-        while let Some(predicate) = groups.next() {
-            let projection = groups.peek().is_none().then(|| (0..wanted).collect());
-            let filter = FilterExecBuilder::new(predicate, plan).apply_projection(projection)?;
-            plan = Arc::new(filter.build()?);
-        }
-        Ok(plan)
+        Ok(self.filtered(projection, residual, leaf)?.1)
     }
 }
 

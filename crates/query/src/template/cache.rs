@@ -4,71 +4,51 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use serde::{Deserialize, Serialize};
 use trefoil_model::Table;
+use trefoil_resources::{Cache, Share};
 
-use super::recent::Recent;
-use super::{Shape, Template};
-use crate::{PreparedQuery, Snapshot};
+use super::{Rehearsal, Shape, Template};
+use crate::{PreparedQuery, Settings, Snapshot};
 
-/// The memory for each of the two, about.
-const CAPACITY_BYTES: usize = 32 << 20;
-/// About what an entry takes beside its text, and a plan for each byte of that.
-const ENTRY_BYTES: usize = 512;
-const PLAN_BYTES_PER_BYTE: usize = 100;
+/// About what an entry takes beside its text and its plan.
+pub(super) const ENTRY_BYTES: u64 = 512;
 
-/// All that a template depends on, but for the definition of its table.
+/// All that a template depends on, but for the definitions of its tables.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Key {
     text: Arc<str>,
     zone: Arc<str>,
-    /// The parameters that are not the condition's. Equal values can differ in type.
-    parameters: Vec<(DataType, ScalarValue)>,
+    /// Without them, joins are not rewritten.
+    shortcuts: bool,
+    types: Vec<DataType>,
+    /// The values of the parameters that are outside its conditions.
+    values: Vec<ScalarValue>,
 }
 
 impl Key {
-    pub fn new(shape: &Shape, zone: &Arc<str>, parameters: &[ScalarValue]) -> Option<Self> {
-        let is_small = |value: &&ScalarValue| value.size() <= ENTRY_BYTES;
-        let typed = |&at: &usize| {
-            parameters.get(at).filter(is_small).map(|it| (it.data_type(), it.clone()))
-        };
-        let parameters = shape.parameters.iter().map(typed).collect::<Option<_>>()?;
-        Some(Self { text: shape.text.clone(), zone: zone.clone(), parameters })
+    pub fn new(shape: &Shape, settings: &Settings, parameters: &[ScalarValue]) -> Option<Self> {
+        let is_small = |value: &&ScalarValue| value.size() as u64 <= ENTRY_BYTES;
+        let value = |&at: &usize| parameters.get(at).filter(is_small).cloned();
+        let values = shape.parameters.iter().map(value).collect::<Option<_>>()?;
+        let types = parameters.iter().map(ScalarValue::data_type).collect();
+        let (zone, shortcuts) = (settings.time_zone.as_str().into(), settings.shortcuts);
+        Some(Self { text: shape.text.clone(), zone, shortcuts, types, values })
     }
 
-    fn bytes(&self) -> usize {
-        self.text.len() + ENTRY_BYTES * (1 + self.parameters.len())
+    fn bytes(&self) -> u64 {
+        let types = size_of_val(&self.types[..]);
+        (self.text.len() + types) as u64 + ENTRY_BYTES * (1 + self.values.len() as u64)
     }
 }
 
-/// How often a node has seen a query like this one, which tells its worker what to do about a template.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Sighting {
-    /// Nothing. A query that can have no template is always treated so.
-    First,
-    /// Build one, and say whether the node can do the same.
-    Second,
-    /// Use one of the worker's own, since the node has none that will do.
-    Later,
-}
-
-/// Where a query's template can be used.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Venue {
-    /// It has none.
-    Nowhere,
-    Workers,
-    /// In the node as well.
-    Node,
-}
-
+/// What a node knows of the queries with one key.
 #[derive(Clone)]
-enum Slot {
-    /// Most queries that are not panels are never seen again, so the first sight builds nothing.
-    SeenOnce,
+pub(crate) enum Slot {
+    /// They can have no template.
     Unfit,
-    /// It has a template, but only workers may use it.
-    InWorkers,
+    /// A worker has built one. Most queries that are not panels never come again, so the node waits
+    /// for the next before it does the same.
+    Rehearsed(Arc<Rehearsal>),
     Ready(Arc<Template>),
 }
 
@@ -76,7 +56,6 @@ enum Slot {
 #[derive(PartialEq, Eq, Hash)]
 pub(crate) struct Declaration {
     text: Arc<str>,
-    outline: Arc<str>,
     zone: Arc<str>,
     /// The types that the client gave its parameters.
     declared: Vec<Option<DataType>>,
@@ -84,13 +63,7 @@ pub(crate) struct Declaration {
 
 impl Declaration {
     pub fn new(shape: &Shape, zone: &Arc<str>, declared: &[Option<DataType>]) -> Self {
-        let Shape { text, outline, .. } = shape;
-        Self {
-            text: text.clone(),
-            outline: outline.clone(),
-            zone: zone.clone(),
-            declared: declared.into(),
-        }
+        Self { text: shape.text.clone(), zone: zone.clone(), declared: declared.into() }
     }
 }
 
@@ -102,66 +75,34 @@ pub(crate) struct Description {
 
 impl Description {
     pub fn at(&self, snapshot: &Snapshot) -> Option<PreparedQuery> {
-        let stands = |table| super::entry_of(table, snapshot).is_some();
-        self.tables.iter().all(stands).then(|| self.prepared.clone())
+        super::are_current(&self.tables, snapshot).then(|| self.prepared.clone())
     }
 }
 
 pub(crate) struct PlanCache {
-    templates: Recent<Key, Slot>,
-    descriptions: Recent<Declaration, Arc<Description>>,
+    templates: Cache<Key, Slot>,
+    descriptions: Cache<Declaration, Arc<Description>>,
+    /// For the runs of all templates.
+    pub runs: super::RunCaches,
 }
 
 impl PlanCache {
     pub fn new() -> Self {
-        Self { templates: Recent::new(CAPACITY_BYTES), descriptions: Recent::new(CAPACITY_BYTES) }
-    }
-
-    pub fn template(&self, key: &Key) -> Option<Arc<Template>> {
-        match self.templates.get(key)? {
-            Slot::Ready(template) => Some(template),
-            Slot::SeenOnce | Slot::Unfit | Slot::InWorkers => None,
+        let sixteenth = Share::Plans.bytes() / 16;
+        Self {
+            templates: Cache::new("templates", Share::Plans, 5 * sixteenth, 8 << 10),
+            descriptions: Cache::new("statement_types", Share::Plans, sixteenth, 2 << 10),
+            runs: super::RunCaches::new(4 * sixteenth, 2 * sixteenth),
         }
     }
 
-    /// In a node: notes that a query is going to a worker, and says how often it has before.
-    /// A template that is outdated must be rehearsed again.
-    pub fn sight(&self, key: &Key, is_outdated: bool) -> Sighting {
-        match self.templates.get(key) {
-            None => {
-                self.templates.insert(key.clone(), Slot::SeenOnce, key.bytes());
-                Sighting::First
-            }
-            Some(Slot::Unfit) => Sighting::First,
-            Some(Slot::SeenOnce) => Sighting::Second,
-            Some(_) if is_outdated => Sighting::Second,
-            Some(_) => Sighting::Later,
-        }
+    pub fn get(&self, key: &Key) -> Option<Slot> {
+        self.templates.get(key)
     }
 
-    /// In a node: notes that a query's template is not to be built here.
-    pub fn decline(&self, key: Key, venue: Venue) {
-        let slot = if venue == Venue::Nowhere { Slot::Unfit } else { Slot::InWorkers };
-        let bytes = key.bytes();
+    pub fn insert(&self, key: Key, slot: Slot) {
+        let bytes = key.bytes() + if let Slot::Ready(it) = &slot { it.bytes() } else { 0 };
         self.templates.insert(key, slot, bytes);
-    }
-
-    /// The template for a query at `snapshot`. Unless that is known, it is what `build` gives.
-    pub fn keep(
-        &self,
-        key: Key,
-        snapshot: &Snapshot,
-        build: impl FnOnce() -> Option<Template>,
-    ) -> Option<Arc<Template>> {
-        let template = match self.templates.get(&key) {
-            Some(Slot::Unfit) => return None,
-            Some(Slot::Ready(known)) if known.entry_at(snapshot).is_some() => return Some(known),
-            _ => build().map(Arc::new),
-        };
-        let plan_bytes = usize::from(template.is_some()) * PLAN_BYTES_PER_BYTE * key.text.len();
-        let bytes = key.bytes() + plan_bytes;
-        self.templates.insert(key, template.clone().map_or(Slot::Unfit, Slot::Ready), bytes);
-        template
     }
 
     pub fn description(&self, declaration: &Declaration) -> Option<Arc<Description>> {
@@ -177,8 +118,7 @@ impl PlanCache {
     ) {
         let columns =
             declaration.declared.len() + prepared.parameters.len() + prepared.schema.fields().len();
-        let bytes =
-            declaration.text.len() + declaration.outline.len() + ENTRY_BYTES * (1 + columns);
+        let bytes = declaration.text.len() as u64 + ENTRY_BYTES * (2 + columns as u64) / 2;
         let description = Description { tables, prepared: prepared.clone() };
         self.descriptions.insert(declaration, Arc::new(description), bytes);
     }

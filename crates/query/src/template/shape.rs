@@ -1,31 +1,38 @@
-//! A query's text, with its `WHERE` clause cut out.
+//! A query's text, with the literals of its conditions taken out.
 //!
-//! This reads only tokens, and knows nothing of what the clause belongs to. It leaves a marker in
-//! its place, and it is the ordinary planner that then shows the marker to be a condition on a scan.
+//! This reads only tokens. Each literal in a `WHERE`, `ON` or `VALUES` clause is replaced by a
+//! [blank](crate::dialect::typing::blanks), which the planner types just as it would the literal but
+//! cannot see into. Which literals are taken out therefore decides how widely a plan is shared, and
+//! never what it means. Where the grammar needs a literal, the text fails to parse and has no template.
 
+use std::fmt::Write;
 use std::sync::Arc;
 
-use super::condition::Condition;
+use crate::dialect::typing::blanks::Blank;
 use crate::session::{Lexer, Token};
 
 /// Longer queries are not worth keeping.
-const MAX_BYTES: usize = 16 << 10;
-/// The text that the marker tests for null: Unicode's invisible separator.
-pub(super) const MARK: &str = "\u{2063}";
+const MAX_BYTES: usize = 32 << 10;
+const MAX_NUMBER_BYTES: usize = 40;
+/// A text that is the same as one of the first so many literals gets the same blank.
+const MAX_SHARED: usize = 16;
 
-/// The words that can follow a `WHERE` clause, and cannot continue it.
-const CLAUSES: &[&str] = &["group", "having", "window", "order", "limit", "offset", "fetch"];
+const CONDITIONS: &str = "where on values";
+/// The words that end a condition.
+const CLAUSES: &str =
+    "select join group having window qualify order limit offset fetch union intersect except";
+/// The words whose brackets hold the modifiers of a type.
+const TYPES: &str =
+    "numeric decimal varchar char character varying float time timestamp timestamptz";
+const UNITS: &str = "year month week day hour minute second";
 
 /// What queries that can share a plan have in common, and what one of them has of its own.
 #[derive(Clone, Debug)]
 pub(crate) struct Shape {
-    /// The query, with the marker in place of the condition.
-    pub(super) text: Arc<str>,
-    /// The first `WHERE` clause that is simple enough, if any is.
-    pub(super) condition: Option<Condition>,
-    /// That clause without the contents of its literals, which decide no type.
-    pub(super) outline: Arc<str>,
-    /// The parameters that `text` still has.
+    /// The query, with a blank for each of the literals.
+    pub text: Arc<str>,
+    pub(super) literals: Arc<[Box<str>]>,
+    /// The parameters that it has outside its conditions, whose values are planned with.
     pub(super) parameters: Vec<usize>,
 }
 
@@ -33,59 +40,86 @@ impl Shape {
     /// The shape of a `SELECT`.
     pub fn of(sql: &str) -> Option<Self> {
         let mut lexer = Lexer::new(sql);
-        if sql.len() > MAX_BYTES || sql.contains(MARK) {
-            return None;
-        }
-        lexer.any_of(&["select", "with"])?;
-        let (mut cut, mut parameters, mut opens) = (None, Vec::new(), false);
+        lexer.any_of(&["select", "with"]).filter(|_| sql.len() <= MAX_BYTES)?;
+        let (mut text, mut copied) = (String::with_capacity(sql.len()), 0);
+        let (mut literals, mut parameters) = (Vec::<Box<str>>::new(), Vec::new());
+        // Whether the tokens are within a condition, here and outside each open bracket.
+        let (mut is_condition, mut outside) = (false, Vec::new());
+        let (mut previous, mut is_signed) = (Token::End, false);
         loop {
-            let token = lexer.next().ok()?;
-            match token {
+            let start = lexer.next_start().ok()?;
+            let (token, start) = (lexer.next().ok()?, sql.len() - start.len());
+            let literal = match &token {
                 Token::End => break,
-                Token::Parameter(parameter) => parameters.push(parameter),
-                // After a bracket, it is an aggregate's `FILTER`.
-                Token::Word(word)
-                    if word.eq_ignore_ascii_case("where") && !opens && cut.is_none() =>
-                {
-                    let mut ahead = lexer;
-                    if let Some(condition) = Condition::read(&mut ahead).filter(|_| ends(ahead)) {
-                        let before = &sql[..sql.len() - lexer.rest().len()];
-                        let after = ahead.rest().trim_ascii_start();
-                        let text = [before, " '", MARK, "' IS NULL ", after].concat();
-                        cut = Some((text, condition, outline(ahead.since(lexer))));
-                        lexer = ahead;
-                    }
+                // It would be taken for a blank.
+                Token::Symbol(b'$') => return None,
+                Token::Symbol(b'(') => {
+                    outside.push(is_condition);
+                    is_condition &= !is_among(TYPES, &previous);
+                    None
                 }
-                _ => {}
+                Token::Symbol(b')') => {
+                    is_condition = outside.pop()?;
+                    None
+                }
+                Token::Word(_) if is_among(CONDITIONS, &token) => {
+                    // These are `FILTER (WHERE` and `DISTINCT ON`, which belong to the select list.
+                    let is_filter = previous == Token::Symbol(b'(') && is_among("where", &token);
+                    is_condition = !is_filter && !is_among("distinct", &previous);
+                    None
+                }
+                Token::Word(_) => {
+                    is_condition = is_condition && !is_among(CLAUSES, &token);
+                    None
+                }
+                &Token::Parameter(parameter) if !is_condition => {
+                    parameters.push(parameter);
+                    None
+                }
+                _ if !is_condition || sql[..start].ends_with(is_prefix) => None,
+                Token::Text(literal) if sql[start..].starts_with('\'') => {
+                    let has_unit = is_among(UNITS, &lexer.peek().ok()?);
+                    (!has_unit).then_some((Blank::Text, &**literal))
+                }
+                // A number's sign is part of it, and decides its type.
+                &Token::Number(digits) if !is_signed && !lexer.touches_word() => {
+                    blank_for(digits).map(|blank| (blank, digits))
+                }
+                _ => None,
+            };
+            if let Some((blank, literal)) = literal {
+                // The planner is to see that a subquery has the same condition as its query.
+                let is_same = |known: &str| blank == Blank::Text && known == literal;
+                let known = literals.iter().take(MAX_SHARED).position(|known| is_same(known));
+                let name = blank.name(known.unwrap_or(literals.len()));
+                write!(text, "{} {name} ", &sql[copied..start]).ok()?;
+                copied = sql.len() - lexer.rest().len();
+                literals.extend(known.is_none().then(|| literal.into()));
             }
-            opens = token == Token::Symbol(b'(');
+            is_signed = token == Token::Symbol(b'-') || is_signed && token == Token::Symbol(b'(');
+            previous = token;
         }
-        let (text, condition, outline) = match cut {
-            Some((text, condition, outline)) => (text.into(), Some(condition), outline.into()),
-            None => (sql.into(), None, Arc::default()),
-        };
-        Some(Self { text, condition, outline, parameters })
+        text.push_str(&sql[copied..]);
+        Some(Self { text: text.into(), literals: literals.into(), parameters })
     }
 }
 
-fn outline(condition: &str) -> String {
-    let (mut lexer, mut outline) = (Lexer::new(condition), String::with_capacity(condition.len()));
-    loop {
-        let before = lexer;
-        outline.push_str(match lexer.next() {
-            Ok(Token::Text(_)) => " ''",
-            Ok(Token::Number(_)) => " 0",
-            Ok(Token::End) | Err(_) => return outline,
-            Ok(_) => lexer.since(before),
-        });
-    }
+fn is_among(words: &str, token: &Token) -> bool {
+    matches!(token, Token::Word(word) if words.split(' ').any(|it| it.eq_ignore_ascii_case(word)))
 }
 
-fn ends(lexer: Lexer) -> bool {
-    match lexer.peek() {
-        Ok(Token::End | Token::Symbol(b')')) => true,
-        Ok(Token::Word(word)) => CLAUSES.iter().any(|clause| clause.eq_ignore_ascii_case(word)),
-        _ => false,
+/// Whether a character, just before a literal, may make another kind of it, as in `x'1F'` or `U&'a'`.
+fn is_prefix(character: char) -> bool {
+    character.is_alphanumeric() || "_&\"'".contains(character)
+}
+
+fn blank_for(digits: &str) -> Option<Blank> {
+    let is_decimal = digits.len() <= MAX_NUMBER_BYTES
+        && digits.bytes().filter(|byte| !byte.is_ascii_digit()).eq([b'.']);
+    match digits.parse::<i64>() {
+        Ok(integer) if i32::try_from(integer).is_ok() => Some(Blank::Integer),
+        Ok(_) => Some(Blank::Bigint),
+        Err(_) => is_decimal.then_some(Blank::Decimal),
     }
 }
 
@@ -94,43 +128,39 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_clause_is_cut_out_only_if_all_of_it_is_understood() {
-        for (clause, is_cut) in [
-            ("a = 'x' and (t between $1 and now() - interval '1 hour' or not b in (1, -2))", true),
-            ("r.\"A\" not like 'x%' and t >= '2027-01-01'::timestamptz and a = any($3)", true),
-            ("a = 'x' || 'y'", false),
-            ("a = 'x' 'y'", false),
-            ("a = 'x' is null", false),
-            ("a = e'x'", false),
-            ("a = 1.5", false),
-            ("a > = 1", false),
-            ("a =-1", false),
-            ("t > now() - interval '1' day to hour", false),
-            ("t > now() at time zone 'UTC'", false),
-            ("a = 'x' collate c", false),
-            ("a = b", false),
+    fn only_the_literals_of_conditions_are_taken_out() {
+        for (sql, literals) in [
+            ("select 1, 'a' from r where a = 'it''s' and b > 2.5 group by 1 limit 3", "it's 2.5"),
+            ("select count(*) filter (where a = 1) from r join s on r.a = 2 where b = 3", "2 3"),
             (
-                "1 = 1 and ('a' = $2 or true) and t > date_trunc('day', now() - interval '1' day)",
-                true,
+                "select distinct on (a + 1) a from r where a in (select 2 where b = 3 limit 4, 5)",
+                "3",
             ),
-            ("true is null", false),
-            ("1 = a", false),
+            (
+                "select 1 from r where a in (select a from s order by 1) and b = 99999999999",
+                "99999999999",
+            ),
+            ("select 1 from (values ('a', 1)) v join f(2) on true order by 3", "a 1"),
+            (
+                "select 1 where a = -1 and b = -(2) and c = 3e4 and d = 0x5 and e = 6::numeric(7, 8)",
+                "6",
+            ),
+            ("select 1 where a = e'a' and b = x'1F' and c = $$c$$ and d > interval '1' day", ""),
+            ("select 1 where /* 'a' */ t > timestamptz 'b' -- 3", "b"),
         ] {
-            let shape = Shape::of(&format!("select 1 from r where {clause} limit $9")).unwrap();
-            assert_eq!(shape.condition.is_some(), is_cut, "{clause}");
-            assert_eq!(shape.text.contains(clause), !is_cut, "{clause}");
-            assert_eq!(shape.parameters, [8], "{clause}");
+            assert_eq!(Shape::of(sql).unwrap().literals.join(" "), literals, "{sql}");
         }
     }
 
     #[test]
-    fn queries_that_differ_only_in_their_conditions_have_one_shape() {
-        let text = |clause| {
-            let sql =
-                format!("select count(*) filter (where b = 1) from r where {clause} group by a");
-            Shape::of(&sql).unwrap().text
-        };
-        assert_eq!(text("a = 'x'"), text("a in ('y', 'z') and t > now()"));
-        assert!(text("a = 'x'").contains("b = 1"));
+    fn queries_have_one_shape_if_their_literals_are_of_the_same_kinds() {
+        let text = |value| Shape::of(&format!("select $2 from r where a = {value}")).unwrap().text;
+        assert_eq!(text("'x'"), text("'another'"));
+        assert_eq!(text("1"), text("2147483647"));
+        for other in ["'1'", "1.0", "2147483648", "$1"] {
+            assert_ne!(text("1"), text(other));
+        }
+        assert_eq!(Shape::of("select $2 where a = $1 limit $3").unwrap().parameters, [1, 2]);
+        assert!(Shape::of("select 1 where a = $t0").is_none());
     }
 }

@@ -28,7 +28,6 @@ use crate::STACK_BYTES;
 use crate::bulk::{self, Bulk};
 use crate::memory::QueryMemory;
 use crate::plan::states::States;
-use crate::template::PlanCache;
 
 /// How long a statement's tasks have to end after it has, if the worker is to be used again.
 pub(super) const SETTLING: Duration = Duration::from_millis(100);
@@ -42,7 +41,6 @@ pub(super) struct Worker {
     pub uplink: Arc<Uplink>,
     pub states: Arc<States>,
     pub bulk: Arc<Bulk>,
-    pub plans: PlanCache,
     /// The outline of the catalog that came with the last snapshot.
     pub catalog: Mutex<Arc<Catalog>>,
     memory: Arc<QueryMemory>,
@@ -87,7 +85,6 @@ fn serve() -> Result<std::convert::Infallible> {
             setup.threads,
         )?),
         bulk: Arc::new(Bulk::new(setup.threads)),
-        plans: PlanCache::new(),
         catalog: Mutex::default(),
         memory,
         planning,

@@ -11,7 +11,8 @@ use trefoil_router::Kind;
 
 use crate::Settings;
 use crate::leaf::{CancellationId, Scan, TallyId, Target};
-use crate::template::{Sighting, Venue};
+use crate::plan::joins::Rewrites;
+use crate::template::Rehearsal;
 
 /// The variable of a worker's environment that holds its [`Setup`], as JSON.
 pub(super) const SETUP_VARIABLE: &str = "TREFOIL_WORKER";
@@ -40,8 +41,9 @@ pub(crate) enum Order {
 pub(crate) enum Task {
     /// Find its types, given those that the client declared.
     Describe { declared: Bytes },
-    /// Run it. If the store has already declined its aggregates, it is not `native`.
-    Run { parameters: Bytes, sighting: Sighting, native: bool },
+    /// Run it. If the store has already declined its aggregates, it is not `native`. If the node
+    /// lacks its template, it asks for one to be rehearsed, with its joins rewritten at most so far.
+    Run { parameters: Bytes, rehearse: Option<Rewrites>, native: bool },
 }
 
 /// A worker's replies to an [`Order`].
@@ -53,12 +55,11 @@ pub(crate) enum Report {
         columns: Bytes,
         tables: Option<Vec<Arc<Table>>>,
     },
-    /// Where the query's template can be built and run.
-    Rehearsed(Venue),
+    /// How the node can build the query's template, if it can.
+    Rehearsed(Option<Rehearsal>),
     /// The query has been planned, and has these columns. Its batches follow.
     Planned {
         columns: Bytes,
-        is_cached: bool,
     },
     Batch(Bytes),
     End(Result<()>),

@@ -16,12 +16,13 @@ use super::messages::{Freshness, Report, Task};
 use super::remote::Remote;
 use crate::execution::Execution;
 use crate::failure::from_datafusion;
+use crate::plan::joins::Rewrites;
 use crate::plan::logical::{Needs, Planner};
 use crate::plan::parameters;
-use crate::plan::statement::{self, Admitted, Wanted};
+use crate::plan::statement::{self, Admitted};
 use crate::plan::states::ZoneStates;
 use crate::session::{discreet, parse_query};
-use crate::template::{self, Key, Sighting, Template, Venue};
+use crate::template::{self, Arguments, Declined, Draft, Rehearsal, Run, Shape};
 use crate::{Answer, Query, Settings, Snapshot, pg_catalog};
 
 struct Planning<'a> {
@@ -30,6 +31,14 @@ struct Planning<'a> {
     query: Query,
     settings: Settings,
     reports: &'a mpsc::Sender<Result<Report>>,
+}
+
+/// What comes of rehearsing a query's template.
+enum Rehearsed {
+    Answer(Answer),
+    /// It has one, but this query needs a plan of its own.
+    Declined,
+    Unfit,
 }
 
 pub(super) async fn answer(
@@ -43,8 +52,8 @@ pub(super) async fn answer(
     let planning = Planning { node, states, query, settings, reports };
     match task {
         Task::Describe { declared } => planning.describe(&decode_types(&declared)?).await,
-        Task::Run { parameters, sighting, native } => {
-            planning.run(&decode_scalars(&parameters)?, sighting, native).await
+        Task::Run { parameters, rehearse, native } => {
+            planning.run(&decode_scalars(&parameters)?, rehearse, native).await
         }
     }
 }
@@ -91,7 +100,7 @@ impl Planning<'_> {
             let columns = encode_schema(&columns)?;
             return self.report(Report::Described { parameters, columns, tables: None }).await;
         }
-        let (mut plan, snapshot) = self.plan(admitted, declared).await?;
+        let (mut plan, snapshot) = self.plan(admitted, declared, None).await?;
         let planner = self.planner(snapshot.as_ref());
         let parameters = parameters::infer(&plan, declared).map_err(from_datafusion)?;
         let types: Vec<_> = parameters.into_iter().map(Some).collect();
@@ -107,57 +116,87 @@ impl Planning<'_> {
     async fn run(
         &self,
         parameters: &[ScalarValue],
-        sighting: Sighting,
+        rehearse: Option<Rewrites>,
         native: bool,
     ) -> Result<()> {
-        let execution = |snapshot, wanted| Execution {
-            host: self.node.clone(),
-            bulk: self.node.worker.bulk.clone(),
-            states: self.states.clone(),
-            distribute: self.settings.distribute,
-            snapshot,
-            wanted,
-            native,
-        };
-        let shape = self.query.shape.as_ref().filter(|_| sighting != Sighting::First);
-        let keyed = shape.and_then(|it| Some((it, Key::new(it, &self.states.zone, parameters)?)));
-        let template = |shape, key: &Key, snapshot: &Snapshot| {
-            let planner = Planner::new(&self.states, &*self.node, Some(snapshot));
-            let build = || Template::build(shape, parameters, &planner, &self.states);
-            self.node.worker.plans.keep(key.clone(), snapshot, build)
-        };
-        if let Some((shape, key)) = &keyed
-            && sighting == Sighting::Later
-            && let snapshot = self.node.snapshot(Freshness::AsSet).await?
-            && let Some(template) = template(shape, key, &snapshot)
-            && let Some(bound) = template.bind(shape, parameters, &snapshot)
-        {
-            let answer =
-                template.answer(bound, &mut execution(Some(snapshot), Wanted::Rows)).await?;
-            return self.send(answer, true).await;
-        }
-
         let tree = parse(&self.query.text)?;
         let admitted = statement::admit(&tree)?;
         let types = parameters::types_of(parameters);
         let evaluate = |query: &_, database| pg_catalog::answer(query, parameters, database);
         if let Some(answer) = self.if_of_catalog(admitted, &types, evaluate).await? {
-            return self.send(answer, false).await;
+            return self.send(answer).await;
         }
-        let (plan, snapshot) = self.plan(admitted, &types).await?;
+        let mut execution = Execution {
+            host: self.node.clone(),
+            bulk: self.node.worker.bulk.clone(),
+            states: self.states.clone(),
+            distribute: self.settings.distribute,
+            snapshot: None,
+            wanted: admitted.wanted,
+            native,
+            rewrites: rehearse.unwrap_or(Rewrites::allowed_by(&self.settings)),
+        };
+        let mut unfit_at = None;
+        if let Some(shape) =
+            self.query.shape.as_ref().filter(|_| rehearse.is_some() && admitted.reads_table)
+        {
+            let snapshot =
+                execution.snapshot.insert(self.node.snapshot(Freshness::AsSet).await?).clone();
+            match self.rehearse(shape, parameters, &snapshot, &mut execution).await? {
+                Rehearsed::Answer(answer) => return self.send(answer).await,
+                Rehearsed::Declined => {}
+                Rehearsed::Unfit => unfit_at = Some(snapshot.stamp),
+            }
+        }
+        let (plan, snapshot) = self.plan(admitted, &types, execution.snapshot.take()).await?;
         let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
-        if let (Some((shape, key)), Sighting::Second) = (&keyed, sighting) {
-            let template = snapshot.as_ref().and_then(|snapshot| template(shape, key, snapshot));
-            self.report(Report::Rehearsed(template.map_or(Venue::Nowhere, |it| it.venue())))
-                .await?;
+        // Only now is it known that this was not for want of a table, which may yet be created.
+        if unfit_at.is_some() && unfit_at == snapshot.as_ref().map(|it| it.stamp) {
+            self.report(Report::Rehearsed(None)).await?;
         }
-        let answer = execution(snapshot, admitted.wanted).answer(plan).await?;
-        self.send(answer, false).await
+        let answer = Execution { snapshot, ..execution }.answer(plan).await?;
+        self.send(answer).await
     }
 
-    async fn send(&self, mut answer: Answer, is_cached: bool) -> Result<()> {
+    /// Builds a query's template, tells the node how to do the same, and runs the query from it.
+    async fn rehearse(
+        &self,
+        shape: &Shape,
+        parameters: &[ScalarValue],
+        snapshot: &Snapshot,
+        execution: &mut Execution,
+    ) -> Result<Rehearsed> {
+        let planner = || Planner::new(&self.states, &*self.node, Some(snapshot)).generic();
+        let Some(draft) = Draft::of(shape, parameters, &planner()) else {
+            return Ok(Rehearsed::Unfit);
+        };
+        let arguments = Arguments::new(shape, parameters, snapshot, &self.states.zone)?;
+        let mut run = Run { arguments, execution, caches: None };
+        let sizes = run.sizes(&draft).await?;
+        loop {
+            let rewrites = run.execution.rewrites;
+            let Some(template) = draft.clone().finish(&sizes, rewrites, &planner()) else {
+                return Ok(Rehearsed::Unfit);
+            };
+            // Queries like it need not wait for this one's answer, which may take long.
+            let rehearsal =
+                Rehearsal { tables: draft.tables.clone(), sizes: sizes.clone(), rewrites };
+            self.report(Report::Rehearsed(template.is_quick_to_build().then_some(rehearsal)))
+                .await?;
+            match run.answer(&template).await {
+                Ok(answer) => return Ok(Rehearsed::Answer(answer)),
+                Err(Declined::Misjudged(fewer)) if fewer < rewrites => {
+                    run.execution.rewrites = fewer
+                }
+                Err(Declined::Failed(error)) => return Err(error),
+                Err(_) => return Ok(Rehearsed::Declined),
+            }
+        }
+    }
+
+    async fn send(&self, mut answer: Answer) -> Result<()> {
         let columns = encode_schema(&answer.schema)?;
-        self.report(Report::Planned { columns, is_cached }).await?;
+        self.report(Report::Planned { columns }).await?;
         while let Some(mut batch) = answer.batches.try_next().await? {
             while batch.num_rows() > 0 {
                 self.report(Report::Batch(next_piece(&mut batch)?)).await?;
@@ -168,11 +207,12 @@ impl Planning<'_> {
 
     /// Plans a query, at a snapshot only if it needs one: `SELECT 1` works without a majority.
     ///
-    /// Unless it plainly reads a table, which it is shows by trying without.
+    /// Unless it plainly reads a table, which it is shows by trying without. It may have `taken` one.
     async fn plan(
         &self,
         Admitted { query, reads_table, .. }: Admitted<'_>,
         types: &[Option<DataType>],
+        taken: Option<Snapshot>,
     ) -> Result<(LogicalPlan, Option<Snapshot>)> {
         let plan_at = |snapshot: Option<&Snapshot>| {
             let planner = self.planner(snapshot);
@@ -181,6 +221,7 @@ impl Planning<'_> {
         let unstamped = (!reads_table).then(|| plan_at(None));
         let needs = unstamped.as_ref().map_or(Needs::Snapshot, |&(_, needs)| needs);
         let snapshot = match needs {
+            _ if taken.is_some() => taken,
             Needs::Nothing => None,
             Needs::Catalog => self.node.snapshot(Freshness::CurrentIfPrompt).await.ok(),
             Needs::Snapshot => Some(self.node.snapshot(Freshness::AsSet).await?),

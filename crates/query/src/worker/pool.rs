@@ -27,10 +27,10 @@ use super::process::Process;
 use super::service::NodeService;
 use super::sockets::Connections;
 use super::watchdog::{Watched, memory_limit};
+use crate::EngineOptions;
 use crate::host::Statement;
 use crate::leaf::Dispatcher;
 use crate::memory::QueryMemory;
-use crate::{EngineOptions, Snapshot};
 
 const SHORT_PLACES_PER_THREAD: usize = 4;
 /// There is a long place for each so many bytes of the workers' share, within these bounds.
@@ -243,11 +243,6 @@ impl Job {
     pub async fn finish(mut self) -> Result<()> {
         while self.next().await?.is_some() {}
         Ok(())
-    }
-
-    /// The snapshot that the statement took last.
-    pub fn snapshot(&self) -> Option<Snapshot> {
-        self.work.as_ref()?.0.service.snapshot()
     }
 
     /// Ends if the client has stopped reading for a while, and the statement's place is needed.

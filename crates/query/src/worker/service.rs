@@ -85,10 +85,6 @@ impl NodeService {
         drop((order, ended));
     }
 
-    pub fn snapshot(&self) -> Option<Snapshot> {
-        self.order.lock().as_ref()?.1.as_ref()?.snapshot.lock().clone()
-    }
-
     /// Hands the worker the connections for some stages, and returns the node's ends.
     pub fn connect(&self, stages: CancellationId) -> Result<Connections> {
         let [inward, outward] = sockets::send(&self.control, stages.number)?;

@@ -60,6 +60,7 @@ pub struct World {
     clock: AtomicI64,
     catalog: Mutex<Arc<Catalog>>,
     replicas: Mutex<BTreeMap<(PartitionId, NodeId), Arc<Replica>>>,
+    last_writes: Mutex<HashMap<PartitionId, Stamp>>,
     links: OnceLock<Vec<Arc<Link>>>,
     pub faults: Mutex<HashMap<(PartitionId, NodeId), Fault>>,
     pub suspects: Mutex<HashSet<NodeId>>,
@@ -127,6 +128,15 @@ impl Cluster for Node {
 
     fn thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold> {
         vec![Threshold::Stamp(stamp); partitions.len()]
+    }
+
+    fn last_write(&self, partitions: &[PartitionId], stamp: Stamp) -> Stamp {
+        let last_writes = self.world.last_writes.lock();
+        partitions
+            .iter()
+            .filter_map(|id| last_writes.get(id))
+            .max()
+            .map_or(stamp, |&it| it.min(stamp))
     }
 
     async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View> {
@@ -219,6 +229,7 @@ impl Cluster for Node {
                 }
             }
             let (partition, stamp) = (&window.partitions[shard as usize], self.world.stamp());
+            self.world.last_writes.lock().insert(partition.id, stamp);
             let id = WriteId { writer: 1, sequence: stamp.0 as u64, settled_below: 0 };
             let write = Write { id, stamp, rows };
             for placement in &partition.replicas {

@@ -49,4 +49,28 @@ async fn the_ends_of_a_large_table_are_read_without_its_middle() {
             assert!(blocks < whole / 2, "{sql} read {blocks} of {whole} blocks");
         }
     }
+
+    let bare = "SELECT value, sensor FROM readings LIMIT 10";
+    let in_order = bare.replace("LIMIT", "ORDER BY time, value, sensor LIMIT");
+    assert_eq!(cluster.rows(bare).await, cluster.rows(&in_order).await);
+    assert!(blocks_read(&cluster, bare).await < whole / 2);
+
+    // By value, no summary or tile can answer these, so their blocks show what was read.
+    let buckets = "SELECT date_bin('1 second', time) AS t, avg(abs(value)) FROM readings";
+    for rest in [
+        "GROUP BY 1 ORDER BY 1 DESC LIMIT 5",
+        "WHERE time < '2030-01-01 00:03' GROUP BY 1, site ORDER BY 1 DESC, 2 LIMIT 9 OFFSET 20",
+        "GROUP BY 1 HAVING extract(second FROM min(time)) = 7 ORDER BY 1 DESC LIMIT 1",
+        "WHERE time > '2029-12-31 23:50' GROUP BY 1 ORDER BY 1 LIMIT 3",
+    ] {
+        let (sql, scanning) =
+            (format!("{buckets} {rest}"), Settings { shortcuts: false, ..Settings::default() });
+        let found = cluster.try_rows(&sql, &scanning).await.unwrap();
+        let last =
+            "SELECT blocks FROM system.queries WHERE state <> 'running' ORDER BY id DESC LIMIT 1";
+        let blocks: u64 = cluster.rows(last).await[0].parse().unwrap();
+        assert!(blocks < whole / 2, "{sql} read {blocks} of {whole} blocks");
+        let in_full = Settings { plan_cache: false, ..scanning };
+        assert_eq!(found, cluster.try_rows(&sql, &in_full).await.unwrap(), "{sql}");
+    }
 }

@@ -144,11 +144,14 @@ async fn dropping_an_answer_stops_the_work_on_every_node() {
     for distribute in [Distribute::Off, Distribute::On] {
         // With one layout there is no other replica to pass on to, so only cancelling ends the wait.
         let settings = Settings { distribute, ..on_layout("by_time") };
-        let mut answer =
-            cluster.engine.run(&Query::new(TOTALS), Vec::new(), &settings).await.unwrap();
+        // A query that is run from a template has its rows by the time that it gives an answer.
+        let first_batch = async {
+            let answer = cluster.engine.run(&Query::new(TOTALS), Vec::new(), &settings).await;
+            answer.unwrap().batches.next().await
+        };
         tokio::select! {
-            _ = answer.batches.next() => panic!("no replica has answered"),
-            () = until("every partition is asked", || hanging() == 4) => drop(answer),
+            _ = first_batch => panic!("no replica has answered"),
+            () = until("every partition is asked", || hanging() == 4) => {}
         }
         until("the work stops", || hanging() == 0).await;
     }

@@ -4,6 +4,7 @@ mod answers;
 mod cluster;
 mod edges;
 mod failover;
+mod joins;
 mod lateness;
 mod link;
 mod overload;

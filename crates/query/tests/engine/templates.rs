@@ -3,11 +3,11 @@
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_model::{Column, ColumnType, Table, TableDefinition};
-use trefoil_query::{Distribute, Query, Settings};
+use trefoil_query::{Query, Settings};
 
 use crate::cluster::{NOW, TestCluster, lines};
 
-/// Queries with a gap for a condition, and whether they can have a template.
+/// Queries with a gap for a condition, and whether the node can run them from a template.
 const SELECTS: &[(&str, bool)] = &[
     ("SELECT count(*), sum(value), now() FROM readings WHERE ?", true),
     (
@@ -24,12 +24,8 @@ const SELECTS: &[(&str, bool)] = &[
         "SELECT turbine, last(value, time) FROM readings WHERE ? GROUP BY 1 ORDER BY 2 DESC LIMIT 3",
         true,
     ),
-    ("SELECT DISTINCT site FROM readings WHERE ? ORDER BY 1", true),
-    (
-        "SELECT site, count(DISTINCT turbine), now() FROM readings WHERE ? GROUP BY 1 ORDER BY 1",
-        true,
-    ),
-    ("SELECT count(DISTINCT turbine), now() FROM readings WHERE ?", true),
+    ("SELECT DISTINCT site FROM public.readings WHERE ? ORDER BY 1", true),
+    ("SELECT count(DISTINCT turbine), now() - max(time) FROM readings WHERE ?", true),
     ("SELECT DISTINCT ON (site) site, time, value FROM readings WHERE ? ORDER BY site, time DESC", true),
     (
         "SELECT site, avg(value) FILTER (WHERE sensor = 's1'), max(CASE WHEN sensor = 's2' THEN value END)
@@ -37,20 +33,16 @@ const SELECTS: &[(&str, bool)] = &[
         true,
     ),
     (
-        "SELECT count(*), sum(v), array_agg(n ORDER BY v DESC), median(v), bool_and(v > 9), count(DISTINCT n)
+        "SELECT count(*), sum(v), median(v), bool_and(v > 9), count(DISTINCT n)
          FROM (SELECT avg(value) v, count(*) n FROM readings WHERE ? GROUP BY turbine) a WHERE n > 0",
-        true,
-    ),
-    (
-        "SELECT round(v) * 0, turbine % 2, stddev(v), string_agg(sensor, ',') FILTER (WHERE v > 63)
-         FROM (SELECT turbine, sensor, avg(value) v FROM readings WHERE ? GROUP BY 1, 2) a
-         GROUP BY 1, 2 ORDER BY 1, 2",
         true,
     ),
     ("SELECT now() - time, value FROM readings WHERE ? ORDER BY 2, 1 LIMIT 20", true),
     (
-        "WITH a AS (SELECT sensor, avg(value) v FROM readings WHERE ? GROUP BY 1)
-         SELECT sensor, v - lag(v) OVER (ORDER BY sensor) FROM a WHERE sensor > 's1' ORDER BY 1",
+        "WITH a AS (SELECT site, sensor, avg(value) v FROM readings WHERE ? GROUP BY 1, 2)
+         SELECT site, sensor, v - lag(v) OVER (PARTITION BY site ORDER BY sensor), sum(v) OVER (),
+           avg(v) OVER (ORDER BY sensor, site ROWS 2 PRECEDING), rank() OVER (ORDER BY sensor)
+         FROM a WHERE sensor > 's00' ORDER BY 1, 2",
         true,
     ),
     (
@@ -58,97 +50,115 @@ const SELECTS: &[(&str, bool)] = &[
          FROM readings WHERE ?) a WHERE n = 1 ORDER BY site",
         true,
     ),
-    // In each of these, the condition is not on the table's own rows, or the clock is read again.
     (
         "WITH readings AS (SELECT * FROM public.readings ORDER BY value LIMIT 900)
          SELECT count(*) FROM readings WHERE ?",
-        false,
+        true,
     ),
     (
-        "SELECT count(*) FROM (SELECT time, site, turbine + 1 AS turbine, sensor FROM readings) a WHERE ?",
-        false,
+        "SELECT count(*) FROM (SELECT time, site, turbine + 1 AS turbine, sensor, value FROM readings) a WHERE ?",
+        true,
     ),
-    ("SELECT count(*), trefoil_snapshot() FROM readings WHERE ?", false),
-    ("SELECT count(*) FILTER (WHERE time < now()) FROM readings WHERE ?", false),
-    ("SELECT count(*) / (SELECT count(*) FROM readings)::float FROM readings WHERE ?", false),
-    ("SELECT count(*), current_date FROM readings WHERE ?", true),
+    ("SELECT count(*), trefoil_snapshot(), current_date FROM readings WHERE ?", true),
+    ("SELECT count(*) FILTER (WHERE time < now() - interval '9 s') FROM readings WHERE ?", true),
+    ("SELECT count(*) / (SELECT count(*) FROM readings)::float FROM readings WHERE ?", true),
+    (
+        "SELECT site, max(value) FROM readings WHERE ? GROUP BY 1
+         UNION ALL SELECT 'all', max(value) FROM readings ORDER BY 1",
+        true,
+    ),
+    ("SELECT string_agg(sensor, repeat(',', 2)) FROM readings WHERE (?) AND value = 64", false),
 ];
 
-/// Conditions, and whether a template can take them.
-fn conditions(is_utc: bool) -> Vec<(String, bool)> {
+/// Conditions, each in two variants that differ only in their literals.
+fn conditions() -> Vec<[String; 2]> {
     let at = |seconds: i64| chrono::DateTime::from_timestamp(NOW / 1_000_000 + seconds, 0).unwrap();
-    let (early, late) = (at(-45), at(-12));
-    let local = early.with_timezone(&chrono_tz::Asia::Kathmandu).naive_local();
-    let some = [
-        ("turbine IN (1, 2, 9) AND sensor <> 's3'", true),
-        ("time > now() - interval '30 seconds' AND turbine BETWEEN -4 AND 11", true),
-        ("time <= current_timestamp - '1 day'::interval + interval '23 hours 59 minutes'", true),
-        ("(sensor = 's1' OR NOT sensor < 's8') AND site LIKE 'a site with%'", true),
-        ("turbine = 1 AND turbine = 2", true),
-        ("turbine < 99999999999 AND \"sensor\" NOT IN ('s0', 'it''s')", true),
-        (&format!("time BETWEEN '{}' AND '{}'", early.to_rfc3339(), late.to_rfc3339()), true),
-        (
-            &format!("time >= timestamptz '{local}' AND time < to_timestamp({})", late.timestamp()),
-            true,
-        ),
-        (&format!("time > '{local}.0000005'"), true),
-        ("time > now() - interval '30'", true),
-        (
-            "sensor = ANY(ARRAY['s1', 's2']) AND time > (now() - CAST('9 seconds' AS interval))",
-            true,
-        ),
-        (&format!("time < to_timestamp({}.0000006)", late.timestamp()), true),
-        (&format!("time >= timestamp '{}' + interval '1 second'", early.naive_utc()), is_utc),
-        (&format!("time > CAST('{}+00:00' AS timestamp)", late.naive_utc()), is_utc),
-        (&format!("time > '{local}+05:45'::timestamp"), is_utc),
-        (
-            "1 = 1 AND ('All' = 'All' OR turbine = 1) AND ('s1' = 'All' OR sensor = 's1') AND true",
-            true,
-        ),
-        ("1 = 2 AND turbine = 1", false),
-        ("NOT (1 = 1 OR turbine = 1)", false),
-        ("1 = '1' AND turbine = 1", false),
-        ("time > now() - interval '1' minute + interval '25' second", true),
-        ("time < date_trunc('minute', now()) - interval '2 seconds'", is_utc),
-        ("time >= date_trunc('second', now() - interval '7.5 seconds')", is_utc),
-        (&format!("time >= to_timestamp({}999/1000)", late.timestamp()), true),
-        (&format!("time >= to_timestamp({}001 / 1000.0)", late.timestamp()), true),
-        ("turbine = '3'", false),
-        ("turbine = 1 OR sensor = 's1'", false),
-        ("site LIKE 'a%3'", false),
-    ];
-    some.map(|(condition, fits)| (condition.into(), fits)).into()
+    let of = |n: i64| {
+        let (early, late) = (at(-45 + n), at(-12 - n));
+        let (local, epoch) =
+            (early.with_timezone(&chrono_tz::Asia::Kathmandu).naive_local(), late.timestamp());
+        [
+            format!("turbine IN ({n}, 2, 9) AND sensor <> 's{n}'"),
+            format!("time > now() - interval '3{n} seconds' AND turbine BETWEEN -4 AND 1{n}"),
+            format!(
+                "time <= current_timestamp - '{n} day'::interval + interval '23 hours 59 minutes'"
+            ),
+            format!("(sensor = 's{n}' OR NOT sensor < 's8') AND site LIKE 'a site with%{n}'"),
+            format!("turbine = 1 AND turbine = {n}"),
+            format!("turbine < 9999999999{n} AND \"sensor\" NOT IN ('s{n}', 'it''s')"),
+            format!("time BETWEEN '{}' AND '{}'", early.to_rfc3339(), late.to_rfc3339()),
+            format!("time >= timestamptz '{local}' AND time < to_timestamp({epoch})"),
+            format!("time > '{local}.0000005' AND time < to_timestamp({epoch}.0000006)"),
+            format!(
+                "sensor = ANY(ARRAY['s0', 's{n}']) AND time > (now() - CAST('{n} seconds' AS interval))"
+            ),
+            format!(
+                "sensor = ANY('{{s{n},s7}}') AND time > CAST('{}+00:00' AS timestamp)",
+                late.naive_utc()
+            ),
+            format!(
+                "1 = {n} AND ('s{n}' > 's2' OR turbine = 1) AND ('s4' = 'All' OR sensor = 's4') AND true"
+            ),
+            format!("NOT ({n} = 1 OR turbine = '{n}')"),
+            format!("time < date_trunc('minute', now()) - interval '1' second * {n}"),
+            format!(
+                "time >= to_timestamp({epoch}999/1000) OR time < to_timestamp({}001 / 1000.0)",
+                early.timestamp()
+            ),
+            format!("turbine = {n} OR sensor ~ '[{n}-4]$'"),
+            format!("(turbine, sensor) IN (({n}, 's0'), (7, 's{n}')) AND turbine % 2 = 1"),
+            format!(
+                "value > {n}0.5 AND round(value::numeric, 1) <> {n}1.1 AND upper(sensor) <> 'S{n}'"
+            ),
+        ]
+    };
+    of(1).into_iter().zip(of(3)).map(Into::into).collect()
 }
 
-async fn was_cached(cluster: &TestCluster) -> bool {
+pub async fn was_cached(cluster: &TestCluster) -> bool {
     let last = "SELECT plan FROM system.queries WHERE state <> 'running' ORDER BY id DESC LIMIT 1";
     cluster.rows(last).await == ["cached"]
 }
 
-/// Neither a template nor the store's own aggregates.
-fn the_long_way(settings: &Settings) -> Settings {
-    Settings { plan_cache: false, distribute: Distribute::On, ..settings.clone() }
+/// No template, no summaries or tiles, and joins as they are written.
+pub fn the_long_way(settings: &Settings) -> Settings {
+    Settings { plan_cache: false, shortcuts: false, ..settings.clone() }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_template_serves_only_the_conditions_and_queries_that_it_is_right_for() {
+async fn a_template_gives_the_answer_for_literals_that_it_was_not_built_with() {
     let cluster = TestCluster::with_readings(70).await;
     let snapshot = Some(cluster.engine.cluster().snapshot(None).await.unwrap().stamp);
-    for zone in ["+00:00", "Asia/Kathmandu"] {
+    let conditions = conditions();
+    // Each query meets a third of the conditions, in one of the zones.
+    for (number, (select, has_template)) in SELECTS.iter().enumerate() {
+        let zone = ["+00:00", "Asia/Kathmandu"][number % 2];
         let settings = Settings { snapshot, time_zone: zone.into(), ..Settings::default() };
-        for (select, has_template) in SELECTS {
-            for _ in 0..2 {
-                cluster.try_rows(&select.replace('?', "turbine = 5"), &settings).await.unwrap();
-            }
-            for (condition, fits) in conditions(zone == "+00:00") {
-                let sql = select.replace('?', &condition);
+        for variants in conditions.iter().skip(number % 3).step_by(3) {
+            for (is_later, condition) in [false, true].into_iter().zip(variants) {
+                let sql = select.replace('?', condition);
                 let found = cluster.try_rows(&sql, &settings).await.expect(&sql);
-                assert_eq!(was_cached(&cluster).await, *has_template && fits, "{sql}");
+                assert_eq!(was_cached(&cluster).await, *has_template && is_later, "{sql}");
                 let expected = cluster.try_rows(&sql, &the_long_way(&settings)).await.unwrap();
                 assert_eq!(found, expected, "{sql} in {zone}");
             }
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn literals_that_a_node_cannot_use_go_to_a_worker_and_leave_the_template_as_it_was() {
+    let cluster = TestCluster::with_readings(5).await;
+    let sql = |time: &str, pattern: &str| {
+        format!("SELECT count(*) FROM readings WHERE time > '{time}' AND sensor ~ '{pattern}'")
+    };
+    let usual = cluster.rows(&sql("2001-01-01", "[12]")).await;
+    assert_eq!(cluster.error(&sql("no time", "[12]")).await.kind.sqlstate(), "22007");
+    assert_eq!(cluster.rows(&sql("now", "[12]")).await, ["0"]);
+    assert_eq!(cluster.rows(&sql("2001-01-01", "(x{99}){9}|[12]")).await, usual);
+    assert!(!was_cached(&cluster).await);
+    assert_eq!(cluster.rows(&sql("2002-02-02", "[34]")).await, usual);
+    assert!(was_cached(&cluster).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -159,7 +169,7 @@ async fn parameters_vary_inside_the_condition_and_make_another_template_outside_
     let settings = Settings::default();
     for (sensors, seconds, limit, is_cached) in [
         (&["s1"][..], 3, 2, false),
-        (&["s2"], 4, 2, false),
+        (&["s2"], 4, 2, true),
         (&["s1", "s5"], 9, 2, true),
         (&[], 9, 2, true),
         (&["s1", "s5"], 9, 3, false),

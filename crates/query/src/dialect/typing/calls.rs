@@ -248,7 +248,7 @@ impl Typer<'_> {
             _ => time,
         };
         let convert = |(argument, ty): (Typed, Type)| {
-            if !argument.ty.fits(ty) && !matches!(argument.expr, Expr::Placeholder(_)) {
+            if !argument.ty.fits(ty) && !super::blanks::is_parameter(&argument.expr) {
                 let message = format!(
                     "function {name} takes an interval and a timestamp, not {}",
                     argument.ty

@@ -161,9 +161,7 @@ impl Typer<'_> {
         let element = match array.ty {
             Type::Array(element) => *element,
             Type::Unknown => Type::Unknown,
-            _ if matches!(array.expr, Expr::Placeholder(_)) && array.ty.is_string() => {
-                Type::Unknown
-            }
+            _ if super::blanks::is_parameter(&array.expr) && array.ty.is_string() => Type::Unknown,
             _ => {
                 return Err(error(
                     ErrorKind::InvalidQuery,

@@ -7,6 +7,7 @@
 //! Comparisons, lists, `LIKE`, `CASE` and the logical operators become DataFusion's own nodes, which
 //! its optimiser and our pruning understand. All else becomes a call of a [builtin](super::builtin).
 
+pub(crate) mod blanks;
 mod calls;
 mod conditions;
 mod syntax;
@@ -54,6 +55,9 @@ impl Typed {
     pub fn of(expr: Expr, arrow: DataType) -> Result<Self> {
         let ty = match (&expr, Type::of(&arrow)) {
             (Expr::Literal(ScalarValue::Utf8(_), _), _) => Type::Unknown,
+            (_, Some(_)) if arrow == DataType::Utf8 && blanks::name_of(&expr).is_some() => {
+                Type::Unknown
+            }
             (_, Some(ty)) => ty,
             (_, None) => return Err(refusal("a nested array or a record", "Use its elements.")),
         };
@@ -79,6 +83,8 @@ pub(crate) struct Typer<'a> {
     functions: &'a dyn ContextProvider,
     /// The types of `$1`, `$2` and so on, as far as they are known.
     parameters: &'a [Option<DataType>],
+    /// Whether the query's text may have [`blanks`].
+    has_blanks: bool,
     zone: Arc<str>,
     copied_nodes: Cell<usize>,
     /// Counts the calls that ordinary values can make fail, such as a division by a column.
@@ -86,9 +92,20 @@ pub(crate) struct Typer<'a> {
 }
 
 impl<'a> Typer<'a> {
-    pub fn new(functions: &'a dyn ContextProvider, parameters: &'a [Option<DataType>]) -> Self {
+    pub fn new(
+        functions: &'a dyn ContextProvider,
+        parameters: &'a [Option<DataType>],
+        has_blanks: bool,
+    ) -> Self {
         let zone = functions.options().execution.time_zone.as_deref().unwrap_or("+00:00").into();
-        Self { functions, parameters, zone, copied_nodes: Cell::new(0), hazards: Cell::new(0) }
+        Self {
+            functions,
+            parameters,
+            has_blanks,
+            zone,
+            copied_nodes: Cell::new(0),
+            hazards: Cell::new(0),
+        }
     }
 
     /// The Arrow type that values of a type have in this query.
@@ -121,7 +138,12 @@ impl<'a> Typer<'a> {
         } else if from.coercion(to).is_none() {
             return Err(error(ErrorKind::CannotCoerce, format!("cannot cast type {from} to {to}")));
         }
-        if let Some(text) = value.literal().or(value.digits.as_deref().filter(|_| to != Float8))
+        if let Some(blank) = blanks::name_of(&value.expr)
+            && (from == Unknown || value.digits.is_some() && matches!(to, Numeric | Float4))
+        {
+            return self.blank_as(blank, from, to);
+        } else if let Some(text) =
+            value.literal().or(value.digits.as_deref().filter(|_| to != Float8))
             && (from == Unknown || matches!(to, Numeric | Float4))
         {
             return self.read(text, to);
@@ -190,8 +212,8 @@ impl<'a> Typer<'a> {
         // Some drivers declare every string that they bind as text, whatever it stands for. And a
         // double may be a numeric in PostgreSQL, so it is accepted by `round(x, 2)` and the like.
         let call = resolve(&arguments).or_else(|failure| {
-            let loosen = |it: &Typed| match it.expr {
-                Expr::Placeholder(_) if it.ty.is_string() => Typed::unknown(""),
+            let loosen = |it: &Typed| match () {
+                _ if blanks::is_parameter(&it.expr) && it.ty.is_string() => Typed::unknown(""),
                 _ if it.ty == Type::Float8 => Typed::new(Expr::default(), Type::Decimal),
                 _ => Typed::new(Expr::default(), it.ty),
             };

@@ -283,6 +283,7 @@ impl Typer<'_> {
             | V::EscapedStringLiteral(text)
             | V::UnicodeStringLiteral(text) => Typed::unknown(text),
             V::DollarQuotedString(text) => Typed::unknown(&text.value),
+            V::Placeholder(name) if let Some(blank) = self.blank(name) => blank,
             V::Placeholder(name) => {
                 let number = name.strip_prefix('$').and_then(|digits| digits.parse::<u16>().ok());
                 let message =

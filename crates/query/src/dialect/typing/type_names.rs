@@ -107,6 +107,9 @@ impl Typer<'_> {
                 parse_interval(text, units).map_err(into_datafusion)?.into(),
                 Type::Interval,
             )?,
+            (None, Some(_)) if super::blanks::name_of(&value.expr).is_some() => {
+                return Err(super::refusal("a blank with units", "Plan the query in full."));
+            }
             _ => self.cast(value, target.ty)?,
         };
         let modifiers = match (target.ty, &target.modifiers[..]) {

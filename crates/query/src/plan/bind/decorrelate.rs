@@ -401,6 +401,22 @@ impl Binder<'_> {
         Ok(Keyed { plan: extend(plan, columns)?, keys })
     }
 
+    /// A plan with a column that numbers the rows of each partition in an order, and that as a `bigint`.
+    pub(super) fn numbered(
+        &mut self,
+        plan: LogicalPlan,
+        partition: Vec<Expr>,
+        order: Vec<SortExpr>,
+    ) -> Result<(LogicalPlan, Expr)> {
+        let mut call = WindowFunction::new(row_number_udwf(), Vec::new());
+        call.params.partition_by = partition;
+        call.params.order_by = order;
+        call.params.window_frame = WindowFrame::new(Some(true));
+        let (number, call) = self.define("row_number", call.into())?;
+        let plan = LogicalPlan::Window(Window::try_new(vec![call], Arc::new(plan))?);
+        Ok((plan, cast(number.into(), DataType::Int64)))
+    }
+
     /// Numbers the rows for each outer value, and keeps those that are within the limit.
     fn keyed_limit(&mut self, limit: &Limit, domain: &Domain) -> Result<Keyed> {
         let (input, order) = match &*limit.input {
@@ -408,14 +424,8 @@ impl Binder<'_> {
             other => (other, &[][..]),
         };
         let Keyed { plan, keys } = self.keyed(input, domain)?;
-        let mut call = WindowFunction::new(row_number_udwf(), Vec::new());
-        call.params.partition_by = exprs(&keys);
-        call.params.order_by = domain.restate_order(order, &keys)?;
-        call.params.window_frame = WindowFrame::new(Some(true));
-        let (number, call) = self.define("row_number", call.into())?;
-        let plan = LogicalPlan::Window(Window::try_new(vec![call], Arc::new(plan))?);
-
-        let number = cast(number.into(), DataType::Int64);
+        let (plan, number) =
+            self.numbered(plan, exprs(&keys), domain.restate_order(order, &keys)?)?;
         let restate =
             |it: &Option<Box<Expr>>| it.as_ref().map(|it| domain.restate(it, &keys)).transpose();
         let conditions = match (restate(&limit.skip)?, restate(&limit.fetch)?) {

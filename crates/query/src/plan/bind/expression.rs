@@ -113,7 +113,7 @@ pub(super) fn without_brackets(expr: &ast::Expr) -> &ast::Expr {
 }
 
 /// Whether a name can be a column's. The parser knows the other keywords, such as `current_user`.
-pub(crate) fn is_column(name: &ast::Ident) -> bool {
+fn is_column(name: &ast::Ident) -> bool {
     name.quote_style.is_some() || !name.value.eq_ignore_ascii_case("current_schema")
 }
 

@@ -48,7 +48,6 @@ use super::logical::Planner;
 use crate::dialect::series_column;
 use crate::dialect::typing::Typer;
 use crate::failure::into_datafusion;
-pub(crate) use expression::is_column;
 use scope::{Level, Named};
 
 /// How many tables a plan may read, and how many nodes may be copied to make it.
@@ -62,7 +61,7 @@ pub(super) fn bind(
 ) -> Result<LogicalPlan> {
     let mut binder = Binder {
         planner,
-        typer: Typer::new(planner, parameters),
+        typer: Typer::new(planner, parameters, planner.is_generic()),
         decimals: RefCell::default(),
         types: Types::default(),
         qualifiers: HashSet::new(),

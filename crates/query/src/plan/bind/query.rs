@@ -21,6 +21,7 @@ use super::{
     refusal,
 };
 use crate::dialect::RANK;
+use crate::plan::table::UserTable;
 
 impl Binder<'_> {
     /// A query within another.
@@ -103,7 +104,10 @@ impl Binder<'_> {
             match (offset, count) {
                 (None, None) => Ok(relation),
                 (offset, Some(count)) if with_ties => this.with_ties(relation, offset, count),
-                (offset, count) => Ok(limit(relation, offset, count)),
+                (offset, count) => match earliest_first(&relation)? {
+                    Some(rows) => Ok(Relation { order: Vec::new(), ..limit(rows, offset, count) }),
+                    None => Ok(limit(relation, offset, count)),
+                },
             }
         })
     }
@@ -408,6 +412,31 @@ pub(super) fn union(mut plans: Vec<LogicalPlan>) -> Result<LogicalPlan> {
     }
     Union::try_new_with_loose_types(plans.into_iter().map(Arc::new).collect())
         .map(LogicalPlan::Union)
+}
+
+/// A relation in the order of its table's time, if it has no order and selects from just one table.
+///
+/// A `LIMIT` may take any rows of such a one. The earliest can be found without reading the rest.
+fn earliest_first(relation: &Relation) -> Result<Option<Relation>> {
+    let LogicalPlan::Projection(projection) = &relation.plan else { return Ok(None) };
+    let mut below = std::iter::successors(Some(&*projection.input), |it| it.inputs().pop());
+    let Some(LogicalPlan::TableScan(scan)) = below.find(|it| !matches!(it, LogicalPlan::Filter(_)))
+    else {
+        return Ok(None);
+    };
+    let needs_order =
+        relation.order.is_empty() && projection.expr.iter().any(Expr::any_column_refs);
+    let Some(table) = UserTable::of(scan).filter(|_| needs_order) else { return Ok(None) };
+    let time =
+        Expr::from(Column::from(scan.projected_schema.qualified_field(table.entry.table.time)));
+    let mut columns = projection.expr.clone();
+    columns.extend((!columns.contains(&time)).then(|| time.clone()));
+    let plan = project((*projection.input).clone(), columns)?;
+    Ok(Some(Relation {
+        plan,
+        columns: relation.columns.clone(),
+        order: vec![time.sort(true, false)],
+    }))
 }
 
 fn limit(mut relation: Relation, offset: Option<Expr>, count: Option<Expr>) -> Relation {

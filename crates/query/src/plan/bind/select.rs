@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::{Column, Result};
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, SortExpr};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, SortExpr, lit};
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 
@@ -11,9 +11,15 @@ use super::expression::without_brackets;
 use super::from::Source;
 use super::scope::{Named, find};
 use super::{
-    Binder, Relation, columns_of, error, folded, folded_parts, foreign, is_constant, names,
+    Binder, Relation, columns_of, error, filter, folded, folded_parts, foreign, is_constant, names,
     project, refusal,
 };
+use crate::plan::joins;
+use crate::plan::origin::{self, Origin};
+
+/// As an aggregate, a `DISTINCT ON` keeps all of its order's keys for each of its columns. So one with
+/// more columns than this numbers its rows instead, if the store will have made those few.
+const MAX_CHOSEN_COLUMNS: usize = 3;
 
 /// The expressions that are worked out after the rows have been grouped.
 pub(super) struct Clauses {
@@ -264,6 +270,12 @@ impl Binder<'_> {
         // Every column comes from the first row by one order, in which only identical rows tie.
         self.break_ties(&mut choice, &outputs)?;
         choice.retain(|key| !on.contains(&key.expr) && !is_constant(&key.expr));
+        if outputs.len() > MAX_CHOSEN_COLUMNS && wants_latest_rows(&plan, &on, &choice, &outputs) {
+            let keys = on.iter().chain(choice.iter().map(|key| &key.expr)).cloned();
+            let plan = self.provide(plan, &Vec::from_iter(keys))?;
+            let (plan, number) = self.numbered(plan, on, choice)?;
+            return self.output(filter(plan, [number.eq(lit(1i64))])?, outputs, order);
+        }
         let (mut keys, mut calls) = (Vec::<(Column, Expr)>::new(), Vec::new());
         for key in on {
             if keys.iter().all(|known| known.1 != key) {
@@ -286,6 +298,23 @@ impl Binder<'_> {
         let plan = self.aggregate(plan, &keys, &calls)?;
         self.output(plan, outputs, order)
     }
+}
+
+/// Whether a `DISTINCT ON` chooses among the latest rows of series, or of what is joined to them.
+fn wants_latest_rows(
+    plan: &LogicalPlan,
+    on: &[Expr],
+    choice: &[SortExpr],
+    outputs: &[Named],
+) -> bool {
+    let is_latest = |key: &SortExpr| !key.asc && origin::of(&key.expr, plan) == Some(Origin::Time);
+    let names_series = |key: &Expr| match origin::of(key, plan) {
+        Some(origin) => origin == Origin::Tags,
+        None => joins::has_any(plan),
+    };
+    choice.first().is_some_and(is_latest)
+        && on.iter().all(names_series)
+        && !outputs.iter().map(|it| &it.expr).chain(on).any(Expr::is_volatile)
 }
 
 fn is_plain(options: &ast::WildcardAdditionalOptions) -> bool {

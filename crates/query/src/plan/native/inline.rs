@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 const MAX_STEPS: usize = 64;
 
 /// The first node from `plan` down that is not a projection or an alias.
-pub(super) fn source(plan: &LogicalPlan) -> &LogicalPlan {
+pub(crate) fn source(plan: &LogicalPlan) -> &LogicalPlan {
     match plan {
         LogicalPlan::Projection(projection) => source(&projection.input),
         LogicalPlan::SubqueryAlias(alias) => source(&alias.input),
@@ -19,7 +19,7 @@ pub(super) fn source(plan: &LogicalPlan) -> &LogicalPlan {
 }
 
 /// The scan of which `plan` has one row for each row.
-pub(super) fn scan_under(plan: &LogicalPlan) -> Option<&TableScan> {
+pub(crate) fn scan_under(plan: &LogicalPlan) -> Option<&TableScan> {
     match source(plan) {
         LogicalPlan::TableScan(scan) if scan.fetch.is_none() => Some(scan),
         _ => None,
@@ -27,7 +27,7 @@ pub(super) fn scan_under(plan: &LogicalPlan) -> Option<&TableScan> {
 }
 
 /// Expressions over the columns of `plan`, in terms of those of its [`source`].
-pub(super) fn all(exprs: &[Expr], plan: &LogicalPlan) -> Option<Vec<Expr>> {
+pub(crate) fn all(exprs: &[Expr], plan: &LogicalPlan) -> Option<Vec<Expr>> {
     let one = |expr: &Expr| inline(expr.clone(), plan, &Cell::new(MAX_STEPS));
     exprs.iter().map(|expr| one(expr).filter(|expr| !expr.is_volatile())).collect()
 }

@@ -4,6 +4,7 @@
 //! A row that is not the latest of its series is never the first of its partition. So the window
 //! need see only the latest of each, which the store finds without reading the past.
 
+use arrow::datatypes::DataType;
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, Operator, TableScan};
@@ -26,20 +27,29 @@ pub(super) fn find<'a>(
 
     let number = window.schema.fields().last()?.name();
     let keeps_first = |predicate: &Expr| {
-        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = predicate else {
-            return false;
-        };
+        let Expr::BinaryExpr(BinaryExpr { left, op, right }) = predicate else { return false };
         let left = inline::all(std::slice::from_ref(left), &filter.input).unwrap_or_default();
-        matches!(&left[..], [Expr::Column(column)] if column.name == *number)
-            && right.as_literal() == Some(&ScalarValue::UInt64(Some(1)))
+        let column = match &left[..] {
+            [Expr::Cast(cast)] if cast.field.data_type().is_integer() => &*cast.expr,
+            [other] => other,
+            _ => return false,
+        };
+        let bound = right.as_literal().filter(|it| it.data_type().is_integer());
+        let bound = bound.and_then(|it| it.cast_to(&DataType::Int64).ok());
+        column.try_as_col().is_some_and(|column| column.name == *number)
+            && matches!(
+                (op, bound),
+                (Operator::Eq | Operator::LtEq, Some(ScalarValue::Int64(Some(1))))
+                    | (Operator::Lt, Some(ScalarValue::Int64(Some(2))))
+            )
     };
     let [Expr::WindowFunction(call)] = &inline::all(&window.window_expr, &window.input)?[..] else {
         return None;
     };
     let key = call.params.order_by.first()?;
-    let qualifies = ["row_number", "rank"].contains(&call.fun.name())
+    let qualifies = ["row_number", "rank", "dense_rank"].contains(&call.fun.name())
         && call.params.filter.is_none()
-        && call.params.partition_by.iter().all(|key| request.tag(key).is_some())
+        && call.params.partition_by.iter().all(|key| request.only_tags(key).is_some())
         && request.column(&key.expr) == Some(table.time)
         && !key.asc
         && split_conjunction(&filter.predicate).into_iter().any(keeps_first)

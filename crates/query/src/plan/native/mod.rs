@@ -11,7 +11,7 @@ mod conditions;
 mod distinct;
 mod functions;
 mod grid;
-mod inline;
+pub(crate) mod inline;
 mod keys;
 mod latest;
 
@@ -24,7 +24,7 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, TableScan,
 };
-use trefoil_model::{Function, Grouping, Measure, Operand, Table, TimeRange, WHOLE_NUMBER};
+use trefoil_model::{Function, Grid, Grouping, Measure, Operand, Table, TimeRange, WHOLE_NUMBER};
 
 use super::states::ZoneStates;
 use super::table::{GroupedTable, UserTable};
@@ -69,6 +69,12 @@ pub(crate) fn rewrite(
         }
         Ok(Transformed::no(node))
     })
+}
+
+/// The buckets that an expression over a table's columns tells apart, if it rises with them.
+pub(crate) fn grid_of(key: &Expr, source: &UserTable) -> Option<Grid> {
+    let table = &source.entry.table;
+    grid::Time { name: &table.columns[table.time].name, zone: &source.zone }.grid(key)
 }
 
 /// Whether a grouping that was found here is right for rows of these times.

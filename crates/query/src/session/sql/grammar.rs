@@ -127,12 +127,13 @@ fn is_next(parser: &Parser, ahead: usize, word: &str) -> bool {
 fn interval(parser: &mut Parser) -> Parsed {
     let name = parser.parse_identifier()?;
     let digits = parser.parse_optional_precision()?;
-    let is_literal = matches!(
-        parser.peek_token_ref().token,
-        Token::SingleQuotedString(_)
-            | Token::EscapedStringLiteral(_)
-            | Token::DollarQuotedString(_)
-    );
+    let is_literal = match &parser.peek_token_ref().token {
+        Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) => true,
+        Token::DollarQuotedString(_) => true,
+        // In a template's text, this is a blank for one.
+        Token::Placeholder(name) => name.starts_with("$t"),
+        _ => false,
+    };
     if !is_literal && digits.is_none() {
         return Ok(Expr::Identifier(name));
     } else if !is_literal {

@@ -70,6 +70,11 @@ impl<'a> Lexer<'a> {
         })
     }
 
+    /// Passes over spaces and comments, and returns the text from the next token on.
+    pub fn next_start(&mut self) -> Result<&'a str> {
+        self.skip_space().map(|()| self.rest)
+    }
+
     pub fn peek(mut self) -> Result<Token<'a>> {
         self.next()
     }
@@ -107,12 +112,6 @@ impl<'a> Lexer<'a> {
         let &(_, operator) = known.iter().find(|(spelling, _)| *spelling == written)?;
         self.take(written.len());
         Some(operator)
-    }
-
-    /// Reads a string, if one in plain single quotes comes next.
-    pub fn plain_text(&mut self) -> Option<Cow<'a, str>> {
-        self.skip_space().ok()?;
-        self.rest.starts_with('\'').then(|| self.quoted('\'').ok())?
     }
 
     /// Whether a word follows the last token without a space.

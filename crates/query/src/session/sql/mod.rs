@@ -166,7 +166,7 @@ impl Statement {
 
     /// About the memory that it takes, if its text had this many bytes.
     pub fn footprint(&self, text_bytes: usize) -> usize {
-        // A shape holds the text again, and its condition as a tree.
+        // A shape holds the text again, and each of its literals apart.
         let has_shape = self.query().is_some_and(|query| query.shape.is_some());
         text_bytes * if has_shape || matches!(*self.0, Command::Named(_)) { 100 } else { 1 }
     }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
@@ -16,10 +16,10 @@ use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::filter::batch_filter;
 
-use super::tail::{Formula, nullable};
+use super::{Formula, batch, evaluate};
+use crate::plan::nullable;
 
 pub(super) struct Regroup {
-    input: SchemaRef,
     keys: Vec<Formula>,
     key_schema: SchemaRef,
     calls: Vec<LoweredAggregate>,
@@ -31,7 +31,7 @@ impl Regroup {
     /// The same as `plan`, unless that has grouping sets, or a function that needs more of an operator.
     pub fn of(plan: &Aggregate, props: &ExecutionProps) -> Option<Self> {
         let (columns, context) = (plan.input.schema(), PhysicalPlanningContext::default());
-        let (input, schema) = (nullable(columns), nullable(&plan.schema));
+        let (input, schema) = (nullable(columns.as_arrow()), nullable(plan.schema.as_arrow()));
         let key = |key| create_physical_expr(key, columns, props, &context).ok();
         let call = |call: &Expr| {
             let call = LoweredAggregateBuilder::new(call, columns, &input, props, &context);
@@ -45,21 +45,18 @@ impl Regroup {
         let calls: Vec<_> = plan.aggr_expr.iter().map(call).collect::<Option<_>>()?;
         let key_schema = Arc::new(Schema::new(schema.fields().get(..keys.len())?.to_vec()));
         let is_plain = schema.fields().len() == keys.len() + calls.len();
-        is_plain.then_some(Self { input, keys, key_schema, calls, schema })
+        is_plain.then_some(Self { keys, key_schema, calls, schema })
     }
 
-    /// What stands for no rows, if it makes a row even of those.
-    pub fn empty_input(&self) -> Option<RecordBatch> {
-        self.keys.is_empty().then(|| RecordBatch::new_empty(self.input.clone()))
-    }
-
-    pub fn run(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+    pub fn run(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let (columns, count) = match self.keys.is_empty() {
-            true => (self.calls.iter().map(|it| of_all(it, batch)).collect::<Result<_>>()?, 1),
-            false => self.by_keys(batch)?,
+            true => (self.calls.iter().map(|it| of_all(it, rows)).collect::<Result<_>>()?, 1),
+            false if rows.num_rows() == 0 => {
+                return Ok(RecordBatch::new_empty(self.schema.clone()));
+            }
+            false => self.by_keys(rows)?,
         };
-        let options = RecordBatchOptions::new().with_row_count(Some(count));
-        Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?)
+        batch(&self.schema, columns, count)
     }
 
     /// The columns, and how many rows they have.
@@ -95,8 +92,4 @@ fn of_all(call: &LoweredAggregate, batch: &RecordBatch) -> Result<ArrayRef> {
 fn arguments(call: &LoweredAggregate, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
     let order = call.aggregate.order_bys().iter().map(|key| key.expr.clone());
     call.aggregate.expressions().into_iter().chain(order).map(|it| evaluate(&it, batch)).collect()
-}
-
-fn evaluate(formula: &Formula, batch: &RecordBatch) -> Result<ArrayRef> {
-    formula.evaluate(batch)?.into_array_of_size(batch.num_rows())
 }

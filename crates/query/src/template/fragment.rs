@@ -1,0 +1,180 @@
+//! One generic plan of a template, and how it is compiled for the values of a run.
+//!
+//! Most of a run's values end up in its scans' filters, and are no part of what is compiled. The
+//! others (a threshold on a value, a pattern, the arrays of a lookup) are compiled in, so that the
+//! replicas get a fragment with constants. They seldom change from one refresh to the next, and are
+//! the [`Variant`] under which the compiled form is cached. What is only applied to finished groups,
+//! such as `now() - max(time)`, is filled in by its step at each run.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::expr::Placeholder;
+use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use trefoil_model::{Table, TagTest};
+
+use super::steps::Steps;
+use crate::bounded;
+use crate::leaf::tag_tests;
+use crate::plan::buckets::EndBuckets;
+use crate::plan::fill::{Filler, note_placeholders};
+use crate::plan::states::ZoneStates;
+use crate::plan::table::UserTable;
+
+const MAX_NODES: usize = 64;
+/// About the memory of a plan's node, and of each part of its expressions and each of its columns.
+const NODE_BYTES: u64 = 400;
+const PART_BYTES: u64 = 150;
+
+pub(super) struct Fragment {
+    /// No other fragment of this process has had the same.
+    id: u64,
+    /// Its scans are numbered, and have no predicates.
+    pub plan: LogicalPlan,
+    pub scans: Vec<Scan>,
+    /// The placeholders that are compiled in, other than those of its scans' predicates.
+    early: Vec<Placeholder>,
+    /// All that it has.
+    pub placeholders: Vec<Placeholder>,
+    bytes: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Scan {
+    pub table: String,
+    pub predicates: Vec<Expr>,
+}
+
+/// All that a fragment's compiled form depends on.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Variant {
+    fragment: u64,
+    /// For each scan, the predicates that are not ranges of time or sets of tags.
+    residuals: Vec<Vec<Expr>>,
+    values: Vec<ScalarValue>,
+    /// Whether the store is offered the aggregates.
+    pub native: bool,
+}
+
+pub(super) struct Compiled {
+    /// For each scan, the tests that some of its residual predicates have become.
+    pub tests: Vec<Vec<TagTest>>,
+    pub steps: Steps,
+    /// The buckets of its only scan, if it needs only some.
+    pub end_buckets: Option<EndBuckets>,
+}
+
+impl Fragment {
+    /// The fragment for an optimised plan, unless that is large.
+    pub fn of(plan: LogicalPlan) -> Option<Self> {
+        let (mut scans, mut placeholders, mut nodes, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
+        let plan = plan.transform_up(|node| {
+            nodes += 1;
+            bytes += NODE_BYTES + PART_BYTES * node.schema().fields().len() as u64;
+            node.apply_expressions(|expr| {
+                note_placeholders(expr, &mut placeholders);
+                expr.apply(|_| {
+                    bytes += PART_BYTES;
+                    Ok(TreeNodeRecursion::Continue)
+                })
+            })?;
+            let LogicalPlan::TableScan(mut scan) = node else { return Ok(Transformed::no(node)) };
+            if let Some(table) = UserTable::of(&scan).map(|it| it.placed(scans.len())) {
+                let predicates = unnormalize_cols(std::mem::take(&mut scan.filters));
+                scans.push(Scan { table: table.entry.table.name.clone(), predicates });
+                scan.source = provider_as_source(Arc::new(table));
+            }
+            Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
+        });
+        let (plan, mut early) = (plan.ok().filter(|_| nodes <= MAX_NODES)?.data, Vec::new());
+        let mut note = |node: LogicalPlan| {
+            node.expressions().iter().for_each(|expr| note_placeholders(expr, &mut early));
+            Ok(node)
+        };
+        map_early(plan.clone(), false, &mut note).ok()?;
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Some(Self { id: NEXT_ID.fetch_add(1, Relaxed), plan, scans, early, placeholders, bytes })
+    }
+
+    /// About the memory that it takes. So does each compiled form, beside its constants.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The variant of a run whose scans have these residual predicates.
+    pub fn variant(
+        &self,
+        residuals: Vec<Vec<Expr>>,
+        value: impl Fn(&Placeholder) -> Option<ScalarValue>,
+        native: bool,
+    ) -> Option<Variant> {
+        let values = self.early.iter().map(value).collect::<Option<_>>()?;
+        Some(Variant { fragment: self.id, residuals, values, native })
+    }
+
+    /// The form in which a node runs a variant, if it may.
+    pub fn compile(
+        &self,
+        variant: &Variant,
+        tables: &[&Table],
+        states: &ZoneStates,
+    ) -> Option<Compiled> {
+        let split = |(table, predicates): (&&Table, &Vec<Expr>)| {
+            tag_tests::split(table, &states.zone, predicates.clone())
+        };
+        let (tests, residuals): (_, Vec<_>) =
+            tables.iter().zip(&variant.residuals).map(split).unzip();
+        let value = |placeholder: &Placeholder| {
+            Some(variant.values[self.early.iter().position(|it| it == placeholder)?].clone())
+        };
+        let mut filler = Filler::new(&value);
+        let plan = map_early(self.plan.clone(), false, &mut |node| match node {
+            LogicalPlan::TableScan(mut scan) => {
+                let number = UserTable::of(&scan).map_or(0, |table| table.place);
+                scan.filters = residuals[number].clone();
+                Ok(LogicalPlan::TableScan(scan))
+            }
+            other => filler.node(other),
+        });
+        let plan = plan.ok()?;
+        let steps = Steps::of(&plan, states, variant.native)?;
+        Some(Compiled { tests, steps, end_buckets: EndBuckets::of(&plan) })
+    }
+}
+
+impl Variant {
+    /// About the memory of its constants, which a compiled form holds again.
+    pub fn bytes(&self) -> u64 {
+        let mut bytes = self.values.iter().map(bounded::constant_bytes).sum::<usize>() as u64;
+        for predicate in self.residuals.iter().flatten() {
+            let _ = predicate.apply(|part| {
+                bytes += PART_BYTES + part.as_literal().map_or(0, bounded::constant_bytes) as u64;
+                Ok(TreeNodeRecursion::Continue)
+            });
+        }
+        2 * bytes
+    }
+}
+
+/// Changes each node whose placeholders are compiled in. The others are projections, and filters of
+/// groups, that no aggregate or window reads.
+fn map_early(
+    plan: LogicalPlan,
+    is_read: bool,
+    change: &mut dyn FnMut(LogicalPlan) -> Result<LogicalPlan>,
+) -> Result<LogicalPlan> {
+    let has_groups = || plan.exists(|node| Ok(matches!(node, LogicalPlan::Aggregate(_))));
+    let is_late = match plan {
+        LogicalPlan::Projection(_) => !is_read,
+        LogicalPlan::Filter(_) => !is_read && has_groups()?,
+        _ => false,
+    };
+    let is_read = is_read || matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
+    let plan =
+        plan.map_children(|input| map_early(input, is_read, change).map(Transformed::yes))?;
+    if is_late { Ok(plan.data) } else { change(plan.data) }
+}

@@ -1,0 +1,291 @@
+//! One run of a template: its inputs, and then its query.
+
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::expr::Placeholder;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use trefoil_model::{Error, PartitionId, Stamp};
+use trefoil_resources::{Cache, Share};
+use trefoil_scalar::Zone;
+
+use super::cache::ENTRY_BYTES;
+use super::fragment::{Compiled, Fragment, Scan, Variant};
+use super::reader::{Reader, Rows, Scans};
+use super::{Draft, Shape, Template, are_current, entry_of};
+use crate::dialect::typing::blanks;
+use crate::execution::{Execution, needs_worker};
+use crate::failure::from_datafusion;
+use crate::leaf::FEW_GROUPS;
+use crate::plan::bind::names;
+use crate::plan::fill::Filler;
+use crate::plan::inputs::{self, Purpose};
+use crate::plan::joins::{Rewrites, Sizes};
+use crate::plan::{filter, parameters};
+use crate::{Answer, Snapshot, bounded};
+
+/// Why a template gives no answer.
+pub(crate) enum Declined {
+    /// One of its tables has been defined anew.
+    Outdated,
+    /// An input's rows have shown that its joins can be rewritten only so far.
+    Misjudged(Rewrites),
+    /// Its values or its rows need a plan of their own, in a worker.
+    Unsuited,
+    /// The query has failed, as it would with any plan.
+    Failed(Error),
+}
+
+impl From<Error> for Declined {
+    fn from(error: Error) -> Self {
+        if error == needs_worker() { Self::Unsuited } else { Self::Failed(error) }
+    }
+}
+
+type Result<T> = std::result::Result<T, Declined>;
+type Outcome = Arc<[ScalarValue]>;
+
+/// What runs keep for later ones.
+pub(crate) struct RunCaches {
+    /// Nothing, for a variant that a node may not run.
+    compiled: Cache<Variant, Option<Arc<Compiled>>>,
+    /// The outcomes of inputs, each with the stamp at which it was read.
+    outcomes: Cache<InputKey, (Stamp, Outcome)>,
+}
+
+/// All that an input's outcome depends on, but for the rows in its partitions. The panels of a
+/// dashboard mostly share their subqueries, so this does not name the template.
+#[derive(PartialEq, Eq, Hash)]
+struct InputKey {
+    plan: LogicalPlan,
+    scans: Vec<Scan>,
+    purpose: Purpose,
+    zone: Arc<str>,
+    values: Vec<ScalarValue>,
+    partitions: Vec<PartitionId>,
+}
+
+impl RunCaches {
+    pub fn new(compiled_bytes: u64, outcome_bytes: u64) -> Self {
+        Self {
+            compiled: Cache::new("compiled_plans", Share::Plans, compiled_bytes, 8 << 10),
+            outcomes: Cache::new("subquery_results", Share::Plans, outcome_bytes, 8 << 10),
+        }
+    }
+}
+
+/// The values of one run's placeholders.
+#[derive(Clone)]
+pub(crate) struct Arguments {
+    literals: Arc<[Box<str>]>,
+    parameters: Arc<[ScalarValue]>,
+    pub(super) snapshot: Snapshot,
+    zone: (Arc<str>, Zone),
+    /// Those of the inputs that have run, by their numbers.
+    outcomes: Vec<Outcome>,
+}
+
+impl Arguments {
+    pub fn new(
+        shape: &Shape,
+        parameters: &[ScalarValue],
+        snapshot: &Snapshot,
+        zone: &Arc<str>,
+    ) -> trefoil_model::Result<Self> {
+        Ok(Self {
+            literals: shape.literals.clone(),
+            parameters: parameters.into(),
+            snapshot: snapshot.clone(),
+            zone: (zone.clone(), Zone::of_connection(zone)?),
+            outcomes: Vec::new(),
+        })
+    }
+
+    /// A placeholder has none if its literal cannot be read. Planning in full then gives the error.
+    pub(super) fn value(&self, placeholder: &Placeholder) -> Option<ScalarValue> {
+        let (snapshot, (zone_name, zone)) = (&self.snapshot, &self.zone);
+        match (placeholder.id.as_str(), parameters::position(placeholder)) {
+            ("$now", _) => Some(ScalarValue::TimestampMicrosecond(
+                Some(snapshot.now()),
+                Some(zone_name.clone()),
+            )),
+            ("$trefoil_snapshot", _) => Some(snapshot.stamp.0.into()),
+            (_, Some(at)) => self.parameters.get(at).cloned(),
+            _ => blanks::read(placeholder, &self.literals, *zone)
+                .or_else(|| inputs::value_of(placeholder, &self.outcomes).cloned()),
+        }
+    }
+}
+
+/// Runs templates for one query.
+pub(crate) struct Run<'a> {
+    pub arguments: Arguments,
+    pub execution: &'a mut Execution,
+    /// A worker has none, and runs a template only once.
+    pub caches: Option<&'a RunCaches>,
+}
+
+impl Run<'_> {
+    /// How large the scans of a draft's joins are with these arguments.
+    pub async fn sizes(&self, draft: &Draft) -> trefoil_model::Result<Sizes> {
+        // What depends on a subquery is not known yet, and is taken to pass every row.
+        let value = |placeholder: &Placeholder| self.arguments.value(placeholder);
+        let fill = |predicate: Expr| Filler::new(&value).expr(predicate).ok();
+        self.execution.sizes(&draft.plans, &fill).await
+    }
+
+    /// Starts the query.
+    pub fn answer<'a>(&'a mut self, template: &'a Template) -> BoxFuture<'a, Result<Answer>> {
+        // Unboxed, all of this would be compiled again by each crate that awaits a query.
+        Box::pin(self.start(template))
+    }
+
+    async fn start(&mut self, template: &Template) -> Result<Answer> {
+        if !are_current(&template.tables, &self.arguments.snapshot) {
+            return Err(Declined::Outdated);
+        }
+        self.arguments.outcomes = vec![Outcome::default(); template.inputs.len()];
+        for (number, fragment, purpose) in &template.inputs {
+            // On the heap, so that a run without inputs does not carry their state about.
+            self.arguments.outcomes[*number] =
+                Box::pin(self.input(template, fragment, purpose)).await?;
+        }
+        let scans = self.scans(template, &template.query)?;
+        let batches = match self.rows(&template.query, scans, false).await? {
+            Rows::Streamed(answer) => answer.batches,
+            Rows::Whole(rows) => {
+                let rows = (rows.num_rows() > 0).then(|| names::unmarked_rows(rows));
+                futures::stream::iter(rows).boxed()
+            }
+        };
+        Ok(Answer { schema: template.schema.clone(), batches })
+    }
+
+    /// An input's outcome. That of an earlier run will do if nothing has been written since.
+    async fn input(
+        &mut self,
+        template: &Template,
+        fragment: &Fragment,
+        purpose: &Purpose,
+    ) -> Result<Outcome> {
+        let (scans, stamp) = (self.scans(template, fragment)?, self.arguments.snapshot.stamp);
+        let cached = self.caches.and_then(|it| Some((it, self.key(fragment, purpose, &scans)?)));
+        if let Some((caches, (key, last_write))) = &cached
+            && let Some((read_at, outcome)) = caches.outcomes.get(key)
+            && (*last_write..=stamp).contains(&read_at)
+        {
+            return Ok(outcome);
+        }
+        let rows = match self.rows(fragment, scans, true).await? {
+            Rows::Whole(rows) => Some(rows).filter(|it| it.num_rows() <= inputs::MAX_ROWS),
+            Rows::Streamed(answer) => inputs::collect(&answer.schema, answer.batches).await?,
+        };
+        let rows = rows.ok_or(match purpose {
+            Purpose::Value => Declined::Unsuited,
+            _ => Declined::Misjudged(Rewrites::None),
+        })?;
+        let (are_few, purpose) = (rows.num_rows() <= FEW_GROUPS, purpose.clone());
+        let outcome = async move { purpose.outcome(&rows).map_err(from_datafusion) };
+        let outcome = if are_few { outcome.await } else { self.execution.bulk.run(outcome).await }?;
+        let outcome: Outcome = outcome.map_err(Declined::Misjudged)?.into();
+        if let Some((caches, (key, _))) = cached {
+            let values = key.values.iter().chain(&*outcome).map(bounded::constant_bytes);
+            let bytes = ENTRY_BYTES + fragment.bytes() + values.sum::<usize>() as u64;
+            caches.outcomes.insert(key, (stamp, outcome.clone()), bytes);
+        }
+        Ok(outcome)
+    }
+
+    /// What an input's outcome is kept under, and a stamp that no write to its partitions is above.
+    fn key(
+        &self,
+        fragment: &Fragment,
+        purpose: &Purpose,
+        scans: &Scans,
+    ) -> Option<(InputKey, Stamp)> {
+        let Arguments { snapshot, zone, .. } = &self.arguments;
+        let is_lasting =
+            |it: &Placeholder| !["$now", "$trefoil_snapshot"].contains(&it.id.as_str());
+        fragment.placeholders.iter().all(is_lasting).then_some(())?;
+        let matching = scans.entries.iter().zip(&scans.filters);
+        let partitions = matching.flat_map(|(entry, filter)| entry.partitions_matching(filter));
+        let partitions: Vec<_> = partitions.map(|partition| partition.id).collect();
+        let last_write = self.execution.host.last_write(&partitions, snapshot.stamp)?;
+        let values = fragment.placeholders.iter().map(|it| self.arguments.value(it));
+        let key = InputKey {
+            plan: fragment.plan.clone(),
+            scans: fragment.scans.clone(),
+            purpose: purpose.clone(),
+            zone: zone.0.clone(),
+            values: values.collect::<Option<_>>()?,
+            partitions,
+        };
+        Some((key, last_write))
+    }
+
+    fn scans(&self, template: &Template, fragment: &Fragment) -> Result<Scans> {
+        let Arguments { snapshot, zone, .. } = &self.arguments;
+        let value = |placeholder: &Placeholder| self.arguments.value(placeholder);
+        let mut filler = Filler::new(&value);
+        let (entries, filters, residuals) = Default::default();
+        let mut scans = Scans { entries, filters, residuals };
+        for Scan { table, predicates } in &fragment.scans {
+            let table = template.tables.iter().find(|it| it.name == *table);
+            let entry = table.and_then(|it| entry_of(it, snapshot)).ok_or(Declined::Outdated)?;
+            let predicates = predicates.iter().map(|it| filler.expr(it.clone()).ok());
+            let predicates: Vec<_> = predicates.collect::<Option<_>>().ok_or(Declined::Unsuited)?;
+            let (filter, residual) = filter::boxed(&entry.table, &zone.0, &predicates);
+            scans.entries.push(entry.as_of(snapshot.stamp));
+            scans.filters.push(filter);
+            scans.residuals.push(residual);
+        }
+        Ok(scans)
+    }
+
+    async fn rows(
+        &mut self,
+        fragment: &Fragment,
+        mut scans: Scans,
+        is_input: bool,
+    ) -> Result<Rows> {
+        let value = |placeholder: &Placeholder| self.arguments.value(placeholder);
+        let residuals = std::mem::take(&mut scans.residuals);
+        let variant = fragment.variant(residuals, value, self.execution.native);
+        let mut variant = variant.ok_or(Declined::Unsuited)?;
+        loop {
+            let compiled = self.compiled(fragment, &variant, &scans).ok_or(Declined::Unsuited)?;
+            for (filter, tests) in scans.filters.iter_mut().zip(&compiled.tests) {
+                filter.tests.clone_from(tests);
+                bounded::is_small_filter(filter).then_some(()).ok_or(Declined::Unsuited)?;
+            }
+            let (arguments, execution, native) =
+                (&self.arguments, &*self.execution, variant.native);
+            let reader = Reader { arguments, execution, compiled, native };
+            if let Some(rows) = reader.rows(&mut scans).await? {
+                return Ok(rows);
+            }
+            variant.native = false;
+            self.execution.native &= is_input;
+        }
+    }
+
+    fn compiled(
+        &self,
+        fragment: &Fragment,
+        variant: &Variant,
+        scans: &Scans,
+    ) -> Option<Arc<Compiled>> {
+        if let Some(known) = self.caches.and_then(|it| it.compiled.get(variant)) {
+            return known;
+        }
+        let tables: Vec<_> = scans.entries.iter().map(|entry| &*entry.table).collect();
+        let compiled = fragment.compile(variant, &tables, &self.execution.states).map(Arc::new);
+        if let Some(caches) = self.caches {
+            let bytes = ENTRY_BYTES + variant.bytes() + fragment.bytes();
+            caches.compiled.insert(variant.clone(), compiled.clone(), bytes);
+        }
+        compiled
+    }
+}
