@@ -150,7 +150,7 @@ impl Job<'_> {
         let (table_then, windows) = (entry.table.altered(&changes)?.into(), Default::default());
         let entry = TableEntry { table: table_then, windows, ..TableEntry::clone(entry) };
         let (peers, time) = (&self.cluster.leaders.peers, window.first);
-        let (shards, _) = windows::plan(peers, &catalog, &entry, time).await;
+        let (shards, _) = windows::plan(peers, &catalog, &entry, time).await?;
         let map = (*window.map).clone();
         self.cluster.catalog.change(Change::OpenWindow { table, time, shards, map }).await?;
         let catalog = self.cluster.catalog();

@@ -173,7 +173,8 @@ impl Oracle {
             drop(turn);
             return self.submit(Wish::Writes(vec![(None, 1)]), None).await;
         }
-        let (shards, map) = windows::plan(&self.voter.peers, &catalog, entry, time).await;
+        let plan = windows::plan(&self.voter.peers, &catalog, entry, time).await;
+        let (shards, map) = plan.map_err(Rebuff::Refused)?;
         self.submit(Wish::Change(Change::OpenWindow { table, time, shards, map }), None).await
     }
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use trefoil_catalog::{
-    Catalog, NodeEntry, Partition, ShardPlan, TableEntry, Weight, assign_keys, balance, place,
+    Catalog, NodeEntry, Partition, REPLICAS, ShardPlan, TableEntry, Weight, assign_keys, balance,
+    place,
 };
-use trefoil_model::ShardMap;
+use trefoil_model::{ErrorKind, Result, ShardMap};
 
 use crate::net::peers::{Peers, Ping};
 use crate::net::vigil::SMALL_CLUSTER;
@@ -23,7 +24,7 @@ pub(crate) async fn plan(
     catalog: &Catalog,
     entry: &TableEntry,
     time: i64,
-) -> (Vec<ShardPlan>, ShardMap) {
+) -> Result<(Vec<ShardPlan>, ShardMap)> {
     // A node that has been written off has no disk, and may never have one again.
     let nodes = catalog.nodes.values().filter(|entry| !entry.draining && entry.disk != 0);
     let nodes: Vec<&NodeEntry> = nodes.map(|entry| &**entry).collect();
@@ -36,17 +37,24 @@ pub(crate) async fn plan(
     let (answers, weights) = tokio::join!(pings, weigh(peers, entry, time));
     let (mut up, mut away) = (Vec::new(), Vec::new());
     for (&entry, answers) in nodes.iter().zip(answers) {
-        if answers { &mut up } else { &mut away }.push(entry);
+        // Whoever answered may be on another disk by now than the one that `entry` names.
+        if answers && peers.knows(entry.member) { &mut up } else { &mut away }.push(entry);
+    }
+    // An absent member may be an empty disk that was taken away again before it ever ran. A group that
+    // was founded on two of those could neither take a write nor replace them.
+    if up.len() <= nodes.len().min(REPLICAS) / 2 {
+        let few = format!("only {} of the nodes that could hold a new window answer", up.len());
+        return Err(ErrorKind::Unavailable.error(few));
     }
     let (shards, layouts) = (entry.table.shards, entry.table.layouts.len());
     let plans = place(&up, &away, shards, layouts, catalog.partitions_placed);
-    let Some(weights) = weights else { return (plans, ShardMap::default()) };
+    let Some(weights) = weights else { return Ok((plans, ShardMap::default())) };
     let table = entry.table.clone();
-    blocking(move || {
+    let even_out = move || {
         let (map, rows) = assign_keys(&table, &weights);
         (balance(&plans, &rows), map)
-    })
-    .await
+    };
+    Ok(blocking(even_out).await)
 }
 
 /// The shards of the window before, or else of the one after. One that does not say counts as average.
