@@ -66,6 +66,8 @@ A run of 1,200 seeds then had 9 failures, of which four were that late request a
 The mending shifts every seed's timing, so that these seeds pass now shows little. Of seeds 0 to 459 afterwards, **one still fails** (204). Two nodes were
 each started on an empty folder for under 0.3 s, both requests to join were still being committed when the cluster said that it was safe, and a window was then
 placed on both empty disks. Its partitions hold no row, and wait for an operator. The verdict does not see changes of the catalog that are under way.
+It need not: the catalog's leader now opens a window only if a majority of each partition's replicas has just answered it. With that change alone, the seed runs as before up to
+that moment, five writes are refused, and the cluster recovers.
 
     TREFOIL_SEEDS=0..300 cargo test --release -p trefoil-node replacing -- --nocapture
 
@@ -75,3 +77,8 @@ cannot tell *why* a voter was demoted, so without the bound it would excuse a le
 
 It excused 1 run in 2,400. One more (seed 1999, before the last mending shifted its timing) did not recover and is **not** excused. A silent voter's demotion
 was in a rebooted survivor's log and not yet in effect, and the other remaining voter was wiped. We briefly excused that too, which was looser than before, and took it back.
+
+Both of those came from one choice, which has since been reversed: a silent voter was demoted before its successor was promoted, because four voters of which one is dead can lose
+nobody. But neither can two, and the two orders differ when the silent node comes back. With four voters it then makes up for the disk that was lost, and with two it no longer has a
+vote. So a group now never falls below three voters. The price is a moment in which the successor is needed too. Seed 1999 could not show the gain, since its timing had shifted. A
+story in the log's simulation loses a disk at a random moment of such a move, with or without a reboot of the leader. It failed before the change, and passes on all its 100 seeds after it.

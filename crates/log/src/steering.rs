@@ -4,13 +4,17 @@
 //! depends on it. On the way out, the entry that drops it shows that a majority knows it no longer
 //! votes: had it deleted its log any sooner, they might wait for its vote for ever.
 //!
-//! A voter that is gone is demoted before its successor is promoted, since four voters of which one
-//! is dead can lose nobody. One that answers is demoted last.
+//! A successor is promoted before the voter that it replaces is demoted, so a group never falls to two
+//! voters. One that is silent may come back, and it can then make up for a disk that was lost meanwhile.
+//! Of five voters, one that is silent is demoted at once, since that leaves enough.
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::MemberId;
 
 use crate::membership::Membership;
+
+/// A group has no fewer voters than this on its way to a roster, unless the roster has.
+const FEWEST_VOTERS: usize = 3;
 
 /// Who should be in a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +68,7 @@ impl Roster {
             return None;
         }
         let unwanted = || now.voters.iter().copied().filter(|voter| !self.voters.contains(voter));
-        let may_shrink = now.voters.len() > self.voters.len().min(2);
+        let may_shrink = now.voters.len() > self.voters.len().min(FEWEST_VOTERS);
         let gone = unwanted().filter(|voter| may_shrink && presence(*voter) == Presence::Silent);
         let strays = now.learners.iter().filter(|it| !self.members().any(|wanted| wanted == *it));
         let absent = self.members().filter(|wanted| !now.members().any(|it| it == *wanted));
@@ -142,13 +146,14 @@ mod tests {
             ("123", "123", "3", "", ""),
             ("1", "123", "", "", "add 2, add 3, promote 2, promote 3"),
             ("123", "124", "", "", "add 4, promote 4, demote 3, drop 3"),
-            ("123", "124", "3", "", "demote 3, drop 3, add 4, promote 4"),
+            ("123", "124", "3", "", "add 4, promote 4, demote 3, drop 3"),
+            ("12345", "12346", "5", "", "demote 5, drop 5, add 6, promote 6"),
             ("123", "124", "", "4", "add 4"),
             ("123", "124", "4", "", "add 4"),
             ("123", "234", "", "", "add 4, promote 4, hand over"),
             ("123", "12", "2", "", ""),
             ("123", "1", "3", "", "demote 3, drop 3, demote 2, drop 2"),
-            ("123", "145", "3", "45", "demote 3, drop 3, add 4, add 5"),
+            ("123", "145", "3", "45", "add 4, add 5"),
             ("123", "", "", "", ""),
         ];
         for (voters, wanted, silent, lagging, expected) in cases {

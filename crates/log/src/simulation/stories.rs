@@ -261,3 +261,22 @@ fn a_newcomer_that_is_down_keeps_nobody_awake_and_catches_up_when_it_comes() {
         world.expect_within(6 * SECOND, |world| !world.nodes[2].replicas.contains_key(&THREE));
     });
 }
+
+#[test]
+fn a_voter_that_returns_makes_up_for_a_disk_that_is_lost_while_it_is_being_replaced() {
+    tell(|world| {
+        world.crash(2, 4 * SECOND);
+        world.crash(3, SECOND);
+        world.place(THREE, &[0, 1, 3]);
+        let moment = world.up_to(2 * SECOND);
+        world.run_for(moment).unwrap();
+        let lost = world.nodes[1].me;
+        world.crash(1, FOR_EVER);
+        if moment.as_millis().is_multiple_of(2) {
+            world.reboot(0, ms(1));
+        }
+        world.run_for(4 * SECOND).unwrap();
+        [0, 2, 3].into_iter().for_each(|node| world.input(node, Input::Emptied(lost)));
+        world.expect_within(8 * SECOND, |world| world.leader(THREE).is_some());
+    });
+}
