@@ -29,7 +29,9 @@ pub struct Ledger {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Excerpt {
     floor: Stamp,
-    writes: Vec<(PartitionId, Stamp)>,
+    /// Newest first. Each id and stamp is given by its difference from the one before, which takes
+    /// about a third of the bytes.
+    writes: Vec<(i64, i64)>,
 }
 
 impl Ledger {
@@ -64,13 +66,22 @@ impl Ledger {
     /// What a ledger that covers the stamps up to `known` lacks of this one.
     pub fn since(&self, known: Stamp) -> Excerpt {
         let later = self.by_stamp.iter().rev().take_while(|&(&stamp, _)| stamp > known);
-        Excerpt { floor: self.floor, writes: later.map(|(&stamp, &id)| (id, stamp)).collect() }
+        let mut before = (0i64, 0i64);
+        let difference = |(stamp, id): (&Stamp, &PartitionId)| {
+            let (last_id, last_stamp) = std::mem::replace(&mut before, (id.0 as i64, stamp.0));
+            (before.0.wrapping_sub(last_id), before.1.wrapping_sub(last_stamp))
+        };
+        Excerpt { floor: self.floor, writes: later.map(difference).collect() }
     }
 
     /// Takes in an excerpt, which must begin no later than this ledger ends.
     pub fn absorb(&mut self, excerpt: Excerpt) {
         self.floor = self.floor.max(excerpt.floor);
-        excerpt.writes.into_iter().for_each(|(partition, stamp)| self.note(partition, stamp));
+        let (mut id, mut stamp) = (0i64, 0i64);
+        for (to_id, to_stamp) in excerpt.writes {
+            (id, stamp) = (id.wrapping_add(to_id), stamp.wrapping_add(to_stamp));
+            self.note(PartitionId(id as u64), Stamp(stamp));
+        }
     }
 
     /// How far a replica must be to answer at `stamp`, which this ledger must cover.
@@ -112,6 +123,15 @@ mod tests {
         );
         let thresholds = [1, 2].map(|id| ledger.threshold(PartitionId(id), Stamp(99)));
         assert_eq!(thresholds, [Stamp(12), Stamp(15)].map(Threshold::Write));
+    }
+
+    #[test]
+    fn a_reply_takes_about_four_bytes_for_each_partition_that_was_written() {
+        let (mut ledger, now) = (Ledger::default(), 1_800_000_000_000_000);
+        for nth in 0..1000 {
+            ledger.note(PartitionId(30_000 + nth * 389 % 1000), Stamp(now + 500 * nth as i64));
+        }
+        assert!(postcard::to_stdvec(&ledger.since(Stamp(0))).unwrap().len() < 4100);
     }
 
     #[test]

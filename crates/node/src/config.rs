@@ -62,6 +62,9 @@ pub struct Config {
     pub copy_rate: Option<u64>,
     /// How often it sets out to check all its replicas; every hour by default.
     pub scrub_interval: Option<Duration>,
+    /// The most nodes that share a proxy for their stamps; 32 by default. A cluster of no more nodes
+    /// than this has no proxies.
+    pub stamp_group: Option<usize>,
     /// A directory off the data disk that does not outlive a reboot, for the mark by which a node
     /// knows that its disk is as it left it. `/dev/shm` by default, where there is one.
     pub mark_dir: Option<PathBuf>,

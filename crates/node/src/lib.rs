@@ -259,14 +259,21 @@ async fn take_part(
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
     let refusal = suspension.map(recovery::Suspension::refusal);
+    let group = config.stamp_group.unwrap_or(trefoil_catalog::STAMP_GROUP);
     let catalog =
-        CatalogClient::start(copy.clone(), leaders.clone(), refusal, &mut handlers, vitals);
+        CatalogClient::start(copy.clone(), leaders.clone(), refusal, group, &mut handlers, vitals);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let workshop =
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
     replica::backup::serve((&host, &leaders), &threads.backups, &mut handlers, vitals);
+    let (seat, replicas) = (voter.clone(), host.clone());
+    let member_of = move |group| match group {
+        PartitionId::CATALOG => seat.group(),
+        partition => replicas.group(partition),
+    };
+    net::leaders::serve(peers.clone(), member_of, &mut handlers);
     let reporter =
         report::serve(peers.clone(), log.clone(), voter.clone(), host.clone(), &mut handlers);
     let discovery =

@@ -171,6 +171,11 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_SCRUB_INTERVAL", value_name = "TIME")]
     pub scrub_interval: Option<Span>,
 
+    /// The most nodes that share a proxy for their stamps. A cluster of no more nodes than this asks
+    /// the catalog's leader directly [default: 32]
+    #[arg(long, env = "TREFOIL_STAMP_GROUP", value_name = "N")]
+    pub stamp_group: Option<NonZeroUsize>,
+
     /// How many replicas a node has room for [default: as many as --memory allows, up to 65536]
     #[arg(long, env = "TREFOIL_MAX_REPLICAS", value_name = "N")]
     pub max_replicas: Option<u32>,
@@ -201,6 +206,7 @@ impl Tuning {
             grace: self.grace.or(fallback.grace),
             copy_rate: self.copy_rate.or(fallback.copy_rate),
             scrub_interval: self.scrub_interval.or(fallback.scrub_interval),
+            stamp_group: self.stamp_group.or(fallback.stamp_group),
             max_replicas: self.max_replicas.or(fallback.max_replicas),
             keep_free: self.keep_free.or(fallback.keep_free),
         }
@@ -339,6 +345,7 @@ impl Settings {
             grace: tuning.grace.map(|span| span.0),
             copy_rate: tuning.copy_rate.map(|size| size.0),
             scrub_interval: tuning.scrub_interval.map(|span| span.0),
+            stamp_group: tuning.stamp_group.map(NonZeroUsize::get),
             max_replicas: tuning.max_replicas.map(u64::from),
             keep_free: tuning.keep_free.map(|size| size.0),
             mark_dir: self.mark_dir.clone(),

@@ -1,8 +1,6 @@
 //! Asking the catalog's leader for stamps and changes.
 //!
-//! A node has one request under way at a time for its queries' stamps, and one for its writes', each
-//! for everyone who was waiting when it was sent. Nobody shares a request that left before they
-//! arrived: its stamps might be older than a write that was acknowledged in between.
+//! Requests for stamps are gathered into [batches](super::batch).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,12 +10,12 @@ use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc, oneshot};
-use trefoil_catalog::{Applicant, Catalog, Change, Ledger, Partition, Transition};
+use trefoil_catalog::{Applicant, Catalog, Change, Ledger, PROXY_TIERS, Partition, Transition};
 use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp, TableId};
 
+use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
-use super::oracle::{Grant, Petition, Watch, Wish};
-use super::witness::Witnesses;
+use super::oracle::{Petition, StampsWanted, Watch, Wish};
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
@@ -25,7 +23,7 @@ use crate::net::peers::Ping;
 use crate::renew::Emptied;
 use crate::vital::Vitals;
 
-const QUEUE: usize = 1 << 14;
+pub(super) const QUEUE: usize = 1 << 14;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A node that has been cut off for longer sends no write on, and so leaves none in doubt.
 const RECENT_FOR: Duration = Duration::from_millis(250);
@@ -56,8 +54,6 @@ impl Call for CatchUp {
     const TIMEOUT: Duration = Duration::from_secs(2);
 }
 
-type Reader = ((), oneshot::Sender<Result<Stamp>>);
-type Writer = ((Option<PartitionId>, u32), oneshot::Sender<Result<Stamp>>);
 type Reopener = (Transition, oneshot::Sender<Result<()>>);
 
 pub(crate) struct CatalogClient {
@@ -70,10 +66,14 @@ pub(crate) struct CatalogClient {
     refusal: Mutex<Option<Error>>,
     /// Who has asked to be admitted, and when.
     applicants: Mutex<VecDeque<(Applicant, Instant)>>,
-    leaders: Arc<Leaders>,
+    pub(super) leaders: Arc<Leaders>,
+    /// The most nodes that share a proxy.
+    pub(super) stamp_group: usize,
     hurry: Notify,
-    readers: mpsc::Sender<Reader>,
-    writers: mpsc::Sender<Writer>,
+    readers: mpsc::Sender<Waiter>,
+    writers: mpsc::Sender<Waiter>,
+    /// Other nodes' requests for stamps, for each tier of proxies.
+    pub(super) proxied: Vec<mpsc::Sender<Waiter>>,
     reopeners: mpsc::Sender<Reopener>,
 }
 
@@ -82,11 +82,14 @@ impl CatalogClient {
         copy: Arc<CatalogCopy>,
         leaders: Arc<Leaders>,
         refusal: Option<Error>,
+        stamp_group: usize,
         handlers: &mut Handlers,
         vitals: &Vitals,
     ) -> Arc<Self> {
         let (readers, reading) = mpsc::channel(QUEUE);
         let (writers, writing) = mpsc::channel(QUEUE);
+        let (proxied, proxying): (_, Vec<_>) =
+            (0..PROXY_TIERS).map(|_| mpsc::channel(QUEUE)).unzip();
         let (reopeners, reopening) = mpsc::channel(QUEUE);
         let (ledger, recent, applicants, hurry) = Default::default();
         let refusal = Mutex::new(refusal);
@@ -97,11 +100,14 @@ impl CatalogClient {
             refusal,
             applicants,
             leaders,
+            stamp_group,
             hurry,
             readers,
             writers,
+            proxied,
             reopeners,
         });
+        batch::serve(&client, handlers);
         handlers.serve(&client, |client, Join(applicant)| async move {
             // The catalog takes its first node for the founder of its group. Another node in that
             // place would elect itself, and lead a second catalog.
@@ -155,9 +161,15 @@ impl CatalogClient {
         {
             // A query then gets its stamp without waking any other thread of this node.
             let _query_threads = client.leaders.peers.runtime(Lane::Stamps).enter();
-            vitals.spawn("stamping queries", client.clone().keep_stamping_queries(reading));
+            vitals.spawn("stamping queries", Batcher::new(&client, Lane::Stamps, 0).run(reading));
         }
-        vitals.spawn("stamping writes", client.clone().keep_stamping_writes(writing));
+        vitals.spawn("stamping writes", Batcher::new(&client, Lane::Control, 0).run(writing));
+        for (tier, queue) in (1..).zip(proxying) {
+            vitals.spawn(
+                "stamping for others",
+                Batcher::new(&client, Lane::Control, tier).run(queue),
+            );
+        }
         vitals.spawn("reopening partitions", client.clone().keep_reopening(reopening));
         vitals.spawn("following the catalog", client.clone().keep_following());
         client
@@ -172,7 +184,7 @@ impl CatalogClient {
         self.refusal.lock().is_some()
     }
 
-    fn check_not_suspended(&self) -> Result<()> {
+    pub(super) fn check_not_suspended(&self) -> Result<()> {
         self.refusal.lock().clone().map_or(Ok(()), Err)
     }
 
@@ -193,14 +205,19 @@ impl CatalogClient {
     /// A stamp to read at, above every stamp issued before this call. By the time that it returns,
     /// the copy has every change below it, and the ledger every write.
     pub async fn stamp(&self) -> Result<Stamp> {
-        join_next_batch(&self.readers, ()).await
+        let wanted = StampsWanted { reads: 1, ..StampsWanted::default() };
+        join_next_batch(&self.readers, wanted).await.map(|(read, _)| read)
     }
 
     /// The first of `count` consecutive stamps, all above every stamp issued before this call. By
     /// the time that it returns, the copy has every change below them. Only the `partition` that is
     /// named may log them: without one, they just show a statement the catalog and the time.
     pub async fn write_stamps(&self, partition: Option<PartitionId>, count: u32) -> Result<Stamp> {
-        join_next_batch(&self.writers, (partition, count)).await
+        let wanted = StampsWanted { writes: vec![(partition, count)], ..StampsWanted::default() };
+        let asked = Instant::now();
+        let outcome = join_next_batch(&self.writers, wanted).await.map(|(_, write)| write);
+        *self.recent.lock() = outcome.as_ref().ok().map(|&stamp| (stamp, asked));
+        outcome
     }
 
     /// A stamp that [`Self::write_stamps`] gave a moment ago, if there is one.
@@ -215,7 +232,7 @@ impl CatalogClient {
 
     /// Changes the catalog, and the copy with it.
     pub async fn change(&self, change: Change) -> Result<()> {
-        self.petition(Wish::Change(change)).await.map(drop).map_err(Unconfirmed::into_outcome)
+        self.petition(Wish::Change(change)).await.map_err(Unconfirmed::into_outcome)
     }
 
     /// Waits until every node that answers has all that this node's copy has.
@@ -227,13 +244,13 @@ impl CatalogClient {
 
     /// Has the catalog's leader take the voters' clocks for right.
     pub async fn accept_clocks(&self) -> Result<()> {
-        self.petition(Wish::AcceptClocks).await.map(drop).map_err(Unconfirmed::into_outcome)
+        self.petition(Wish::AcceptClocks).await.map_err(Unconfirmed::into_outcome)
     }
 
     /// Makes sure that the window which holds `time` has its partitions.
     pub async fn open_window(&self, table: TableId, time: i64) -> Result<()> {
         let outcome = self.petition(Wish::Window { table, time }).await;
-        outcome.map(drop).map_err(|unconfirmed| unconfirmed.error)
+        outcome.map_err(|unconfirmed| unconfirmed.error)
     }
 
     /// Tells the catalog about this node, until it has listened. The founder enters its own catalog
@@ -280,62 +297,12 @@ impl CatalogClient {
         self.hurry.notify_waiters();
     }
 
-    async fn petition(&self, wish: Wish) -> Result<Grant, Unconfirmed> {
+    async fn petition(&self, wish: Wish) -> Result<(), Unconfirmed> {
         self.check_not_suspended().map_err(|error| Unconfirmed { maybe_done: false, error })?;
         let catalog = self.copy.get();
         let petition = Petition { version: catalog.version, wish };
-        let (grant, update) = self.leaders.ask(&Electorate::from(&*catalog), &petition).await?;
+        let (_, update) = self.leaders.ask(&Electorate::from(&*catalog), &petition).await?;
         self.copy.accept(update);
-        Ok(grant)
-    }
-
-    async fn ask_for_stamps(&self, witnesses: &mut Witnesses, wish: Wish) -> Result<Grant> {
-        self.check_not_suspended()?;
-        let catalog = self.copy.get();
-        let petition = Petition { version: catalog.version, wish: wish.clone() };
-        let Some((grant, update)) = witnesses.ask(&catalog, petition).await else {
-            return self.petition(wish).await.map_err(|unconfirmed| unconfirmed.error);
-        };
-        self.copy.accept(update);
-        Ok(grant)
-    }
-
-    async fn keep_stamping_queries(
-        self: Arc<Self>,
-        mut waiting: mpsc::Receiver<Reader>,
-    ) -> Result<()> {
-        let (mut batch, mut known) = (Vec::new(), Stamp::default());
-        let mut witnesses = Witnesses::new(self.leaders.clone(), Lane::Stamps);
-        while waiting.recv_many(&mut batch, QUEUE).await > 0 {
-            let wish = Wish::Reads { count: batch.len() as u32, known };
-            let outcome = self.ask_for_stamps(&mut witnesses, wish).await.map(|grant| {
-                self.ledger.write().absorb(grant.writes);
-                known = grant.stamp;
-                grant.stamp
-            });
-            for (nth, ((), reply)) in (0..).zip(batch.drain(..)) {
-                let _ = reply.send(outcome.clone().map(|first| Stamp(first.0 + nth)));
-            }
-        }
-        Ok(())
-    }
-
-    async fn keep_stamping_writes(
-        self: Arc<Self>,
-        mut waiting: mpsc::Receiver<Writer>,
-    ) -> Result<()> {
-        let mut witnesses = Witnesses::new(self.leaders.clone(), Lane::Control);
-        let mut batch = Vec::new();
-        while waiting.recv_many(&mut batch, QUEUE).await > 0 {
-            let (counts, asked) = (batch.iter().map(|&(count, _)| count).collect(), Instant::now());
-            let outcome = self.ask_for_stamps(&mut witnesses, Wish::Writes(counts)).await;
-            let mut next = outcome.map(|grant| grant.stamp);
-            *self.recent.lock() = next.as_ref().ok().map(|&stamp| (stamp, asked));
-            for ((_, count), reply) in batch.drain(..) {
-                let _ = reply.send(next.clone());
-                next = next.map(|stamp| Stamp(stamp.0 + i64::from(count)));
-            }
-        }
         Ok(())
     }
 
@@ -345,7 +312,7 @@ impl CatalogClient {
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
             let (transitions, replies): (_, Vec<_>) = batch.drain(..).unzip();
             let outcome = self.petition(Wish::Change(Change::Transitions(transitions))).await;
-            let outcome = outcome.map(drop).map_err(|unconfirmed| unconfirmed.error);
+            let outcome = outcome.map_err(|unconfirmed| unconfirmed.error);
             replies.into_iter().for_each(|reply| _ = reply.send(outcome.clone()));
         }
         Ok(())
@@ -369,7 +336,7 @@ impl CatalogClient {
     }
 }
 
-async fn join_next_batch<R, T>(
+pub(super) async fn join_next_batch<R, T>(
     queue: &mpsc::Sender<(R, oneshot::Sender<Result<T>>)>,
     request: R,
 ) -> Result<T> {

@@ -4,6 +4,7 @@
 //! [voters](voter), which apply the catalog's log, and the one that leads them is the [oracle]: it
 //! issues the stamps and makes the changes. It is also the [steward], which sees repairs through.
 
+mod batch;
 pub(crate) mod client;
 pub(crate) mod copy;
 pub(crate) mod oracle;

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use trefoil_catalog::{Catalog, Change, Excerpt, Ledger, StampIssuer, Step, TimeSetting};
 use trefoil_log::{Failure, Group, Roster, Status};
 use trefoil_model::{ErrorKind, PartitionId, Stamp, TableId, Term};
+use trefoil_resources::metrics;
 
 use super::copy::Update;
 use super::timekeeper::{self, Timekeeper};
@@ -31,7 +32,7 @@ const CHORES_EVERY: Duration = Duration::from_millis(100);
 const LONGEST_WATCH: Duration = Duration::from_secs(5);
 
 /// A request to the catalog's leader, from a node whose copy is at `version`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Petition {
     pub version: u64,
     pub wish: Wish,
@@ -39,13 +40,7 @@ pub(super) struct Petition {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Wish {
-    /// Consecutive stamps to read at, for a node whose ledger covers those up to `known`.
-    Reads {
-        count: u32,
-        known: Stamp,
-    },
-    /// Consecutive stamps: so many for the writes of each partition, or of none, in turn.
-    Writes(Vec<(Option<PartitionId>, u32)>),
+    Stamps(StampsWanted),
     Change(Change),
     /// The partitions of the window that holds `time`, wherever the leader sees fit.
     Window {
@@ -56,11 +51,37 @@ pub(super) enum Wish {
     AcceptClocks,
 }
 
-#[derive(Serialize, Deserialize)]
+/// A request for consecutive stamps: first those to read at, and then those for writes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct StampsWanted {
+    pub reads: u64,
+    /// The asker's ledger covers the stamps up to this one.
+    pub known: Stamp,
+    /// So many for the writes of each partition, or of none, in turn.
+    pub writes: Vec<(Option<PartitionId>, u32)>,
+}
+
+impl StampsWanted {
+    /// One request that stands for all these, in their order.
+    pub fn sum<'a>(parts: impl Iterator<Item = &'a Self>, known: Stamp) -> Self {
+        parts.fold(Self { known, ..Self::default() }, |mut sum, part| {
+            sum.reads = sum.reads.saturating_add(part.reads);
+            sum.writes.extend(&part.writes);
+            sum
+        })
+    }
+
+    pub fn for_writes(&self) -> u64 {
+        self.writes.iter().map(|&(_, count)| u64::from(count)).sum()
+    }
+}
+
+/// The stamps that were wanted. It is empty for any other wish.
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Grant {
-    /// The first, if there are several.
-    pub stamp: Stamp,
-    /// For reads, what brings the ledger up to it.
+    pub first_read: Stamp,
+    pub first_write: Stamp,
+    /// What brings the asker's ledger up to its stamps for reads, if it wanted any.
     pub writes: Excerpt,
 }
 
@@ -79,6 +100,7 @@ pub(super) struct Watch {
 impl Call for Watch {
     type Reply = Result<Update, Rebuff>;
     const NAME: &'static str = "watch-catalog";
+    const IS_AWAITED: bool = false;
 }
 
 struct Request {
@@ -133,7 +155,7 @@ impl Oracle {
     ) -> Result<(Claim, Grant, Update), Rebuff> {
         let status = self.voter.group().ok_or(Rebuff::NotLeader(None))?.status();
         let Status { leading, leader, term, voters, .. } = status.borrow().clone();
-        if !leading || !matches!(wish, Wish::Reads { .. } | Wish::Writes(_)) {
+        if !leading || !matches!(wish, Wish::Stamps(_)) {
             return Err(Rebuff::NotLeader(leader));
         }
         let grant = self.submit(wish, Some(term)).await?;
@@ -171,7 +193,12 @@ impl Oracle {
         let entry = catalog.tables.get(&table).ok_or(Rebuff::NotLeader(None))?;
         if entry.windows.contains_key(&entry.table.window_of(time).first) {
             drop(turn);
-            return self.submit(Wish::Writes(vec![(None, 1)]), None).await;
+            return self
+                .submit(
+                    Wish::Stamps(StampsWanted { writes: vec![(None, 1)], ..Default::default() }),
+                    None,
+                )
+                .await;
         }
         let plan = windows::plan(&self.voter.peers, &catalog, entry, time).await;
         let (shards, map) = plan.map_err(Rebuff::Refused)?;
@@ -260,15 +287,15 @@ impl Reign {
     async fn keep_time(&mut self) -> Result<(), Rebuff> {
         let catalog = self.voter.state.borrow().catalog.clone();
         match self.timekeeper.correct(&catalog.time) {
-            Some(setting) => self.set_time(setting).await.map(drop),
+            Some(setting) => self.set_time(setting).await,
             None => Ok(()),
         }
     }
 
-    async fn set_time(&mut self, setting: TimeSetting) -> Result<Stamp, Rebuff> {
-        let stamp = self.change(Change::SetTime(setting), self.timekeeper.running()).await?;
+    async fn set_time(&mut self, setting: TimeSetting) -> Result<(), Rebuff> {
+        self.change(Change::SetTime(setting), self.timekeeper.running()).await?;
         self.timekeeper.note_setting();
-        Ok(stamp)
+        Ok(())
     }
 
     /// Every node seals its own partitions, and each change holds up all stamps for an fsync. So the
@@ -286,49 +313,43 @@ impl Reign {
         if !waiting.is_empty() {
             let outcome = self.change(Change::Transitions(transitions), time).await;
             for reply in waiting {
-                let grant = |stamp| Grant { stamp, writes: Excerpt::default() };
-                let _ = reply.send(outcome.clone().map(grant));
+                let _ = reply.send(outcome.clone().map(|()| Grant::default()));
             }
         }
     }
 
     async fn grant(&mut self, wish: Wish, time: Stamp) -> Result<Grant, Rebuff> {
-        let (stamp, writes) = match wish {
-            Wish::Reads { count, known } => {
-                (self.issue(count, time).await?, self.ledger.since(known))
-            }
-            Wish::Writes(counts) => {
-                (self.issue_for_writes(counts, time).await?, Excerpt::default())
-            }
-            Wish::Change(change) => (self.change(change, time).await?, Excerpt::default()),
+        match wish {
+            Wish::Stamps(wanted) => return self.grant_stamps(wanted, time).await,
+            Wish::Change(change) => self.change(change, time).await?,
             Wish::AcceptClocks => {
                 let catalog = self.voter.state.borrow().catalog.clone();
                 let setting = self.timekeeper.accept(&catalog.time).map_err(Rebuff::Refused)?;
-                (self.set_time(setting).await?, Excerpt::default())
+                self.set_time(setting).await?;
             }
             Wish::Window { .. } => unreachable!("a window is planned before it is queued"),
-        };
-        Ok(Grant { stamp, writes })
+        }
+        Ok(Grant::default())
     }
 
-    async fn issue_for_writes(
-        &mut self,
-        counts: Vec<(Option<PartitionId>, u32)>,
-        time: Stamp,
-    ) -> Result<Stamp, Rebuff> {
-        let total = counts.iter().try_fold(0, |total: u32, &(_, count)| total.checked_add(count));
-        let too_many = || Rebuff::Refused(ErrorKind::Overloaded.error("too many writes at once"));
-        let first = self.issue(total.ok_or_else(too_many)?, time).await?;
-        self.ledger.note_writes(first, &counts);
-        Ok(first)
+    /// The reads come first, so that they need not wait for the writes of their own batch.
+    async fn grant_stamps(&mut self, wanted: StampsWanted, time: Stamp) -> Result<Grant, Rebuff> {
+        metrics::STAMP_REQUESTS.with(["leader"]).inc();
+        let total = u32::try_from(wanted.reads.saturating_add(wanted.for_writes()));
+        let too_many = |_| Rebuff::Refused(ErrorKind::Overloaded.error("too many stamps at once"));
+        let first_read = self.issue(total.map_err(too_many)?, time).await?;
+        let first_write = Stamp(first_read.0 + wanted.reads as i64);
+        let writes =
+            if wanted.reads > 0 { self.ledger.since(wanted.known) } else { Excerpt::default() };
+        self.ledger.note_writes(first_write, &wanted.writes);
+        Ok(Grant { first_read, first_write, writes })
     }
 
-    async fn change(&mut self, change: Change, time: Stamp) -> Result<Stamp, Rebuff> {
+    async fn change(&mut self, change: Change, time: Stamp) -> Result<(), Rebuff> {
         let stamp = self.issue(1, time).await?;
         let mut trial = Catalog::clone(&self.voter.state.borrow().catalog);
         trial.apply(stamp, &change).map_err(Rebuff::Refused)?;
-        self.commit(Command::Change(stamp, change)).await?;
-        Ok(stamp)
+        self.commit(Command::Change(stamp, change)).await
     }
 
     async fn issue(&mut self, count: u32, time: Stamp) -> Result<Stamp, Rebuff> {

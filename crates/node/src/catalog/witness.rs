@@ -20,7 +20,7 @@ use super::oracle::{Grant, Petition};
 use super::voter::Voter;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
-use crate::net::leaders::{Electorate, Leaders, Rebuff};
+use crate::net::leaders::{Leaders, Rebuff};
 
 /// How much later than the leader a witness may answer.
 const PATIENCE: Duration = Duration::from_millis(10);
@@ -88,10 +88,14 @@ impl Witnesses {
         Self { turn: leaders.peers.me.node.0 as usize, leaders, lane }
     }
 
-    /// Asks once, of the likeliest leader.
-    pub async fn ask(&mut self, catalog: &Catalog, petition: Petition) -> Option<(Grant, Update)> {
+    /// Asks once, of the node that is thought to be the `leader`.
+    pub async fn ask(
+        &mut self,
+        catalog: &Catalog,
+        leader: NodeId,
+        petition: Petition,
+    ) -> Option<(Grant, Update)> {
         let (peers, lane) = (&self.leaders.peers, self.lane);
-        let leader = self.leaders.guess(&Electorate::from(catalog));
         let voters: Vec<_> = catalog.voters.iter().map(|voter| voter.node).collect();
         let chosen = choose(&voters, leader, peers.me.node, self.turn, |it| peers.is_suspect(it));
 

@@ -28,6 +28,8 @@ pub(crate) trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const LANE: Lane = Lane::Control;
     /// A backstop only: a call ends much sooner if its node stops answering pings.
     const TIMEOUT: Duration = Duration::from_secs(10);
+    /// Whether somebody waits for a prompt reply, so that a late one is a reason to look for another leader.
+    const IS_AWAITED: bool = true;
 }
 
 /// Why a call got no reply.

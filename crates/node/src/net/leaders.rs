@@ -2,19 +2,26 @@
 //!
 //! The catalog does not know who leads. Each node remembers who last did, and follows the hints of
 //! members that turn it away.
+//!
+//! A leader that is frozen or cut off turns nobody away, and its successor is elected well before it is
+//! suspected. So once it is [late](super::peer), its caller also asks the other members to speak up when
+//! they lead, or if they can still reach it, and sends the request a second time that way.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use futures::future::select_ok;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, Partition};
 use trefoil_log::{Failure, Group};
 use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Term};
 
-use super::call::Call;
-use super::peers::Peers;
+use super::call::{Call, Handlers, NoReply};
+use super::peer::LATE_AFTER;
+use super::peers::{Peers, Ping};
 
 /// How long a request looks for a leader: several elections' worth.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
@@ -65,6 +72,43 @@ pub(crate) fn leading_term(group: &Group) -> Result<Term, Rebuff> {
 pub(crate) fn why_stopped(group: &Group) -> Error {
     let stopped = group.status().borrow().stopped.clone();
     stopped.unwrap_or_else(|| ErrorKind::Unavailable.error("its log has been closed"))
+}
+
+/// Asks a member of a group for a way to its leader, since the node that was thought to lead is late.
+#[derive(Serialize, Deserialize)]
+struct FindLeader(PartitionId);
+
+impl Call for FindLeader {
+    /// The member itself once it leads, or a leader that has just answered it promptly.
+    type Reply = Option<NodeId>;
+    const NAME: &'static str = "find-leader";
+    const TIMEOUT: Duration = PATIENCE;
+}
+
+/// Serves the search for leaders, given this node's `member_of` each group.
+pub(crate) fn serve<F>(peers: Arc<Peers>, member_of: F, handlers: &mut Handlers)
+where
+    F: Fn(PartitionId) -> Option<Group> + Send + Sync + 'static,
+{
+    handlers.serve(&Arc::new((peers, member_of)), |parts, FindLeader(group)| async move {
+        let (peers, group) = (&parts.0, parts.1(group)?);
+        let mut status = group.status();
+        let leader = match leading_term(&group) {
+            Err(Rebuff::NotLeader(leader)) => leader.filter(|&leader| leader != peers.me.node),
+            _ => None,
+        };
+        let reachable = async {
+            let answer = tokio::time::timeout(LATE_AFTER, peers.call(leader?, &Ping)).await;
+            answer.ok()?.ok().and(leader)
+        };
+        tokio::select! {
+            biased;
+            leads = status.wait_for(|status| status.leading).map(|now| now.is_ok()) => {
+                leads.then_some(peers.me.node)
+            }
+            Some(leader) = reachable => Some(leader),
+        }
+    });
 }
 
 /// A request that no leader confirmed.
@@ -136,13 +180,11 @@ impl Leaders {
         let (mut node, mut round) = (self.guess(electorate), Vec::new());
         loop {
             let mut hint = None;
-            let mut reply = self.peers.call(node, call).await;
-            // A leader that a majority still follows is not replaced just because we cannot reach it.
-            if let Ok(Err(Rebuff::NotLeader(Some(leader)))) = reply
-                && self.peers.is_suspect(leader)
-            {
-                reply = self.peers.call_via(node, leader, call).await;
-            }
+            let reply = tokio::select! {
+                biased;
+                reply = self.call_or_relay(node, call) => reply,
+                reply = self.go_round(node, electorate, call, &mut maybe_done) => return Ok(reply),
+            };
             match reply {
                 Ok(Ok(reply)) => {
                     self.remember(electorate.group, node);
@@ -163,6 +205,59 @@ impl Leaders {
             }
             pause = (pause * 2).clamp(Duration::from_millis(1), electorate.longest_pause);
         }
+    }
+
+    async fn call_or_relay<T, C>(&self, node: NodeId, call: &C) -> Result<C::Reply, NoReply>
+    where
+        C: Call<Reply = Result<T, Rebuff>>,
+    {
+        let leader = match self.peers.call(node, call).await? {
+            Err(Rebuff::NotLeader(Some(leader))) if self.peers.is_suspect(leader) => leader,
+            reply => return Ok(reply),
+        };
+        // A leader that a majority still follows is not replaced just because we cannot reach it.
+        self.peers.call_via(node, leader, call).await
+    }
+
+    /// Once `asked` is late, has the call answered by way of another member. It never fails: what becomes
+    /// of the first attempt decides that.
+    async fn go_round<T, C>(
+        &self,
+        asked: NodeId,
+        electorate: &Electorate,
+        call: &C,
+        maybe_done: &mut bool,
+    ) -> T
+    where
+        C: Call<Reply = Result<T, Rebuff>>,
+    {
+        let (peers, find) = (&self.peers, FindLeader(electorate.group));
+        if C::IS_AWAITED && electorate.nodes.iter().any(|&member| member != asked) {
+            loop {
+                peers.until_late(asked).await;
+                let ask = async |via| Some((via, peers.call(via, &find).await.ok()??));
+                let others = electorate.nodes.iter().filter(|&&member| member != asked);
+                let asking = others.map(|&via| Box::pin(ask(via).map(|way| way.ok_or(()))));
+                if let Ok((via, leader)) = select_ok(asking).await.map(|(way, _)| way) {
+                    let was_in_doubt = std::mem::replace(maybe_done, true);
+                    let reply = match via == leader {
+                        true => Box::pin(peers.call(leader, call)).await,
+                        false => Box::pin(peers.call_via(via, leader, call)).await,
+                    };
+                    match reply {
+                        Ok(Ok(reply)) => {
+                            self.remember(electorate.group, leader);
+                            return reply;
+                        }
+                        Ok(Err(Rebuff::Deposed)) => {}
+                        Ok(Err(_)) => *maybe_done = was_in_doubt,
+                        Err(failure) => *maybe_done = was_in_doubt || failure.maybe_received,
+                    }
+                }
+                tokio::time::sleep(electorate.longest_pause).await;
+            }
+        }
+        std::future::pending().await
     }
 
     fn remember(&self, group: PartitionId, leader: NodeId) {

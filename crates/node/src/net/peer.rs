@@ -3,11 +3,13 @@
 //! A peer that is late with a ping is *suspect* until it answers one: calls to it end at once, so
 //! that their callers can turn elsewhere. Suspicion only ever costs a retry; no promise rests on it.
 //!
+//! Well before that it is *late*. Calls to it then go on, and those who wait for a leader look for
+//! another as well. So a peer that is only busy for a moment loses no work.
+//!
 //! Replies show as well as pings do that a peer is there. So it is pinged promptly only when it owes
 //! one, or when its replies have just ceased, and otherwise [seldom](super::vigil). They cease when all requests are
 //! stuck on a lost node, and the next step of those requests must not have to find it out all over again.
 
-use std::pin::pin;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -21,8 +23,10 @@ use trefoil_wire::Caller;
 use super::lane::Lane;
 use crate::clock::Reading;
 
-/// The least silence after which a group replaces its leader, so that callers are free by the time that
-/// there is another, and a peer is not suspected for less than would depose it.
+/// A ping that has taken this long makes its peer late. With the wait before the ping is sent, that is
+/// a little less than a group takes to replace a silent leader.
+pub(super) const LATE_AFTER: Duration = Duration::from_millis(120);
+/// The longest that a group waits for a silent leader, so a peer is not suspected for less than would depose it.
 const SUSPECT_AFTER: Duration = Duration::from_millis(600);
 /// After this long the ping's connections are given up too.
 pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -35,8 +39,13 @@ pub(super) struct Peer {
     pub member: MemberId,
     pub address: String,
     pub suspect: watch::Sender<bool>,
+    /// Whether its last ping is overdue, or has failed.
+    pub late: watch::Sender<bool>,
     /// When it last became a suspect, or ceased to be one.
     judged_at: Mutex<Instant>,
+    /// When a caller that was kept waiting last asked for a ping, and whether that has yet to be sent.
+    pinged_at: Mutex<Option<Instant>>,
+    is_ping_wanted: AtomicBool,
     /// Has the next ping sent at once.
     pub called: Notify,
     /// Whether anyone has wanted it since this was last cleared.
@@ -61,12 +70,15 @@ impl Peer {
             member,
             address,
             suspect: watch::Sender::new(false),
+            late: watch::Sender::new(false),
             judged_at: Instant::now().into(),
+            pinged_at: Mutex::default(),
             called: Notify::new(),
             is_used: true.into(),
             is_watched: false.into(),
             owes_reply: false.into(),
             has_replied: false.into(),
+            is_ping_wanted: false.into(),
             timeouts: 0.into(),
             callers: Default::default(),
             stages: Mutex::default(),
@@ -88,7 +100,18 @@ impl Peer {
 
     pub fn needs_prompt_ping(&self) -> bool {
         let lacks_clock = self.is_watched.load(Relaxed) && self.clock.lock().is_none();
-        self.is_suspect() || self.owes_reply.load(Relaxed) || lacks_clock
+        let is_wanted = self.is_ping_wanted.swap(false, Relaxed);
+        self.is_suspect() || self.owes_reply.load(Relaxed) || lacks_clock || is_wanted
+    }
+
+    /// Has it pinged at once, unless it has been within the last `interval`.
+    pub fn ping_unless_within(&self, interval: Duration) {
+        let mut pinged_at = self.pinged_at.lock();
+        if pinged_at.is_none_or(|at| at.elapsed() >= interval) {
+            *pinged_at = Some(Instant::now());
+            self.is_ping_wanted.store(true, Relaxed);
+            self.called.notify_one();
+        }
     }
 
     pub fn note_reply(&self) {
@@ -109,13 +132,18 @@ impl Peer {
     pub async fn judge(&self, ping: impl Future<Output = Option<Reading>>) {
         let had_failed = self.is_suspect() && self.clock.lock().is_none();
         let timeouts = self.timeouts.load(Relaxed).min(MOST_DOUBLINGS);
-        let mut ping = pin!(tokio::time::timeout(PING_TIMEOUT * (1 << timeouts), ping));
-        let answer = match tokio::time::timeout(SUSPECT_AFTER, &mut ping).await {
-            Ok(prompt) => prompt,
-            Err(_) => {
-                self.set_suspect(true);
-                ping.await
-            }
+        let ping = tokio::time::timeout(PING_TIMEOUT * (1 << timeouts), ping);
+        let lose_faith = async {
+            tokio::time::sleep(LATE_AFTER).await;
+            self.late.send_replace(true);
+            tokio::time::sleep(SUSPECT_AFTER - LATE_AFTER).await;
+            self.set_suspect(true);
+            std::future::pending().await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = ping => answer,
+            never = lose_faith => never,
         };
         self.timeouts.store(if answer.is_err() { timeouts + 1 } else { 0 }, Relaxed);
         let reading = answer.ok().flatten();
@@ -131,6 +159,7 @@ impl Peer {
             self.hang_up(Lane::carries_packets);
         }
         self.owes_reply.store(false, Relaxed);
+        self.late.send_if_modified(|late| std::mem::replace(late, reading.is_none()) != *late);
         self.set_suspect(reading.is_none());
     }
 

@@ -35,6 +35,8 @@ const BEAT: Duration = Duration::from_millis(200);
 /// a few milliseconds of what a thread can take in, and enough to keep it busy across zones.
 const INFLOW_PER_THREAD: u32 = 512 << 10;
 const GRANT_LAPSE: Duration = Duration::from_millis(30);
+/// How long a caller waits for a reply before it has the peer pinged, to see whether that is late.
+const PING_AFTER: Duration = Duration::from_millis(100);
 
 /// Asks whether a node is there, and what its clocks say.
 #[derive(Serialize, Deserialize)]
@@ -254,6 +256,18 @@ impl Peers {
         self.in_use.lock().get(&node).is_some_and(|peer| peer.is_suspect())
     }
 
+    /// Resolves once a node that the caller is waiting for is [late](super::peer), which may be never.
+    pub async fn until_late(self: &Arc<Self>, node: NodeId) {
+        let peer =
+            Some(node).filter(|&node| node != self.me.node).and_then(|it| self.peer(it).ok());
+        let Some(peer) = peer else { return std::future::pending().await };
+        let mut late = peer.late.subscribe();
+        while tokio::time::timeout(PING_AFTER, late.wait_for(|&late| late).map(drop)).await.is_err()
+        {
+            peer.ping_unless_within(PING_AFTER);
+        }
+    }
+
     pub fn suspects(&self) -> Vec<NodeId> {
         let in_use = self.in_use.lock();
         in_use.iter().filter(|(_, peer)| peer.is_suspect()).map(|(&node, _)| node).collect()
@@ -376,7 +390,7 @@ impl Peers {
         let is_small = || self.catalog.borrow().nodes.len() <= SMALL_CLUSTER;
         let (mut is_due, mut vigil) = (is_small(), Vigil::new(turn.0));
         while let Some(peer) = peer.upgrade() {
-            if is_due || peer.needs_prompt_ping() {
+            if peer.needs_prompt_ping() || is_due {
                 let ping = self.carry(&peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
                 peer.judge(ping.map(|reply| call::decode::<Ping>(&reply.ok()?).ok())).await;
             }

@@ -61,6 +61,11 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
 }
 
 impl Host {
+    /// This node's member of a partition's group.
+    pub fn group(&self, partition: PartitionId) -> Option<Group> {
+        self.member_of(partition).ok().map(|replica| replica.group.clone())
+    }
+
     /// This node's member of each partition's group.
     pub fn groups(&self) -> Vec<(PartitionId, Group)> {
         self.running().iter().map(|replica| (replica.id, replica.group.clone())).collect()

@@ -230,6 +230,7 @@ impl Machine {
             buffer_bytes: Some(setup.buffer_bytes),
             seal_after: Some(setup.seal_after),
             grace: Some(setup.grace),
+            stamp_group: super::proxies::group(),
             ..Config::default()
         };
         let disk = Arc::new(Disk::open(&self.dir)?);

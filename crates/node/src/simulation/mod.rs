@@ -32,6 +32,7 @@ mod faults;
 mod laggards;
 mod machine;
 mod network;
+mod proxies;
 mod recoveries;
 mod replacing;
 mod weather;

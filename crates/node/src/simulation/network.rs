@@ -79,6 +79,7 @@ impl World {
         }
         let (name, weather) = (name.to_owned(), self.weather());
         self.checker.count_if(name == "borrow-checkpoint", "checkpoints asked for");
+        self.checker.count_if(name == "ask-proxy", "requests to proxies");
         let breaks =
             rand::random_bool(if name == Ping::NAME { weather.loss } else { weather.breakage });
         let exchange = async move {

@@ -64,6 +64,7 @@ metrics! {
     ELECTIONS: Counter[group] = "elections", "Times that this node took the lead of the catalog or of a partition";
     LEADERS: Gauge = "leaders", "Partitions that this node leads";
     LEADERLESS: Gauge = "groups_without_leader", "Raft groups in which this node knows of no leader, and needs one";
+    STAMP_REQUESTS: Counter[role] = "stamp_requests", "Requests for stamps that this node has answered, as the catalog's leader or as a proxy";
     CATALOG_LEADER: Gauge = "catalog_leader", "1 if this node leads the catalog";
     PEERS_SUSPECTED: Gauge = "peers_suspected", "Nodes that have lately failed to answer this one";
 

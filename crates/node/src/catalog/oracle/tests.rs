@@ -100,11 +100,13 @@ async fn a_deposed_leader_issues_nothing_under_its_successors_ceiling() {
 async fn a_query_is_told_to_wait_for_the_last_write_of_a_batch() {
     let (node, partition) = (Elected::new().await, PartitionId(7));
     let mut reign = node.reign().await;
-    let writes = Wish::Writes(vec![(None, 2), (Some(partition), 3)]);
-    let first = reign.grant(writes, CEILING).await.ok().unwrap().stamp;
-    let read = reign.grant(Wish::Reads { count: 1, known: Stamp(0) }, CEILING).await.ok().unwrap();
+    let writes = vec![(None, 2), (Some(partition), 3)];
+    let writes = Wish::Stamps(StampsWanted { reads: 7, known: Stamp(0), writes });
+    let first = reign.grant(writes, CEILING).await.ok().unwrap().first_write;
+    let read = Wish::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
+    let read = reign.grant(read, CEILING).await.ok().unwrap();
 
     let mut ledger = Ledger::default();
     ledger.absorb(read.writes);
-    assert_eq!(ledger.threshold(partition, read.stamp), Threshold::Write(Stamp(first.0 + 4)));
+    assert_eq!(ledger.threshold(partition, read.first_read), Threshold::Write(Stamp(first.0 + 4)));
 }

@@ -1,0 +1,191 @@
+//! Gathering requests for stamps into batches, for this node and as a proxy for others.
+//!
+//! Each queue has one request under way at a time, for everyone who was waiting when it was sent.
+//! **Nobody shares a request that left before they arrived**: its stamps might be older than a write that
+//! was acknowledged in between. A node has one queue for its queries, one for its writes, and one for each
+//! tier in which it may be asked to act as a proxy (see [`Catalog::stamp_route`]).
+//!
+//! That rule is all that makes a proxy safe. Its request begins after those that it serves, so a stamp
+//! that is fresh for the proxy is fresh for them. It takes in the changes of the catalog and the writes
+//! that come with its stamps before it hands any out, so it can pass on what each asker lacks of both.
+//! A proxy keeps nothing that matters, and a request may be sent to two at once: stamps that nobody uses
+//! are thrown away.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+use trefoil_catalog::{Catalog, Excerpt, StampRoute};
+use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
+use trefoil_resources::metrics;
+
+use super::client::{CatalogClient, QUEUE, join_next_batch};
+use super::copy::Update;
+use super::oracle::{Grant, Petition, StampsWanted, Wish};
+use super::witness::Witnesses;
+use crate::net::call::{Call, Handlers};
+use crate::net::hedge::hedge;
+use crate::net::lane::Lane;
+use crate::net::leaders::{Electorate, PATIENCE};
+
+/// How long a proxy may take, beyond its pauses, before the next one is asked too.
+const PROXY_TIMEOUT: Duration = Duration::from_millis(40);
+/// How long the second choice of proxy stays the first, once it has been the quicker.
+const PREFER_FOR: Duration = Duration::from_secs(1);
+/// When the leader is asked directly as well. That is after most elections, which no proxy can speed up.
+const PROXIES_TIMEOUT: Duration = Duration::from_millis(800);
+/// When a leader that still answers pings is asked again, over another connection.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// A request in a queue. It is answered with its first stamp to read at, and its first for writes.
+pub(super) type Waiter = (StampsWanted, oneshot::Sender<Result<(Stamp, Stamp)>>);
+
+/// Asks a node for stamps as a proxy of `tier`, for a node whose copy of the catalog is at `version`.
+#[derive(Serialize, Deserialize)]
+struct AskProxy {
+    tier: usize,
+    version: u64,
+    wanted: StampsWanted,
+}
+
+impl Call for AskProxy {
+    type Reply = Result<(Grant, Update)>;
+    const NAME: &'static str = "ask-proxy";
+    const TIMEOUT: Duration = PATIENCE;
+}
+
+pub(super) fn serve(client: &Arc<CatalogClient>, handlers: &mut Handlers) {
+    handlers.serve(client, |client, AskProxy { tier, version, wanted }| async move {
+        let queue = tier.checked_sub(1).and_then(|tier| client.proxied.get(tier));
+        let queue = queue.ok_or_else(|| ErrorKind::Internal.error("no such tier of proxies"))?;
+        metrics::STAMP_REQUESTS.with(["proxy"]).inc();
+        let known = (wanted.reads > 0).then_some(wanted.known);
+        let (first_read, first_write) = join_next_batch(queue, wanted).await?;
+        let writes = known.map_or_else(Excerpt::default, |known| client.ledger.read().since(known));
+        Ok((Grant { first_read, first_write, writes }, client.copy.since(version)))
+    });
+}
+
+/// The task behind one queue.
+pub(super) struct Batcher {
+    client: Arc<CatalogClient>,
+    lane: Lane,
+    /// In which tier it is a proxy, or 0 if it asks for this node alone.
+    tier: usize,
+    witnesses: Witnesses,
+    /// Its route, and the version of the catalog that it was worked out from.
+    route: Option<(u64, Arc<StampRoute>)>,
+    /// Until when the second choice of proxy is asked first.
+    swapped_until: Option<Instant>,
+}
+
+impl Batcher {
+    pub fn new(client: &Arc<CatalogClient>, lane: Lane, tier: usize) -> Self {
+        let witnesses = Witnesses::new(client.leaders.clone(), lane);
+        Self { client: client.clone(), lane, tier, witnesses, route: None, swapped_until: None }
+    }
+
+    pub async fn run(mut self, mut waiting: mpsc::Receiver<Waiter>) -> Result<()> {
+        let (mut batch, mut known) = (Vec::<Waiter>::new(), Stamp::default());
+        while waiting.recv_many(&mut batch, QUEUE).await > 0 {
+            let (began, catalog) = (Instant::now(), self.client.copy.get());
+            let route = self.route(&catalog);
+            let wanted = StampsWanted::sum(batch.iter().map(|(wanted, _)| wanted), known);
+            let has_reads = wanted.reads > 0;
+
+            let mut next = self.ask(&catalog, &route, wanted).await.map(|grant| {
+                if has_reads {
+                    self.client.ledger.write().absorb(grant.writes);
+                    known = grant.first_read;
+                }
+                (grant.first_read, grant.first_write)
+            });
+            for (wanted, reply) in batch.drain(..) {
+                let _ = reply.send(next.clone());
+                next = next.map(|(read, write)| {
+                    (
+                        Stamp(read.0 + wanted.reads as i64),
+                        Stamp(write.0 + wanted.for_writes() as i64),
+                    )
+                });
+            }
+            if !route.pause.is_zero() {
+                sleep_until(began + route.pause).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn route(&mut self, catalog: &Catalog) -> Arc<StampRoute> {
+        self.route.take_if(|(version, _)| *version != catalog.version);
+        let (me, group) = (self.client.leaders.peers.me.node, self.client.stamp_group);
+        let work_out = || (catalog.version, catalog.stamp_route(me, self.tier, group).into());
+        self.route.get_or_insert_with(work_out).1.clone()
+    }
+
+    /// By the time that this returns, the copy of the catalog has every change below the stamps.
+    async fn ask(
+        &mut self,
+        catalog: &Catalog,
+        route: &StampRoute,
+        wanted: StampsWanted,
+    ) -> Result<Grant> {
+        let Self { client, lane, tier, witnesses, swapped_until, .. } = self;
+        client.check_not_suspended()?;
+        let (grant, update) = if route.proxies.is_empty() {
+            ask_leader(client, witnesses, catalog, &wanted).await?
+        } else {
+            let call = AskProxy { tier: *tier + 1, version: catalog.version, wanted };
+            let by_proxy = ask_proxies(client, *lane, route, &call, swapped_until);
+            let directly = ask_leader(client, witnesses, catalog, &call.wanted);
+            hedge(by_proxy, sleep(PROXIES_TIMEOUT), || directly).await?
+        };
+        client.copy.accept(update);
+        Ok(grant)
+    }
+}
+
+/// Asks the first proxy that is not suspect, and the next if that one is slow or fails.
+async fn ask_proxies(
+    client: &CatalogClient,
+    lane: Lane,
+    route: &StampRoute,
+    call: &AskProxy,
+    swapped_until: &mut Option<Instant>,
+) -> Option<(Grant, Update)> {
+    let peers = &client.leaders.peers;
+    let mut present = route.proxies.iter().copied().filter(|&proxy| !peers.is_suspect(proxy));
+    let mut choices = [present.next(), present.next()];
+    let is_swapped = swapped_until.is_some_and(|until| Instant::now() < until);
+    choices.rotate_left(usize::from(is_swapped));
+
+    let ask = async |proxy: Option<NodeId>| {
+        Some((proxy, peers.call_on(lane, proxy?, call).await.ok()?.ok()?))
+    };
+    let second = || ask(choices[1]).map(|reply| reply.ok_or(()));
+    let (by, reply) =
+        hedge(ask(choices[0]), sleep(route.delay + PROXY_TIMEOUT), second).await.ok()?;
+    if by != choices[0] {
+        *swapped_until = (!is_swapped).then(|| Instant::now() + PREFER_FOR);
+    }
+    Some(reply)
+}
+
+/// Asks the likeliest leader with witnesses. If that does not work, finds the leader and has it confirm.
+async fn ask_leader(
+    client: &CatalogClient,
+    witnesses: &mut Witnesses,
+    catalog: &Catalog,
+    wanted: &StampsWanted,
+) -> Result<(Grant, Update)> {
+    let (leaders, voters) = (&client.leaders, Electorate::from(catalog));
+    let petition = Petition { version: catalog.version, wish: Wish::Stamps(wanted.clone()) };
+    let leader = leaders.guess(&voters);
+    let overdue = tokio::time::timeout(LEADER_TIMEOUT, leaders.peers.until_late(leader)).map(drop);
+    let confirmed = || leaders.ask(&voters, &petition);
+    let outcome = hedge(witnesses.ask(catalog, leader, petition.clone()), overdue, confirmed).await;
+    outcome.map_err(|unconfirmed| unconfirmed.error)
+}
