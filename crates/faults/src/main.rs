@@ -19,10 +19,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 
 use crate::history::Event;
-use crate::nemesis::{Cluster, Kind, Nemesis, Plan};
+use crate::nemesis::{Cluster, Kind, Loss, Nemesis, Plan, build_fsync_library};
 use crate::workload::Workload;
 
 const DEFAULT_FAULTS: &str =
@@ -47,9 +47,13 @@ struct Options {
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     duration: Duration,
 
-    /// Measure stalls instead: kill, pause and cut off each kind of leader, this many times each
+    /// Measure stalls instead: lose each kind of leader in each way, this many times
     #[arg(long, value_name = "ROUNDS", conflicts_with_all = ["faults", "all_faults", "duration", "url"])]
     stalls: Option<usize>,
+
+    /// The ways in which `--stalls` loses a leader
+    #[arg(long, value_enum, value_delimiter = ',', default_values_t = Loss::value_variants().to_vec())]
+    losses: Vec<Loss>,
 
     /// Fixes the faults and the clients' choices
     #[arg(long, default_value_t = 1)]
@@ -96,7 +100,7 @@ struct Options {
 async fn main() -> Result<ExitCode> {
     let mut options = Options::parse();
     if options.all_faults {
-        options.faults = <Kind as clap::ValueEnum>::value_variants().to_vec();
+        options.faults = Kind::value_variants().to_vec();
     }
     let passed = match &options.check {
         Some(history) => {
@@ -133,13 +137,16 @@ async fn run(options: &Options) -> Result<bool> {
             settings: options.set.clone(),
             small_disks,
             faketime: options.faults.iter().any(Kind::sets_clocks).then(faketime).transpose()?,
+            fsyncs: options.stalls.map(|_| build_fsync_library(&dir)).transpose()?,
         };
         let urls = (1..=options.nodes.into()).map(|id| plan.url(id)).collect();
         let workload = Workload::new(urls, &history, options.seed, options.bulk_rows)?;
         let mut cluster = Cluster::found(plan, workload.clone()).await?;
         let nemesis = Nemesis::new(&mut cluster, workload.clone(), options.patience, options.seed);
         match options.stalls {
-            Some(rounds) => load(&workload, options, nemesis.drill(rounds)).await?,
+            Some(rounds) => {
+                load(&workload, options, nemesis.drill(&options.losses, rounds)).await?
+            }
             None => {
                 load(&workload, options, nemesis.run(&options.faults, options.duration)).await?
             }

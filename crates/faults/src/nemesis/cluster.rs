@@ -36,6 +36,8 @@ pub struct Plan {
     pub small_disks: bool,
     /// The libfaketime to load into each node.
     pub faketime: Option<PathBuf>,
+    /// The library that can hold up fsyncs, to load instead.
+    pub fsyncs: Option<PathBuf>,
 }
 
 impl Plan {
@@ -156,6 +158,9 @@ impl Cluster {
             command.env("LD_PRELOAD", library);
             command.env("FAKETIME_TIMESTAMP_FILE", self.path(node, "clock"));
             command.envs([("FAKETIME_CACHE_DURATION", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        }
+        if let Some(library) = &self.plan.fsyncs {
+            command.env("LD_PRELOAD", library).env("FSYNC_RULES", self.path(node, ""));
         }
         let binary = self.plan.binary.display();
         let child = command.spawn().with_context(|| format!("cannot run {binary}"))?;

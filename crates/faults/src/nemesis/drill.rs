@@ -4,13 +4,16 @@
 //! partition and not the catalog. Each loss begins with every replica ready, and is recorded as
 //! lasting until the node has been back for a while, since its return can stall the others too.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
+use clap::ValueEnum;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 
 use super::network::Condition;
-use super::{Nemesis, both_ways, links};
+use super::{Nemesis, both_ways, disk, links};
 use crate::health;
 use crate::history::{Event, Fault, seconds};
 use crate::workload::persist;
@@ -19,31 +22,34 @@ use crate::workload::persist;
 const AWAY: u64 = 3_000;
 const RETURN: u64 = 1_500;
 
-#[derive(Clone, Copy)]
-enum Loss {
+/// A way in which a leader is lost.
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Loss {
     Killed,
     Paused,
     CutOff,
     Unheard,
     Deaf,
     CutFromOne,
+    /// Only its small messages get out
+    BlackHoled,
+    /// What it is sent comes 20 to 400 ms late
+    Slow,
+    /// Cut off and let back in turn, for up to a second each
+    Flapping,
+    /// Its fsyncs take up to 0.5 s
+    SlowDisk,
+    HungDisk,
 }
-
-const LOSSES: [(Loss, &str); 6] = [
-    (Loss::Killed, "killed"),
-    (Loss::Paused, "paused"),
-    (Loss::CutOff, "cut off"),
-    (Loss::Unheard, "unheard"),
-    (Loss::Deaf, "deaf"),
-    (Loss::CutFromOne, "cut off from one"),
-];
 
 impl Nemesis<'_> {
     /// Loses each kind of leader in each way, `rounds` times.
-    pub async fn drill(mut self, rounds: usize) -> Result<()> {
+    pub async fn drill(mut self, losses: &[Loss], rounds: usize) -> Result<()> {
         self.wait(RETURN..RETURN + 1).await;
         for _ in 0..rounds {
-            for (loss, how) in LOSSES {
+            for &loss in losses {
+                let how =
+                    loss.to_possible_value().expect("none is hidden").get_name().replace('-', " ");
                 for (of_catalog, who) in [(false, "a partition's"), (true, "the catalog's")] {
                     let leader = self.find_leader(of_catalog).await?;
                     self.lose(leader, loss, format!("{who} leader {how}")).await?;
@@ -70,10 +76,10 @@ impl Nemesis<'_> {
     async fn lose(&mut self, node: usize, loss: Loss, name: String) -> Result<()> {
         let rest: Vec<_> = self.workload.nodes().filter(|&other| other != node).collect();
         let cut = match loss {
-            Loss::Killed | Loss::Paused => Vec::new(),
-            Loss::CutOff => both_ways(&[node], &rest),
-            Loss::Unheard => links(&[node], &rest),
-            Loss::Deaf => links(&rest, &[node]),
+            Loss::Killed | Loss::Paused | Loss::SlowDisk | Loss::HungDisk => Vec::new(),
+            Loss::CutOff | Loss::Flapping => both_ways(&[node], &rest),
+            Loss::Unheard | Loss::BlackHoled => links(&[node], &rest),
+            Loss::Deaf | Loss::Slow => links(&rest, &[node]),
             Loss::CutFromOne => both_ways(&[node], &[*rest.choose(&mut self.rng).expect("two")]),
         };
         // Long enough that no call from the time of the last loss meets this one, and uneven, so
@@ -83,9 +89,30 @@ impl Nemesis<'_> {
         match loss {
             Loss::Killed => self.cluster.end(&[node], Signal::KILL).await?,
             Loss::Paused => self.cluster.signal(node, Signal::STOP)?,
+            Loss::BlackHoled => self.cluster.network.set(&cut, Condition::Narrow),
+            Loss::Slow => {
+                let delay = Duration::from_millis(self.rng.random_range(20..400));
+                self.cluster.network.set(&cut, Condition::Slow(delay));
+            }
+            Loss::Flapping | Loss::SlowDisk | Loss::HungDisk => {}
             _ => self.cluster.network.set(&cut, Condition::Cut),
         }
-        self.wait(AWAY..AWAY + 1).await;
+        let (began, folder) = (Instant::now(), self.cluster.path(node, "disk"));
+        while began.elapsed() < Duration::from_millis(AWAY) {
+            match loss {
+                Loss::Flapping => {
+                    self.cluster.network.set(&cut, Condition::Cut);
+                    self.wait(100..1_000).await;
+                    self.cluster.network.heal();
+                    self.wait(100..1_000).await;
+                }
+                Loss::SlowDisk | Loss::HungDisk => {
+                    let time = if matches!(loss, Loss::SlowDisk) { 500 } else { AWAY };
+                    disk::hang_fsyncs(&folder, Duration::from_millis(time)).await?;
+                }
+                _ => self.wait(AWAY..AWAY + 1).await,
+            }
+        }
         if self.rng.random() {
             self.break_connections(&cut).await;
         }

@@ -30,7 +30,8 @@ use tokio::time::sleep;
 
 pub use self::cluster::{Cluster, Plan};
 use self::disk::FileKind;
-pub use self::disk::remove;
+pub use self::disk::{build_fsync_library, remove};
+pub use self::drill::Loss;
 use self::network::{Condition, Link};
 use crate::health;
 use crate::history::{Event, Fault, seconds};
