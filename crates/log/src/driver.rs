@@ -18,6 +18,7 @@ use trefoil_model::{
 };
 
 use crate::cache::{Cache, weight};
+use crate::detector::Detector;
 use crate::disk::{Batch, Disk, Update};
 use crate::doubt::Reboots;
 use crate::health::Health;
@@ -155,7 +156,9 @@ impl Driver {
                 emptied: BTreeSet::new(),
                 receipts,
                 health: Health::default(),
+                detector: Detector::default(),
                 ticks: 0,
+                uncommitted_bytes: 0,
             },
             members: BTreeMap::new(),
             loading: BTreeMap::new(),
@@ -198,7 +201,10 @@ impl Driver {
             Input::Refound(updates, removals, reply) => self.refound(updates, removals, reply),
             Input::Tick => {
                 self.context.health.tick();
+                self.context.detector.tick();
                 self.context.ticks += 1;
+                let awake = self.awake.iter().filter_map(|group| self.members.get(group));
+                self.context.uncommitted_bytes = awake.map(Member::uncommitted_bytes).sum();
                 self.with_receipts(Receipts::tick);
                 for group in std::mem::take(&mut self.awake) {
                     self.with(group, Member::tick);
@@ -289,6 +295,7 @@ impl Driver {
         if packet.to != self.context.me || packet.from == self.context.me {
             return;
         }
+        self.context.detector.note_packet(raft_id(packet.from));
         for (group, message) in packet.messages {
             if let Message::Note(Note::Receipt(message)) = message {
                 let is_stopping = self.context.health.is_abdicating;

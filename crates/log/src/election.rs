@@ -11,10 +11,13 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 pub(crate) const HEARTBEAT_TICKS: usize = 2;
-/// For this long after hearing from its leader, a member helps nobody to replace it. A leader that
-/// hears from no majority in as long steps down.
+/// For this long after hearing from its leader, a member helps nobody to replace it, unless it has
+/// [given up](crate::detector) on it. A leader that hears from no majority in as long steps down.
 pub(crate) const ELECTION_TICKS: usize = 12;
-const LONGEST_TICKS: usize = 20;
+pub(crate) const LONGEST_TICKS: usize = 20;
+/// For this long after giving up on a leader, a member supports no rival that is less than itself. Not
+/// for longer, since it may be unable to reach a majority that the rival can.
+pub(crate) const CONTEST_TICKS: usize = 2 * HEARTBEAT_TICKS;
 pub(crate) const NEVER: usize = usize::MAX / 2;
 
 /// How long a member waits, in ticks, drawn anew each time it stands.
@@ -39,8 +42,8 @@ impl Patience {
         self.has_lesser_rival = true;
     }
 
-    /// How long a follower counts as having waited once its leader has resigned. What is left keeps
-    /// the followers from all standing at once.
+    /// How long a follower counts as having waited once it has given up on its leader, or has made way
+    /// for a rival. It stands if nothing comes of that in what is left.
     pub fn nearly_out(&self) -> usize {
         self.for_leader - self.for_pre_votes
     }

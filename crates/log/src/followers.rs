@@ -149,6 +149,12 @@ impl Followers {
         heard.is_some_and(|heard| self.ticks - heard <= ELECTION_TICKS)
     }
 
+    /// For how many ticks it has listened for `peer` in vain.
+    pub fn silence(&self, peer: u64) -> usize {
+        let heard = self.known.get(&peer).and_then(|follower| follower.heard);
+        self.ticks - heard.unwrap_or(self.listening_since)
+    }
+
     pub fn condition(&self, peer: u64) -> Condition {
         self.known.get(&peer).map(|follower| follower.condition).unwrap_or_default()
     }

@@ -4,6 +4,12 @@ use crate::election::ELECTION_TICKS;
 
 /// A write that has taken this long is taken for a disk that hangs.
 const HUNG_TICKS: usize = 8 * ELECTION_TICKS + 4;
+/// With a write of this long a node is no better a leader than another that is in trouble.
+const SLOW_TICKS: usize = ELECTION_TICKS / 4;
+/// With one of this long it hands its leads to nodes that are not slow.
+const STALLED_TICKS: usize = 2 * ELECTION_TICKS / 3;
+/// How long each of those is held against it.
+const MEMORY_TICKS: usize = 5 * ELECTION_TICKS;
 /// A full or clogged follower takes entries for this long, by when its leader has heard. Otherwise those
 /// already appended might not commit until there is room, and every fence would wait for them.
 const GRACE_TICKS: usize = ELECTION_TICKS / 2;
@@ -15,11 +21,33 @@ pub(crate) struct Health {
     pub writing: Option<usize>,
     /// For how many ticks the disk has been full.
     pub full: Option<usize>,
+    /// For how many more ticks it counts as slow, and its disk as stalled.
+    slow_for: usize,
+    stalled_for: usize,
 }
 
 impl Health {
     pub fn tick(&mut self) {
         self.writing.iter_mut().chain(&mut self.full).for_each(|ticks| *ticks += 1);
+        for (left, limit) in
+            [(&mut self.slow_for, SLOW_TICKS), (&mut self.stalled_for, STALLED_TICKS)]
+        {
+            *left = if self.writing >= Some(limit) { MEMORY_TICKS } else { left.saturating_sub(1) };
+        }
+    }
+
+    /// Notes that it has lost a lead while it was [stalled](crate::stall). It then helps to depose no
+    /// successor for a while, so trouble that all members share costs one election and not a series.
+    pub fn note_deposed(&mut self) {
+        self.slow_for = MEMORY_TICKS;
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.slow_for > 0
+    }
+
+    pub fn has_stalled_disk(&self) -> bool {
+        self.stalled_for > 0
     }
 
     /// A full disk is no bar: queries need a leader too.
@@ -42,17 +70,20 @@ pub(crate) struct Condition {
     pub declines: bool,
     /// Its state machine is too far behind its log.
     pub is_clogged: bool,
+    /// Its disk or its links have lately been slow. It can lead, but is no improvement on another.
+    pub is_slow: bool,
 }
 
 impl Condition {
     pub fn encode(self) -> u64 {
-        let flags = [self.is_in_doubt, self.is_full, self.declines, self.is_clogged];
+        let flags = [self.is_in_doubt, self.is_full, self.declines, self.is_clogged, self.is_slow];
         (0..).zip(flags).map(|(bit, flag)| u64::from(flag) << bit).sum()
     }
 
     pub fn decode(bits: u64) -> Self {
-        let [is_in_doubt, is_full, declines, is_clogged] = [1, 2, 4, 8].map(|bit| bits & bit != 0);
-        Self { is_in_doubt, is_full, declines, is_clogged }
+        let [is_in_doubt, is_full, declines, is_clogged, is_slow] =
+            [1, 2, 4, 8, 16].map(|bit| bits & bit != 0);
+        Self { is_in_doubt, is_full, declines, is_clogged, is_slow }
     }
 
     pub fn has_room(self) -> bool {
@@ -60,6 +91,6 @@ impl Condition {
     }
 
     pub fn suits_a_leader(self) -> bool {
-        self == Self::default()
+        !self.is_in_doubt && !self.declines && self.has_room()
     }
 }

@@ -14,6 +14,7 @@ use crate::handover::{Handover, Urge};
 use crate::health::Condition;
 use crate::membership::{Membership, member_id, raft_id};
 use crate::packet::{Note, Outbox};
+use crate::stall::{Progress, Stall};
 use crate::steering::{Presence, Step};
 use crate::storage::Storage;
 use crate::{Failure, Options, Roster};
@@ -45,8 +46,10 @@ pub(crate) struct Lead {
     pub preferred: Option<NodeId>,
     /// This member's own.
     pub condition: Condition,
+    pub has_stalled_disk: bool,
+    pub stall: Stall,
     proposals: VecDeque<Proposal>,
-    uncommitted_bytes: usize,
+    pub uncommitted_bytes: usize,
     uncommitted_limit: usize,
     pub fences: Fences,
     pub followers: Followers,
@@ -83,6 +86,8 @@ impl Lead {
             term: raft.term,
             preferred,
             condition: Condition::default(),
+            has_stalled_disk: false,
+            stall: Stall::default(),
             proposals: VecDeque::new(),
             uncommitted_bytes: 0,
             uncommitted_limit: options.uncommitted_bytes,
@@ -210,6 +215,7 @@ impl Lead {
                 && self.followers.presence(raft, *voter) == Presence::CaughtUp
                 && self.followers.condition(*voter).suits_a_leader()
         };
+        let is_slow = |voter: &u64| self.followers.condition(*voter).is_slow;
         let mut fit = voters(raft).filter(is_fit);
         if !self.condition.suits_a_leader() {
             let rank = |it: &u64| (matched(raft, *it), is_wanted(member_id(*it)), is_preferred(it));
@@ -217,14 +223,25 @@ impl Lead {
         } else if self.next_step(raft) == Some(Step::HandOver) {
             let rank = |voter: &u64| (is_preferred(voter), matched(raft, *voter));
             Some((fit.filter(|voter| is_wanted(member_id(*voter))).max_by_key(rank)?, Urge::Now))
+        } else if self.has_stalled_disk {
+            let prompt = fit.filter(|voter| !is_slow(voter) && is_wanted(member_id(*voter)));
+            Some((prompt.max_by_key(|it| (is_preferred(it), matched(raft, *it)))?, Urge::Now))
         } else {
             let heir = fit.find(|voter| is_preferred(voter) && is_wanted(member_id(*voter)));
-            Some((heir.filter(|_| !is_preferred(&raft.id))?, Urge::OnceSteady))
+            let is_no_slower = |heir: &u64| self.condition.is_slow || !is_slow(heir);
+            Some((heir.filter(is_no_slower).filter(|_| !is_preferred(&raft.id))?, Urge::OnceSteady))
         }
     }
 
-    pub fn tick(&mut self, raft: &Raft<Storage>) {
+    /// `bytes_ahead` is what all the node's groups have yet to commit.
+    pub fn tick(&mut self, raft: &Raft<Storage>, bytes_ahead: usize) {
         self.followers.tick(raft);
+        let others = voters(raft).filter(|voter| *voter != raft.id);
+        let mut silences = Vec::from_iter(others.map(|voter| self.followers.silence(voter)));
+        silences.sort_unstable();
+        let silence = silences.iter().take(voters(raft).count() / 2).max().copied().unwrap_or(0);
+        let (committed, last) = (raft.raft_log.committed, raft.raft_log.last_index());
+        self.stall.tick(Progress { committed, last, bytes_ahead, silence });
         self.fences.repeat();
         self.handover.tick(self.heir(raft).map(|(_, urge)| urge));
     }
@@ -240,6 +257,14 @@ impl Lead {
     pub fn resign(&self, raft: &Raft<Storage>, outbox: &mut Outbox) {
         if raft.term == self.term {
             peers(raft).for_each(|peer| outbox.note(self.group, peer, Note::Resigned(self.term)));
+        }
+    }
+
+    /// Must follow the round's other messages, each of which would take a follower back.
+    pub fn report_stall(&mut self, raft: &Raft<Storage>, outbox: &mut Outbox) {
+        if self.stall.take_report() {
+            let others = voters(raft).filter(|voter| *voter != raft.id);
+            others.for_each(|voter| outbox.note(self.group, voter, Note::Stalled(self.term)));
         }
     }
 

@@ -22,7 +22,7 @@
 //! | --- | --- |
 //! | `member` | what one group does with each input, and when it sleeps |
 //! | `gate` | which messages must wait for the disk |
-//! | `election` | when to stand |
+//! | `election`, `detector`, `stall` | when to stand, and when to give up on a leader that is silent or of no use |
 //! | `lead`, `fences`, `followers`, `handover` | what a leader owes and knows, and when it gives way |
 //! | `membership`, `steering` | who votes, and the next step towards who should |
 //! | `mark`, `doubt` | whether a disk has gone back in time, and what to do if nobody can tell |
@@ -34,6 +34,7 @@
 
 mod budget;
 mod cache;
+mod detector;
 mod disk;
 mod doubt;
 mod driver;
@@ -58,6 +59,7 @@ mod refound;
 mod reserve;
 #[cfg(test)]
 mod simulation;
+mod stall;
 mod status;
 mod steering;
 mod stepped;

@@ -10,8 +10,9 @@ const MIB: usize = 1 << 20;
 /// Timing and limits. Every queue of bytes admits one item of any size while it has room.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// How long a follower goes without its leader before it may stand for election. It stands
-    /// within five thirds of this. Heartbeats come six times as often, and the preferred leader is
+    /// How long a follower goes without a leader that has lately been slow, before it may stand for
+    /// election. It stands within five thirds of this, and after seven twelfths if the leader had been
+    /// punctual. Heartbeats come six times as often, and the preferred leader is
     /// handed the lead once it has kept up for five times as long.
     pub election_timeout: Duration,
     /// How many bytes of released entries a group keeps for a member that is away. A leader keeps

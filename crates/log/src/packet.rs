@@ -63,6 +63,8 @@ pub(crate) enum Note {
     Resigned(u64),
     /// This is from one node to another, whichever group it is filed under.
     Receipt(receipt::Message),
+    /// The sender leads this term, but has [stalled](crate::stall).
+    Stalled(u64),
 }
 
 impl Message {

@@ -1,7 +1,7 @@
 //! What a member does with each message from a peer.
 
+use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
-use raft::{INVALID_ID, StateRole};
 use trefoil_model::{ErrorKind, Result};
 
 use super::{Context, Member, internal};
@@ -19,15 +19,6 @@ impl Member {
         match message {
             Message::Raft(message) => self.receive_raft(*message, context),
             Message::Note(note) => self.receive_note(from, note, context),
-        }
-    }
-
-    /// Stops waiting for `peer`, if that is its leader. Should it live after all, its next heartbeat
-    /// undoes this, and it cannot be replaced unless a majority has given up on it.
-    pub fn give_up_on(&mut self, peer: u64) {
-        if peer == self.raft.leader_id && self.raft.state == StateRole::Follower {
-            self.raft.become_follower(self.raft.term, INVALID_ID);
-            self.raft.election_elapsed = self.patience.nearly_out();
         }
     }
 
@@ -61,6 +52,9 @@ impl Member {
         if !self.screen(&mut message, context) {
             return Ok(());
         }
+        if matches!(message.msg_type, MsgHeartbeat | MsgAppend) && self.follows(message.from) {
+            context.detector.note_gap(message.from, self.raft.election_elapsed);
+        }
         match message.msg_type {
             // It cannot stand, so it must not get ahead of those who can.
             MsgAppend | MsgSnapshot if record.membership_in_doubt => return Ok(()),
@@ -72,7 +66,12 @@ impl Member {
                 return Ok(());
             }
             // So a campaign is never more than one term ahead of a majority. Surveys rely on that.
-            MsgRequestPreVote if !self.has_leader() => self.raise_term(message.term - 1),
+            MsgRequestPreVote if !self.has_leader() => {
+                self.raise_term(message.term - 1);
+                if self.outranks(&message, context) {
+                    return Ok(());
+                }
+            }
             MsgRequestVote
                 if (self.raft.state, self.raft.term) == (StateRole::Candidate, message.term)
                     && (message.log_term, message.index, message.from)
@@ -133,6 +132,7 @@ impl Member {
             Note::Survey { nonce, term } => self.surveyed(from, nonce, term),
             Note::Report { nonce, report } => self.reported(from, nonce, report),
             Note::Resigned(term) if term == self.raft.term => self.give_up_on(from),
+            Note::Stalled(term) if term == self.raft.term => self.challenge(from, context),
             Note::Sleep(last) => self.told_to_sleep(last),
             Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
             Note::Started => self.raft.ping(),

@@ -8,6 +8,7 @@
 //! where its log begins, and the follower asks its state machine to get that far by other means.
 
 mod clearing;
+mod failover;
 mod hearing;
 mod publishing;
 mod sleep;
@@ -28,6 +29,7 @@ use trefoil_model::{
 
 use self::sleep::Sleep;
 use crate::cache::Cache;
+use crate::detector::Detector;
 use crate::disk::{Ballot, Update};
 use crate::doubt::{Doubt, Reboots, reaches};
 use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS, NEVER, Patience};
@@ -58,7 +60,10 @@ pub(crate) struct Context {
     pub emptied: BTreeSet<MemberId>,
     pub receipts: Receipts,
     pub health: Health,
+    pub detector: Detector,
     pub ticks: usize,
+    /// What the groups that this node leads had yet to commit at the last tick.
+    pub uncommitted_bytes: usize,
 }
 
 pub(crate) struct Member {
@@ -69,6 +74,8 @@ pub(crate) struct Member {
     patience: Patience,
     /// It stands as soon as it may, without waiting for a leader.
     is_eager: bool,
+    /// For how many more ticks it supports no lesser rival, after giving up on a leader.
+    contest: usize,
     lead: Option<Lead>,
     doubt: Option<Doubt>,
     /// Peers in doubt that get a report once all is on disk, each with its nonce.
@@ -126,6 +133,7 @@ impl Member {
             raft: new_raft(raft_id(context.me), storage)?,
             patience: Patience::draw(&mut context.rng),
             is_eager: false,
+            contest: 0,
             lead: None,
             doubt: is_in_doubt.then(|| Doubt::new(context.rng.random())),
             surveyors: BTreeMap::new(),
@@ -189,6 +197,7 @@ impl Member {
             is_full: context.health.full.is_some() && self.minds_room(),
             declines: !context.health.may_lead(),
             is_clogged: self.clogged.is_some(),
+            is_slow: context.health.is_slow(),
         }
     }
 
@@ -240,7 +249,7 @@ impl Member {
             return;
         }
         if let Some((lead, raft)) = self.lead_in(self.raft.term) {
-            lead.tick(raft);
+            lead.tick(raft, context.uncommitted_bytes);
             // raft-rs looks only once in each timeout, and so can take two. This comes before its tick,
             // or a last heartbeat would follow the resignation.
             if lead.is_deserted(raft) {
@@ -254,6 +263,7 @@ impl Member {
         {
             self.raft.tick();
         }
+        self.watch_leader(context);
         let has_leader = self.has_leader();
         if self.doubt.as_mut().is_some_and(|doubt| doubt.tick(has_leader)) {
             self.survey(true, context);
@@ -303,6 +313,10 @@ impl Member {
     /// Whether it leads, and has a peer to hand the lead to.
     pub fn has_heir(&self) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.heir(&self.raft).is_some())
+    }
+
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.lead.as_ref().map_or(0, |lead| lead.uncommitted_bytes)
     }
 
     pub fn release(&mut self, index: LogIndex, context: &Context) {
@@ -439,11 +453,15 @@ impl Member {
         // Before anyone is answered, so that the status already agrees with the answer.
         self.publish(context);
         if let Some(lead) = ended {
+            if lead.stall.is_stalled() {
+                context.health.note_deposed();
+            }
             lead.resign(&self.raft, &mut context.outbox);
             lead.end(&self.raft);
         }
         if let Some(lead) = &mut self.lead {
-            lead.condition = condition;
+            (lead.condition, lead.has_stalled_disk) =
+                (condition, context.health.has_stalled_disk());
             lead.finish_round(&mut self.raft, &mut context.outbox);
         }
 
@@ -462,6 +480,9 @@ impl Member {
                 message.log_term = self.raft.raft_log.term(message.index).unwrap_or(0);
             }
             context.outbox.raft(self.group, message);
+        }
+        if let Some(lead) = &mut self.lead {
+            lead.report_stall(&self.raft, &mut context.outbox);
         }
         Ok(())
     }

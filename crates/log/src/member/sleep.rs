@@ -7,8 +7,8 @@
 //! Nothing watches a sleeping leader. If it dies, that is noticed by the next request, which wakes
 //! the group.
 
-use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
+use raft::{INVALID_ID, StateRole};
 use trefoil_model::{LogPosition, Term};
 
 use super::{Context, Member};
@@ -52,7 +52,8 @@ impl Member {
                 lead.followers.wake();
                 self.raft.ping();
             }
-            // A leader that lives was woken at the same time, so it is given less than usual.
+            // A leader that lives was woken at the same time, and the failure detector watches for it.
+            None if self.raft.leader_id != INVALID_ID => {}
             None => self.raft.election_elapsed = self.raft.election_elapsed.max(ELECTION_TICKS / 2),
         }
     }

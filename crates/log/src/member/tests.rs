@@ -26,7 +26,9 @@ fn start(reboots: u64) -> (Member, Context) {
         reboots: Reboots { count: reboots, doubted: reboots, bound: None },
         emptied: BTreeSet::new(),
         health: Health::default(),
+        detector: Default::default(),
         ticks: 0,
+        uncommitted_bytes: 0,
     };
     let applied = LogPosition::default();
     let spec = GroupSpec { id: GROUP, founders, newcomer: false, preferred_leader: None, applied };

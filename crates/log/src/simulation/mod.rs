@@ -16,6 +16,7 @@
 mod checker;
 mod clean_stops;
 mod client;
+mod failover;
 mod node;
 mod stories;
 mod upheaval;

@@ -54,6 +54,10 @@ pub struct World {
     pub nodes: Vec<Node>,
     /// Until when packets from one node to another are lost.
     pub cut_until: [[Duration; NODES]; NODES],
+    /// How much later than usual each node gets its packets.
+    pub delay_to: [Duration; NODES],
+    /// A node whose packets are lost if they carry entries.
+    pub black_hole: Option<usize>,
     pub calls: Vec<Call>,
     pub next_proposal: ProposalId,
 }
@@ -70,6 +74,8 @@ impl World {
             scheduled: 0,
             nodes: (0..NODES).map(Node::new).collect(),
             cut_until: Default::default(),
+            delay_to: Default::default(),
+            black_hole: None,
             calls: Vec::new(),
             next_proposal: 0,
         };
@@ -353,10 +359,13 @@ impl World {
         if self.now < self.cut_until[from][to] || self.rng.random_bool(self.weather.loss) {
             return;
         }
+        if self.black_hole == Some(from) && packet.payload() > 0 {
+            return;
+        }
         for _ in 0..=u8::from(self.rng.random_bool(self.weather.repetition)) {
             let straggles = self.rng.random_bool(self.weather.straggling);
             let delay = self.up_to(if straggles { 3 * SECOND } else { self.weather.latency });
-            self.after(delay, Event::Arrive(to, bytes.clone()));
+            self.after(delay + self.delay_to[to], Event::Arrive(to, bytes.clone()));
         }
     }
 

@@ -1,0 +1,82 @@
+//! How soon a leader is replaced after each kind of failure, and when it must not be.
+
+use std::time::Duration;
+
+use super::node::NODES;
+use super::weather::Weather;
+use super::world::World;
+use super::{FIVE, SECOND, THREE, ms, on_all_cores};
+use crate::driver::Input;
+
+const FOR_EVER: Duration = Duration::from_secs(3600);
+
+/// A cluster in fair weather at any moment between two heartbeats.
+fn settled(seed: u64) -> World {
+    let mut world = World::new(seed, Weather::fair());
+    world.run_for(SECOND + ms(seed % 100)).unwrap();
+    world
+}
+
+#[test]
+fn a_leader_that_fails_in_any_way_is_replaced_within_half_a_second_as_a_rule() {
+    type Failure = fn(&mut World, usize);
+    let failures: [(&str, Failure); 7] = [
+        ("killed", |world, node| {
+            let leader = world.nodes[node].me;
+            world.crash(node, FOR_EVER);
+            world.run_for(ms(2)).unwrap();
+            (0..NODES).for_each(|other| world.input(other, Input::Gone(leader)));
+        }),
+        ("paused", |world, node| world.pause(node, FOR_EVER)),
+        ("unheard", |world, node| world.cut_until[node] = [FOR_EVER; NODES]),
+        ("deaf", |world, node| world.cut_until.iter_mut().for_each(|from| from[node] = FOR_EVER)),
+        ("black-holed", |world, node| world.black_hole = Some(node)),
+        ("slow", |world, node| world.delay_to[node] = ms(400)),
+        ("with a hung disk", |world, node| world.nodes[node].is_hung = true),
+    ];
+    for (how, fail) in failures {
+        for group in [THREE, FIVE] {
+            let mut waits = on_all_cores(0..100, |seed| {
+                let mut world = settled(seed);
+                let (leader, failed) = (world.leader(group).unwrap(), world.now);
+                fail(&mut world, leader);
+                let is_replaced = |world: &World| {
+                    let others = (0..NODES).filter(|&node| node != leader);
+                    others.filter_map(|node| world.status(node, group)).any(|it| it.leading)
+                };
+                world.run_until(3 * SECOND, is_replaced).unwrap();
+                world.now - failed
+            });
+            waits.sort();
+            println!("{how}, group {group}: median {:?}, most {:?}", waits[50], waits[99]);
+            assert!(waits[50] < ms(500) && waits[99] < ms(1200), "a leader that is {how}");
+        }
+    }
+}
+
+#[test]
+fn a_network_that_is_slow_everywhere_costs_one_election_at_most() {
+    on_all_cores(0..50, |seed| {
+        let mut world = settled(seed);
+        world.delay_to = [ms(160 + seed); NODES];
+        world.run_for(2 * SECOND).unwrap();
+        let before = world.checker.tally;
+        world.run_for(6 * SECOND).unwrap();
+        assert!(world.checker.tally.acknowledged > before.acknowledged + 20);
+        // The lead may go back to the preferred node.
+        assert!(world.checker.tally.terms <= before.terms + 3, "seed {seed}");
+    });
+}
+
+#[test]
+fn a_leader_that_keeps_hesitating_is_soon_borne_with() {
+    on_all_cores(0..50, |seed| {
+        let mut world = settled(seed);
+        let terms = world.checker.tally.terms;
+        for pause in [150, 150, 200, 200, 250, 300, 400, 450, 450] {
+            world.pause(0, ms(pause));
+            world.run_for(SECOND + ms(seed)).unwrap();
+        }
+        assert_eq!(world.checker.tally.terms, terms, "seed {seed}");
+    });
+}
