@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use trefoil_catalog::{Catalog, Epoch, REPLICAS};
+use trefoil_catalog::{Catalog, Epoch, Partition, REPLICAS};
 use trefoil_log::SimulatedDisk;
 use trefoil_model::{Error, ErrorKind, NodeId, Stamp};
 use trefoil_query::Cluster;
@@ -41,6 +41,10 @@ use crate::disk::Disk;
 const WANTED: &str = "TREFOIL_SIMULATED_RECOVERIES";
 /// Fewer than for the storms, since a story is several times as long.
 const SEEDS: std::ops::Range<u64> = 0..30;
+/// A few more stories are aimed at a recovery within an epoch. By chance it comes once in 30 stories or so,
+/// and any change of timing could leave the others without one.
+const AIMED: &str = "aimed";
+const AIMED_SEEDS: std::ops::Range<u64> = 0..8;
 const ROUNDS: usize = 3;
 const STORM: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -249,6 +253,12 @@ impl Story {
             &[Rebooted],
         ]);
         let mut fates = Vec::from_iter(machines.iter().map(|_| any(fates)));
+        if env::var(WANTED).is_ok_and(|kind| kind == AIMED)
+            && let Some(lost) = self.majority_of_a_partition_alone()
+        {
+            let fate = |it: &Machine| if lost.contains(&it.id) { Absent } else { Untouched };
+            fates = machines.iter().map(fate).collect();
+        }
         if fates.iter().all(|&fate| fate == Absent) {
             fates[0] = Untouched;
         }
@@ -285,6 +295,20 @@ impl Story {
         }
         self.present(&absent).for_each(|machine| machine.start(false));
         (absent, owed)
+    }
+
+    /// Two nodes without which some partition has no majority, while the catalog still has one.
+    fn majority_of_a_partition_alone(&self) -> Option<Vec<NodeId>> {
+        let catalog = self.latest_catalog();
+        let pair = |partition: &Partition, skipped| {
+            Vec::from_iter(partition.nodes().chain(partition.nodes()).skip(skipped).take(2))
+        };
+        let mut pairs =
+            catalog.partitions().flat_map(|it| [0, 1, 2].map(|skipped| pair(it, skipped)));
+        pairs.find(|lost| {
+            let left = catalog.voters.iter().filter(|voter| !lost.contains(&voter.node));
+            left.count() > catalog.voters.len() / 2
+        })
     }
 
     /// The epoch of the latest copies.
@@ -473,7 +497,11 @@ fn copy_dir(from: &Path, to: &Path) {
 #[test]
 fn nothing_from_before_a_recovery_is_taken_for_something_after_it() {
     let seeds = if env::var_os("TREFOIL_SEEDS").is_some() { seeds_to_run() } else { SEEDS };
-    let outcomes = endure_all(seeds, |command: &mut Command| _ = command.env(WANTED, "1"));
+    let is_whole_run = seeds.clone().count() >= SEEDS.count();
+    let mut outcomes = endure_all(seeds, |command: &mut Command| _ = command.env(WANTED, "1"));
+    if is_whole_run {
+        outcomes.extend(endure_all(AIMED_SEEDS, |command| _ = command.env(WANTED, AIMED)));
+    }
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     failures.iter().for_each(|failure| println!("{failure}"));
     assert_eq!(failures.len(), 0, "seeds that failed");
