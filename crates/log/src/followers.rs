@@ -27,6 +27,8 @@ pub(crate) struct Floor {
 #[derive(Default)]
 struct Follower {
     heard: Option<usize>,
+    /// How long it took to answer the last heartbeat that it did answer.
+    round_trip: usize,
     /// Until when the last probe may still be on its way.
     probing_until: usize,
     condition: Condition,
@@ -89,6 +91,10 @@ impl Followers {
         match message.msg_type {
             MessageType::MsgHeartbeatResponse => {
                 follower.condition = Condition::decode(message.index);
+                if let Ok(sent) = <[u8; 4]>::try_from(&message.context[..]) {
+                    let ticks = (self.ticks as u32).wrapping_sub(u32::from_le_bytes(sent));
+                    follower.round_trip = ticks as usize;
+                }
                 // raft-rs repeats a probe, with its entries, on every answer to a heartbeat.
                 progress.state != ProgressState::Probe || self.ticks >= follower.probing_until
             }
@@ -110,7 +116,11 @@ impl Followers {
         let everyone = everyone_has(raft);
         let Some(progress) = raft.mut_prs().get_mut(message.to) else { return };
         match message.msg_type {
-            MessageType::MsgHeartbeat => message.index = everyone,
+            MessageType::MsgHeartbeat => {
+                // A follower sends the context back, and raft-rs ignores one that it does not know.
+                message.context = (self.ticks as u32).to_le_bytes().to_vec().into();
+                message.index = everyone;
+            }
             MessageType::MsgAppend if progress.state == ProgressState::Probe => {
                 let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
                 if let Some(follower) = self.known.get_mut(&message.to) {
@@ -138,7 +148,7 @@ impl Followers {
         let condition = Condition { is_in_doubt: true, ..Condition::default() };
         let heard = Some(self.ticks);
         self.known
-            .insert(peer, Follower { heard, condition, floor: Some(floor), probing_until: 0 });
+            .insert(peer, Follower { heard, condition, floor: Some(floor), ..Follower::default() });
         if let Some(progress) = raft.mut_prs().get_mut(peer) {
             start_over(progress, floor.index);
         }
@@ -153,6 +163,10 @@ impl Followers {
     pub fn silence(&self, peer: u64) -> usize {
         let heard = self.known.get(&peer).and_then(|follower| follower.heard);
         self.ticks - heard.unwrap_or(self.listening_since)
+    }
+
+    pub fn round_trip(&self, peer: u64) -> usize {
+        self.known.get(&peer).filter(|it| it.heard.is_some()).map_or(0, |it| it.round_trip)
     }
 
     pub fn condition(&self, peer: u64) -> Condition {

@@ -10,6 +10,9 @@ const SLOW_TICKS: usize = ELECTION_TICKS / 4;
 const STALLED_TICKS: usize = 2 * ELECTION_TICKS / 3;
 /// How long each of those is held against it.
 const MEMORY_TICKS: usize = 5 * ELECTION_TICKS;
+/// A node that is deposed for its distance again and again is passed over for twice as long each time, up
+/// to this. It may be far from the others for good.
+const LONGEST_EXILE_TICKS: usize = 128 * MEMORY_TICKS;
 /// A full or clogged follower takes entries for this long, by when its leader has heard. Otherwise those
 /// already appended might not commit until there is room, and every fence would wait for them.
 const GRACE_TICKS: usize = ELECTION_TICKS / 2;
@@ -24,11 +27,15 @@ pub(crate) struct Health {
     /// For how many more ticks it counts as slow, and its disk as stalled.
     slow_for: usize,
     stalled_for: usize,
+    /// For how long it was last passed over for its distance, and the ticks since that began.
+    exile: usize,
+    since_exile: usize,
 }
 
 impl Health {
     pub fn tick(&mut self) {
         self.writing.iter_mut().chain(&mut self.full).for_each(|ticks| *ticks += 1);
+        self.since_exile += 1;
         for (left, limit) in
             [(&mut self.slow_for, SLOW_TICKS), (&mut self.stalled_for, STALLED_TICKS)]
         {
@@ -38,12 +45,22 @@ impl Health {
 
     /// Notes that it has lost a lead while it was [stalled](crate::stall). It then helps to depose no
     /// successor for a while, so trouble that all members share costs one election and not a series.
-    pub fn note_deposed(&mut self) {
+    pub fn note_deposed(&mut self, was_distant: bool) {
         self.slow_for = MEMORY_TICKS;
+        if was_distant && self.since_exile >= self.exile {
+            let is_relapse = self.since_exile < self.exile + 3 * MEMORY_TICKS;
+            let exile = if is_relapse { 2 * self.exile } else { 0 };
+            (self.exile, self.since_exile) = (exile.clamp(MEMORY_TICKS, LONGEST_EXILE_TICKS), 0);
+        }
+    }
+
+    /// Whether it may be the reason that a leader has stalled, or would do no better.
+    pub fn has_just_been_slow(&self) -> bool {
+        self.slow_for > 0
     }
 
     pub fn is_slow(&self) -> bool {
-        self.slow_for > 0
+        self.has_just_been_slow() || self.since_exile < self.exile
     }
 
     pub fn has_stalled_disk(&self) -> bool {

@@ -236,12 +236,17 @@ impl Lead {
     /// `bytes_ahead` is what all the node's groups have yet to commit.
     pub fn tick(&mut self, raft: &Raft<Storage>, bytes_ahead: usize) {
         self.followers.tick(raft);
-        let others = voters(raft).filter(|voter| *voter != raft.id);
-        let mut silences = Vec::from_iter(others.map(|voter| self.followers.silence(voter)));
-        silences.sort_unstable();
-        let silence = silences.iter().take(voters(raft).count() / 2).max().copied().unwrap_or(0);
+        // The worst among the best followers that make a majority with this member.
+        let of_majority = |ticks: fn(&Followers, u64) -> usize| {
+            let others = voters(raft).filter(|voter| *voter != raft.id);
+            let mut all = Vec::from_iter(others.map(|voter| ticks(&self.followers, voter)));
+            all.sort_unstable();
+            all.into_iter().take(voters(raft).count() / 2).max().unwrap_or(0)
+        };
+        let (silence, round_trip) =
+            (of_majority(Followers::silence), of_majority(Followers::round_trip));
         let (committed, last) = (raft.raft_log.committed, raft.raft_log.last_index());
-        self.stall.tick(Progress { committed, last, bytes_ahead, silence });
+        self.stall.tick(Progress { committed, last, bytes_ahead, silence, round_trip });
         self.fences.repeat();
         self.handover.tick(self.heir(raft).map(|(_, urge)| urge));
     }

@@ -12,6 +12,9 @@ use crate::election::HEARTBEAT_TICKS;
 
 /// How long an entry may take to commit, besides the time for its bytes.
 const COMMIT_TICKS: usize = 3 * HEARTBEAT_TICKS;
+/// A majority that takes this long to answer heartbeats, for as long as an entry may take, is too far away.
+/// A write crosses that distance several times.
+const ROUND_TRIP_TICKS: usize = HEARTBEAT_TICKS;
 /// What a slow network still carries in a tick.
 const BYTES_PER_TICK: usize = 256 << 10;
 /// Between two reports the followers are mostly back with their leader. So a pre-vote that takes longer
@@ -23,6 +26,8 @@ const REPORT_EVERY_TICKS: usize = 3 * HEARTBEAT_TICKS;
 pub(crate) struct Stall {
     /// The entry that is being timed, and the ticks that it has left.
     timed: Option<(u64, usize)>,
+    /// For how many ticks a majority has been too far away.
+    distant_for: usize,
     /// For how many ticks the leader has been stalled.
     ticks: usize,
     is_report_due: bool,
@@ -37,21 +42,30 @@ pub(crate) struct Progress {
     pub bytes_ahead: usize,
     /// For how many ticks it has not heard from a majority.
     pub silence: usize,
+    /// How many ticks a majority took to answer its last heartbeats.
+    pub round_trip: usize,
 }
 
 impl Stall {
-    pub fn tick(&mut self, Progress { committed, last, bytes_ahead, silence }: Progress) {
+    pub fn tick(&mut self, progress: Progress) {
+        let Progress { committed, last, bytes_ahead, silence, round_trip } = progress;
+        self.distant_for = if round_trip >= ROUND_TRIP_TICKS { self.distant_for + 1 } else { 0 };
         self.timed = match self.timed {
             Some((index, left)) if index > committed => Some((index, left.saturating_sub(1))),
             _ => (last > committed).then_some((last, COMMIT_TICKS + bytes_ahead / BYTES_PER_TICK)),
         };
-        let is_stalled = silence >= SHORTEST_TICKS || matches!(self.timed, Some((_, 0)));
+        let is_stalled =
+            silence >= SHORTEST_TICKS || self.is_distant() || matches!(self.timed, Some((_, 0)));
         self.is_report_due = is_stalled && self.ticks.is_multiple_of(REPORT_EVERY_TICKS);
         self.ticks = if is_stalled { self.ticks + 1 } else { 0 };
     }
 
     pub fn is_stalled(&self) -> bool {
         self.ticks > 0
+    }
+
+    pub fn is_distant(&self) -> bool {
+        self.distant_for >= COMMIT_TICKS
     }
 
     /// Whether to tell the followers now.
@@ -69,7 +83,7 @@ mod tests {
         let mut stall = Stall::default();
         let reports_at = |&last: &u64| {
             let committed = last.saturating_sub(delay);
-            stall.tick(Progress { committed, last, bytes_ahead, silence: 0 });
+            stall.tick(Progress { committed, last, bytes_ahead, silence: 0, round_trip: 0 });
             stall.take_report()
         };
         (1..20).filter(reports_at).collect()

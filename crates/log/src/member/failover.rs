@@ -43,8 +43,7 @@ impl Member {
 
     /// Gives up on a leader that has stalled, unless this member may be the reason.
     pub(super) fn challenge(&mut self, leader: u64, context: &Context) {
-        let condition = self.condition(context);
-        if condition.suits_a_leader() && !condition.is_slow {
+        if self.condition(context).suits_a_leader() && !context.health.has_just_been_slow() {
             self.give_up_on(leader);
         }
     }

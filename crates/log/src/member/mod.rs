@@ -454,7 +454,7 @@ impl Member {
         self.publish(context);
         if let Some(lead) = ended {
             if lead.stall.is_stalled() {
-                context.health.note_deposed();
+                context.health.note_deposed(lead.stall.is_distant());
             }
             lead.resign(&self.raft, &mut context.outbox);
             lead.end(&self.raft);

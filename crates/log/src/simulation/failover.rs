@@ -80,3 +80,22 @@ fn a_leader_that_keeps_hesitating_is_soon_borne_with() {
         assert_eq!(world.checker.tally.terms, terms, "seed {seed}");
     });
 }
+
+#[test]
+fn a_leader_that_is_far_from_the_others_gives_way_and_is_tried_again_ever_more_seldom() {
+    on_all_cores(0..10, |seed| {
+        let mut world = settled(seed);
+        world.delay_to[0] = ms(120);
+        assert!(
+            world
+                .run_until(SECOND, |world| world.leader(THREE) == Some(1)
+                    || world.leader(THREE) == Some(2))
+                .unwrap()
+        );
+        let term = |world: &World| world.status(1, THREE).unwrap().term.0;
+        world.run_for(40 * SECOND).unwrap();
+        let before = term(&world);
+        world.run_for(30 * SECOND).unwrap();
+        assert!(term(&world) <= before + 2, "seed {seed}");
+    });
+}
