@@ -10,7 +10,6 @@ use bytes::{BufMut, BytesMut};
 use postgres_protocol::IsNull;
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_postgres::NoTls;
 use tokio_postgres::config::SslMode;
@@ -48,9 +47,8 @@ pub struct Connection {
 
 impl Connection {
     pub async fn open(address: &str, login: &Login) -> Result<Self, Failure> {
-        let connecting = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+        let connecting = timeout(CONNECT_TIMEOUT, super::connect(address)).await;
         let mut socket = connecting.map_err(std::io::Error::from)??;
-        socket.set_nodelay(true)?;
         let mode = login.postgres.get_ssl_mode();
         let is_encrypted = mode != SslMode::Disable && {
             let mut request = BytesMut::new();
@@ -157,7 +155,7 @@ mod tests {
     /// What a connection makes of a server that says this, a byte at a time, and hangs up.
     async fn hear(messages: &[Vec<u8>]) -> Result<Reply, Failure> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (mut server, _) = listener.accept().await.unwrap();
         let speaking = async move {
             for byte in messages.concat() {

@@ -21,7 +21,6 @@ use base64::engine::general_purpose::STANDARD;
 use futures::{TryStreamExt, stream};
 use hyper_util::rt::TokioIo;
 use prost::Message;
-use tokio::net::TcpStream;
 use tokio_postgres::config::SslMode;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, Endpoint};
@@ -50,8 +49,7 @@ pub fn channel(address: &str, login: &Login) -> Channel {
     let connector = tower::service_fn(move |_| {
         let (address, login) = (address.clone(), login.clone());
         async move {
-            let socket = TcpStream::connect(&address).await?;
-            socket.set_nodelay(true)?;
+            let socket = super::connect(&address).await?;
             Ok::<_, std::io::Error>(TokioIo::new(match login.postgres.get_ssl_mode() {
                 SslMode::Disable => socket.into(),
                 _ => login.encrypt(socket, &address, "h2").await?,

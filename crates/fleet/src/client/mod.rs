@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::net::sockopt;
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio_postgres::config::SslMode;
 use trefoil_auth::Login;
@@ -31,6 +33,24 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How often a node that could not be reached is tried again.
 const TRY_AGAIN: Duration = Duration::from_secs(1);
+
+/// How soon a quiet connection is probed, and how often then.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+
+/// Connects with keepalives, as the documents tell every client to. A machine that loses its power closes
+/// nothing, so a request to it would otherwise wait for its whole timeout.
+async fn connect(address: &str) -> std::io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, PROBE_EVERY)?;
+    sockopt::set_tcp_keepintvl(&socket, PROBE_EVERY)?;
+    sockopt::set_tcp_keepcnt(&socket, 2)?;
+    // There are no probes while a request has yet to be acknowledged.
+    #[cfg(target_os = "linux")]
+    sockopt::set_tcp_user_timeout(&socket, 3 * PROBE_EVERY.as_millis() as u32)?;
+    Ok(socket)
+}
 
 pub struct Cluster {
     nodes: Vec<Node>,
