@@ -48,6 +48,8 @@ def test_one_replica_is_enough_to_read_a_sealed_partition_even_after_a_reboot(up
     last.forget_mark()
     last.start()
     cluster.settle()
+    # Its vote in the catalog's group may come a heartbeat later than its replica's.
+    wait_until(lambda: not cluster.sql("SELECT * FROM system.problems WHERE kind = 'redundancy'"), "it may vote")
     cluster.kill(lost)
 
     assert eventually(lambda: readings.read(cluster)) == sorted(grid(5))
