@@ -107,7 +107,8 @@ The asker now [does](../crates/node/src/catalog/witness.rs), while it asks the l
 - A write's stamp may come from a leader that was replaced meanwhile, as it could before. That write was waiting
   for its stamp before the successor issued any, so every fence for a later query waits for it.
 
-The catalog's leader now takes one message and sends one for each request, however many nodes there are.
+The catalog's leader now takes one message and sends one for each request, however many nodes there are. In a large cluster that was
+still too many, and [proxies](stamp-proxies.md) now gather them.
 
 ## The connection
 
