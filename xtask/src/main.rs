@@ -48,6 +48,7 @@ const OTHER_FAULT_RUNS: &[&str] = &[
     "--seed 3 --base-port 20700 --duration 1s --faults jump-clocks,restart-with-wrong-clocks",
     "--seed 5 --base-port 20500 --duration 1s \
      --faults replace-disks,misplace-disk,restart-container,restore-stopped",
+    "--seed 6 --base-port 20800 --duration 1s --changes --faults kill,isolate,wipe,lose-replies",
     "--seed 4 --base-port 20600 --duration 1s --nodes 4 --faults restore,recover,readdress",
 ];
 

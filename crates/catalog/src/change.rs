@@ -298,6 +298,7 @@ impl Catalog {
             windows: Default::default(),
             trash: Default::default(),
             restoring: None,
+            columns_added: Vec::new(),
         };
         Ok(Arc::make_mut(self.tables.entry(entry.id).or_insert(entry.into())))
     }
@@ -305,7 +306,11 @@ impl Catalog {
     fn alter_table(&mut self, stamp: Stamp, table: TableId, changes: &TableChanges) -> Result<()> {
         let entry = self.table_mut(table)?;
         let table = entry.table.altered(changes)?;
-        Arc::make_mut(entry).table = table.into();
+        let entry = Arc::make_mut(entry);
+        entry
+            .columns_added
+            .extend(table.columns[entry.table.columns.len()..].iter().map(|_| stamp));
+        entry.table = table.into();
         self.restore_unexpired(stamp);
         Ok(())
     }

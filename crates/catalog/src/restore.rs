@@ -49,8 +49,7 @@ impl Catalog {
                 for table in tables {
                     self.tables
                         .retain(|_, it| it.restoring.is_none() || it.table.name != table.name);
-                    let entry = self.add_table(stamp, table, request)?;
-                    (entry.created, entry.restoring) = (Stamp(i64::MAX), lease);
+                    self.add_table(stamp, table, request)?.restoring = lease;
                 }
             }
             RestoreStep::Renew => {

@@ -101,6 +101,8 @@ pub struct TableEntry {
     pub trash: Trash,
     /// While it is being restored from a backup, when that is taken to have stopped.
     pub restoring: Option<Stamp>,
+    /// The stamp at which each of its last so many columns was added.
+    pub columns_added: Vec<Stamp>,
 }
 
 /// The partitions of one table for one span of time.

@@ -180,7 +180,10 @@ fn renamed(table: &Table, name: &str) -> Arc<Table> {
 impl TableEntry {
     /// The name by which a snapshot at `stamp` knows the table, if it sees it.
     pub fn name_at(&self, stamp: Stamp) -> Option<&str> {
-        if stamp < self.created || self.dropped.is_some_and(|dropped| dropped <= stamp) {
+        if stamp < self.created
+            || self.restoring.is_some()
+            || self.dropped.is_some_and(|dropped| dropped <= stamp)
+        {
             return None;
         }
         match self.trash.table_absences.iter().find(|(absence, _)| stamp < absence.end) {
@@ -189,11 +192,24 @@ impl TableEntry {
         }
     }
 
+    /// Its definition, with the name and the columns that a snapshot at `stamp` sees.
+    pub fn table_as_of(&self, stamp: Stamp) -> Arc<Table> {
+        let table = match self.columns_added.iter().rev().take_while(|&&at| at > stamp).count() {
+            0 => self.table.clone(),
+            later => self.table.without_last_columns(later).into(),
+        };
+        match self.name_at(stamp).filter(|name| *name != table.name) {
+            Some(name) => renamed(&table, name),
+            None => table,
+        }
+    }
+
     /// The table as a snapshot at `stamp` sees it, whatever has expired or been restored since.
     pub fn as_of(self: &Arc<Self>, stamp: Stamp) -> Arc<Self> {
         let mut then = self.clone();
-        if let Some(name) = self.name_at(stamp).filter(|name| *name != self.table.name) {
-            Arc::make_mut(&mut then).table = renamed(&self.table, name);
+        let table = self.table_as_of(stamp);
+        if !Arc::ptr_eq(&table, &self.table) {
+            Arc::make_mut(&mut then).table = table;
         }
         if stamp < self.trash.changed {
             let windows = &mut Arc::make_mut(&mut then).windows;

@@ -32,6 +32,8 @@ pub enum Event {
     Write(Write),
     Read(Read),
     Fault(Fault),
+    Changed(crate::changes::Sent),
+    Looked(crate::changes::Looked),
     /// A node ended, or logged a panic, without being made to.
     Died {
         node: usize,
@@ -136,9 +138,15 @@ pub enum Outcome {
 }
 
 impl Write {
-    /// What the client was told. An error that is not documented promises nothing.
     pub fn outcome(&self) -> Outcome {
-        match self.call.failure.as_ref().map(|failure| failure.code.as_deref()) {
+        self.call.outcome()
+    }
+}
+
+impl Call {
+    /// What the client of a write was told. An error that is not documented promises nothing.
+    pub fn outcome(&self) -> Outcome {
+        match self.failure.as_ref().map(|failure| failure.code.as_deref()) {
             None => Outcome::Saved,
             Some(Some("57P03" | "53000" | "53100" | "23502")) => Outcome::Refused,
             Some(Some(code)) if code.starts_with("22") => Outcome::Refused,

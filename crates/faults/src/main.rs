@@ -4,6 +4,7 @@
 //! It is written from the documents and shares no code with the server. Start with [`lanes`], which
 //! says what is written and why, and then [`check`].
 
+mod changes;
 mod check;
 mod health;
 mod history;
@@ -42,6 +43,10 @@ struct Options {
     /// Inject every kind of fault
     #[arg(long, conflicts_with = "faults")]
     all_faults: bool,
+
+    /// Also delete rows and alter a table, with one more client on each node and a table of their own
+    #[arg(long)]
+    changes: bool,
 
     /// How long to go on for
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
@@ -187,7 +192,10 @@ async fn load(
     if !health::until_whole(workload, options.patience, false).await? {
         return Ok(());
     }
-    let clients = workload.start().await?;
+    let mut clients = workload.start().await?;
+    if options.changes {
+        workload.start_changers(&mut clients, options.patience).await?;
+    }
     faults.await?;
     workload.stop(clients).await?;
     if let Some(detail) = workload.audit(options.patience).await? {

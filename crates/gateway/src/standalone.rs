@@ -58,6 +58,7 @@ pub(crate) async fn run(
     };
     Ok(match supervise(work, time_out).await? {
         Outcome::Rows(answer) => Effect::Rows(answer.until(for_rows)),
+        Outcome::Deleted(rows) => Effect::Done { command: "DELETE", rows: rows as usize },
         Outcome::Inserted(rows) => Effect::Done { command: "INSERT", rows },
         Outcome::Done(command) => Effect::Done { command, rows: 0 },
         _ => return Err(needs_a_connection()),
@@ -92,6 +93,7 @@ impl<'a> Repeated<'a> {
         };
         match execute(self.session, self.statement, parameters, types).await? {
             Outcome::Inserted(rows) => self.saved += rows,
+            Outcome::Deleted(rows) => self.saved += rows as usize,
             Outcome::Batched(_) | Outcome::Done(_) => {}
             Outcome::Rows(_) => {
                 return Err(ErrorKind::Unsupported.error("a query cannot be sent as an update"));

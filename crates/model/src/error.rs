@@ -103,6 +103,8 @@ pub enum ErrorKind {
     UndefinedObject,
     /// A table of that name exists.
     DuplicateTable,
+    /// The table has a column of that name.
+    DuplicateColumn,
     /// A `CREATE TABLE` that breaks a rule of the data model.
     InvalidTableDefinition,
     /// Something that Trefoil does not do.
@@ -208,6 +210,7 @@ impl ErrorKind {
             Self::UndefinedFunction => "42883",
             Self::UndefinedObject => "42704",
             Self::DuplicateTable => "42P07",
+            Self::DuplicateColumn => "42701",
             Self::InvalidTableDefinition => "42P16",
             Self::Unsupported => "0A000",
             Self::Forbidden => "42501",

@@ -54,6 +54,15 @@ impl Grouping {
         [&self.condition].into_iter().chain(&self.conditions)
     }
 
+    /// The positions in the table of all the columns that it reads. One may come more than once.
+    pub fn columns(&self) -> impl Iterator<Item = usize> + '_ {
+        let operand =
+            |it: &Measure| if let Operand::Column(column) = it.of { Some(column) } else { None };
+        let in_sets = self.all_conditions().flat_map(|it| &it.on_values).map(|set| set.column);
+        let in_formulas = self.formulas.iter().flat_map(|it| &it.columns).chain(&self.tags);
+        in_formulas.copied().chain(in_sets).chain(self.measures.iter().filter_map(operand))
+    }
+
     /// Whether a count, a sum, a least and a greatest value can tell all that it asks about a series,
     /// provided that the last two settle its conditions on values.
     pub fn fits_summaries(&self) -> bool {

@@ -2,8 +2,10 @@
 //!
 //! Nothing here does I/O or reads a clock.
 
+mod columns;
 mod content;
 mod cost;
+mod deletion;
 mod error;
 mod filter;
 pub mod format;
@@ -21,6 +23,7 @@ mod user;
 
 pub use content::Content;
 pub use cost::Cost;
+pub use deletion::Deletion;
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Band, Filter, TagRange, TagSet, TimeRange};
 pub use grouping::{

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::stamp::micros;
 use crate::{Error, ErrorKind, Result, ShardKey, Tag, TimeRange};
 
-const MAX_COLUMNS: usize = 256;
+pub(crate) const MAX_COLUMNS: usize = 256;
 const MAX_SHARDS: u32 = 1024;
 const MAX_LAYOUTS: usize = 3;
 const MIN_WINDOW: Duration = Duration::from_secs(1);
@@ -144,6 +144,8 @@ pub struct TableChanges {
     pub retention: Option<Option<Duration>>,
     /// How long the table or a window of it waits in the trash, or that this is the default.
     pub trash_retention: Option<Option<Duration>>,
+    /// Value columns to add. One that the table has already is passed over, so that a retry is harmless.
+    pub added_columns: Vec<Column>,
 }
 
 /// A checked table definition. Columns are referred to by their position in `columns`.
@@ -236,23 +238,18 @@ impl Table {
         Ok(Self { split_by: table.split_columns(&definition.split_by)?, ..table })
     }
 
-    /// The same table, with other options.
+    /// The same table, with other options and more columns.
     pub fn altered(&self, changes: &TableChanges) -> Result<Self> {
         let split_by = changes.split_by.as_ref().map(|names| self.split_columns(names));
+        let mut wider = self.clone();
+        changes.added_columns.iter().try_for_each(|column| wider.add_column(column))?;
         Ok(Self {
             split_by: split_by.transpose()?.unwrap_or_else(|| self.split_by.clone()),
             shards: checked_shards(changes.shards.unwrap_or(self.shards))?,
             retention: checked_retention(changes.retention.unwrap_or(self.retention))?,
             trash_retention: changes.trash_retention.unwrap_or(self.trash_retention),
-            ..self.clone()
+            ..wider
         })
-    }
-
-    /// Whether a replica of this table can use files that were written for one of `other`.
-    pub fn reads_files_of(&self, other: &Self) -> bool {
-        self.columns == other.columns
-            && (&self.tags, &self.layouts, &self.shard_by)
-                == (&other.tags, &other.layouts, &other.shard_by)
     }
 
     /// How long the table waits in the trash once it has been dropped.

@@ -120,11 +120,8 @@ impl Cluster for ClusterHandle {
     }
 
     async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View> {
-        let replica = self.host.replica(partition).await?;
-        if !replica.counts_for(self.leaders.peers.me) {
-            let unchecked = format!("the replica of partition {partition} is being rebuilt");
-            return Err(ErrorKind::Unavailable.error(unchecked));
-        }
+        let replica = self.host.counted_replica(partition).await?;
+        self.host.show_added_columns(&replica).await;
         self.host.workshop.leisure.note_query();
         match threshold {
             Some(threshold) => replica.view_at(threshold, &self.leaders, REPLICA_PATIENCE).await,
@@ -183,6 +180,19 @@ impl Cluster for ClusterHandle {
     async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Rows) -> Result<()> {
         let (count, write) = (rows.len(), self.writer.clone());
         finish(tokio::spawn(counted(count, write.write(snapshot.stamp, table, rows)))).await
+    }
+
+    async fn count_to_delete(
+        &self,
+        snapshot: &Snapshot,
+        table: TableId,
+        rows: trefoil_model::Deletion,
+    ) -> Result<trefoil_query::Counted> {
+        self.count_rows(snapshot, table, rows).await
+    }
+
+    async fn delete(&self, counted: trefoil_query::Counted) -> Result<()> {
+        self.delete_rows(counted).await
     }
 
     async fn checkpoint(&self) -> Result<()> {

@@ -18,6 +18,7 @@ mod cluster;
 mod config;
 mod crew;
 mod cuts;
+mod delete;
 mod discovery;
 mod disk;
 mod fence;
@@ -267,6 +268,7 @@ async fn take_part(
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
     let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
+    replica::delete::serve(&host, &leaders, &mut handlers);
     replica::backup::serve((&host, &leaders), &threads.backups, &mut handlers, vitals);
     let (seat, replicas) = (voter.clone(), host.clone());
     let member_of = move |group| match group {
@@ -321,6 +323,9 @@ async fn take_part(
     vitals.spawn("the disk", renew::discard_former(disk.clone(), copy, me));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
+    let horizons =
+        replica::delete::keep_moving_horizons(host.clone(), catalog.clone(), writer.clone());
+    vitals.spawn("moving horizons", horizons);
     let cuts = Arc::new(Cuts::default());
     vitals.spawn("taking cuts", cuts.clone().keep_cutting(catalog.clone(), leaders.clone()));
     let backups = Default::default();

@@ -16,6 +16,7 @@ use trefoil_model::{EncodedRows, ErrorKind, Result, Rows, Stamp, TableId, TimeRa
 use crate::catalog::client::CatalogClient;
 use crate::net::call::MAX_MESSAGE_BYTES;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
+use crate::replica::delete::LogDelete;
 use crate::replica::lead::Save;
 use crate::replica::repeats::may_be_repeats;
 use crate::threads::blocking;
@@ -56,7 +57,7 @@ impl Writer {
         };
         let save = |part| self.clone().save(part);
         let outcomes = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
-        outcome_of_statement(outcomes.collect().await, total)
+        outcome_of_statement(outcomes.collect().await, total, "saved")
     }
 
     fn table(&self, table: TableId) -> Result<Arc<TableEntry>> {
@@ -121,6 +122,20 @@ impl Writer {
         self.ledger.lock().settle(id);
         outcome.map(|()| count)
     }
+
+    /// Has a partition log a deletion, given the content that its rows had at a stamp.
+    pub async fn log_delete(
+        &self,
+        partition: &Partition,
+        rows: trefoil_model::Deletion,
+        counted: (Stamp, trefoil_model::Content),
+    ) -> Result<(), Unconfirmed> {
+        let id = self.ledger.lock().begin();
+        let call = LogDelete(partition.id, trefoil_store::Delete { id, rows, counted });
+        let outcome = self.leaders.ask(&Electorate::from(partition), &call).await;
+        self.ledger.lock().settle(id);
+        outcome
+    }
 }
 
 /// The rows of a statement that fall in one partition.
@@ -148,14 +163,18 @@ fn encode(entry: &TableEntry, rows: Rows, now: i64) -> Result<Vec<Part>> {
 }
 
 /// A statement is refused only if none of its writes can have been saved.
-fn outcome_of_statement(writes: Vec<Result<usize, Unconfirmed>>, rows: usize) -> Result<()> {
+pub fn outcome_of_statement(
+    writes: Vec<Result<usize, Unconfirmed>>,
+    rows: usize,
+    done: &str,
+) -> Result<()> {
     let saved: usize = writes.iter().flatten().sum();
     let failures = writes.into_iter().filter_map(Result::err);
     match failures.max_by_key(|failure| failure.maybe_done) {
         None => Ok(()),
         Some(failure) if saved == 0 => Err(failure.into_outcome()),
         Some(failure) => Err(ErrorKind::OutcomeUnknown
-            .error(format!("at least {saved} of {rows} rows are saved, but {}", failure.error))),
+            .error(format!("at least {saved} of {rows} rows are {done}, but {}", failure.error))),
     }
 }
 
@@ -196,7 +215,10 @@ mod tests {
             (vec![failed(true), failed(false)], Some(OutcomeUnknown)),
             (vec![failed(false), Ok(2)], Some(OutcomeUnknown)),
         ] {
-            assert_eq!(outcome_of_statement(writes, 3).err().map(|error| error.kind), expected);
+            assert_eq!(
+                outcome_of_statement(writes, 3, "saved").err().map(|error| error.kind),
+                expected
+            );
         }
     }
 

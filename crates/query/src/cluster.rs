@@ -11,8 +11,8 @@ use tonic::transport::Channel;
 use trefoil_auth::CertificateReport;
 use trefoil_catalog::{Catalog, Change, Memberships, Partition};
 use trefoil_model::{
-    ErrorKind, NodeId, PartitionId, Problem, ReplicaAudit, ReplicaReport, Result, Rows, Stamp,
-    Table, TableId, Threshold,
+    Content, Deletion, ErrorKind, NodeId, PartitionId, Problem, ReplicaAudit, ReplicaReport,
+    Result, Rows, Stamp, Table, TableId, Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
@@ -42,6 +42,23 @@ pub struct Cut {
     pub snapshot: Snapshot,
     /// A moment before its stamp was asked for. It has every write that was acknowledged by then.
     pub asked: Instant,
+}
+
+/// The rows that a deletion would remove at a stamp.
+pub struct Counted {
+    /// The deletion.
+    pub rows: Arc<Deletion>,
+    /// The stamp.
+    pub stamp: Stamp,
+    /// Each partition that has any, with their content.
+    pub partitions: Vec<(Arc<Partition>, Content)>,
+}
+
+impl Counted {
+    /// How many there are.
+    pub fn total(&self) -> u64 {
+        self.partitions.iter().map(|(_, content)| content.rows).sum()
+    }
 }
 
 /// Has the node keep its [`Cluster::cut`] recent, until this is dropped.
@@ -164,6 +181,16 @@ pub trait Cluster: Send + Sync + 'static {
     /// `Ok` means that a majority holds every row durably. `OutcomeUnknown` means that some may be
     /// saved. Any other error means that none is. Dropping the future does not stop the write.
     async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Rows) -> Result<()>;
+
+    /// Counts the rows that a deletion would remove at a fresh snapshot. It changes nothing.
+    async fn count_to_delete(&self, _: &Snapshot, _: TableId, _: Deletion) -> Result<Counted> {
+        Err(trefoil_model::ErrorKind::Unsupported.error("this cluster deletes no rows"))
+    }
+
+    /// Deletes them, and any that have joined them since. Its outcomes are those of a [write](Self::write).
+    async fn delete(&self, _: Counted) -> Result<()> {
+        Ok(())
+    }
 
     /// Has every replica that can be reached flush its buffer, and finish the merging that is due.
     async fn checkpoint(&self) -> Result<()>;

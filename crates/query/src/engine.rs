@@ -275,6 +275,32 @@ impl Engine {
         running.unless_cancelled(answer).await.inspect_err(|error| running.finish(Some(error)))
     }
 
+    /// Says which rows of its first table a query gives. See [`deletion::of`](crate::plan::deletion::of).
+    pub(crate) async fn plan_deletion(
+        self: &Arc<Self>,
+        query: &Query,
+        parameters: &[ScalarValue],
+        settings: &Settings,
+    ) -> Result<(trefoil_model::Deletion, bool)> {
+        let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
+        let planning = contain(async {
+            let form = Form::of(&query.text, (settings.shortcuts, &settings.layout));
+            let run = Some((running.clone(), self.admission.enter(form, None, &running).await?));
+            let statement = Statement { engine: self.clone(), settings: settings.clone(), run };
+            let task = Task::PlanDeletion { parameters: worker::encode_scalars(parameters)? };
+            let order = Order::Query(query.text.clone(), settings.clone().into(), task);
+            let place = self.workers.place().await?;
+            let mut job = self.workers.start(place, order, Some(statement.into())).await?;
+            let Some(Report::Deletion(rows, is_exact)) = job.next().await? else {
+                return Err(out_of_turn());
+            };
+            job.finish().await.map(|()| (rows, is_exact))
+        });
+        let outcome = planning.await;
+        running.finish(outcome.as_ref().err());
+        outcome
+    }
+
     /// Runs a query from its template, if the node has one that will do, or can now build one.
     async fn run_here(self: &Arc<Self>, start: &mut Start<'_>) -> Result<Option<Answer>> {
         let Start { statement, parameters, .. } = start;

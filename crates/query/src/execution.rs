@@ -73,7 +73,18 @@ pub(crate) fn needs_worker() -> Error {
 
 impl Execution {
     /// The query's rows, or the lines of its `EXPLAIN`.
-    pub async fn answer(self, mut plan: LogicalPlan) -> Result<Answer> {
+    pub async fn answer(self, plan: LogicalPlan) -> Result<Answer> {
+        let (plan, earlier_routes) = self.without_scalar_subqueries(plan).await?;
+        let mut cursor = self.open(plan).await?;
+        cursor.earlier_routes.splice(..0, earlier_routes);
+        Ok(Self::stream(cursor))
+    }
+
+    /// Runs the subqueries that stand for one value, and puts that in their places. Also returns their routes.
+    pub async fn without_scalar_subqueries(
+        &self,
+        mut plan: LogicalPlan,
+    ) -> Result<(LogicalPlan, Vec<Arc<Route>>)> {
         let mut earlier_routes = Vec::new();
         while let Some(subquery) = subqueries::innermost(&plan).map_err(from_datafusion)? {
             let mut cursor = self.clone().open((*subquery).clone()).await?;
@@ -82,9 +93,7 @@ impl Execution {
             earlier_routes.append(&mut cursor.attempt.routes);
             plan = subqueries::substitute(plan, &subquery, &lit(value)).map_err(from_datafusion)?;
         }
-        let mut cursor = self.open(plan).await?;
-        cursor.earlier_routes.splice(..0, earlier_routes);
-        Ok(Self::stream(cursor))
+        Ok((plan, earlier_routes))
     }
 
     /// The rows of a plan that is already optimised, and has no subqueries.

@@ -32,7 +32,7 @@ mod template;
 mod worker;
 
 pub use audit::Audit;
-pub use cluster::{Cluster, Cut, CutLease, NodeReport, Snapshot};
+pub use cluster::{Cluster, Counted, Cut, CutLease, NodeReport, Snapshot};
 pub use engine::{Answer, Engine, EngineOptions, PreparedQuery};
 pub use monitor::{MonitorRequest, NodeStatus, Overview, ReplicaStatus};
 pub use plan::statement::STACK_BYTES;

@@ -40,7 +40,10 @@ pub(crate) fn database(
     });
     Database {
         stamp: *stamp,
-        tables: catalog.tables_at(*stamp).map(|entry| (entry.id, entry.table.clone())).collect(),
+        tables: catalog
+            .tables_at(*stamp)
+            .map(|entry| (entry.id, entry.table_as_of(*stamp)))
+            .collect(),
         system_tables: system::TABLES.iter().filter_map(columns).collect(),
         users: users.collect(),
         current_user: settings.client.as_ref().map_or(FIRST_USER, |client| &client.user).into(),

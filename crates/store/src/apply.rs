@@ -85,7 +85,8 @@ impl Applier {
         write: &Write,
         block_rows: usize,
     ) -> Result<Change> {
-        check(&version.table, version.applied.stamp, write)?;
+        check_order(version.applied.stamp, write.stamp)?;
+        check_shape(&version.table, &write.rows)?;
         let mut change = Change::default();
         if !self.writers.admit(write.id) {
             return Ok(change);
@@ -185,6 +186,10 @@ fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
     for (cells, array) in set.values.iter_mut().zip(&rows.values) {
         cells.extend_from_arrow(array);
     }
+    // The write was made before these columns were added.
+    for value in rows.values.len()..table.values.len() {
+        set.values[value] = crate::cells::Cells::nulls(table, value, rows.len());
+    }
     set
 }
 
@@ -214,12 +219,12 @@ fn into_blocks(rows: RowSet, dropped: &[bool], block_rows: usize) -> Vec<RowSet>
 }
 
 /// Refuses a write that its node should never have logged, before it can do harm.
-fn check(table: &Table, last: Stamp, write: &Write) -> Result<()> {
-    if write.stamp <= last || write.stamp == Life::NEVER {
-        let message = format!("a write stamped {} follows one stamped {last}", write.stamp);
+pub fn check_order(last: Stamp, stamp: Stamp) -> Result<()> {
+    if stamp <= last || stamp == Life::NEVER {
+        let message = format!("a write stamped {stamp} follows one stamped {last}");
         return Err(ErrorKind::Internal.error(message));
     }
-    check_shape(table, &write.rows)
+    Ok(())
 }
 
 fn check_shape(table: &Table, rows: &Rows) -> Result<()> {
@@ -229,7 +234,7 @@ fn check_shape(table: &Table, rows: &Rows) -> Result<()> {
             tag.codes.len() == rows.len()
                 && tag.codes.iter().fold(true, |all, &code| all & (code < bound))
         });
-    let values_fit = rows.values.len() == table.values.len()
+    let values_fit = rows.values.len() <= table.values.len()
         && rows.values.iter().zip(&table.values).all(|(array, &column)| {
             array.len() == rows.len() && *array.data_type() == table.columns[column].ty.arrow()
         });

@@ -57,6 +57,11 @@ impl Cells {
         Self { value: usize::MAX, ty, bits: Vec::new(), nulls: Vec::new(), text: Vec::new() }
     }
 
+    /// So many nulls.
+    pub fn nulls(table: &Table, value: usize, rows: usize) -> Self {
+        Self { bits: vec![0; rows], nulls: vec![true; rows], ..Self::new(table, value) }
+    }
+
     /// An empty column like this one.
     pub fn emptied(&self) -> Self {
         Self { bits: Vec::new(), nulls: Vec::new(), text: Vec::new(), ..*self }

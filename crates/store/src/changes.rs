@@ -37,6 +37,11 @@ impl Touch {
 pub struct Touches(Vec<Touch>);
 
 impl Touches {
+    /// Adds a box around some time, and the series from one to another.
+    pub fn add_box(&mut self, time: TimeRange, series: [u32; 2]) {
+        self.0.push(Touch { time, series });
+    }
+
     /// Times that lie apart get boxes of their own while there are few, so that a correction which comes
     /// with fresh rows does not seem to touch all that lies between them. Fresh rows share a box even
     /// if each machine has its own clock.

@@ -3,10 +3,10 @@
 //! A replica keeps the [`Content`] only of all its rows as they are now. That of another stamp is found
 //! from a known one, by reading just the places in which the two stamps can differ.
 
-use trefoil_model::{Content, Result, Stamp, TimeRange};
+use trefoil_model::{Content, ErrorKind, Result, Stamp, TimeRange};
 
 use crate::buffer::Chunk;
-use crate::marks::Marked;
+use crate::marks::{Marked, Marks};
 use crate::rowset::{RowSet, range_of};
 use crate::scan::Sieve;
 use crate::segment::{Reader, Segment};
@@ -52,6 +52,16 @@ impl Holder<'_> {
     }
 
     fn content(self, version: &Version, sieve: &Sieve) -> Result<Content> {
+        if let Self::Segment(Marked { data, marks, time }) = self
+            && sieve.series.is_none()
+            && sieve.time.intersect(*time) == *time
+            && data.is_summarised_at(sieve.stamp)
+            && data.index.replaced_rows == 0
+            && marks.iter().next().is_none()
+            && marks.tombstones.is_empty()
+        {
+            return Ok(Content { rows: data.index.rows, digest: data.index.digest.0 });
+        }
         let mut sum = Content::default();
         self.read(version, sieve, |rows| {
             let digest = rows.digest(&version.dictionary).0;
@@ -67,8 +77,15 @@ impl Holder<'_> {
         let narrowed = |time: TimeRange, series| {
             Some(Sieve { time: time.intersect(sieve.time), series, ..Sieve::ALL })
         };
+        let is_deleted_later = |marks: &Marks| {
+            marks.tombstones.iter().any(|it| it.until > stamp && it.hides_from(sieve, sieve.time))
+        };
         let marks = match self {
-            Self::Segment(segment) if segment.data.is_summarised_at(stamp) => &segment.marks,
+            Self::Segment(Marked { data, marks, .. })
+                if data.is_summarised_at(stamp) && !is_deleted_later(marks) =>
+            {
+                marks
+            }
             _ => return narrowed(sieve.time, sieve.series.clone()),
         };
         let later = || {
@@ -92,6 +109,14 @@ impl Version {
     /// The content of all the rows now.
     pub fn content(&self) -> Content {
         Content { rows: self.applied.rows, digest: self.applied.digest.0 }
+    }
+
+    /// The content of a sieve's rows, in a version that is awake.
+    pub fn content_of(&self, sieve: &Sieve, is_wanted: impl Fn() -> bool) -> Result<Content> {
+        self.holders().try_fold(Content::default(), |sum, holder| match is_wanted() {
+            true => Ok(sum + holder.content(self, sieve)?),
+            false => Err(ErrorKind::Cancelled.error("nobody waits for the count")),
+        })
     }
 
     /// What must be added to the content of a sieve's rows at `earlier` to give that at the sieve's own

@@ -5,6 +5,8 @@
 //! then each value are added to those, with a permutation of all 128 after each value. So two rows
 //! of one series and one value never have the same digest, and any others only by chance.
 //!
+//! Nulls at the end of a row do not change its digest, so adding a column to a table changes none.
+//!
 //! Replicas compare digests, so none of this can change without the format's version.
 
 use trefoil_exact::Digest;
@@ -74,25 +76,29 @@ impl RowSet {
             }
             drop(series);
 
+            let null = |state| absorb(absorb(state, [0; 2]), [1, 0]);
             if self.values.is_empty() {
-                states.iter_mut().for_each(|state| *state = absorb(*state, [0; 2]));
+                states.iter_mut().for_each(|state| *state = null(*state));
             }
             for cells in &self.values {
-                if cells.ty == ColumnType::Text {
-                    for (state, row) in states.iter_mut().zip(rows.clone()) {
-                        *state = absorb(*state, halves(Digest::of(cells.text(row)).0));
-                    }
-                } else {
+                // A later value that is null counts for nothing, so each must say which it is.
+                let place = if cells.value == 0 { 0 } else { cells.value as u64 + 1 };
+                if cells.ty != ColumnType::Text && !cells.has_nulls() {
                     for (state, &bits) in states.iter_mut().zip(&cells.bits[rows.clone()]) {
-                        *state = absorb(*state, [0, bits]);
+                        *state = absorb(*state, [place, bits]);
                     }
+                    continue;
                 }
-                // A null's cell is zero, and only this tells them apart.
-                if cells.has_nulls() {
-                    let all = states.iter_mut().zip(rows.clone());
-                    for (state, _) in all.filter(|&(_, row)| cells.is_null(row)) {
-                        *state = absorb(*state, [cells.value as u64 + 1, 0]);
-                    }
+                for (state, row) in states.iter_mut().zip(rows.clone()) {
+                    *state = match (cells.is_null(row), cells.ty) {
+                        (true, _) if cells.value == 0 => null(*state),
+                        (true, _) => *state,
+                        (_, ColumnType::Text) => absorb(
+                            *state,
+                            halves(Digest::of(cells.text(row)).0 ^ u128::from(place)),
+                        ),
+                        _ => absorb(*state, [place, cells.bits[row]]),
+                    };
                 }
             }
             for (row, &[low, high]) in rows.zip(&*states) {

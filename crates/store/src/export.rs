@@ -101,7 +101,9 @@ impl Rewriter<'_> {
         let last_write =
             if segments.is_empty() { Life::ALWAYS } else { self.stamp.min(version.applied.stamp) };
         let mut rollups = Vec::clone(&version.rollups);
-        rollups.retain(|rollup| !others.iter().any(|it| rollup.has(it.data.file.number)));
+        rollups.retain(|rollup| {
+            keeps(&rollup.data) && !others.iter().any(|it| rollup.has(it.data.file.number))
+        });
 
         let buffer = version.buffer.iter().map(Holder::Chunk);
         let written = self.write_live_rows(others.iter().map(Holder::Segment).chain(buffer))?;

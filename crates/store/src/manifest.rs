@@ -4,6 +4,7 @@
 //! retries and the list of files are all in it, so a crash cannot separate them. It also has all
 //! that a replica keeps in memory of each file, so opening one need read nothing else.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use crate::marks::{Marked, Marks};
 use crate::rollup::Rollup;
 use crate::segment::{Extent, Index, Segment};
 use crate::series::Handle;
+use crate::tombstone::Tombstone;
 use crate::version::{Progress, SeriesFile, Version};
 use crate::writers::Writers;
 
@@ -29,6 +31,8 @@ pub struct Manifest {
     /// Its number, its series and its length.
     series_file: Option<(u64, usize, u64)>,
     segments: Vec<(Entry, Marks)>,
+    /// Each with the positions of the segments that have it.
+    tombstones: Vec<(Arc<Tombstone>, Vec<usize>)>,
     /// Each with its level and the numbers of its segments.
     rollups: Vec<(Entry, usize, Arc<[u64]>)>,
 }
@@ -54,7 +58,14 @@ impl Manifest {
             (Entry::of(data), marks.as_of(version.flushed.stamp).cloned().collect())
         };
         let rollup = |it: &Rollup| (Entry::of(&it.data), it.level, Arc::clone(&it.segments));
+        let mut tombstones = BTreeMap::new();
+        for (at, segment) in version.segments.iter().enumerate() {
+            for it in segment.marks.tombstones.as_of(version.flushed.stamp) {
+                tombstones.entry(it.until).or_insert((Arc::clone(it), Vec::new())).1.push(at);
+            }
+        }
         Self {
+            tombstones: tombstones.into_values().collect(),
             table: Arc::clone(&version.table),
             progress: version.flushed,
             writers: writers.clone(),
@@ -72,13 +83,13 @@ impl Manifest {
         unseal(path)
     }
 
-    /// Reads a manifest that must be of `table`.
+    /// Reads a manifest that must be of `table`, though either may have more columns than the other.
     pub fn read_of(path: &Path, table: &Arc<Table>) -> Result<Self> {
         let manifest = Self::read(path)?;
-        if (&manifest.table.columns, &manifest.table.tags) != (&table.columns, &table.tags) {
-            return Err(corrupt(path, "belongs to another table"));
-        }
-        Ok(Self { table: Arc::clone(table), ..manifest })
+        let joined = table.with_columns_of(&manifest.table);
+        let joined = joined.ok_or_else(|| corrupt(path, "belongs to another table"))?;
+        let table = if joined == **table { Arc::clone(table) } else { Arc::new(joined) };
+        Ok(Self { table, ..manifest })
     }
 
     /// The name of each file that it lists, and for a segment or a rollup where its index is.
@@ -114,10 +125,13 @@ impl Manifest {
 
         // A copy's files have other numbers than they had.
         let (mut segments, mut numbers) = (Vec::new(), HashMap::default());
-        for (entry, marks) in &self.segments {
+        for (at, (entry, marks)) in self.segments.iter().enumerate() {
             let data = open(Kind::Segment, entry)?;
             numbers.insert(entry.number, data.file.number);
-            segments.push(Marked::with(data, marks.clone()));
+            let own =
+                self.tombstones.iter().filter(|(_, places)| places.binary_search(&at).is_ok());
+            let marks = marks.clone().with(own.map(|(it, _)| Arc::clone(it)).collect());
+            segments.push(Marked::with(data, marks));
         }
         let mut rollups = Vec::new();
         for (entry, level, own) in &self.rollups {

@@ -14,6 +14,7 @@ use crate::buffer::Chunk;
 use crate::rowset::{Life, RowSet};
 use crate::scan::Sieve;
 use crate::segment::Segment;
+use crate::tombstone::Tombstones;
 
 /// The row of this time and series was replaced at this stamp.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,21 +26,37 @@ pub struct Mark {
     pub values: Arc<[Option<u64>]>,
 }
 
-/// The marks on one chunk or segment, sorted. Cheap to clone.
+impl Mark {
+    /// One of the row's numbers. It has none in a column that was added later.
+    pub fn number(&self, value: usize) -> Option<u64> {
+        self.values.get(value).copied().flatten()
+    }
+}
+
+/// The marks on one chunk or segment, sorted, and its tombstones. Cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Marks(Arc<[Mark]>);
+pub struct Marks {
+    rows: Arc<[Mark]>,
+    /// Many segments share each, so a manifest keeps them apart.
+    #[serde(skip)]
+    pub tombstones: Tombstones,
+}
 
 impl FromIterator<Mark> for Marks {
     fn from_iter<I: IntoIterator<Item = Mark>>(marks: I) -> Self {
         let mut marks: Vec<Mark> = marks.into_iter().collect();
         marks.sort();
-        Self(marks.into())
+        Self { rows: marks.into(), tombstones: Tombstones::default() }
     }
 }
 
 impl Marks {
+    pub fn with(self, tombstones: Tombstones) -> Self {
+        Self { tombstones, ..self }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Mark> {
-        self.0.iter()
+        self.rows.iter()
     }
 
     /// The marks that had been made by `stamp`.
@@ -50,8 +67,9 @@ impl Marks {
     /// When the row with this key was replaced, if it is marked.
     #[inline]
     pub fn until(&self, time: i64, series: u32) -> Option<Stamp> {
-        let found = self.0.binary_search_by_key(&(time, series), |mark| (mark.time, mark.series));
-        found.ok().map(|at| self.0[at].until)
+        let found =
+            self.rows.binary_search_by_key(&(time, series), |mark| (mark.time, mark.series));
+        found.ok().map(|at| self.rows[at].until)
     }
 
     /// Whether the row with this key had been replaced by `stamp`.
@@ -62,7 +80,7 @@ impl Marks {
 
     /// The marks on rows in `time`.
     pub fn within(&self, time: TimeRange) -> &[Mark] {
-        let later = &self.0[self.0.partition_point(|mark| mark.time < time.first)..];
+        let later = &self.rows[self.rows.partition_point(|mark| mark.time < time.first)..];
         &later[..later.partition_point(|mark| mark.time <= time.last)]
     }
 
@@ -90,6 +108,12 @@ impl<'a> Absorber<'a> {
 
     /// Takes those of `rows` from `start` on.
     pub fn absorb(&mut self, rows: &mut RowSet, start: usize) {
+        // A row that has both was replaced first, since a write finds no row that has been deleted.
+        self.absorb_marks(rows, start);
+        self.marks.tombstones.end_lives_in(rows, start, self.stamp);
+    }
+
+    fn absorb_marks(&mut self, rows: &mut RowSet, start: usize) {
         let Some(marked) = &self.series else { return };
         let mut found = Vec::new();
         for (row, &id) in (start..).zip(&rows.series[start..]) {
@@ -145,7 +169,7 @@ impl Marked<Segment> {
 
 impl<T> Marked<T> {
     pub fn add(&mut self, marks: impl IntoIterator<Item = Mark>) {
-        self.marks = self.marks.iter().cloned().chain(marks).collect();
+        self.marks.rows = Marks::from_iter(self.marks.iter().cloned().chain(marks)).rows;
     }
 }
 

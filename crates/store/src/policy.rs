@@ -36,6 +36,7 @@ const EXPIRED_SHARE: u64 = 8;
 const MAX_MARKS: u64 = 1 << 16;
 /// Beyond those, each so many count as a segment of the backlog, so that writers feel them.
 const MARKS_PER_SEGMENT: u64 = 1 << 15;
+const MAX_TOMBSTONES: usize = 32;
 /// Re-sorting a copy can take hours, so it gives way to merging once that is this far behind.
 const BACKLOG_BEFORE_SORTING: u64 = 16;
 
@@ -60,6 +61,17 @@ pub fn is_settled(time: TimeRange, front: i64) -> bool {
     time.last.saturating_add(SPELL) <= front
 }
 
+/// Whether a segment of so many `rows` is rewritten just to drop some that no snapshot sees.
+pub fn is_worth_dropping(expired_rows: u64, rows: u64) -> bool {
+    expired_rows * EXPIRED_SHARE > rows
+}
+
+/// Whether a segment is rewritten for its tombstones, of which some may be below the horizon. It waits for
+/// that, so that one rewrite drops their rows, unless there are so many that they slow its readers.
+pub fn are_tombstones_due(all: usize, below_horizon: usize) -> bool {
+    all > MAX_TOMBSTONES || (all > 0 && all == below_horizon)
+}
+
 /// What the policy knows of a segment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Candidate {
@@ -75,6 +87,8 @@ pub struct Candidate {
     pub marks: u64,
     /// The replaced rows that a rewrite would drop.
     pub expired_rows: u64,
+    /// See [`are_tombstones_due`].
+    pub has_due_tombstones: bool,
 }
 
 /// A replica, as the policy sees it.
@@ -109,7 +123,8 @@ impl Situation {
         self.best(self.due()).or_else(|| {
             let worn = those(|segment| {
                 segment.marks * MARKED_SHARE > segment.rows
-                    || segment.expired_rows * EXPIRED_SHARE > segment.rows
+                    || is_worth_dropping(segment.expired_rows, segment.rows)
+                    || segment.has_due_tombstones
             });
             let too_many = self.excess_marks() > 0;
             let marked = those(|segment| segment.marks > 0).filter(|_| too_many);

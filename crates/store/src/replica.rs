@@ -18,9 +18,10 @@ use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 use trefoil_model::{Content, Error, Layout, LogPosition, ReplicaStats, Result, Stamp, Table};
 
-use crate::apply::Applier;
+use crate::apply::{Applier, check_order};
 use crate::audit::audit;
 use crate::checkpoint::{self, Checkpoint};
+use crate::delete::{Delete, Removal};
 use crate::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, failed, seal};
 use crate::export;
 use crate::manifest::Manifest;
@@ -211,11 +212,16 @@ impl Replica {
         if position.index <= version.applied.position.index {
             return Ok(());
         }
-        if write.is_some() && version.dictionary.is_empty() {
-            version = version.awake()?;
-            version.dictionary.take_back();
-            applier.wake(&version);
-            *self.current.write() = Arc::clone(&version);
+        if let Some(write) = write {
+            self.wake(&mut version, &mut applier)?;
+            // The log does not wait for the catalog, which will bring the names of added columns.
+            if let Some(added @ [_, ..]) = write.rows.values.get(version.table.values.len()..)
+                && let Some(wider) =
+                    version.table.with_unnamed_values(added.iter().map(|it| it.data_type()))
+            {
+                Arc::make_mut(&mut version).widen(wider);
+                *self.current.write() = Arc::clone(&version);
+            }
         }
         let change = write.map(|write| applier.resolve(&version, write, self.options.block_rows));
         let change = change.transpose()?;
@@ -227,6 +233,55 @@ impl Replica {
         if let Some((write, change)) = write.zip(change) {
             change.commit(version, write.stamp);
             applier.writers.record(write.id);
+        }
+        Ok(())
+    }
+
+    /// The same for an entry that deletes rows, at `stamp`.
+    pub fn apply_delete(&self, position: LogPosition, stamp: Stamp, delete: &Delete) -> Result<()> {
+        self.directory.check_healthy()?;
+        let mut applier = self.applier.lock();
+        let mut version = self.version();
+        if position.index <= version.applied.position.index {
+            return Ok(());
+        }
+        check_order(version.applied.stamp, stamp)?;
+        self.wake(&mut version, &mut applier)?;
+        let removal =
+            applier.writers.admit(delete.id).then(|| Removal::of(&version, delete, stamp));
+        let removal = removal.transpose()?.unwrap_or_default();
+        drop(version);
+
+        let mut current = self.current.write();
+        let version = Arc::make_mut(&mut current);
+        version.applied.position = position;
+        removal.commit(version, stamp);
+        applier.writers.record(delete.id);
+        Ok(())
+    }
+
+    /// Whether it knows all the columns of a definition of its table. Cheap.
+    pub fn knows_columns_of(&self, table: &Table) -> bool {
+        self.current.read().table.knows_column(table.columns.len() - 1)
+    }
+
+    /// Takes in the columns that a definition of its table has added. Its rows have nulls in them.
+    pub fn add_columns_of(&self, table: &Table) {
+        let _no_other_change = self.applier.lock();
+        let mut version = Version::clone(&self.version());
+        if let Some(wider) = version.table.with_columns_of(table) {
+            version.widen(wider);
+            *self.current.write() = Arc::new(version);
+        }
+    }
+
+    /// Takes back what the current `version` let go of, if it is dormant.
+    fn wake(&self, version: &mut Arc<Version>, applier: &mut Applier) -> Result<()> {
+        if version.dictionary.is_empty() {
+            *version = version.awake()?;
+            version.dictionary.take_back();
+            applier.wake(version);
+            *self.current.write() = Arc::clone(version);
         }
         Ok(())
     }
@@ -313,9 +368,9 @@ impl Replica {
         }
         self.commit(Some(writers), |version, applier| {
             let flushed: Vec<_> = version.buffer.drain(..frozen.buffer.len()).collect();
-            let marks = flushed.iter().flat_map(|chunk| chunk.marks.iter());
+            let marks = flushed.iter().map(|chunk| &chunk.marks);
             version.add_segments(&segments, frozen.applied.stamp, marks);
-            version.buffer_bytes -= frozen.buffer_bytes;
+            version.buffer_bytes -= flushed.iter().map(|it| it.data.bytes()).sum::<usize>();
             version.series_file.clone_from(&series_file);
             version.flushed = frozen.applied;
             if let Some(applier) = applier {
@@ -475,11 +530,21 @@ impl Replica {
     }
 
     /// Makes the folder `dir`, on the same file system, of a view of this replica as it was at `stamp`.
-    /// `content` is [that of the view](View::content_at) then.
-    pub fn export(&self, view: &View, stamp: Stamp, content: Content, dir: &Path) -> Result<()> {
+    /// `table` is its definition then, and `content` [that of the view](View::content_at).
+    pub fn export(
+        &self,
+        view: &View,
+        (stamp, table): (Stamp, Arc<Table>),
+        content: Content,
+        dir: &Path,
+    ) -> Result<()> {
         view.0.check_readable(stamp)?;
-        let is_older = |segment: &Segment| segment.is_summarised_at(stamp);
+        let values = table.values.len();
+        let is_older = |it: &Segment| it.is_summarised_at(stamp) && it.index.values <= values;
         let mut version = Arc::clone(&view.0);
+        if version.table.columns != table.columns {
+            Arc::make_mut(&mut version).widen(Table::clone(&table));
+        }
         if !version.buffer.is_empty() || !version.segments.iter().all(|it| is_older(&it.data)) {
             version = version.awake()?;
             self.ensure_manifest(&mut self.saved.lock())?;
@@ -596,6 +661,10 @@ impl Replica {
                 demand: segment.data.demand.load(Ordering::Relaxed),
                 marks: segment.marks.as_of(stamp).count() as u64,
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },
+                has_due_tombstones: policy::are_tombstones_due(
+                    segment.marks.tombstones.as_of(stamp).count(),
+                    segment.marks.tombstones.as_of(stamp.horizon()).count(),
+                ),
             }
         };
         let segments: Vec<Candidate> = version.segments.iter().map(candidate).collect();

@@ -50,7 +50,8 @@ impl Sieve {
 
     pub fn new(version: &Version, stamp: Stamp, filter: &Filter) -> Self {
         let series = Selection::matching(&version.dictionary, filter);
-        Self { stamp, time: filter.time, series, bands: filter.bands.clone() }
+        let bands = filter.bands.iter().filter(|band| band.value < version.table.values.len());
+        Self { stamp, time: filter.time, series, bands: bands.copied().collect() }
     }
 
     #[inline]
@@ -145,6 +146,7 @@ impl View {
     /// Refuses a stamp below the horizon.
     pub fn scan(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Result<Vec<Morsel>> {
         self.0.check_readable(stamp)?;
+        self.0.check_columns(columns.iter().copied())?;
         let awake = Self(self.0.awake()?);
         awake.0.check_tests(stamp, filter)?;
         awake.morsels(Sieve::new(&awake.0, stamp, filter), columns)

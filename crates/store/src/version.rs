@@ -11,11 +11,12 @@ use crate::alarm::Alarm;
 use crate::buffer::Chunk;
 use crate::changes::Changes;
 use crate::directory::{StoredFile, corrupt};
-use crate::marks::{Mark, Marked};
+use crate::marks::{Mark, Marked, Marks};
 use crate::rollup::Rollup;
 use crate::rowset::Life;
 use crate::segment::Segment;
 use crate::series::{Dictionary, Handle};
+use crate::tombstone::Tombstones;
 
 /// Where a replica stands in its log, and what it then holds. Equal on all replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +145,23 @@ impl Version {
         Err(ErrorKind::SnapshotTooOld.error(message))
     }
 
+    /// Refuses columns that it has yet to hear of.
+    pub fn check_columns(&self, mut columns: impl Iterator<Item = usize>) -> Result<()> {
+        if columns.all(|column| self.table.knows_column(column)) {
+            return Ok(());
+        }
+        Err(ErrorKind::Unavailable.error("the replica has yet to hear of a column that was added"))
+    }
+
+    /// Takes another definition of its table, whose other columns are null. Its files stay as they are.
+    pub fn widen(&mut self, table: Table) {
+        for chunk in &mut self.buffer {
+            chunk.data = Arc::new(chunk.data.widened(&table));
+        }
+        self.buffer_bytes = self.buffer.iter().map(|chunk| chunk.data.bytes()).sum();
+        self.table = Arc::new(table);
+    }
+
     /// The numbered files that the manifest names.
     pub fn files(&self) -> impl Iterator<Item = &StoredFile> {
         let series = self.series_file.iter().map(|series| &series.file);
@@ -168,7 +186,7 @@ impl Version {
             inputs.iter().any(|input| Arc::ptr_eq(&input.data, &segment.data))
         };
         let replaced: Vec<_> = Arc::make_mut(&mut self.segments).extract_if(.., is_input).collect();
-        self.add_segments(outputs, stamp, replaced.iter().flat_map(|segment| segment.marks.iter()));
+        self.add_segments(outputs, stamp, replaced.iter().map(|segment| &segment.marks));
         let is_whole = |it: &Rollup| !inputs.iter().any(|input| it.has(input.data.file.number));
         Arc::make_mut(&mut self.rollups).retain(is_whole);
     }
@@ -179,12 +197,17 @@ impl Version {
         &mut self,
         segments: &[Arc<Segment>],
         stamp: Stamp,
-        marks: impl Iterator<Item = &'a Mark>,
+        marks: impl Iterator<Item = &'a Marks> + Clone,
     ) {
-        let later: Vec<&Mark> = marks.filter(|mark| mark.until > stamp).collect();
+        let tombstones = marks.clone().flat_map(|marks| marks.tombstones.iter());
+        let tombstones: Tombstones = tombstones.filter(|it| it.until > stamp).cloned().collect();
+        let later: Vec<&Mark> =
+            marks.flat_map(Marks::iter).filter(|mark| mark.until > stamp).collect();
         Arc::make_mut(&mut self.segments).extend(segments.iter().map(|segment| {
             let own = later.iter().filter(|mark| segment.index.time.contains(mark.time));
-            Marked::with(Arc::clone(segment), own.copied().cloned().collect())
+            let covering = tombstones.iter().filter(|it| it.time.overlaps(segment.index.time));
+            let marks = Marks::from_iter(own.copied().cloned()).with(covering.cloned().collect());
+            Marked::with(Arc::clone(segment), marks)
         }));
     }
 }

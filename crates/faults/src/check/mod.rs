@@ -4,6 +4,7 @@
 
 mod answers;
 mod calls;
+mod changes;
 mod recoveries;
 mod retries;
 mod stalls;
@@ -44,6 +45,10 @@ pub enum Violation {
     TooStale,
     /// After a forced recovery, answers disagree on what it kept, or have rows in the wrong window.
     Forked,
+    /// After deletions and added columns, an answer has rows or columns that no moment had.
+    WrongRows,
+    /// A statement said that it had written or deleted more rows than it had, or fewer.
+    WrongCount,
     UndocumentedError,
     BadInputAccepted,
     /// A request failed while another node was being restarted gracefully.
@@ -84,6 +89,7 @@ pub fn check(history: &[Event]) -> Report {
     calls::check(&periods.without_due_refusals(), &mut report);
     retries::check(history, &mut report);
     stamps::check(history, &mut report);
+    changes::check(history, &mut report);
     for event in history {
         let (violation, at, detail) = match event {
             Event::Died { node, at, how } => {

@@ -37,6 +37,14 @@ impl Connection {
         Ok(messages.into_iter().filter_map(row).collect())
     }
 
+    /// Runs a statement, and returns the number of rows in its tag.
+    pub async fn execute(&self, sql: &str) -> Result<u64, Failure> {
+        match within(self.timeout, self.client.simple_query(sql)).await?.pop() {
+            Some(SimpleQueryMessage::CommandComplete(rows)) => Ok(rows),
+            _ => Ok(0),
+        }
+    }
+
     /// Changes those settings that differ from what `question` needs.
     pub async fn prepare_for(&mut self, question: &Question) -> Result<(), Failure> {
         let mut wanted = [question.layout.as_ref().map(|layout| format!("'{layout}'")), None, None];

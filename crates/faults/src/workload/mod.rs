@@ -1,5 +1,6 @@
 //! Many clients at once, through every node, and the audit that ends a run.
 
+mod changer;
 mod client;
 mod connection;
 

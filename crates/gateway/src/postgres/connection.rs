@@ -295,6 +295,7 @@ impl<'a> Connection<'a> {
         match outcome {
             Outcome::Rows(answer) => return Ok(Some(answer)),
             Outcome::Done(tag) => self.outbox.complete(tag),
+            Outcome::Deleted(rows) => self.outbox.complete(format!("DELETE {rows}")),
             Outcome::Inserted(rows) => self.outbox.complete(format!("INSERT 0 {rows}")),
             Outcome::Batched(rows) => self.note_batched(rows),
             Outcome::CopyIn(copy) => {

@@ -33,6 +33,7 @@ type Earlier = HashMap<String, (Arc<Table>, Part)>;
 /// One partition that is to be in the backup.
 struct Wanted {
     partition: Arc<Partition>,
+    table: Arc<Table>,
     threshold: Threshold,
     folder: String,
     earlier: Option<Part>,
@@ -173,7 +174,13 @@ impl Job<'_> {
             let folder = Part::folder_for(&entry.table.name, partition.time.first, partition.shard);
             let earlier =
                 earlier.get(&folder).filter(|(table, _)| entry.table.reads_files_of(table));
-            Wanted { partition, threshold, earlier: earlier.map(|it| it.1.clone()), folder }
+            Wanted {
+                partition,
+                table: entry.table.clone(),
+                threshold,
+                earlier: earlier.map(|it| it.1.clone()),
+                folder,
+            }
         };
         partitions.into_iter().zip(thresholds).map(wanted).collect()
     }
@@ -206,6 +213,7 @@ impl Taking<'_> {
             job: job.id,
             partition: partition.id,
             stamp: self.stamp,
+            table: wanted.table.clone(),
             threshold: *threshold,
             unless: earlier.as_ref().map(|part| part.content),
         };

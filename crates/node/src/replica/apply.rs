@@ -104,6 +104,9 @@ impl Replica {
                 self.store.apply(position, Some(&Write { id, stamp, rows: rows.decode()? }))?;
                 Ok(Some(stamp))
             }
+            Some(Command::Delete { stamp, delete }) => {
+                self.store.apply_delete(position, stamp, &delete).map(|()| Some(stamp))
+            }
             // It has been sent again, and only the first counts.
             Some(Command::Install { stamp, .. }) => {
                 self.store.apply(position, None).map(|()| Some(stamp))

@@ -56,6 +56,8 @@ pub(crate) struct Hold {
     pub job: u64,
     pub partition: PartitionId,
     pub stamp: Stamp,
+    /// Its table's definition then.
+    pub table: Arc<trefoil_model::Table>,
     pub threshold: Threshold,
     pub unless: Option<Content>,
 }
@@ -254,11 +256,8 @@ impl Service {
     }
 
     async fn hold(self: Arc<Self>, hold: Hold) -> Result<Held> {
-        let Hold { job, partition, stamp, threshold, unless } = hold;
-        let replica = self.host.replica(partition).await?;
-        if !replica.counts_for(self.leaders.peers.me) {
-            return Err(replica.unavailable("is being rebuilt"));
-        }
+        let Hold { job, partition, stamp, table, threshold, unless } = hold;
+        let replica = self.host.counted_replica(partition).await?;
         let view = replica.view_at(threshold, &self.leaders, CATCH_UP_TIMEOUT).await?;
         let dir = self.holds_of(job).join(partition.to_string());
         let export = move || {
@@ -267,7 +266,7 @@ impl Service {
                 return Ok(Held { content, bytes: None });
             }
             remove_dir_if_present(&dir)?;
-            replica.store.export(&view, stamp, content, &dir)?;
+            replica.store.export(&view, (stamp, table), content, &dir)?;
             let sizes = fs::read_dir(dir)?.map(|file| Ok(file?.metadata()?.len()));
             Ok(Held { content, bytes: Some(sizes.sum::<Result<u64>>()?) })
         };

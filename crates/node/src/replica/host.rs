@@ -59,6 +59,8 @@ pub(crate) struct Workshop {
     /// Checking copies, which must not wait for a long `verify`.
     pub(super) installs: Pool,
     pub audits: Pool,
+    /// Counting the rows of deletions, which must not wait for one either.
+    pub(super) counts: Pool,
     pub(super) apply_delay: Mutex<Duration>,
 }
 
@@ -91,6 +93,7 @@ impl Workshop {
             receiving: Throttle::new(copy_rate),
             installs: Pool::new(&threads.background, slots.min(2)),
             audits: Pool::new(&threads.background, slots),
+            counts: Pool::new(&threads.background, slots.max(2)),
         }
     }
 
@@ -165,6 +168,27 @@ impl Host {
         match self.member_of(partition) {
             Ok(replica) => Ok(replica),
             Err(_) => self.wait_for_slot(partition, |_| true).await,
+        }
+    }
+
+    /// The same, if the catalog has accepted it. One that is being built speaks for nothing.
+    pub async fn counted_replica(&self, partition: PartitionId) -> Result<Arc<Replica>> {
+        let replica = self.replica(partition).await?;
+        match replica.counts_for(self.workshop.peers.me) {
+            true => Ok(replica),
+            false => Err(replica.unavailable("is being rebuilt")),
+        }
+    }
+
+    /// Tells a replica of the columns that its table has gained, before it is read.
+    pub async fn show_added_columns(&self, replica: &Arc<Replica>) {
+        let (catalog, table) = (self.catalog.copy.get(), replica.partition.lock().table);
+        if let Some(entry) = catalog.tables.get(&table)
+            && !entry.columns_added.is_empty()
+            && !replica.store.knows_columns_of(&entry.table)
+        {
+            let (replica, table) = (replica.clone(), entry.table.clone());
+            blocking(move || replica.store.add_columns_of(&table)).await;
         }
     }
 

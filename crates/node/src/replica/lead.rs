@@ -147,12 +147,14 @@ pub(super) struct PendingWrite {
 pub(super) enum Payload {
     Rows(WriteId, EncodedRows),
     Install(trefoil_model::Content),
+    Delete(trefoil_store::Delete),
 }
 
 impl Payload {
     fn stamped(self, stamp: Stamp) -> Command {
         match self {
             Self::Rows(id, rows) => Command::Write { id, stamp, rows },
+            Self::Delete(delete) => Command::Delete { stamp, delete },
             Self::Install(content) => Command::Install { stamp, content },
         }
     }

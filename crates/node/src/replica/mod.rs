@@ -14,6 +14,7 @@
 //! - [retry] decides what each of these tasks does about a failure, and [unsynced] about a failed fsync;
 //! - [seal] seals the partition once it is quiet, and lets its group sleep;
 //! - [roster] changes who is in the group, when the steward says so;
+//! - [delete] counts the rows of a `DELETE`, and logs it;
 //! - [backup] sends its files to a backup, or takes them from one;
 //! - [holding] says how far it has got, for a forced recovery;
 //! - [status] adds up all replicas for the metrics;
@@ -25,6 +26,7 @@ pub(crate) mod backup;
 mod buffers;
 pub(crate) mod damage;
 mod delay;
+pub(crate) mod delete;
 pub(crate) mod holding;
 pub(crate) mod host;
 pub(crate) mod lead;
@@ -80,6 +82,10 @@ enum Command {
     Install {
         stamp: Stamp,
         content: trefoil_model::Content,
+    },
+    Delete {
+        stamp: Stamp,
+        delete: trefoil_store::Delete,
     },
 }
 

@@ -14,6 +14,7 @@ mod band;
 pub(crate) mod bind;
 pub(crate) mod buckets;
 mod clock;
+pub(crate) mod deletion;
 pub(crate) mod edge;
 pub(crate) mod fill;
 pub(crate) mod filter;

@@ -5,6 +5,7 @@
 //! [`Session::fail`], which knows what the statement had saved and so what the client must be told.
 
 mod backup;
+mod delete;
 pub mod literal;
 mod rights;
 mod setting_functions;
@@ -73,6 +74,8 @@ pub enum Outcome {
     Done(&'static str),
     /// This many rows are saved.
     Inserted(usize),
+    /// This many rows are deleted.
+    Deleted(u64),
     /// This many rows are checked and **not saved**. See [`Session::batch_inserts`].
     Batched(usize),
     /// It is a query, and is running.
@@ -237,7 +240,9 @@ impl Session {
                 let has_rows = matches!(*statement.0, Command::Query(_));
                 (prepared.parameters, has_rows.then_some(prepared.schema))
             }
-            Command::InsertQuery(_, query) | Command::CopyOut(query, _) => {
+            Command::InsertQuery(_, query)
+            | Command::CopyOut(query, _)
+            | Command::Delete(sql::Delete { rows: query, .. }) => {
                 (engine.prepare(query, declared, settings).await?.parameters, None)
             }
             Command::InsertValues(target, values) => {
@@ -388,11 +393,11 @@ impl Session {
                 self.define(engine.cluster().create_table(table.clone()), harmless).await?;
                 Outcome::Done("CREATE TABLE")
             }
-            Command::AlterTable { name, changes } => {
-                let cluster = engine.cluster();
-                let (table, _) = write::find_table(&cluster.snapshot(None).await?, name)?;
-                self.define(cluster.change(Change::AlterTable(table, changes.clone())), None)
-                    .await?;
+            Command::AlterTable { name, if_exists, changes, if_not_exists } => {
+                match self.alter_table(name, changes.clone(), if_not_exists).await {
+                    Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => {}
+                    outcome => outcome?,
+                }
                 Outcome::Done("ALTER TABLE")
             }
             Command::FinishUpgrade => {
@@ -428,6 +433,7 @@ impl Session {
                 self.check_writable()?;
                 Outcome::Rows(recovered(&engine.cluster().recover(lost).await?))
             }
+            Command::Delete(delete) => self.delete(delete, coerce(parameters, types)?).await?,
             Command::Backup(request) => Outcome::Rows(self.run_backup(request).await?),
             Command::ShowBackupProgress(job) => {
                 Outcome::Rows(backup::progress(engine.cluster().backup_progress(*job)))
@@ -509,7 +515,7 @@ impl Session {
         let Snapshot { stamp, catalog } =
             self.engine.cluster().snapshot(self.variables.settings.snapshot).await?;
         self.require(Access::Read, || "list the tables".into())?;
-        Ok(catalog.tables_at(stamp).map(|entry| entry.table.clone()).collect())
+        Ok(catalog.tables_at(stamp).map(|entry| entry.table_as_of(stamp)).collect())
     }
 
     /// See [`Cluster::recent_snapshot`](crate::Cluster::recent_snapshot).
@@ -561,6 +567,37 @@ impl Session {
         cluster.change(Change::RemoveNode(node)).await?;
         cluster.spread_catalog().await;
         Ok(())
+    }
+
+    async fn alter_table(
+        &self,
+        name: &str,
+        mut changes: trefoil_model::TableChanges,
+        if_not_exists: &[bool],
+    ) -> Result<()> {
+        let cluster = self.engine.cluster();
+        let (id, table) = write::find_table(&cluster.snapshot(None).await?, name)?;
+        for (column, &is_optional) in
+            std::mem::take(&mut changes.added_columns).into_iter().zip(if_not_exists)
+        {
+            match table
+                .columns
+                .iter()
+                .chain(&changes.added_columns)
+                .any(|it| it.name == column.name)
+            {
+                false => changes.added_columns.push(column),
+                true if is_optional => {}
+                true => return Err(table.has_column_already(&column.name)),
+            }
+        }
+        let change = async {
+            cluster.change(Change::AlterTable(id, changes)).await?;
+            // A replica turns away queries of a column that its node has yet to hear of.
+            cluster.spread_catalog().await;
+            Ok(())
+        };
+        self.define(change, None).await
     }
 
     async fn drop_tables(&self, names: &[String], if_exists: bool) -> Result<()> {

@@ -37,7 +37,7 @@ impl Access {
             Query(_) | CopyOut(..) | Declare(..) => Self::Read,
             // What they name is checked itself, each time that it is run or fetched from.
             Named(_) => Self::Anyone,
-            InsertValues(..) | InsertQuery(..) | CopyIn(..) => Self::Write,
+            InsertValues(..) | InsertQuery(..) | CopyIn(..) | Delete(_) => Self::Write,
             Users(statement) if statement.sets_own_password(client) => Self::Own,
             CreateTable { .. } | AlterTable { .. } | DropTables { .. } | Users(_) => Self::Admin,
             Checkpoint | Drain { .. } | RemoveNode(_) | AcceptClocks | FinishUpgrade | Trash(_) => {

@@ -172,7 +172,10 @@ impl Template {
 
 /// A table at a snapshot, if it still has this definition.
 fn entry_of<'a>(table: &Arc<Table>, snapshot: &'a Snapshot) -> Option<&'a Arc<TableEntry>> {
-    snapshot.catalog.table_at(&table.name, snapshot.stamp).filter(|entry| entry.table == *table)
+    snapshot
+        .catalog
+        .table_at(&table.name, snapshot.stamp)
+        .filter(|entry| entry.table_as_of(snapshot.stamp) == *table)
 }
 
 fn are_current(tables: &[Arc<Table>], snapshot: &Snapshot) -> bool {

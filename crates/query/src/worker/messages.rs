@@ -44,6 +44,8 @@ pub(crate) enum Task {
     /// Run it. If the store has already declined its aggregates, it is not `native`. If the node
     /// lacks its template, it asks for one to be rehearsed, with its joins rewritten at most so far.
     Run { parameters: Bytes, rehearse: Option<Rewrites>, native: bool },
+    /// Say which rows of its first table it gives, without reading them.
+    PlanDeletion { parameters: Bytes },
 }
 
 /// A worker's replies to an [`Order`].
@@ -61,6 +63,8 @@ pub(crate) enum Report {
     Planned {
         columns: Bytes,
     },
+    /// See [`deletion::of`](crate::plan::deletion::of).
+    Deletion(trefoil_model::Deletion, bool),
     Batch(Bytes),
     End(Result<()>),
     /// After the end: nothing of the statement is left, so the worker can take another.

@@ -18,9 +18,9 @@ use crate::execution::Execution;
 use crate::failure::from_datafusion;
 use crate::plan::joins::Rewrites;
 use crate::plan::logical::{Needs, Planner};
-use crate::plan::parameters;
 use crate::plan::statement::{self, Admitted};
 use crate::plan::states::ZoneStates;
+use crate::plan::{deletion, parameters};
 use crate::session::{discreet, parse_query};
 use crate::template::{self, Arguments, Declined, Draft, Rehearsal, Run, Shape};
 use crate::{Answer, Query, Settings, Snapshot, pg_catalog};
@@ -52,6 +52,9 @@ pub(super) async fn answer(
     let planning = Planning { node, states, query, settings, reports };
     match task {
         Task::Describe { declared } => planning.describe(&decode_types(&declared)?).await,
+        Task::PlanDeletion { parameters } => {
+            planning.plan_deletion(&decode_scalars(&parameters)?).await
+        }
         Task::Run { parameters, rehearse, native } => {
             planning.run(&decode_scalars(&parameters)?, rehearse, native).await
         }
@@ -156,6 +159,27 @@ impl Planning<'_> {
         }
         let answer = Execution { snapshot, ..execution }.answer(plan).await?;
         self.send(answer).await
+    }
+
+    async fn plan_deletion(&self, parameters: &[ScalarValue]) -> Result<()> {
+        let (tree, types) = (parse(&self.query.text)?, parameters::types_of(parameters));
+        let (plan, snapshot) = self.plan(statement::admit(&tree)?, &types, None).await?;
+        let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
+        let target = deletion::target(&plan)?;
+        let execution = Execution {
+            host: self.node.clone(),
+            bulk: self.node.worker.bulk.clone(),
+            states: self.states.clone(),
+            distribute: self.settings.distribute,
+            snapshot: snapshot.clone(),
+            wanted: statement::Wanted::Rows,
+            native: true,
+            rewrites: Rewrites::allowed_by(&self.settings),
+        };
+        let (plan, _) = execution.without_scalar_subqueries(plan).await?;
+        let plan = self.planner(snapshot.as_ref()).optimize(plan).map_err(from_datafusion)?;
+        let (rows, is_exact) = deletion::of(&plan, &target)?;
+        self.report(Report::Deletion(rows, is_exact)).await
     }
 
     /// Builds a query's template, tells the node how to do the same, and runs the query from it.

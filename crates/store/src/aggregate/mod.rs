@@ -24,6 +24,7 @@
 
 mod cache;
 mod calls;
+mod deleted;
 mod excerpt;
 mod finish;
 mod formulas;
@@ -106,6 +107,7 @@ impl View {
         cache: Option<&Cache>,
     ) -> Result<Aggregation> {
         self.0.check_readable(stamp)?;
+        self.0.check_columns(aggregate.grouping.columns())?;
         let question = Arc::new(Question::new(self.0.awake()?, stamp, (filter, aggregate), cache)?);
         question.version.check_tests(stamp, filter)?;
         let (sweep, strategy) = plan(&question, cache.is_some() && question.needs_only_latest())?;

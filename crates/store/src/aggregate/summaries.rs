@@ -67,7 +67,7 @@ pub fn divide(
     // An infinity cannot be taken off a sum again.
     let is_finite = |mark: &Mark, cells: &Cells| {
         !is_float(cells.ty)
-            || mark.values[cells.value].is_none_or(|bits| float(cells.ty, bits).is_finite())
+            || mark.number(cells.value).is_none_or(|bits| float(cells.ty, bits).is_finite())
     };
     let is_spoilt = |time: TimeRange| {
         let mut marks = segment.marks.within(time).iter().filter(|mark| sieve.wants(mark.series));
@@ -205,7 +205,7 @@ impl Skim {
                 let own = &from[..from.partition_point(|it| it.0 == (series, period))];
                 rows -= own.len() as u32;
                 for (at, (summary, cells)) in summaries.iter_mut().zip(columns).enumerate() {
-                    let values = own.iter().filter_map(|(_, mark)| mark.values[cells.value]);
+                    let values = own.iter().filter_map(|(_, mark)| mark.number(cells.value));
                     for (kind, bound) in take_off(summary, cells, values) {
                         let parts = question.parts.iter().enumerate().filter(|&(part, it)| {
                             (positions[part], it.kind) == (Some(at), kind) && passed.has(it.only)

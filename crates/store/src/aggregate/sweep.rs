@@ -6,6 +6,7 @@ use std::sync::Arc;
 use trefoil_model::{Result, Stamp, TimeRange};
 
 use super::cache::Cache;
+use super::deleted::Deleted;
 use super::excerpt::{Excerpt, Label};
 use super::groups::Resolved;
 use super::partial::Partial;
@@ -197,8 +198,21 @@ impl Sweep {
         let (version, sieve) = (&*self.question.version, &self.sieve);
         let (mut pruner, mut tasks) = (sieve.pruner(version), Vec::new());
         for &time in ranges {
-            let sources = Source::all_in(version, time, self.shortcuts.summaries.then_some(sieve));
-            self.plan_files(sources, time, (sieve, &mut pruner), &mut tasks);
+            let summaries_of = self.shortcuts.summaries.then_some(sieve);
+            let deleted = summaries_of.and_then(|sieve| Deleted::within(version, sieve, time));
+            let mut plan = |time| {
+                let sources = Source::all_in(version, time, summaries_of);
+                self.plan_files(sources, (time, self.shortcuts), (sieve, &mut pruner), &mut tasks);
+            };
+            match deleted {
+                None => plan(time),
+                Some(deleted) => {
+                    let mut around = Vec::new();
+                    add_gaps(time, [deleted.time].into_iter(), &mut around);
+                    around.into_iter().for_each(plan);
+                    self.plan_deleted(deleted, &mut tasks);
+                }
+            }
             let wanted = |&at: &usize| {
                 version.buffer[at].time.overlaps(time) && version.buffer[at].may_match(sieve)
             };
@@ -212,11 +226,34 @@ impl Sweep {
         self.tasks.extend(tasks);
     }
 
+    /// Appends the tasks for what the files have of a time in which rows have been deleted.
+    fn plan_deleted(&self, Deleted { time, intact, remains }: Deleted, tasks: &mut Vec<Task>) {
+        let version = &*self.question.version;
+        let mut plan = |series: Selection, segment: Option<usize>| {
+            let (sieve, mut own) = (self.sieve_of(time, series), Vec::new());
+            let mut pruner = sieve.pruner(version);
+            if let Some(at) = segment {
+                let work = Work::Blocks(at, pruner.blocks_of(&version.segments[at].data));
+                own.extend(Some(Task { time, series: None, work }).filter(|it| it.blocks() > 0));
+            } else {
+                let shortcuts = Shortcuts { cohorts: false, ..self.shortcuts };
+                let sources = Source::all_in(version, time, Some(&sieve));
+                self.plan_files(sources, (time, shortcuts), (&sieve, &mut pruner), &mut own);
+            }
+            let series = sieve.series.map(Arc::new);
+            tasks.extend(own.into_iter().map(|task| Task { series: series.clone(), ..task }));
+        };
+        if intact.len() > 0 {
+            plan(intact, None);
+        }
+        remains.into_iter().for_each(|(at, series)| plan(series, Some(at)));
+    }
+
     /// Appends the tasks for what some files, the highest first, have of a range of time.
     fn plan_files(
         &self,
         sources: impl Iterator<Item = Source>,
-        time: TimeRange,
+        (time, shortcuts): (TimeRange, Shortcuts),
         (sieve, pruner): (&Sieve, &mut Pruner),
         tasks: &mut Vec<Task>,
     ) {
@@ -225,7 +262,7 @@ impl Sweep {
             let (file, before) = (source.file(version), tasks.len());
             let mut add = |time, work| tasks.push(Task { time, series: None, work });
             for time in taken.left_to(source, version, time) {
-                let tiers = self.shortcuts.tiers(file, sieve.stamp);
+                let tiers = shortcuts.tiers(file, sieve.stamp);
                 let marked = source.marked(version, sieve, time);
                 let wanted = (sieve, &self.rows.values[..]);
                 let intervals = (&self.partial.intervals[..], self.shortcuts.periods_in_interval);
@@ -380,7 +417,7 @@ impl Sweep {
             }
             Source::Rollup(at) => {
                 let beneath = segments_of(version, at, time).map(Source::Segment);
-                self.plan_files(beneath, time, (&sieve, &mut pruner), &mut tasks);
+                self.plan_files(beneath, (time, self.shortcuts), (&sieve, &mut pruner), &mut tasks);
             }
         }
         let series = sieve.series.map(Arc::new);

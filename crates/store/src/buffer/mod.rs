@@ -42,7 +42,7 @@ pub struct Chunk {
     condensed: [OnceLock<Option<Condensed>>; 2],
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Keys {
     instants: Vec<Instant>,
     stretches: Vec<Stretch>,
@@ -52,6 +52,7 @@ struct Keys {
 type Stretch = (u32, u32);
 
 /// Consecutive rows of one time and life.
+#[derive(Clone)]
 struct Instant {
     time: i64,
     life: Life,
@@ -116,6 +117,19 @@ impl Chunk {
             rows: end,
             values: rows.values,
             condensed: Default::default(),
+        }
+    }
+
+    /// The same rows, with nulls in the values that `table` has added.
+    pub fn widened(&self, table: &trefoil_model::Table) -> Self {
+        let added =
+            (self.values.len()..table.values.len()).map(|it| Cells::nulls(table, it, self.rows));
+        Self {
+            shared_codes: self.shared_codes.clone(),
+            keys: self.keys.clone(),
+            values: self.values.iter().cloned().chain(added).collect(),
+            condensed: Default::default(),
+            ..*self
         }
     }
 
@@ -278,7 +292,8 @@ impl Marked<Chunk> {
     pub fn condensed(&self, grain: Grain, of: &Dictionary, sieve: &Sieve) -> Option<&Condensed> {
         let condense = || Condensed::of(&self.data, grain, of);
         let condensed = self.data.condensed[grain as usize].get_or_init(condense).as_ref();
-        condensed.filter(|_| self.marks.hiding(sieve).next().is_none())
+        let is_deleted = self.marks.tombstones.iter().any(|it| it.hides_from(sieve, self.time));
+        condensed.filter(|_| !is_deleted && self.marks.hiding(sieve).next().is_none())
     }
 
     /// Appends the rows that pass.
@@ -293,5 +308,6 @@ impl Marked<Chunk> {
             let hidden: Vec<usize> = (start..out.len()).filter(is_hidden).collect();
             out.remove(&hidden);
         }
+        self.marks.tombstones.remove_from(out, start, sieve.stamp);
     }
 }

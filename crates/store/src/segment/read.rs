@@ -89,6 +89,7 @@ impl Reader {
         if !gone.is_empty() {
             out.remove(&gone);
         }
+        of.marks.tombstones.remove_from(out, start, sieve.stamp);
         Ok(true)
     }
 

@@ -10,10 +10,11 @@ use crate::random::{Random, every_type};
 
 #[test]
 fn replacements_survive_the_flushes_and_merges_that_run_beside_them() {
-    for layout in 0..3 {
+    let write: fn(&mut Random, &mut Model) = Random::write;
+    for (layout, step) in [write, write, write, Random::write_or_delete].into_iter().enumerate() {
         let (table, mut random) = (every_type(), Random::new(layout as u64));
         let mut model = Model::new(&table);
-        (0..400).for_each(|_| random.write(&mut model));
+        (0..400).for_each(|_| step(&mut random, &mut model));
         let options = Options { block_rows: 64, buffer_bytes: 4000, segment_bytes: 400_000 };
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let replica = open(dirs[0].path(), &table, layout, &options).unwrap();

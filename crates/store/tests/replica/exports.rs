@@ -17,7 +17,7 @@ fn a_replica_that_installs_an_export_has_the_rows_and_the_digest_of_its_stamp() 
         let mut model = Model::new(&table);
         let work = |model: &mut Model, random: &mut Random, writes| {
             for _ in 0..writes {
-                random.write(model);
+                random.write_or_delete(model);
                 model.catch_up(&source);
                 match random.rng.random_range(0..8) {
                     0 | 1 => drop(source.flush().unwrap()),
@@ -33,7 +33,7 @@ fn a_replica_that_installs_an_export_has_the_rows_and_the_digest_of_its_stamp() 
         let (view, export) = (source.view(), dir.path().join("export"));
         let content = view.content_at(stamp).unwrap();
         assert_eq!(content.digest, digest, "seed {seed}");
-        source.export(&view, stamp, content, &export).unwrap();
+        source.export(&view, (stamp, table.clone()), content, &export).unwrap();
         drop(view);
         work(&mut model, &mut random, 10);
         exported_files(&export).unwrap().iter().for_each(|file| file.check(&export).unwrap());

@@ -9,10 +9,10 @@ use arrow::array::*;
 use arrow::datatypes::*;
 use trefoil_exact::rank;
 use trefoil_model::{
-    Band, Column, ColumnRole, ColumnType, Filter, LogIndex, LogPosition, Result, Rows, Stamp,
-    Table, TableDefinition, Tag, TagColumn, Term, WriteId,
+    Band, Column, ColumnRole, ColumnType, Deletion, Filter, LogIndex, LogPosition, Result, Rows,
+    Stamp, Table, TableChanges, TableDefinition, Tag, TagColumn, Term, WriteId,
 };
-use trefoil_store::{Checkpoint, Options, Replica, View, Write};
+use trefoil_store::{Checkpoint, Delete, Options, Replica, View, Write};
 
 pub const SECOND: i64 = 1_000_000;
 /// The start of an hour.
@@ -87,12 +87,20 @@ pub fn stage(checkpoint: &Checkpoint) -> tempfile::TempDir {
 pub struct Model {
     pub table: Arc<Table>,
     pub log: Vec<Write>,
+    /// The entries that delete rows instead, each with the stamp at which it is counted, by their ids.
+    pub deletions: BTreeMap<u64, (Deletion, Stamp)>,
+    /// A row that has been deleted is empty.
     versions: BTreeMap<Row, Vec<(Stamp, Row)>>,
 }
 
 impl Model {
     pub fn new(table: &Arc<Table>) -> Self {
-        Self { table: Arc::clone(table), log: Vec::new(), versions: BTreeMap::new() }
+        Self {
+            table: Arc::clone(table),
+            log: Vec::new(),
+            deletions: BTreeMap::new(),
+            versions: BTreeMap::new(),
+        }
     }
 
     /// The stamp of the last of the first `entries` writes.
@@ -117,6 +125,35 @@ impl Model {
         self.log.push(Write { id, stamp, rows: to_rows(&self.table, rows) });
     }
 
+    /// Appends a deletion, whose rows were counted so many entries earlier.
+    pub fn delete(&mut self, later: i64, rows: Deletion, counted_before: usize) {
+        let counted = self.stamp_at(self.log.len().saturating_sub(counted_before));
+        self.write(later, &[]);
+        let stamp = self.stamp();
+        for (key, versions) in &mut self.versions {
+            let listed = Vec::from_iter(rows.listed.iter().map(|&column| key[column].tag()));
+            if rows.time.contains(key[0].integer().unwrap())
+                && rows.tags.iter().all(|(&column, set)| set.contains(&key[column].tag()))
+                && (listed.is_empty() || rows.combinations.contains(&listed))
+            {
+                versions.push((stamp, Row::new()));
+            }
+        }
+        self.deletions.insert(self.log.len() as u64 - 1, (rows, counted));
+    }
+
+    /// Adds a value column, which is null in all rows so far. No replica is told.
+    pub fn add_column(&mut self, ty: ColumnType) {
+        let added_columns = vec![Column { name: format!("added{}", self.table.columns.len()), ty }];
+        self.table = self
+            .table
+            .altered(&TableChanges { added_columns, ..Default::default() })
+            .unwrap()
+            .into();
+        let rows = self.versions.values_mut().flatten().filter(|(_, row)| !row.is_empty());
+        rows.for_each(|(_, row)| row.push(Cell::Null));
+    }
+
     /// Appends a gateway's retry of an earlier write, which must change nothing.
     pub fn retry(&mut self, entry: usize) {
         self.log.push(Write { stamp: Stamp(self.stamp().0 + 1), ..self.log[entry].clone() });
@@ -125,7 +162,15 @@ impl Model {
     /// Applies the log, up to its first `entries` writes.
     pub fn apply(&self, replica: &Replica, entries: usize) {
         for at in replica.applied().index.0 as usize..entries {
-            replica.apply(position(at + 1), Some(&self.log[at])).unwrap();
+            let Write { id, stamp, .. } = self.log[at];
+            let Some((rows, counted)) = self.deletions.get(&id.sequence).cloned() else {
+                replica.apply(position(at + 1), Some(&self.log[at])).unwrap();
+                continue;
+            };
+            // A count from below the horizon is not used.
+            let content = replica.view().content_of(&rows, counted, || true).unwrap_or_default();
+            let delete = Delete { id, rows, counted: (counted, content) };
+            replica.apply_delete(position(at + 1), stamp, &delete).unwrap();
         }
     }
 
@@ -138,7 +183,8 @@ impl Model {
         let live =
             self.versions.values().filter_map(|all| all.iter().rfind(|(at, _)| *at <= stamp));
         let passes = |row: &&Row| {
-            filter.time.contains(row[self.table.time].integer().unwrap())
+            !row.is_empty()
+                && filter.time.contains(row[self.table.time].integer().unwrap())
                 && filter.tags.iter().all(|(&column, set)| set.contains(&row[column].tag()))
         };
         let project = |row: &Row| columns.iter().map(|&column| row[column].clone()).collect();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::prelude::*;
 use trefoil_model::ColumnType::{self, *};
-use trefoil_model::{Filter, Stamp, Table, TagSet, TimeRange};
+use trefoil_model::{Deletion, Filter, Stamp, Table, TagSet, TimeRange};
 use trefoil_store::{Options, Replica, View};
 
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, table};
@@ -34,7 +34,7 @@ pub struct Random {
     pub tag_values: i64,
     /// The time of the latest rows that were on time.
     now: i64,
-    sent: Vec<Row>,
+    pub sent: Vec<Row>,
 }
 
 impl Random {
@@ -98,6 +98,32 @@ impl Random {
         }
         self.sent.extend(rows.iter().step_by(7).cloned());
         model.write(*[1, SECOND, 100 * SECOND].choose(&mut self.rng).unwrap(), &rows);
+    }
+
+    /// The same, or now and then a deletion.
+    pub fn write_or_delete(&mut self, model: &mut Model) {
+        if !self.rng.random_bool(0.15) {
+            return self.write(model);
+        }
+        let (table, mut filter) = (model.table.clone(), self.filter(&model.table));
+        if filter == Filter::default() && self.rng.random_bool(0.8) {
+            filter = self.filter(&table);
+        }
+        let mut rows = Deletion { time: filter.time, tags: filter.tags, ..Deletion::default() };
+        if self.rng.random_bool(0.3) {
+            rows.listed = table.tags.iter().copied().take(2).collect();
+            for row in self.sent.choose_multiple(&mut self.rng, 3) {
+                rows.combinations.insert(rows.listed.iter().map(|&at| row[at].tag()).collect());
+            }
+        }
+        let later = *[1, SECOND, 100 * SECOND].choose(&mut self.rng).unwrap();
+        model.delete(later, rows, *[0, 1, 5, 40].choose(&mut self.rng).unwrap());
+    }
+
+    /// Adds a column of any type.
+    pub fn add_column(&mut self, model: &mut Model) {
+        model.add_column(*[Float64, Text, Int16, Boolean].choose(&mut self.rng).unwrap());
+        self.sent.iter_mut().for_each(|row| row.push(Cell::Null));
     }
 
     /// Checks a random scan at a random stamp that the view must still serve.

@@ -20,11 +20,15 @@ struct Partition {
 
 impl Partition {
     fn new(random: &mut Random) -> Self {
+        Self::made_by(Random::write, random)
+    }
+
+    fn made_by(step: fn(&mut Random, &mut Model), random: &mut Random) -> Self {
         let (mut model, options) = (Model::new(&random.table()), random.options());
         let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let replicas =
             [0, 1, 2].map(|at| open(dirs[at].path(), &model.table, at, &options).unwrap());
-        (0..60).for_each(|_| random.write(&mut model));
+        (0..60).for_each(|_| step(random, &mut model));
         for (replica, flushed) in replicas.iter().zip([56, 58, 60]) {
             for entries in 1..=flushed {
                 model.apply(replica, entries);
@@ -76,10 +80,19 @@ fn harm(replica: &Replica, random: &mut Random) {
 
 #[test]
 fn a_salvaged_replica_has_its_whole_history_and_goes_on_from_its_log() {
-    let (seeds, mut salvaged) = (0..30, 0);
+    salvage_each(0..30, Random::write);
+}
+
+#[test]
+fn so_has_one_whose_history_has_deletions() {
+    salvage_each(0..8, Random::write_or_delete);
+}
+
+fn salvage_each(seeds: std::ops::Range<u64>, step: fn(&mut Random, &mut Model)) {
+    let mut salvaged = 0;
     for seed in seeds.clone() {
         let mut random = Random::new(seed);
-        let partition = Partition::new(&mut random);
+        let partition = Partition::made_by(step, &mut random);
         let Partition { model, replicas: [replica, _, ahead], options, .. } = &partition;
         let sound = ahead.view().audit().unwrap();
         partition.replicas.iter().for_each(|replica| harm(replica, &mut random));

@@ -82,17 +82,42 @@ pub(super) fn create_table(lexer: &mut Lexer) -> Result<Command> {
 
 /// Parses what follows `ALTER TABLE`.
 pub(super) fn alter_table(lexer: &mut Lexer) -> Result<Command> {
+    let if_exists = lexer.keywords("if exists");
+    lexer.keywords("only");
     let name = table_name(lexer)?;
+    let (mut changes, mut if_not_exists) = (TableChanges::default(), Vec::new());
+    lexer.list(|lexer| {
+        if !lexer.keywords("add") {
+            return set_options(lexer, &mut changes);
+        }
+        lexer.keywords("column");
+        if_not_exists.push(lexer.keywords("if not exists"));
+        let (mut added, mut not_null) = (TableDefinition::default(), Vec::new());
+        element(lexer, &mut added, &mut not_null)?;
+        if !added.primary_key.is_empty() || !not_null.is_empty() {
+            return Err(unsupported(
+                "adding a column to the primary key, or one that is NOT NULL,",
+            ));
+        }
+        changes.added_columns.extend(added.columns);
+        Ok(())
+    })?;
+    Ok(Command::AlterTable { name, if_exists, changes, if_not_exists })
+}
+
+/// Parses `SET (...)` or `RESET (...)`.
+fn set_options(lexer: &mut Lexer, changes: &mut TableChanges) -> Result<()> {
     let only_options = || {
         ErrorKind::Unsupported
-            .error("only a table's shards, split_by, retention and trash_retention can be altered")
-            .with_hint("Write ALTER TABLE name SET (shards = 16, retention = '90 days').")
+            .error("ALTER TABLE only adds value columns, or sets shards, split_by and retentions")
+            .with_hint(
+                "Write ALTER TABLE name ADD COLUMN note text, or SET (retention = '90 days').",
+            )
     };
     let is_set = lexer.any_of(&["set", "reset"]).ok_or_else(only_options)? == "set";
     if lexer.peek()? != Token::Symbol(b'(') {
         return Err(only_options());
     }
-    let mut changes = TableChanges::default();
     lexer.group(|lexer| {
         let option = lexer.name()?;
         let mut value = || lexer.expect_symbol(b'=').and_then(|()| lexer.value());
@@ -110,7 +135,7 @@ pub(super) fn alter_table(lexer: &mut Lexer) -> Result<Command> {
         }
         Ok(())
     })?;
-    Ok(Command::AlterTable { name, changes })
+    Ok(())
 }
 
 fn shards(value: &str) -> Result<u32> {

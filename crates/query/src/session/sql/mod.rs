@@ -4,6 +4,7 @@ mod backup;
 mod clauses;
 mod copy;
 mod definition;
+mod delete;
 mod grammar;
 mod lexer;
 mod listing;
@@ -28,6 +29,7 @@ pub(crate) use secrets::{discreet, redact};
 pub(super) use values::{Cell, Plain, Values};
 
 use self::backup::Verb;
+pub(super) use self::delete::Delete;
 pub(super) use self::trash::TrashCommand;
 use super::off_the_reactor;
 use crate::Query;
@@ -48,7 +50,10 @@ pub(super) enum Command {
     },
     AlterTable {
         name: String,
+        if_exists: bool,
         changes: TableChanges,
+        /// For each added column, whether it is passed over if its name is taken.
+        if_not_exists: Vec<bool>,
     },
     DropTables {
         names: Vec<String>,
@@ -97,6 +102,7 @@ pub(super) enum Command {
     CancelQuery(u64),
     Backup(trefoil_backup::Request),
     ShowBackupProgress(u64),
+    Delete(Delete),
 }
 
 /// Where rows are written.
@@ -132,6 +138,7 @@ impl Statement {
                 | InsertValues(..)
                 | InsertQuery(..)
                 | CopyIn(..)
+                | Delete(_)
         );
         Self(Arc::new(command), (!moves_rows).then(|| secrets::without_password(sql).into()))
     }
@@ -144,6 +151,7 @@ impl Statement {
                 Command::InsertValues(to, _) | Command::InsertQuery(to, _) | Command::CopyIn(to, _),
                 _,
             ) => writing_to(&to.table),
+            (Command::Delete(delete), _) => writing_to(&delete.table),
             _ => "run a query".into(),
         }
     }
@@ -177,6 +185,7 @@ impl Statement {
             Command::Query(query)
             | Command::InsertQuery(_, query)
             | Command::CopyOut(query, _)
+            | Command::Delete(Delete { rows: query, .. })
             | Command::Declare(_, query) => Some(query),
             _ => None,
         }
@@ -229,6 +238,8 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
     };
     let command = match verb.to_ascii_lowercase().as_str() {
         "insert" => return insert(lexer, allowance),
+        "delete" => return delete::parse(lexer, allowance).map(Command::Delete),
+        "truncate" => return delete::truncate(lexer, allowance).map(Command::Delete),
         "copy" => copy::parse(lexer, allowance)?,
         "create" if lexer.keywords("external table") => return Err(touches_files()),
         "create" if lexer.keywords("table") => definition::create_table(lexer)?,
@@ -494,7 +505,9 @@ mod tests {
             ("insert into t values (1), (1, 2)", Syntax),
             ("insert into t values (1) returning *", Unsupported),
             ("insert into system.nodes values (1)", Forbidden),
-            ("delete from t", Unsupported),
+            ("update t set v = 1", Unsupported),
+            ("delete from t returning *", Unsupported),
+            ("delete from t where k = 1 limit 1", Syntax),
             ("commit and chain", Unsupported),
             ("create external table t stored as csv location '/etc/passwd'", Forbidden),
             ("copy t from '/etc/passwd'", Forbidden),

@@ -130,9 +130,10 @@ pub(super) fn prepare(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Na
     let name = lexer.name()?;
     let types = one_row(lexer, allowance, |ty| format!("CAST(NULL AS {ty})"))?;
     lexer.expect_keywords("as")?;
-    let starts_well = { *lexer }.any_of(&["select", "with", "values", "table", "insert"]).is_some();
+    let starts_well =
+        { *lexer }.any_of(&["select", "with", "values", "table", "insert", "delete"]).is_some();
     if !starts_well && lexer.peek()? != Token::Symbol(b'(') {
-        return Err(lexer.expected("a query or an INSERT"));
+        return Err(lexer.expected("a query, an INSERT or a DELETE"));
     }
     let statement = Statement::new(command(lexer.rest(), allowance)?, lexer.rest());
     Ok(Named::Prepare { name, types, statement, bytes: lexer.rest().len() })

@@ -49,9 +49,11 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
         Ok([statement]) if only_reads(&statement) => Ok(Box::new(statement)),
         Ok(_) => {
             let verb = Lexer::new(sql).name().unwrap_or_default().to_uppercase();
-            Err(ErrorKind::Unsupported.error(format!("this {verb} statement is not supported")).with_hint(
-                "Tables are created, dropped, written and queried. Writing a key again replaces its row.",
-            ))
+            Err(ErrorKind::Unsupported
+                .error(format!("this {verb} statement is not supported"))
+                .with_hint(
+                    "Rows are inserted, deleted and queried. Writing a key again replaces its row.",
+                ))
         }
         Err(_) => Err(ErrorKind::Syntax.error("syntax error: expected a query")),
     }

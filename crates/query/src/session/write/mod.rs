@@ -49,6 +49,8 @@ pub(super) struct Progress {
     pub changed: bool,
     /// Whether a change to the catalog is under way.
     pub defining: bool,
+    /// Whether a deletion has been handed to the cluster, with no word yet of its outcome.
+    pub deleting: bool,
     /// The load that has begun and not succeeded.
     unfinished: Option<Tally>,
 }
@@ -68,6 +70,11 @@ impl Progress {
             return ErrorKind::OutcomeUnknown
                 .error(format!("{error}; the table may still be created or dropped"))
                 .with_hint("Send the statement again, with IF NOT EXISTS or IF EXISTS.");
+        }
+        if std::mem::take(&mut self.deleting) {
+            self.changed = true;
+            return ErrorKind::OutcomeUnknown
+                .error(format!("{error}; the rows may still be deleted"));
         }
         let Some(Tally { saved, in_doubt }) = self.unfinished.take() else { return error };
         self.changed |= in_doubt > 0;

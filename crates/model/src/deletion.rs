@@ -1,0 +1,40 @@
+//! What a `DELETE` removes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Filter, Tag, TagSet, TimeRange};
+
+/// The rows of some series in one range of time. The default is all rows.
+///
+/// It is logged, and every replica must find the same series from it without fail. So it has values of
+/// tags, and no expressions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The times of the rows.
+    pub time: TimeRange,
+    /// The values that some tags must have, by their positions in the table.
+    pub tags: BTreeMap<usize, TagSet>,
+    /// The positions of some tags that must also have one of the `combinations` together.
+    pub listed: Vec<usize>,
+    /// Each has a value for each of the `listed` tags. If none is listed, they say nothing.
+    pub combinations: BTreeSet<Vec<Tag>>,
+}
+
+impl Deletion {
+    /// No rows.
+    pub fn of_nothing() -> Self {
+        Self { time: TimeRange { first: 1, last: 0 }, ..Self::default() }
+    }
+
+    /// A filter that passes all of its rows, and others only if some tags are listed.
+    pub fn filter(&self) -> Filter {
+        let mut tags = self.tags.clone();
+        for (at, &column) in self.listed.iter().enumerate() {
+            let values = || BTreeSet::from_iter(self.combinations.iter().map(|it| it[at].clone()));
+            tags.entry(column).or_insert_with(|| TagSet::of(values()));
+        }
+        Filter { time: self.time, tags, ..Filter::default() }
+    }
+}

@@ -1,0 +1,97 @@
+//! A replica's part in a [`DELETE`](crate::delete): counting its rows, logging it, and seeing to it that
+//! their space is given back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+use trefoil_model::{Content, Deletion, PartitionId, Result, Stamp, Threshold};
+use trefoil_store::Delete;
+
+use super::host::Host;
+use super::lead::Payload;
+use crate::catalog::client::CatalogClient;
+use crate::net::call::{Call, Handlers};
+use crate::net::lane::Lane;
+use crate::net::leaders::{Leaders, Rebuff, leading_term};
+use crate::write::Writer;
+
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_secs(120);
+
+/// Asks a replica for the content of a deletion's rows at a stamp.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Count {
+    pub partition: PartitionId,
+    pub rows: Arc<Deletion>,
+    pub stamp: Stamp,
+    pub threshold: Threshold,
+}
+
+impl Call for Count {
+    type Reply = Result<Content>;
+    const NAME: &'static str = "count-to-delete";
+    const LANE: Lane = Lane::Bulk;
+    const TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+}
+
+/// Has a leader log a deletion. The reply comes once a majority holds it durably.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LogDelete(pub PartitionId, pub Delete);
+
+impl Call for LogDelete {
+    type Reply = Result<(), Rebuff>;
+    const NAME: &'static str = "delete";
+    const LANE: Lane = Lane::Bulk;
+    const TIMEOUT: Duration = Duration::from_secs(30);
+}
+
+pub(crate) fn serve(host: &Arc<Host>, leaders: &Arc<Leaders>, handlers: &mut Handlers) {
+    let both = Arc::new((host.clone(), leaders.clone()));
+    handlers.serve(&both, |both, Count { partition, rows, stamp, threshold }| async move {
+        let (host, leaders) = &*both;
+        let view = host
+            .counted_replica(partition)
+            .await?
+            .view_at(threshold, leaders, CATCH_UP_TIMEOUT)
+            .await?;
+        let hung_up = CancellationToken::new();
+        let _until_dropped = hung_up.clone().drop_guard();
+        let count = move || view.content_of(&rows, stamp, || !hung_up.is_cancelled());
+        host.workshop.counts.run(count).await
+    });
+    handlers.serve(host, |host, LogDelete(partition, delete)| async move {
+        let replica = host.member_of(partition)?;
+        leading_term(&replica.group)?;
+        replica.hold_back(&host.workshop.peers).await.map_err(Rebuff::Refused)?;
+        replica.append(Payload::Delete(delete)).await.map(drop)
+    });
+}
+
+/// Merging drops deleted rows once they are below the horizon, and that moves only with a partition's log.
+/// So when the time has come, a partition that has had no other write is sent one that changes nothing.
+pub(crate) async fn keep_moving_horizons(
+    host: Arc<Host>,
+    client: Arc<CatalogClient>,
+    writer: Arc<Writer>,
+) -> Result<()> {
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let mut waiting = Vec::new();
+        for replica in host.running() {
+            let due = replica.store.view().deletions_expire_at();
+            waiting.extend(due.map(|due| (due, replica.partition.lock().clone())));
+            tokio::task::consume_budget().await;
+        }
+        if waiting.is_empty() {
+            continue;
+        }
+        let Ok(now) = client.stamp().await else { continue };
+        for (_, partition) in waiting.into_iter().filter(|&(due, _)| due < now) {
+            // It is refused if the partition is in the trash, and otherwise tried again in the next round.
+            let nothing = (Deletion::of_nothing(), (now, Content::default()));
+            let _ = writer.log_delete(&partition, nothing.0, nothing.1).await;
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! `DELETE` and `TRUNCATE`. The clauses are left as text, and become those of a query for the same rows.
+
+use trefoil_model::{ErrorKind, Result};
+
+use super::lexer::{Lexer, Token};
+use super::query::Allowance;
+use super::table_name;
+use crate::Query;
+
+/// A `DELETE`, or a `TRUNCATE`.
+#[derive(Debug)]
+pub(in crate::session) struct Delete {
+    pub table: String,
+    pub is_truncate: bool,
+    /// A query with a row for each that is to be deleted, and no columns of the table.
+    pub rows: Query,
+    /// The name by which the clauses know the table, quoted.
+    alias: String,
+    /// All of that query from `FROM` on.
+    clauses: String,
+}
+
+/// Parses what follows `DELETE`.
+pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Delete> {
+    lexer.expect_keywords("from")?;
+    lexer.keywords("only");
+    let table = table_name(lexer)?;
+    let is_clause = |mut ahead: Lexer| ahead.any_of(&["using", "where", "returning"]).is_some();
+    let has_alias = lexer.keywords("as") || !(lexer.peek()? == Token::End || is_clause(*lexer));
+    let alias = if has_alias { Some(lexer.name()?) } else { None };
+    let separator = match lexer.keywords("using") {
+        true => ", ",
+        false if lexer.peek()? == Token::End || is_clause(*lexer) => " ",
+        false => return Err(lexer.expected("USING or WHERE")),
+    };
+    check_clauses(*lexer)?;
+    Delete::new(table, alias, &format!("{separator}{}", lexer.rest()), allowance)
+}
+
+/// Parses what follows `TRUNCATE`.
+pub(super) fn truncate(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Delete> {
+    lexer.keywords("table");
+    lexer.keywords("only");
+    let table = table_name(lexer)?;
+    lexer.any_of(&["restart identity", "continue identity"]);
+    lexer.any_of(&["cascade", "restrict"]);
+    lexer.expect_end()?;
+    Ok(Delete { is_truncate: true, ..Delete::new(table, None, "", allowance)? })
+}
+
+/// Refuses what a query would take and a `DELETE` must not, such as `LIMIT`.
+fn check_clauses(mut lexer: Lexer) -> Result<()> {
+    const OF_QUERIES: &[&str] = &[
+        "group by",
+        "having",
+        "window",
+        "order by",
+        "limit",
+        "offset",
+        "fetch",
+        "for",
+        "union",
+        "intersect",
+        "except",
+        "qualify",
+    ];
+    let (mut depth, mut follows_dot) = (0usize, false);
+    loop {
+        if depth == 0 && !follows_dot {
+            if lexer.any_of(&["returning", "where current of"]).is_some() {
+                return Err(ErrorKind::Unsupported
+                    .error("DELETE has no RETURNING, and no WHERE CURRENT OF")
+                    .with_hint("Query the rows first."));
+            }
+            if { lexer }.any_of(OF_QUERIES).is_some() {
+                return Err(lexer.expected("the end of the statement"));
+            }
+        }
+        let token = lexer.next()?;
+        follows_dot = token == Token::Symbol(b'.');
+        match token {
+            Token::End => return Ok(()),
+            Token::Symbol(b'(') => depth += 1,
+            Token::Symbol(b')') => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+    }
+}
+
+impl Delete {
+    fn new(
+        table: String,
+        alias: Option<String>,
+        rest: &str,
+        allowance: &mut Allowance,
+    ) -> Result<Self> {
+        let named =
+            alias.as_ref().map(|alias| format!(" AS {}", quoted(alias))).unwrap_or_default();
+        let clauses = format!("FROM public.{}{named}{rest}", quoted(&table));
+        let rows = allowance.parse(&format!("SELECT 1 {clauses}"))?;
+        let alias = quoted(alias.as_ref().unwrap_or(&table));
+        Ok(Self { table, is_truncate: false, rows, alias, clauses })
+    }
+
+    /// A query for up to `limit` of the combinations that these columns have among the rows. Without
+    /// columns, it has one row if there is any.
+    pub fn combinations(&self, columns: &[&str], limit: usize) -> Query {
+        let columns = columns.iter().map(|name| format!("{}.{}", self.alias, quoted(name)));
+        let list = Vec::from_iter(columns).join(", ");
+        Query::new(&match list.is_empty() {
+            true => format!("SELECT 1 {}\nLIMIT 1", self.clauses),
+            false => format!("SELECT DISTINCT {list} {}\nLIMIT {limit}", self.clauses),
+        })
+    }
+}
+
+fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
