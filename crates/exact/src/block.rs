@@ -40,6 +40,44 @@ pub(crate) fn ceiling_for(value: f64) -> f64 {
     f64::from_bits(value.to_bits() & f64::INFINITY.to_bits()).max(f64::MIN_POSITIVE) * 8.0
 }
 
+/// Cuts each of some values into a coarse part and a remainder. Up to [`MOST`](Self::MOST) of either
+/// add up in a plain double without rounding, so many short stretches of the values are summed cheaply.
+#[derive(Clone, Copy)]
+pub struct Splitter(f64);
+
+impl Splitter {
+    /// The most parts that may be added up.
+    pub const MOST: usize = LEN;
+
+    /// For the doubles that have these bits, unless they are not all finite, or their magnitudes are
+    /// too far apart.
+    pub fn for_bits(bits: &[u64]) -> Option<Self> {
+        let (least, greatest) = magnitudes(bits);
+        let ceiling = ceiling_for(greatest);
+        let constant = ceiling * (3 * LEN) as f64;
+        (greatest.is_finite() && (2.0 * constant).is_finite() && least * RANGE >= ceiling)
+            .then_some(Self(constant))
+    }
+
+    /// The two parts of one of the values.
+    #[inline(always)]
+    pub fn split(self, value: f64) -> [f64; 2] {
+        let rounded = (value + self.0) - self.0;
+        [rounded, value - rounded]
+    }
+}
+
+/// The least magnitude other than zero, or else infinity, and the greatest, which may be NaN.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn magnitudes(bits: &[u64]) -> (f64, f64) {
+    let infinity = f64::INFINITY.to_bits() as i64;
+    let (least, greatest) = bits.iter().fold((infinity, 0), |(least, greatest), &bits| {
+        let magnitude = bits as i64 & i64::MAX;
+        (least.min(if magnitude == 0 { infinity } else { magnitude }), greatest.max(magnitude))
+    });
+    (f64::from_bits(least as u64), f64::from_bits(greatest as u64))
+}
+
 struct Pass {
     coarse: f64,
     fine: f64,

@@ -16,6 +16,7 @@ mod sketch;
 mod sum;
 mod wide;
 
+pub use block::Splitter;
 pub use digest::Digest;
 pub use moments::{Comoments, Divisor, Moments, Value};
 pub use order::{canonical, greatest_rank, interpolate, least_rank, rank, unrank};

@@ -1,9 +1,9 @@
 //! The rows just ahead of a window's edge, kept for its next refreshes.
 //!
 //! An edge falls inside a tile, so no [slab](super::partial::Slab) serves it, and each refresh has a
-//! few seconds of rows to read there. For a few series, those lie in blocks that hold minutes of them,
-//! and finding any row in a block costs nearly as much as decoding all. So the rows that the edge will
-//! pass next are taken along. Like a slab, an excerpt is true until a write touches its time.
+//! few seconds of rows to read there. In a layout with a long grain, those lie in runs that hold minutes
+//! of them, and finding a row in a run costs nearly as much as decoding all. So the rows that the edge
+//! will pass next are taken along. Like a slab, an excerpt is true until a write touches its time.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,20 +12,22 @@ use trefoil_model::{Grid, Result, TimeRange};
 
 use super::tiles::SECOND;
 use crate::cells::Cells;
-use crate::rowset::{RowSet, runs};
+use crate::rowset::RowSet;
 use crate::scan::{Pruner, Sieve};
 use crate::segment::Reader;
 use crate::version::Version;
 
-/// An excerpt is expected to have at most so many rows.
-const ROWS: f64 = 8192.0;
+/// An excerpt is expected to have at most so many rows, or so many for each block that its edge lies in.
+/// The second is some twenty seconds of runs that last five minutes.
+const ROWS: usize = 8192;
+const ROWS_PER_BLOCK: usize = 320;
 /// It ends with a tile of one of these lengths, so that it holds all of each that the edge enters.
 const LENGTHS: [i64; 3] = [300 * SECOND, 60 * SECOND, STEP];
 /// It reaches at least this far beyond the edge, and stays as far behind the present.
 const STEP: i64 = 10 * SECOND;
 /// It may take so many times the blocks of the edge alone, and so many in all.
 const DEARER: usize = 3;
-const MAX_BLOCKS: usize = 64;
+const MAX_BLOCKS: usize = 2048;
 
 /// The name of an excerpt, which no other has had in this process, and its time.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,10 +44,12 @@ pub struct Excerpt {
     rows: OnceLock<Rows>,
 }
 
-/// In order of time.
+/// In order of their whole seconds.
 struct Rows {
-    /// Each time, and where its rows begin.
-    instants: Vec<(i64, usize)>,
+    /// Where the rows of each second begin, and where the last end.
+    starts: Vec<u32>,
+    /// Times, counted from the excerpt's first.
+    offsets: Vec<u32>,
     series: Vec<u32>,
     values: Vec<Cells>,
 }
@@ -76,15 +80,17 @@ impl Excerpt {
             let length = it.index.time.last.abs_diff(it.index.time.first) as f64 + SECOND as f64;
             it.index.rows as f64 / f64::from(it.index.series.ranks.max(1)) / length
         });
-        let span = ROWS / (series as f64 * rates.reduce(f64::max)?);
-        let mut choices = choices(edge, span as i64, now).peekable();
-        let first_choice = *choices.peek()?;
+        let rate = series as f64 * rates.reduce(f64::max)?;
+        let choices_of = |rows: usize| choices(edge, (rows as f64 / rate) as i64, now);
+        choices_of(ROWS_PER_BLOCK * MAX_BLOCKS).next()?;
 
         let mut blocks_in = |time| {
             let each = segments().map(|segment| pruner.blocks_in(segment, time)).enumerate();
             each.filter(|(_, blocks)| !blocks.is_empty()).collect::<Vec<_>>()
         };
-        let most = MAX_BLOCKS.min(DEARER * count(&blocks_in(edge)));
+        let of_edge = count(&blocks_in(edge)).min(MAX_BLOCKS);
+        let mut choices = choices_of(ROWS.max(ROWS_PER_BLOCK * of_edge)).peekable();
+        let (first_choice, most) = (*choices.peek()?, MAX_BLOCKS.min(DEARER * of_edge));
         let cheap = choices.map(|time| (time, blocks_in(time))).find(|(_, it)| count(it) <= most);
         let Some((time, blocks)) = cheap else { return Some((label(first_choice), None)) };
         let label = label(time);
@@ -98,15 +104,16 @@ impl Excerpt {
 
     /// The memory that it takes, or nothing if it has not been read.
     pub fn bytes(&self) -> Option<usize> {
-        let Rows { instants, series, values } = self.rows.get()?;
-        Some(size_of::<Self>() + size_of_val(&instants[..]) + series.len() * (4 + 8 * values.len()))
+        let Rows { starts, series, values, .. } = self.rows.get()?;
+        let text: usize = values.iter().map(Cells::text_bytes).sum();
+        Some(size_of::<Self>() + 4 * starts.len() + series.len() * (8 + 8 * values.len()) + text)
     }
 
     /// Appends those of its rows that have the sieve's time. The first call reads them all, and is
     /// made by the sweep that planned it.
     pub fn read(&self, version: &Version, sieve: &mut Sieve, out: &mut RowSet) -> Result<()> {
         let wanted = sieve.time;
-        let Rows { instants, series, values } = match self.rows.get() {
+        let Rows { starts, offsets, series, values } = match self.rows.get() {
             Some(rows) => rows,
             None => {
                 sieve.time = self.label.time;
@@ -114,16 +121,22 @@ impl Excerpt {
                 self.rows.get_or_init(|| rows)
             }
         };
-        let from = instants.partition_point(|&(time, _)| time < wanted.first);
-        let end = instants.partition_point(|&(time, _)| time <= wanted.last);
-        let start_of = |at: usize| instants.get(at).map_or(series.len(), |&(_, row)| row);
-        for (at, &(time, row)) in (from..end).zip(&instants[from..end]) {
-            out.times.resize(out.times.len() + start_of(at + 1) - row, time);
+        let (origin, wanted) = (self.label.time.first, wanted.intersect(self.label.time));
+        if wanted.is_empty() {
+            return Ok(());
         }
-        out.series.extend_from_slice(&series[start_of(from)..start_of(end)]);
-        for (cells, own) in out.values.iter_mut().zip(values) {
-            cells.extend_by_range(own, start_of(from)..start_of(end));
+        let within = (wanted.first - origin) as u32..=(wanted.last - origin) as u32;
+        let near = starts[second_of(*within.start())]..starts[second_of(*within.end()) + 1];
+        let (mut rows, mut count) = (vec![0; near.len()], 0);
+        let near = near.start as usize..near.end as usize;
+        for (row, offset) in near.clone().zip(&offsets[near]) {
+            rows[count] = row;
+            count += usize::from(within.contains(offset));
         }
+        let rows = rows[..count].iter().copied();
+        out.times.extend(rows.clone().map(|row| origin + i64::from(offsets[row])));
+        out.series.extend(rows.clone().map(|row| series[row]));
+        out.values.iter_mut().zip(values).for_each(|(cells, own)| cells.extend(own, rows.clone()));
         Ok(())
     }
 
@@ -137,13 +150,16 @@ impl Excerpt {
         for chunk in version.buffer.iter().filter(|chunk| chunk.may_match(sieve)) {
             chunk.read(sieve, &mut rows);
         }
-        // Whole runs are sorted, since there are far fewer of those than of rows.
-        let mut runs: Vec<_> = runs(&rows.times).collect();
-        runs.sort_by_key(|run| rows.times[run.start]);
-        let (mut instants, mut order) = (Vec::new(), Vec::with_capacity(rows.len()));
-        for instant in runs.chunk_by(|a, b| rows.times[a.start] == rows.times[b.start]) {
-            instants.push((rows.times[instant[0].start], order.len()));
-            instant.iter().for_each(|run| order.extend(run.clone()));
+        let TimeRange { first, last } = self.label.time;
+        let offset = |time: i64| (time - first) as u32;
+        let mut starts = vec![0; second_of(offset(last)) + 2];
+        rows.times.iter().for_each(|&time| starts[second_of(offset(time)) + 1] += 1);
+        (1..starts.len()).for_each(|second| starts[second] += starts[second - 1]);
+        let (mut next, mut order) = (starts.clone(), vec![0; rows.len()]);
+        for (row, &time) in rows.times.iter().enumerate() {
+            let place = &mut next[second_of(offset(time))];
+            order[*place as usize] = row;
+            *place += 1;
         }
         let sorted = |cells: &Cells| {
             let mut sorted = cells.emptied();
@@ -151,8 +167,13 @@ impl Excerpt {
             sorted
         };
         let series = order.iter().map(|&row| rows.series[row]).collect();
-        Ok(Rows { instants, series, values: rows.values.iter().map(sorted).collect() })
+        let offsets = order.iter().map(|&row| offset(rows.times[row])).collect();
+        Ok(Rows { starts, offsets, series, values: rows.values.iter().map(sorted).collect() })
     }
+}
+
+fn second_of(offset: u32) -> usize {
+    (offset / SECOND as u32) as usize
 }
 
 fn count(blocks: &[(usize, Vec<u32>)]) -> usize {

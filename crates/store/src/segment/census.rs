@@ -3,11 +3,60 @@
 
 use std::ops::Range;
 
+use trefoil_exact::Splitter;
 use trefoil_model::ColumnType;
 
 use super::page::{self, PAGE_RANKS};
 use super::{Periods, Summary};
 use crate::cells::Cells;
+
+/// The values of a block, ready to be added up.
+pub struct Values<'a>(Vec<(&'a Cells, Option<Splitter>)>);
+
+impl<'a> Values<'a> {
+    pub fn new(columns: &'a [Cells]) -> Self {
+        let splitter = |cells: &Cells| {
+            let is_plain = cells.ty == ColumnType::Float64 && !cells.has_nulls();
+            is_plain.then(|| Splitter::for_bits(&cells.bits)).flatten()
+        };
+        Self(columns.iter().map(|cells| (cells, splitter(cells))).collect())
+    }
+
+    /// Adds a live run that has these `times`, from this `row` of the block on, to some censuses, each
+    /// under a rank. The rows between two ends of anyone's periods are summed once for them all.
+    #[inline]
+    pub fn add_run<const N: usize>(
+        &self,
+        mut row: usize,
+        mut times: &[i64],
+        mut censuses: [(&mut Census, u32); N],
+    ) {
+        let mut periods = [0; N];
+        while let [first, ..] = *times {
+            let (mut places, mut last) = ([0; N], i64::MAX);
+            for (at, (census, rank)) in censuses.iter().enumerate() {
+                let (period, its_last) = census.period_of(first, periods[at]);
+                (periods[at], last) = (period, last.min(its_last));
+                places[at] = period * census.ranks + *rank as usize;
+            }
+            let is_whole = times[times.len() - 1] <= last;
+            let within = || times.iter().take_while(|&&time| time <= last).count();
+            let len = if is_whole { times.len() } else { within() };
+            for ((census, _), place) in censuses.iter_mut().zip(places) {
+                census.rows[place] += len as u32;
+            }
+            for (column, &(cells, splitter)) in self.0.iter().enumerate() {
+                if cells.ty != ColumnType::Text {
+                    let summary = Summary::of(cells, row..row + len, splitter);
+                    for ((census, _), place) in censuses.iter_mut().zip(places) {
+                        census.columns[column].1[place].merge(&summary);
+                    }
+                }
+            }
+            (times, row) = (&times[len..], row + len);
+        }
+    }
+}
 
 pub struct Census {
     pub periods: Periods,
@@ -27,27 +76,13 @@ impl Census {
         Self { periods, ranks, rows: vec![0; places], columns: types.iter().map(column).collect() }
     }
 
-    /// Takes in a live run that has these `times`, and whose values are in `values` from `row` on.
-    pub fn add_run(&mut self, rank: u32, mut times: &[i64], values: &[Cells], mut row: usize) {
-        let mut period = self.periods.of(times[0]);
-        while let [first, ..] = *times {
-            if first > self.periods.time(period).last {
-                period = self.periods.of(first);
-            }
-            let last = self.periods.time(period).last.max(first);
-            let is_whole = times[times.len() - 1] <= last;
-            let within = || times.iter().take_while(|&&time| time <= last).count();
-            let len = if is_whole { times.len() } else { within() };
-            let place = period * self.ranks + rank as usize;
-            self.rows[place] += len as u32;
-            for ((_, summaries), cells) in self.columns.iter_mut().zip(values) {
-                if let Some(summary) = summaries.get_mut(place) {
-                    summary.add_all(cells, row..row + len);
-                }
-            }
-            (times, row) = (&times[len..], row + len);
-            period = (period + 1).min(self.periods.len() - 1);
-        }
+    /// The period of a time, and its last time. It is likely to be `guess`, or the next.
+    #[inline]
+    fn period_of(&self, time: i64, guess: usize) -> (usize, i64) {
+        let is_it = |&period: &usize| self.periods.time(period).contains(time);
+        let near = [guess, guess + 1].into_iter().find(is_it).filter(|&it| it < self.periods.len());
+        let period = near.unwrap_or_else(|| self.periods.of(time));
+        (period, self.periods.time(period).last.max(time))
     }
 
     /// Takes in so many `rows` of a rank in a period, given a summary of them in each column that is

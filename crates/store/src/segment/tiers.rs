@@ -14,7 +14,6 @@ use super::cached::Part;
 use super::census::Census;
 use super::page::PAGE_RANKS;
 use super::{Extent, Periods, Ranks};
-use crate::cells::Cells;
 use crate::series::{Dictionary, Grain, Ranking};
 
 /// The lengths of cohorts' periods, in microseconds. Each divides the next.
@@ -102,9 +101,9 @@ impl Muster {
         (!censuses.is_empty()).then_some(Self { ranks, censuses })
     }
 
-    /// Takes in a live run, as [`Census::add_run`] does.
-    pub(super) fn add_run(&mut self, series: u32, times: &[i64], values: &[Cells], row: usize) {
-        self.censuses[0].add_run(self.ranks.of[series as usize], times, values, row);
+    /// The census that takes the rows, and the rank there of a series' cohort.
+    pub(super) fn finest(&mut self, series: u32) -> (&mut Census, u32) {
+        (&mut self.censuses[0], self.ranks.of[series as usize])
     }
 
     /// The census of each tier, the coarsest first, and their ranks.

@@ -13,7 +13,7 @@ use trefoil_exact::Digest;
 use trefoil_model::{Layout, Result, Stamp};
 
 use super::blocks::{Block, Blocks, List, MAX_BLOCK_ROWS, Stripe, part_with, parts_of};
-use super::census::Census;
+use super::census::{Census, Values};
 use super::column::Encoder;
 use super::keys::{Keys, Place, Run, VectorRef};
 use super::output::Output;
@@ -188,17 +188,21 @@ impl<'a> Writer<'a> {
         self.values.iter_mut().for_each(Cells::clear);
         for (run, fit) in runs.iter().zip(fits) {
             let positions = sorter.rows[run.at.clone()].iter().map(|&row| row as usize);
-            let (row, times) = (self.keys.rows(), &sorter.times[run.at.clone()]);
             self.add_keys(run, fit);
             for (cells, all) in self.values.iter_mut().zip(&rows.values) {
                 cells.extend(all, positions.clone());
             }
             if run.is_replaced {
                 self.keys.untils.extend(positions.map(|row| rows.life_of(row).until.0));
-            } else {
-                let series = self.outline.ranks.series[run.rank as usize];
-                self.census.add_run(run.rank, times, &self.values, row);
-                self.muster.iter_mut().for_each(|it| it.add_run(series, times, &self.values, row));
+            }
+        }
+        let values = Values::new(&self.values);
+        for (sorted, run) in runs.iter().zip(&self.keys.runs).filter(|it| !it.0.is_replaced) {
+            let (row, times) = (run.row as usize, &sorter.times[sorted.at.clone()]);
+            let of_series = (&mut self.census, sorted.rank);
+            match &mut self.muster {
+                Some(muster) => values.add_run(row, times, [of_series, muster.finest(run.series)]),
+                None => values.add_run(row, times, [of_series]),
             }
         }
 
