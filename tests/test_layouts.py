@@ -109,3 +109,19 @@ def test_layouts_and_leaders_are_spread_evenly_over_six_nodes(up):
     wait_until(lambda: sum(r.node != 4 for r in window() if r.leader) == 12, "others lead")
     cluster.node(4).start()
     wait_until(each_node_leads_two, "the restarted node leads its two again")
+
+
+def test_inspect_shows_each_layouts_grain_whether_derived_or_declared(cluster):
+    cluster.sql(readings.create(shards=1).rstrip().rstrip(")") + ", grains = 'by_region = 20 seconds')")
+    rows = grid(90, turbines=2, sensors=3)
+    readings.copy(cluster, rows)
+    cluster.sql("CHECKPOINT")
+
+    grains = {}
+    for replica in [replica for replica in cluster.replicas() if replica.rows]:
+        segment = max(cluster.inspect(replica, rows=len(rows)), key=lambda segment: segment["rows"])
+        stored = readings.stored_rows(segment)
+        assert stored == readings.sorted_for(segment, stored)
+        grains[replica.layout] = segment["grain"] / 1e6
+        assert f"grain  {grains[replica.layout]:.0f}s" in trefoil("inspect", segment["path"]).stdout
+    assert grains == {"by_time": 30, "by_region": 20, "by_sensor": 300}

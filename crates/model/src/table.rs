@@ -12,6 +12,7 @@ use crate::{Error, ErrorKind, Result, ShardKey, Tag, TimeRange};
 pub(crate) const MAX_COLUMNS: usize = 256;
 const MAX_SHARDS: u32 = 1024;
 const MAX_LAYOUTS: usize = 3;
+const MIN_GRAIN: Duration = Duration::from_millis(1);
 const MIN_WINDOW: Duration = Duration::from_secs(1);
 const MAX_WINDOW: Duration = Duration::from_secs(3660 * 86_400);
 /// How far ahead of the present a row may be.
@@ -119,6 +120,8 @@ pub struct TableDefinition {
     pub primary_key: Vec<String>,
     /// Each layout's name and leading columns. If empty, three are derived from the key.
     pub layouts: Vec<(String, Vec<String>)>,
+    /// The grains of some layouts, by name. The others' follow from how often the series report.
+    pub grains: Vec<(String, Duration)>,
     /// The tags whose hash picks the shard. If empty, all of them.
     pub shard_by: Vec<String>,
     /// The tags by which a key that is too large for one shard may be split. If empty, none is.
@@ -224,7 +227,7 @@ impl Table {
         let table = Self {
             name: name.clone(),
             values: (0..columns.len()).filter(|column| !key.contains(column)).collect(),
-            layouts: layouts(&definition, &key, time, &tags)?,
+            layouts: with_grains(layouts(&definition, &key, time, &tags)?, &definition.grains)?,
             columns: columns.clone(),
             time,
             tags,
@@ -376,6 +379,23 @@ fn time_column(columns: &[Column], key: &[usize]) -> Result<usize> {
                 .with_hint("Write PRIMARY KEY (time, ...) with the tags that tell series apart."))
         }
     }
+}
+
+fn with_grains(mut layouts: Vec<Layout>, grains: &[(String, Duration)]) -> Result<Vec<Layout>> {
+    if let Some(twice) = first_repeat(grains.iter().map(|(name, _)| name)) {
+        return Err(invalid(format!("grains names \"{twice}\" twice")));
+    }
+    for (name, grain) in grains {
+        let Some(layout) = layouts.iter_mut().find(|layout| layout.name == *name) else {
+            return Err(invalid(format!("grains names \"{name}\", which is not a layout")));
+        };
+        if !(MIN_GRAIN..=MAX_WINDOW).contains(grain) {
+            let message = "a grain must be from a millisecond to ten years";
+            return Err(ErrorKind::InvalidParameter.error(message));
+        }
+        layout.grain = Some(*grain);
+    }
+    Ok(layouts)
 }
 
 fn layouts(

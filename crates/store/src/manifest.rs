@@ -117,7 +117,7 @@ impl Manifest {
             if entry.index.series_bound as usize > series {
                 return Err(corrupt(&file.path, "has series that the series file lacks"));
             }
-            if !entry.index.has_sound_stripes() {
+            if !entry.index.is_sound() {
                 return Err(corrupt(&file.path, "has an index that makes no sense"));
             }
             Ok(Arc::new(Segment::new(file, entry.index_extent, Arc::clone(&entry.index))))

@@ -63,7 +63,7 @@ pub fn is_settled(time: TimeRange, front: i64) -> bool {
 
 /// Whether a segment of so many `rows` is rewritten just to drop some that no snapshot sees.
 pub fn is_worth_dropping(expired_rows: u64, rows: u64) -> bool {
-    expired_rows * EXPIRED_SHARE > rows
+    expired_rows.saturating_mul(EXPIRED_SHARE) > rows
 }
 
 /// Whether a segment is rewritten for its tombstones, of which some may be below the horizon. It waits for

@@ -633,7 +633,8 @@ impl Replica {
     }
 
     fn is_foreign(&self, segment: &Segment) -> bool {
-        segment.index.layout.order != self.layout.order
+        let Layout { order, grain, .. } = &segment.index.layout;
+        (order, grain) != (&self.layout.order, &self.layout.grain)
     }
 
     /// The answer does not depend on the buffer, so applying never changes it.

@@ -24,7 +24,7 @@ use crate::policy::{slice_micros, slice_of};
 use crate::rowset::{RowSet, range_of};
 use crate::salvage::Sources;
 use crate::scan::Sieve;
-use crate::segment::{Muster, Outline, Periods, Ranks, Segment, Writer, grain};
+use crate::segment::{COHORT_PERIODS, Muster, Outline, Periods, Ranks, Segment, Writer, grain};
 use crate::series::{Ranking, Selection};
 use crate::version::Version;
 
@@ -148,7 +148,8 @@ impl Rewriter<'_> {
         let outline = Outline { layout, grain, stray, ranks: &ranks, periods, block_rows, horizon };
         let blank = RowSet::new(&self.version.table);
         let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
-        let muster = Muster::new((dictionary, &ranking), &ranks.series, (time, rows), &types);
+        let tiers = (&types[..], &COHORT_PERIODS[..]);
+        let muster = Muster::new((dictionary, &ranking), &ranks.series, (time, rows), tiers);
         let mut writer =
             Writer::create(self.directory, outline, muster, dictionary, blank.clone())?;
 

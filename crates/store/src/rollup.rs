@@ -10,6 +10,9 @@
 //! segments           |||||||||||||||||||||||||||||||||||||||||||||||||  and later ones: |||
 //! ```
 //!
+//! A layout that begins with the time is seldom asked about single series over hours, so its hour is one
+//! period. Cohorts are few, so every rollup has them by shorter periods too.
+//!
 //! A rollup names its segments, and is of their rows as they were written. Segments never change, so
 //! it is never wrong: later corrections are their marks, and later rows are in other segments. It
 //! goes when one of its own is merged, and is made again. Of two rollups that share a segment, the
@@ -29,9 +32,17 @@ use crate::version::Version;
 const MINUTE: i64 = 60_000_000;
 const HOUR: i64 = 60 * MINUTE;
 const DAY: i64 = 24 * HOUR;
-/// The time that one rollup is for, and the length of its periods.
-const LEVELS: [(i64, i64); 3] = [(HOUR, 10 * MINUTE), (DAY, HOUR), (DAY, DAY)];
-/// A rollup must have so many times fewer summaries than what it is made from.
+/// The time that one rollup is for, the length of its series' periods, and those of its cohorts'.
+type Level = (i64, i64, &'static [i64]);
+const LEVELS: [Level; 3] = [
+    (HOUR, 10 * MINUTE, &[MINUTE, 10 * MINUTE]),
+    (DAY, HOUR, &[10 * MINUTE, HOUR]),
+    (DAY, DAY, &[DAY]),
+];
+const LEVELS_BY_TIME: [Level; 3] =
+    [(HOUR, HOUR, &[MINUTE, 10 * MINUTE, HOUR]), LEVELS[1], LEVELS[2]];
+/// A rollup must have so many times fewer summaries than what it is made from. If it stands for so many
+/// files it saves their requests too, and half that gain will do.
 const GAIN: u64 = 3;
 
 #[derive(Clone)]
@@ -62,6 +73,8 @@ struct Top {
 pub struct Plan {
     pub level: usize,
     pub periods: Periods,
+    /// The lengths of the periods that its cohorts may have.
+    pub cohort_periods: &'static [i64],
     pub sources: Vec<Arc<Segment>>,
     pub segments: Arc<[u64]>,
 }
@@ -88,17 +101,31 @@ pub fn next(version: &Version, front: i64, least: u64) -> Option<Plan> {
             ranks: index.series.ranks.into(),
         }
     };
-    let (level, periods, chosen) = choose(&Vec::from_iter(files.iter().map(top)), front, least)?;
+    let begins_with_time = version.order.first() == Some(&version.table.time);
+    let levels = if begins_with_time { LEVELS_BY_TIME } else { LEVELS };
+    let tops: Vec<Top> = files.iter().map(top).collect();
+    let (level, periods, chosen) = choose(&tops, levels, front, least)?;
     let mut segments: Vec<u64> = chosen.iter().flat_map(|&at| files[at].2).copied().collect();
     segments.sort_unstable();
     let sources = chosen.iter().map(|&at| Arc::clone(files[at].0)).collect();
-    Some(Plan { level, periods, sources, segments: segments.into() })
+    Some(Plan {
+        level,
+        periods,
+        cohort_periods: levels[level].2,
+        sources,
+        segments: segments.into(),
+    })
 }
 
 /// A level, its periods, and the positions of its sources. The lowest level goes first, and in it
 /// the latest time. Every choice leaves fewer summaries on top, so choosing comes to an end.
-fn choose(tops: &[Top], front: i64, least: u64) -> Option<(usize, Periods, Vec<usize>)> {
-    LEVELS.into_iter().enumerate().find_map(|(level, (span, length))| {
+fn choose(
+    tops: &[Top],
+    levels: [Level; 3],
+    front: i64,
+    least: u64,
+) -> Option<(usize, Periods, Vec<usize>)> {
+    levels.into_iter().enumerate().find_map(|(level, (span, length, _))| {
         let mut families: BTreeMap<i64, Vec<usize>> = BTreeMap::new();
         for (at, top) in tops.iter().enumerate() {
             let span = slice_of(top.time.first, span);
@@ -115,7 +142,9 @@ fn choose(tops: &[Top], front: i64, least: u64) -> Option<(usize, Periods, Vec<u
             let periods = Periods::on_grid(time, length)?;
             let before: u64 = members().map(|top| top.ranks * top.periods.len() as u64).sum();
             let after = members().map(|top| top.ranks).max()? * periods.len() as u64;
-            (before >= least.max(GAIN * after)).then_some((level, periods, family))
+            let enough =
+                if family.len() as u64 >= GAIN { (GAIN * after).div_ceil(2) } else { GAIN * after };
+            (before >= least.max(enough)).then_some((level, periods, family))
         })
     })
 }
@@ -141,6 +170,13 @@ mod tests {
         for (case, tops, front, least, expected) in [
             ("late rows may yet come", &spells, HOUR, 0, None),
             ("an hour", &spells, 2 * HOUR, 0, Some((0, 6, 0..12))),
+            (
+                "an hour of five-minute summaries",
+                &in_a_row(None, 12, 5 * MINUTE, 5 * MINUTE),
+                at_rest,
+                0,
+                Some((0, 6, 0..12)),
+            ),
             ("the latest first", &spells, at_rest, 0, Some((0, 3, 24..30))),
             ("an hour that is too small", &spells, at_rest, 7_000, Some((1, 3, 0..30))),
             ("a day that is too small", &spells, at_rest, 20_000, None),
@@ -157,7 +193,8 @@ mod tests {
                 Some((2, 1, 0..3)),
             ),
         ] {
-            let found = choose(tops, front, least).map(|(at, periods, of)| (at, periods.len(), of));
+            let found =
+                choose(tops, LEVELS, front, least).map(|(at, periods, of)| (at, periods.len(), of));
             assert_eq!(found, expected.map(|(at, len, of)| (at, len, of.collect())), "{case}");
         }
     }

@@ -359,6 +359,7 @@ impl TestCluster {
         let orders = ["time site", "region turbine time", "sensor time"].map(names);
         let table = Table::new(TableDefinition {
             split_by: Vec::new(),
+            grains: Vec::new(),
             name: "readings".into(),
             columns: columns.map(|(name, ty)| Column { name, ty }).collect(),
             primary_key: names("time region site turbine sensor"),

@@ -76,7 +76,8 @@ impl Excerpt {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let label = |time| Label { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), time };
         let segments = || version.segments.iter().map(|segment| &*segment.data);
-        let rates = segments().filter(|it| it.index.time.overlaps(edge)).map(|it| {
+        let ahead = TimeRange { last: edge.last.saturating_add(LENGTHS[0]), ..edge };
+        let rates = segments().filter(|it| it.index.time.overlaps(ahead)).map(|it| {
             let length = it.index.time.last.abs_diff(it.index.time.first) as f64 + SECOND as f64;
             it.index.rows as f64 / f64::from(it.index.series.ranks.max(1)) / length
         });

@@ -471,16 +471,17 @@ impl Sweep {
         }
         let sieve = self.sieve_of(time, Selection::of(bound as usize, series));
         let (segments, has_finer): (Vec<usize>, _) = match source {
-            Source::Segment(at) => {
-                let length = time.last - time.first + 1;
-                (vec![at], is_leader && index.series.periods.nest_in(length, index.time))
-            }
+            Source::Segment(at) => (vec![at], is_leader),
             // A segment's summary may hold rows that its rollup's does not, and so settle less.
             Source::Rollup(at) => {
                 (segments_of(&version, at, time).collect(), !self.shortcuts.are_uncertain)
             }
         };
-        if has_finer {
+        let fits = |&at: &usize| {
+            let index = &version.segments[at].data.index;
+            index.series.periods.nest_in(time.last - time.first + 1, index.time)
+        };
+        if has_finer && segments.iter().all(fits) {
             return self.look_beneath(segments, &sieve);
         }
         for segment in segments.into_iter().map(|at| &version.segments[at]) {

@@ -221,7 +221,7 @@ impl Index {
     }
 
     /// Whether it has a stripe for each block that it counts, and names no series beyond its bound.
-    pub fn has_sound_stripes(&self) -> bool {
+    pub(super) fn has_sound_stripes(&self) -> bool {
         let Blocks { count, stripes, .. } = &self.blocks;
         let mut series = stripes.iter().flat_map(|stripe| stripe.bounds.series).flatten();
         // A list has a checksum of four bytes for each block.

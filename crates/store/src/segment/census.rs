@@ -76,6 +76,10 @@ impl Census {
         Self { periods, ranks, rows: vec![0; places], columns: types.iter().map(column).collect() }
     }
 
+    pub fn rosters(&self) -> usize {
+        self.ranks.div_ceil(PAGE_RANKS)
+    }
+
     /// The period of a time, and its last time. It is likely to be `guess`, or the next.
     #[inline]
     fn period_of(&self, time: i64, guess: usize) -> (usize, i64) {
@@ -100,14 +104,15 @@ impl Census {
         Some(())
     }
 
-    /// Takes in a census of the same ranks, each of whose periods lies in one of its own.
-    pub fn add_up(&mut self, finer: &Self) {
+    /// Takes in a census of the same ranks, each of whose periods lies in one of its own. Gives
+    /// nothing if there are then too many rows to count.
+    pub fn add_up(&mut self, finer: &Self) -> Option<()> {
         for (place, &rows) in finer.rows.iter().enumerate() {
             let period = self.periods.of(finer.periods.time(place / self.ranks).first);
             let summaries = finer.columns.iter().filter_map(|(_, all)| all.get(place));
-            self.add_summaries((place % self.ranks, period), rows, summaries)
-                .expect("a segment has fewer than 2^32 rows");
+            self.add_summaries((place % self.ranks, period), rows, summaries)?;
         }
+        Some(())
     }
 
     /// Appends the page of one period and one roster, counting from its own first rank.

@@ -134,10 +134,10 @@ impl Keys {
         push(&mut firsts.iter().map(|first| first / unit));
         push(&mut steps.iter().map(|step| step / unit));
         push(&mut runs.iter().filter(|_| vectors.len() > 1).map(|run| run.vector.into()));
-        push(&mut runs.iter().map(|run| run.gaps.len() as i64));
-        push(&mut gaps.iter().map(|gap| gap.kept.into()));
-        push(&mut gaps.iter().map(|gap| gap.skipped.into()));
-        push(&mut replaced());
+        packer.push_counts(runs.iter().map(|run| run.gaps.len() as u32));
+        packer.push_counts(gaps.iter().map(|gap| gap.kept));
+        packer.push_counts(gaps.iter().map(|gap| gap.skipped - 1));
+        packer.push(&Vec::from_iter(replaced()));
         packer.finish(&mut bytes);
         put_section(out, &bytes);
 
@@ -245,7 +245,7 @@ impl Keys {
             pack.read(self.runs.len(), first)?;
             self.runs.iter_mut().zip(&*first).for_each(|(run, &at)| run.vector = at as u32);
         }
-        pack.read(self.runs.len(), first)?;
+        pack.read_counts(self.runs.len(), first)?;
         let mut end = 0u32;
         for (run, &count) in self.runs.iter_mut().zip(&*first) {
             run.gaps = end..end.checked_add(count as u32)?;
@@ -253,12 +253,12 @@ impl Keys {
         }
         // A row lies between any two gaps of a run.
         (end / 2 <= rows).then_some(())?;
-        pack.read(end as usize, first)?;
-        pack.read(end as usize, second)?;
+        pack.read_counts(end as usize, first)?;
+        pack.read_counts(end as usize, second)?;
         // No vector is as long as these can count, so what follows cannot overflow.
         let gap = |(&kept, &skipped): (&i64, &i64)| Gap {
             kept: (kept as u16).into(),
-            skipped: (skipped as u16).into(),
+            skipped: u32::from(skipped as u16) + 1,
         };
         self.gaps.extend(first.iter().zip(&*second).map(gap));
 

@@ -7,7 +7,7 @@
 //! header | blocks and pages of time vectors ... | list of blocks ... | tier ... | index
 //!
 //! block = keys of runs | lives | value column ...
-//! tier  = roster ... | page of summaries ... | places of those
+//! tier  = rosters and pages of summaries ... | places of those
 //! ```
 //!
 //! The manifest holds the index and its checksum, and from there checksums lead to everything else.
@@ -68,7 +68,7 @@ pub use skim::Skimmed;
 pub use sort::Ranks;
 pub use summary::Summary;
 use tiers::Places;
-pub use tiers::{Muster, Tier};
+pub use tiers::{COHORT_PERIODS, Muster, Tier};
 pub use write::{Outline, Writer};
 
 /// A piece of a file, and its checksum.
@@ -149,6 +149,17 @@ pub struct Index {
 }
 
 impl Index {
+    /// Whether it is safe to go by. One that has passed its checksum always is, unless it was forged.
+    pub fn is_sound(&self) -> bool {
+        let is_sound = |tier: &Tier| {
+            // The places of a tier have a checksum of four bytes for each page.
+            let pages = tier.rosters() as u64 * tier.periods.len() as u64;
+            let places = self.tiers.get(tier.number).map_or(0, |extent| extent.len / 4);
+            tier.periods.cover(self.time) && (1..=places.into()).contains(&pages)
+        };
+        self.has_sound_stripes() && self.cohorts.iter().chain([&self.series]).all(is_sound)
+    }
+
     /// Where the rosters and pages of one of its tiers are, from the cache or else from `path`.
     fn places(&self, path: &Path, tier: Tier) -> Result<Arc<Places>> {
         let extent = *self.tiers.get(tier.number).ok_or_else(|| malformed(path))?;

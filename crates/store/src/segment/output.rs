@@ -10,8 +10,8 @@ use trefoil_model::format::{HEADER_LEN, header};
 
 use super::census::Census;
 use super::page::{self, PAGE_RANKS};
-use super::tiers::Places;
-use super::{Extent, Index, Periods, Ranks, Segment};
+use super::tiers::{Muster, Places, Tier};
+use super::{Extent, Index, Ranks, Segment};
 use crate::directory::{Directory, StoredFile, failed};
 
 pub struct Output {
@@ -50,29 +50,51 @@ impl Output {
         self.put(|bytes| _ = postcard::to_io(value, bytes).expect("plain data serialises"))
     }
 
-    /// Appends the rosters, and gives places that have room for their pages.
-    pub fn put_rosters(&mut self, ranks: &Ranks, periods: Periods) -> Result<Places> {
-        let mut places = Places::default();
-        for series in ranks.series.chunks(PAGE_RANKS) {
-            places.rosters.push(self.put(|bytes| page::encode_roster(series, bytes))?);
-            places.roster_ends.push([series[0], series[series.len() - 1]]);
+    /// Appends the rosters of some ranks from this one on, and their pages, which `census` has.
+    ///
+    /// Pages lie in the order of the rows, so that what a layout keeps together is read in one go. A
+    /// roster lies just before its first page, and is read with it.
+    pub fn put_pages(
+        &mut self,
+        (ranks, first): (&Ranks, usize),
+        census: &Census,
+        places: &mut Places,
+    ) -> Result<()> {
+        let (all, own) = (ranks.series.len().div_ceil(PAGE_RANKS), census.rosters());
+        places.rosters.resize(all, Extent::default());
+        places.roster_ends.resize(all, [0; 2]);
+        places.pages.resize(all * census.periods.len(), Extent::default());
+        let mut order: Vec<usize> = (0..own * census.periods.len()).collect();
+        order.sort_by_key(|page| ranks.groups[(first + page % own) * PAGE_RANKS]);
+        for (period, at) in order.into_iter().map(|page| (page / own, page % own)) {
+            let roster = first + at;
+            if period == 0 {
+                let series = ranks.series.chunks(PAGE_RANKS).nth(roster).unwrap_or_default();
+                places.rosters[roster] = self.put(|out| page::encode_roster(series, out))?;
+                places.roster_ends[roster] = [series[0], series[series.len() - 1]];
+            }
+            places.pages[period * all + roster] =
+                self.put(|out| census.encode_page(period, at, out))?;
         }
-        places.pages = vec![Extent::default(); periods.len() * places.rosters.len()];
-        Ok(places)
+        Ok(())
     }
 
-    /// Appends a tier, and says where the list of its places is. Pages lie in the order of the rows,
-    /// so that what a layout keeps together is read in one go.
+    /// Appends a whole tier, and says where the list of its places is.
     pub fn put_tier(&mut self, ranks: &Ranks, census: &Census) -> Result<Extent> {
-        let mut places = self.put_rosters(ranks, census.periods)?;
-        let rosters = places.rosters.len();
-        let mut order: Vec<usize> = (0..places.pages.len()).collect();
-        order.sort_by_key(|page| ranks.groups[page % rosters * PAGE_RANKS]);
-        for at in order {
-            places.pages[at] =
-                self.put(|out| census.encode_page(at / rosters, at % rosters, out))?;
-        }
+        let mut places = Places::default();
+        self.put_pages((ranks, 0), census, &mut places)?;
         self.put_plain(&places)
+    }
+
+    /// Appends the tiers of cohorts, and adds them to `index`.
+    pub fn put_cohorts(&mut self, muster: Option<Muster>, index: &mut Index) -> Result<()> {
+        let Some((censuses, ranks)) = muster.and_then(Muster::finish) else { return Ok(()) };
+        for census in censuses {
+            let (number, periods) = (index.tiers.len(), census.periods);
+            index.cohorts.push(Tier { number, ranks: ranks.series.len() as u32, periods });
+            index.tiers.push(self.put_tier(&ranks, &census)?);
+        }
+        Ok(())
     }
 
     /// Lets what has been appended be read.

@@ -42,6 +42,18 @@ impl Periods {
             || length % self.length == 0 && self.start % self.length == 0
     }
 
+    /// Whether they cover `time`, and end at a time that a timestamp can hold.
+    pub fn cover(self, time: TimeRange) -> bool {
+        let end =
+            self.length.checked_mul(self.count.into()).and_then(|it| it.checked_add(self.start));
+        !time.is_empty() && self.start <= time.first && end.is_some_and(|end| time.last < end)
+    }
+
+    /// That of one period.
+    pub fn length(self) -> i64 {
+        self.length
+    }
+
     pub fn len(self) -> usize {
         self.count as usize
     }

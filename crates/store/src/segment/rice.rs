@@ -70,7 +70,15 @@ pub struct Packer {
 impl Packer {
     pub fn push(&mut self, values: &[i64]) {
         if !values.is_empty() {
-            push(self, values);
+            push(self, values, None);
+        }
+    }
+
+    /// Adds numbers that are the commoner the smaller they are, and tell nothing of one another.
+    pub fn push_counts(&mut self, counts: impl Iterator<Item = u32>) {
+        let values: Vec<i64> = counts.map(|count| unzigzag(count.into())).collect();
+        if !values.is_empty() {
+            push(self, &values, Some((Predictor::Centre, 0)));
         }
     }
 
@@ -95,9 +103,12 @@ impl Packer {
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-fn push(packer: &mut Packer, values: &[i64]) {
+fn push(packer: &mut Packer, values: &[i64], chosen: Option<(Predictor, i64)>) {
     let Packer { heads, exceptions, unary, low, since_exception, residuals } = packer;
-    let (predictor, first) = choose_predictor(values);
+    let (predictor, first) = match chosen {
+        Some(chosen) => chosen,
+        None => choose_predictor(values),
+    };
     find_residuals(predictor, first, values, residuals);
     let (k, has_exceptions) = choose_parameter(residuals);
 
@@ -272,6 +283,13 @@ impl<'a> Unpacker<'a> {
     pub fn read(&mut self, len: usize, out: &mut Vec<i64>) -> Option<()> {
         out.resize(len, 0);
         self.read_start(len, out)
+    }
+
+    /// The same for what [`Packer::push_counts`] added.
+    pub fn read_counts(&mut self, len: usize, out: &mut Vec<i64>) -> Option<()> {
+        self.read(len, out)?;
+        out.iter_mut().for_each(|count| *count = zigzag(*count) as i64);
+        Some(())
     }
 
     /// Fills `out` with the start of the next sequence, which has `len` values and is no shorter.

@@ -1,14 +1,17 @@
-//! Writing a [rollup](crate::rollup) from summaries, some rosters at a time. No row is read.
+//! Writing a [rollup](crate::rollup) from summaries, some rosters at a time.
+
+use std::sync::Arc;
 
 use trefoil_model::{ColumnType, ErrorKind, Layout, Result};
 
-use super::census::Census;
+use super::census::{Census, Values};
 use super::output::Output;
 use super::page::PAGE_RANKS;
 use super::write::{Outline, empty_index};
-use super::{Ranks, Segment, Skimmed};
+use super::{Muster, Places, Ranks, Reader, Segment, Skimmed};
 use crate::cells::Cells;
 use crate::directory::{Directory, Kind};
+use crate::marks::{Marked, Marks};
 use crate::rollup::Plan;
 use crate::rowset::{Life, RowSet, range_of};
 use crate::scan::Sieve;
@@ -17,13 +20,15 @@ use crate::version::Version;
 
 /// The summaries of each column that are added up at once, unless one roster has more.
 const AT_ONCE: usize = 1 << 15;
+/// Rows are read for the tiers of cohorts only from segments that have at most this share of them all.
+const STRAYS_SHARE: u64 = 16;
 
 /// Makes the file of a rollup, durably, in a layout's order.
 pub fn roll_up(
     directory: &Directory,
     version: &Version,
     layout: &Layout,
-    Plan { periods, sources, .. }: &Plan,
+    Plan { periods, cohort_periods, sources, .. }: &Plan,
 ) -> Result<Segment> {
     let ranking = version.dictionary.ranking(&layout.order, version.dictionary.len());
     let mut present = vec![false; ranking.len()];
@@ -43,7 +48,7 @@ pub fn roll_up(
 
     let file = directory.claim(Kind::Rollup);
     let mut out = Output::create(&file.path)?;
-    let mut tier = out.put_rosters(ranks, periods)?;
+    let mut tier = Places::default();
     let columns = RowSet::new(&version.table).values;
     let types: Vec<ColumnType> = columns.iter().map(|cells| cells.ty).collect();
     let numbers: Vec<Cells> =
@@ -72,17 +77,59 @@ pub fn roll_up(
             let mut wanted = source.rosters_matching(source.index.series, pruner.ranks_in(source));
             source.skim(source.index.series, &mut wanted, 0..own.len(), &sieve, &numbers, add)?;
         }
-        for roster in 0..ids.len().div_ceil(PAGE_RANKS) {
-            for period in 0..periods.len() {
-                tier.pages[period * index.series.rosters() + first + roster] =
-                    out.put(|bytes| census.encode_page(period, roster, bytes))?;
-            }
-        }
+        out.put_pages((ranks, first), &census, &mut tier)?;
     }
     if all_rows != index.rows && index.last_written != Life::NEVER {
         let message = format!("{}: summaries do not count the rows", directory.path.display());
         return Err(ErrorKind::Corrupt.error(message));
     }
     index.tiers.push(out.put_plain(&tier)?);
+
+    let (dictionary, held) = (&*version.dictionary, (index.time, index.rows));
+    let muster = Muster::new((dictionary, &ranking), &ranks.series, held, (&types, cohort_periods));
+    if let Some(mut muster) = muster
+        && add_cohorts(&mut muster, sources, (&columns, &numbers), index.rows)?
+    {
+        out.put_cohorts(Some(muster), &mut index)?;
+    }
     out.end(directory, file, index)
+}
+
+/// Adds up the sources by cohorts, and says whether that gave all of so many `rows`. Each source
+/// gives its coarsest summaries that are fine enough. A few strays may have none, and give their rows.
+fn add_cohorts(
+    muster: &mut Muster,
+    sources: &[Arc<Segment>],
+    (columns, numbers): (&[Cells], &[Cells]),
+    rows: u64,
+) -> Result<bool> {
+    let (periods, mut counted) = (muster.periods(), 0);
+    for source in sources {
+        let index = &source.index;
+        let mut tiers = index.cohorts.iter().chain([&index.series]);
+        if let Some(&tier) = tiers.find(|it| it.periods.nest_in(periods.length(), index.time)) {
+            let add = |Skimmed { series, period, rows, summaries }: Skimmed| {
+                let period = periods.of(tier.periods.time(period).first.max(index.time.first));
+                let (census, rank) = muster.finest(series);
+                let added = census.add_summaries((rank as usize, period), rows, summaries.iter());
+                counted += added.map_or(0, |()| u64::from(rows));
+            };
+            let mut rosters = source.rosters_matching(tier, None);
+            source.skim(tier, &mut rosters, 0..tier.periods.len(), &Sieve::ALL, numbers, add)?;
+        } else if index.rows <= (rows / STRAYS_SHARE).min(u32::MAX.into()) {
+            let (blocks, mut some) = (0..index.blocks.len() as u32, RowSet::of(columns.into()));
+            let mut reader = Reader::open(index, &source.file.path, blocks.collect(), &some)?;
+            let as_written = Marked::with(Arc::clone(source), Marks::default());
+            while reader.read(&as_written, &Sieve::ALL, &mut some)? {
+                let values = Values::new(&some.values);
+                for run in some.runs() {
+                    let cohort = muster.finest(some.series[run.start]);
+                    values.add_run(run.start, &some.times[run], [cohort]);
+                }
+                counted += some.len() as u64;
+                some.clear();
+            }
+        }
+    }
+    Ok(counted == rows)
 }

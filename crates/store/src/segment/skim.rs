@@ -8,7 +8,7 @@ use trefoil_model::{Result, Stamp};
 use super::page::{self, Page, Roster};
 use super::reads::read_each;
 use super::summary::Summary;
-use super::{Segment, Tier};
+use super::{Segment, Tier, malformed};
 use crate::cells::Cells;
 use crate::directory::unreadable;
 use crate::scan::Sieve;
@@ -50,26 +50,28 @@ impl Segment {
     ) -> Result<()> {
         let (index, path, places) = (&self.index, &*self.file.path, self.places(tier)?);
         let file = (&File::open(path).map_err(unreadable(path))?, path);
-        let mut wanted: Vec<(usize, Roster)> = Vec::new();
-        read_each(file, &places.rosters, rosters, |at, bytes| {
-            wanted
-                .push((at, page::decode_roster((index, tier), at, bytes, sieve.series.as_ref())?));
-            Some(())
-        })?;
-        wanted.retain(|(_, roster)| !roster.is_empty());
-        wanted.sort_unstable_by_key(|&(at, _)| at);
-
-        let count = tier.rosters();
-        let pages =
-            periods.flat_map(|period| wanted.iter().map(move |(at, _)| period * count + at));
+        // Each roster, and then its pages. They are read together, and a roster comes first.
+        let (each, mut extents) = (periods.len() + 1, Vec::new());
+        for &at in &*rosters {
+            let pages =
+                periods.clone().map(|period| places.pages.get(period * tier.rosters() + at));
+            for extent in [places.rosters.get(at)].into_iter().chain(pages) {
+                extents.push(*extent.ok_or_else(|| malformed(path))?);
+            }
+        }
+        let mut decoded: Vec<Option<Roster>> = vec![None; rosters.len()];
         let mut summaries = vec![Summary::default(); columns.len()];
-        read_each(file, &places.pages, &mut pages.collect::<Vec<_>>(), |at, bytes| {
-            let (number, roster) =
-                &wanted[wanted.partition_point(|(other, _)| *other < at % count)];
-            let page = Page::parse(bytes, tier.ranks_in(*number))?;
+        read_each(file, &extents, &mut Vec::from_iter(0..extents.len()), |at, bytes| {
+            let (number, roster) = (rosters[at / each], &mut decoded[at / each]);
+            let Some(period) = (at % each).checked_sub(1).map(|nth| periods.start + nth) else {
+                let wanted = sieve.series.as_ref();
+                *roster = Some(page::decode_roster((index, tier), number, bytes, wanted)?);
+                return Some(());
+            };
+            let page = Page::parse(bytes, tier.ranks_in(number))?;
             let stored = columns.iter().map(|cells| page.column(cells.value));
             let mut stored = stored.collect::<Option<Vec<_>>>()?;
-            for &(place, series) in roster {
+            for &(place, series) in roster.as_ref()? {
                 let (place, rows) = (usize::from(place), page.rows.get(place.into()));
                 if rows == 0 {
                     continue;
@@ -78,7 +80,7 @@ impl Segment {
                 {
                     *summary = Summary::decode(column.record(place)?, cells.ty, rows)?;
                 }
-                visit(Skimmed { series, period: at / count, rows, summaries: &mut summaries });
+                visit(Skimmed { series, period, rows, summaries: &mut summaries });
             }
             Some(())
         })

@@ -16,13 +16,15 @@ use super::page::PAGE_RANKS;
 use super::{Extent, Periods, Ranks};
 use crate::series::{Dictionary, Grain, Ranking};
 
-/// The lengths of cohorts' periods, in microseconds. Each divides the next.
-const LENGTHS: [i64; 4] = [10_000_000, 60_000_000, 300_000_000, 3_600_000_000];
+/// The lengths of cohorts' periods in a segment, in microseconds. Each divides the next.
+pub const COHORT_PERIODS: [i64; 4] = [10_000_000, 60_000_000, 300_000_000, 3_600_000_000];
 /// Cohorts get tiers if they have so many series on average, and a summary stands for so many rows.
 const MIN_SERIES: usize = 3;
 const MIN_ROWS: u64 = 128;
 /// A tier has at least so many times the periods of the next.
 const MIN_STEP: usize = 3;
+/// No tier has more summaries than this in all its columns, since they are added up in memory.
+const MAX_SUMMARIES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Tier {
@@ -78,12 +80,12 @@ pub struct Muster {
 }
 
 impl Muster {
-    /// For so many `rows` of some series in `time`, unless no tier is worth having.
+    /// For so many `rows` of some series in `time`, unless no tier of these `lengths` is worth having.
     pub fn new(
         (dictionary, ranking): (&Dictionary, &Ranking),
         series: &[u32],
         (time, rows): (TimeRange, u64),
-        types: &[ColumnType],
+        (types, lengths): (&[ColumnType], &[i64]),
     ) -> Option<Self> {
         let all = dictionary.read();
         let leaders: Vec<u32> = series.iter().map(|&id| all.leader(Grain::Cohort, id)).collect();
@@ -96,9 +98,14 @@ impl Muster {
         }
 
         let open = |periods: Periods| Census::new(periods, ranks.series.len(), types);
-        let chosen = choose(time, rows, series.len(), ranks.series.len());
+        let chosen = choose((time, rows), series.len(), ranks.series.len(), (types.len(), lengths));
         let censuses: Vec<Census> = chosen.into_iter().map(open).collect();
         (!censuses.is_empty()).then_some(Self { ranks, censuses })
+    }
+
+    /// Those of the finest tier.
+    pub(super) fn periods(&self) -> Periods {
+        self.censuses[0].periods
     }
 
     /// The census that takes the rows, and the rank there of a series' cohort.
@@ -106,23 +113,30 @@ impl Muster {
         (&mut self.censuses[0], self.ranks.of[series as usize])
     }
 
-    /// The census of each tier, the coarsest first, and their ranks.
-    pub(super) fn finish(mut self) -> (Vec<Census>, Ranks) {
+    /// The census of each tier, the coarsest first, and their ranks, unless a cohort has too many rows
+    /// to count.
+    pub(super) fn finish(mut self) -> Option<(Vec<Census>, Ranks)> {
         for at in 1..self.censuses.len() {
             let (finer, rest) = self.censuses.split_at_mut(at);
-            rest[0].add_up(&finer[at - 1]);
+            rest[0].add_up(&finer[at - 1])?;
         }
         self.censuses.reverse();
-        (self.censuses, self.ranks)
+        Some((self.censuses, self.ranks))
     }
 }
 
 /// The periods of each tier of cohorts, the finest first.
-fn choose(time: TimeRange, rows: u64, series: usize, cohorts: usize) -> Vec<Periods> {
+fn choose(
+    (time, rows): (TimeRange, u64),
+    series: usize,
+    cohorts: usize,
+    (columns, lengths): (usize, &[i64]),
+) -> Vec<Periods> {
     let mut chosen: Vec<Periods> = Vec::new();
-    for periods in LENGTHS.into_iter().filter_map(|length| Periods::on_grid(time, length)) {
+    for periods in lengths.iter().filter_map(|&length| Periods::on_grid(time, length)) {
         if series >= MIN_SERIES * cohorts
             && rows >= MIN_ROWS * cohorts as u64 * periods.len() as u64
+            && cohorts * periods.len() * columns <= MAX_SUMMARIES
             && chosen.last().is_none_or(|finer| finer.len() >= MIN_STEP * periods.len())
         {
             chosen.push(periods);
@@ -147,7 +161,7 @@ mod tests {
         ] {
             let time = TimeRange { first: 0, last: seconds * 1_000_000 - 1 };
             let rows = (10 * series as i64 * seconds / every) as u64;
-            let found = choose(time, rows, 10 * series, 10);
+            let found = choose((time, rows), 10 * series, 10, (1, &COHORT_PERIODS));
             assert_eq!(Vec::from_iter(found.iter().map(|it| it.len())), expected, "{case}");
         }
     }

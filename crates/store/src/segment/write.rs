@@ -288,7 +288,8 @@ impl<'a> Writer<'a> {
         self.write_group()?;
         self.pages.end_page(|bytes| self.out.put_bytes(bytes))?;
         self.write_lists()?;
-        self.write_tiers()?;
+        self.index.tiers.push(self.out.put_tier(self.outline.ranks, &self.census)?);
+        self.out.put_cohorts(self.muster.take(), &mut self.index)?;
         let Self { mut index, mut out, file, .. } = self;
         drop((self.census, self.sorter, self.sharing));
         out.flush()?;
@@ -323,19 +324,6 @@ impl<'a> Writer<'a> {
         }
         let times = all.stripes.iter().flat_map(|it| [it.bounds.time.first, it.bounds.time.last]);
         (self.index.time, self.index.blocks) = (range_of(times), all);
-        Ok(())
-    }
-
-    fn write_tiers(&mut self) -> Result<()> {
-        let index = &mut self.index;
-        index.tiers.push(self.out.put_tier(self.outline.ranks, &self.census)?);
-        if let Some((censuses, ranks)) = self.muster.take().map(Muster::finish) {
-            for census in censuses {
-                let (number, periods) = (index.tiers.len(), census.periods);
-                index.cohorts.push(Tier { number, ranks: ranks.series.len() as u32, periods });
-                index.tiers.push(self.out.put_tier(&ranks, &census)?);
-            }
-        }
         Ok(())
     }
 }

@@ -12,5 +12,6 @@ mod layouts;
 mod model;
 mod random;
 mod rollups;
+mod runs;
 mod salvage;
 mod tiles;

@@ -7,7 +7,7 @@ use rand::prelude::*;
 use trefoil_model::{
     ColumnType, ErrorKind, Filter, Function, Grid, Grouping, Measure, Stamp, Tag, TagSet, TimeRange,
 };
-use trefoil_store::{Cache, Options, Replica, Scrub, View};
+use trefoil_store::{Cache, Options, Reads, Replica, Scrub, View};
 
 use crate::aggregates::{aggregate, reading, rows};
 use crate::groupings::{by, expected, panel};
@@ -148,7 +148,16 @@ fn a_day_is_read_from_the_longest_summaries_that_fit_its_buckets() {
     let dir = tempfile::tempdir().unwrap();
     let (mut model, replica) = a_day(dir.path(), 1, (0..86_400).step_by(5));
     let read = |model: &Model, seconds| blocks(model, &replica.view(), &Filter::default(), seconds);
-    assert_eq!([60, 600, 7_200, 86_400].map(|seconds| read(&model, seconds)), [1_440, 144, 24, 1]);
+    assert_eq!(
+        [60, 600, 7_200, 86_400].map(|seconds| read(&model, seconds)),
+        [1_440, 1_440, 24, 1]
+    );
+    // Only a layout that does not begin with the time has each series by ten minutes.
+    let (other_dir, options) =
+        (tempfile::tempdir().unwrap(), Options { block_rows: 20, ..Options::default() });
+    let other = open(other_dir.path(), &model.table, 1, &options).unwrap();
+    settle(&model, &other);
+    assert_eq!(blocks(&model, &other.view(), &Filter::default(), 600), 144);
 
     // A correction costs a look at the buffer. Of the least value, also the minutes and then one's rows.
     model.write(1, &[reading(MIDNIGHT + 50, 0, 7.0)]);
@@ -157,6 +166,45 @@ fn a_day_is_read_from_the_longest_summaries_that_fit_its_buckets() {
     model.write(1, &[reading(MIDNIGHT, 0, 7.0)]);
     model.catch_up(&replica);
     assert_eq!(read(&model, 7_200), 24 + 1 + 60 + 1);
+}
+
+#[test]
+fn a_rollup_has_its_cohorts_by_the_minute_with_their_strays_and_whatever_is_corrected() {
+    use ColumnType::{Float64, Int32, Timestamp};
+    let columns = [("time", Timestamp), ("a", Int32), ("b", Int32), ("value", Float64)];
+    let table = table(&columns, 3, &[("x", &["a", "time"])]);
+    let (mut model, dir) = (Model::new(&table), tempfile::tempdir().unwrap());
+    let row = |second: i64, series: i64, value: f64| {
+        let key = [EPOCH + (MIDNIGHT + second) * SECOND, series % 2, series / 2];
+        key.map(Cell::Integer).into_iter().chain([Cell::double(value)]).collect::<Row>()
+    };
+    let options = Options { block_rows: 100, segment_bytes: 50_000, ..Options::default() };
+    let replica = open(dir.path(), &model.table, 0, &options).unwrap();
+    let at =
+        |second| (0..60).map(move |id| row(second, id, (second * id % 977) as f64 / 10.0 + 1.0));
+    model.write(1, &(0..1_800).step_by(10).flat_map(at).collect::<Vec<_>>());
+    model.catch_up(&replica);
+    replica.flush().unwrap();
+    // Too few to be merged or to have summaries by the minute.
+    model.write(1, &[row(5, 0, 0.5), row(125, 1, 0.25)]);
+    settle(&model, &replica);
+
+    let check = |model: &Model| {
+        let measures = [Function::Sum, Function::Min].map(|it| Measure::of(it, 3)).into();
+        let grouping = by(vec![1], Some(Grid { width: 60 * SECOND, origin: 0 }), measures);
+        let (stamp, all) = (Stamp(i64::MAX - 1), Filter::default());
+        let before = Reads::of_this_thread();
+        let found =
+            aggregate(&replica.view(), stamp, &all, &grouping, Some(&Cache::new(0))).unwrap().0;
+        assert_eq!(rows(found, &model.table, &grouping), expected(model, stamp, &all, &grouping));
+        (Reads::of_this_thread() - before).requests
+    };
+    assert_eq!(files(dir.path(), "segment").len(), 7);
+    assert!(check(&model) < 7);
+    // The least of a minute goes, in a series whose own summary is of five minutes.
+    model.write(1, &[row(5, 0, 50.0), row(125, 1, 50.0), row(660, 0, 50.0)]);
+    model.catch_up(&replica);
+    check(&model);
 }
 
 #[test]

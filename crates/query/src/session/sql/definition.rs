@@ -1,5 +1,7 @@
 //! `CREATE TABLE` and `ALTER TABLE`. A clause that Trefoil would not honour is an error, never ignored.
 
+use std::time::Duration;
+
 use trefoil_model::{
     Column, ColumnType, Error, ErrorKind, Result, Table, TableChanges, TableDefinition,
 };
@@ -201,6 +203,7 @@ fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<(
             let layout = |lexer: &mut Lexer| Ok((lexer.name()?, lexer.group(Lexer::name)?));
             definition.layouts = list_in(value, layout)?;
         }
+        "grains" => definition.grains = value.split(',').map(grain).collect::<Result<_>>()?,
         "shard_by" => definition.shard_by = list_in(value, |lexer| lexer.name())?,
         "split_by" => definition.split_by = list_in(value, |lexer| lexer.name())?,
         "shards" => definition.shards = Some(shards(value)?),
@@ -209,11 +212,21 @@ fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<(
         "trash_retention" => definition.trash_retention = Some(literal::duration(value, "s")?),
         _ => {
             return Err(ErrorKind::InvalidParameter.error("there is no such option").with_hint(
-                "The options are layouts, shard_by, split_by, shards, time_window, retention and trash_retention.",
+                "The options are layouts, grains, shard_by, split_by, shards, time_window, retention and trash_retention.",
             ));
         }
     }
     Ok(())
+}
+
+/// A layout's name and its grain, such as `by_time = 10 seconds`.
+fn grain(text: &str) -> Result<(String, Duration)> {
+    let (name, length) = text.rsplit_once('=').ok_or_else(|| {
+        ErrorKind::InvalidParameter
+            .error("a grain needs a layout's name and a length")
+            .with_hint("Write grains = 'by_time = 10 seconds, by_sensor = 1 hour'.")
+    })?;
+    Ok((list_in(name, |lexer| lexer.name())?.remove(0), literal::duration(length.trim(), "s")?))
 }
 
 /// A list that is written inside a string.
@@ -231,8 +244,6 @@ fn unsupported(what: &str) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     fn table(sql: &str) -> Result<Table> {
@@ -276,6 +287,9 @@ mod tests {
             (") WITH (shards = 1, shards = 2)", InvalidParameter),
             (") WITH (retention = 'long')", InvalidParameter),
             (") WITH (layouts = 'by_time time')", InvalidParameter),
+            (") WITH (grains = 'by_time')", InvalidParameter),
+            (") WITH (grains = 'by_time = 0 seconds')", InvalidParameter),
+            (") WITH (grains = 'by_moon = 1 hour')", InvalidTableDefinition),
             (") WITH (layouts = 'by_colour (colour)')", UndefinedColumn),
         ] {
             let sql = format!("t (time timestamptz PRIMARY KEY{rest}");
