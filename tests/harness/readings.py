@@ -77,12 +77,17 @@ def read(through, table="readings", **settings):
 
 
 def sorted_for(segment, rows):
-    """In a segment's order, where the time counts first at the grain and last exactly."""
+    """In a segment's order, where the time counts first at the grain and last exactly.
+
+    The rows that the segment says were replaced follow the live ones of their series and period.
+    """
+    fates = zip(stored_rows(segment), segment["stored_rows"])
+    replaced = {row for row, stored in fates if stored["replaced_at"] is not None}
     epoch, grain = datetime.fromtimestamp(0, timezone.utc), timedelta(microseconds=segment["grain"])
 
     def key(row):
         coarse = row._replace(time=(row.time - epoch) // grain)
-        return attrgetter(*segment["order"])(coarse), row.time
+        return attrgetter(*segment["order"])(coarse), row in replaced, row.time
 
     return sorted(rows, key=key)
 
