@@ -203,7 +203,7 @@ impl Skim {
             if marked.contains(series) {
                 let from = &marks[marks.partition_point(|it| it.0 < (series, period))..];
                 let own = &from[..from.partition_point(|it| it.0 == (series, period))];
-                rows -= own.len() as u32;
+                rows = rows.saturating_sub(own.len() as u32);
                 for (at, (summary, cells)) in summaries.iter_mut().zip(columns).enumerate() {
                     let values = own.iter().filter_map(|(_, mark)| mark.number(cells.value));
                     for (kind, bound) in take_off(summary, cells, values) {
@@ -397,7 +397,7 @@ fn take_off(
     let (least, greatest) = (summary.least, summary.greatest);
     let mut lost = Vec::new();
     for bits in values {
-        summary.count -= 1;
+        summary.count = summary.count.saturating_sub(1);
         match is_float(*ty) {
             true => summary.sum.add(-float(*ty, bits)),
             false => summary.integer_sum -= i128::from(bits as i64),
