@@ -83,9 +83,16 @@ impl RowSet {
             for cells in &self.values {
                 // A later value that is null counts for nothing, so each must say which it is.
                 let place = if cells.value == 0 { 0 } else { cells.value as u64 + 1 };
-                if cells.ty != ColumnType::Text && !cells.has_nulls() {
+                if cells.ty != ColumnType::Text && (cells.value == 0 || !cells.has_nulls()) {
                     for (state, &bits) in states.iter_mut().zip(&cells.bits[rows.clone()]) {
                         *state = absorb(*state, [place, bits]);
+                    }
+                    // A null's cell is zero, and only this tells them apart.
+                    if cells.has_nulls() {
+                        let all = states.iter_mut().zip(rows.clone());
+                        for (state, _) in all.filter(|&(_, row)| cells.is_null(row)) {
+                            *state = absorb(*state, [1, 0]);
+                        }
                     }
                     continue;
                 }

@@ -127,6 +127,11 @@ pub fn quoted_name(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// A table that is named on the command line, with or without its schema.
+pub fn quoted_table(name: &str) -> String {
+    quoted_name(name.strip_prefix("public.").unwrap_or(name))
+}
+
 /// A text, as SQL writes it.
 pub fn quoted_text(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))

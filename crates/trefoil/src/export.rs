@@ -21,7 +21,7 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
 
-use crate::client::{self, Client, explain, quoted_name};
+use crate::client::{self, Client, explain, quoted_table};
 use crate::display::{self, count};
 use crate::file_format::{COPY_HEADER, Format, array_of, arrow_type, is_gzip, is_standard_stream};
 
@@ -50,7 +50,7 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
     let format = Format::of(&file, format)?;
     let query = match source.trim().contains(char::is_whitespace) {
         true => source.trim().trim_end_matches(';').to_owned(),
-        false => format!("SELECT * FROM {}", quoted_name(&source)),
+        false => format!("SELECT * FROM {}", quoted_table(&source)),
     };
     let (client, started) = (Client::connect(&options.url).await?, Instant::now());
     client.run("SET TIME ZONE 'UTC'; SET statement_timeout = 0").await?;

@@ -94,7 +94,7 @@ pub async fn run(options: Options) -> Result<()> {
     };
     let bar = display::progress_bar(files.iter().map(size).sum::<Result<u64>>()?);
     let mut sender =
-        Sender { client: Client::connect(&url).await?, url, table: quoted_name(&table) };
+        Sender { client: Client::connect(&url).await?, url, table: client::quoted_table(&table) };
     let columns = sender.columns().await?;
 
     let (started, mut saved) = (Instant::now(), 0);

@@ -152,8 +152,9 @@ impl Job<'_> {
     async fn earlier_parts(&self) -> Result<Earlier> {
         let backup = match self.repository.find(None).await {
             Err(error) if error.kind == ErrorKind::Io => return Err(error),
-            Err(_) => return Ok(Earlier::new()),
-            Ok((_, backup)) => backup,
+            // A part of an older format must not be carried on into releases that cannot read it.
+            Ok((_, backup)) if backup.format == format::active() => backup,
+            _ => return Ok(Earlier::new()),
         };
         let mut checks = Vec::new();
         for table in &backup.tables {
@@ -257,13 +258,16 @@ impl Taking<'_> {
                 }
                 Err(errors) => errors,
             };
-            match self.hold(wanted).await {
-                Ok(Found::Held { content: again, holders: more, .. }) if again == content => {
-                    holders.retain(|node| !more.contains(node));
-                    holders.extend(more);
+            // That would not help if it is the store that fails.
+            if errors.iter().all(|error| error.kind == ErrorKind::Unavailable) {
+                match self.hold(wanted).await {
+                    Ok(Found::Held { content: again, holders: more, .. }) if again == content => {
+                        holders.retain(|node| !more.contains(node));
+                        holders.extend(more);
+                    }
+                    Ok(_) => {}
+                    Err(more) => errors.extend(more),
                 }
-                Ok(_) => {}
-                Err(more) => errors.extend(more),
             }
             retries.after(errors).await.map_err(|it| it.context(&wanted.folder))?;
         }

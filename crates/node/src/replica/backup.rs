@@ -265,8 +265,11 @@ impl Service {
             if content.rows == 0 || unless == Some(content) {
                 return Ok(Held { content, bytes: None });
             }
+            // An earlier hold goes only once there is a new one.
+            let draft = dir.with_extension(format!("{:x}", rand::random::<u64>()));
+            replica.store.export(&view, (stamp, table), content, &draft)?;
             remove_dir_if_present(&dir)?;
-            replica.store.export(&view, (stamp, table), content, &dir)?;
+            fs::rename(&draft, &dir)?;
             let sizes = fs::read_dir(dir)?.map(|file| Ok(file?.metadata()?.len()));
             Ok(Held { content, bytes: Some(sizes.sum::<Result<u64>>()?) })
         };
