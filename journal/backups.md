@@ -62,6 +62,21 @@ bad day. So in that case the replica first writes the rows again without their s
 The tables are unseen until one change of the catalog shows them all. A table in the trash would have been unseen too, with no new
 state, but `RESTORE TABLE` could then have brought back half of one.
 
+## What it costs
+
+On one partition of 55 million rows, on three nodes of one host, with a folder in memory and a build with assertions:
+
+| | sent or fetched | CPU-seconds of all nodes |
+| --- | --- | --- |
+| first backup | 38.8 MB | 0.20 |
+| again, with nothing changed | 0 | 0.03 |
+| again, after deleting 7.5 million rows | 4 kB | 0.08 |
+| restore on one node, checking every row | 38.8 MB | 1.2 |
+| for comparison, `export` of 7 million of the rows to Parquet | 11.7 MB | 5.0, and the client's |
+| and `import` of those on one node | | 3.2, and the client's |
+
+So for each row, a backup costs about a two-hundredth of an export. Its effect on panels' waits has not been measured.
+
 ## What the tests found
 
 - Files were first fetched in ranges of 8 MiB, to pace them. The S3 server of the tests answers a range with status 200, which

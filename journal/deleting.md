@@ -38,7 +38,11 @@ while counting, which is nearly all of the time, is a plain refusal.
 The simplest rule is that a period which a tombstone touches is read from its rows. Then deleting one turbine's month would turn every
 fleet-wide panel of that month into a scan of the shard, until thousands of segments had been rewritten. Instead the touched series are set apart.
 The others keep their summaries and rollups, and the touched ones are read only in segments where they can have rows left. What is lost
-until the rewrite is the summaries of cohorts, in that time and that partition. This was reasoned, and tested by counting blocks, and has not been measured under load.
+until the rewrite is the summaries of cohorts, in that time and that partition. On one partition of 55 million rows (80 turbines, 100 minutes, three nodes, a build with assertions), an uncached average by region
+read 95 blocks before and 760 after one turbine was deleted, and took 3 ms and then 20 ms of a replica's time. Its rows are over 13,000 blocks. This has not been measured under load.
+
+On the same partition, deleting a turbine's 678,000 rows took 0.1 CPU-seconds on all nodes together, and a site's 6.8 million took 0.4. No node's memory rose by more than
+1 MiB, and the two together added 46 bytes or fewer to each manifest.
 
 Tiles needed nothing new: a deletion is recorded as a box of series and time, like a correction.
 
