@@ -39,6 +39,7 @@ mod reuse;
 mod rows;
 mod sheet;
 mod sources;
+mod stretches;
 mod summaries;
 mod sweep;
 mod tiles;
@@ -72,7 +73,8 @@ pub use wholes::Whole;
 const MAX_CELLS: u64 = 1 << 18;
 const MAX_BYTES: usize = 64 << 20;
 /// The time that each round of a search backwards takes in. If those do not find every group, some
-/// series has fallen silent or reports seldom, and tiles are better than searching on every refresh.
+/// series have fallen silent or report seldom. A few are looked for in all the rest at once. For many,
+/// tiles are better than searching on every refresh.
 const ROUNDS: [i64; 4] = [SECOND, 3 * SECOND, 16 * SECOND, 160 * SECOND];
 
 /// One replica's share of a grouped aggregate, as work to be done in steps.
@@ -152,8 +154,10 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     // The slabs are taken before the series are, so that they hold no series unknown to us.
     let cached = cache.as_ref().filter(|_| most > 0).map(|cache| {
         let key = Key::new(version, filter, &aggregate.grouping);
-        (if searches { None } else { cache.get(&key) }, key, cache)
+        (cache.get(&key).filter(|_| cache.has_tiles()), key, cache)
     });
+    // If there are tiles, an earlier search has failed, and this one would most likely fail too.
+    let searches = searches && cached.as_ref().is_none_or(|(found, ..)| found.is_none());
     let resolve = || match most {
         0 => Resolved::new(question, Some(Selection::of(0, Vec::new()))),
         _ => Resolved::new(question, Selection::matching(&version.dictionary, filter)),
@@ -189,7 +193,6 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     }
     sweep.partial.add_intervals(intervals(time, grid));
     if searches {
-        sweep.read_rows_for_ends();
         return Ok((sweep, Strategy::Backwards { earlier: time, rounds: 0 }));
     }
     sweep.cover(&[time]);
@@ -290,12 +293,14 @@ impl Aggregation {
             && self.sweep.narrow_to_unseen()
         {
             if *rounds == ROUNDS.len()
+                && !self.sweep.is_narrow()
                 && let Ok((sweep, strategy)) = plan(&self.question, false)
             {
                 self.blocks_wasted = self.sweep.blocks_read();
                 (self.sweep, self.strategy) = (sweep, strategy);
                 return;
             }
+            self.sweep.use_summaries_for_ends(*rounds == ROUNDS.len());
             let length = ROUNDS.get(*rounds).copied().unwrap_or(i64::MAX);
             let first = earlier.last.saturating_sub(length - 1).max(earlier.first);
             self.sweep.cover(&[TimeRange { first, ..*earlier }]);

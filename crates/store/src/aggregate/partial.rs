@@ -44,7 +44,7 @@ impl Index {
         let Self { of_cells: Keys { places, keys }, cells, hasher } = self;
         let entry = cells.entry(
             hasher.hash_one((place, key)),
-            |&cell| places[cell as usize] == place && keys.get(cell) == key,
+            |&cell| places[cell as usize] == place && is_same(keys.get(cell), key),
             |&cell| hasher.hash_one((places[cell as usize], keys.get(cell))),
         );
         let cell = *entry.or_insert(places.len() as u32).get();
@@ -90,14 +90,12 @@ impl Partial {
     /// Turns each of some places into its cell for the key that goes with it.
     pub fn find_cells<'a>(&mut self, places: &mut [u32], keys: impl Iterator<Item = &'a [u8]>) {
         let index = self.index.as_mut().expect("it has row keys");
-        let mut before = None;
+        let mut before = (u32::MAX, &[][..], 0);
         for (place, key) in places.iter_mut().zip(keys) {
-            let cell = match before {
-                Some((same, cell)) if same == (*place, key) => cell,
-                _ => index.cell(*place, key),
-            };
-            before = Some(((*place, key), cell));
-            *place = cell;
+            if *place != before.0 || !is_same(key, before.1) {
+                before = (*place, key, index.cell(*place, key));
+            }
+            *place = before.2;
         }
         self.sheet.grow(index.of_cells.places.len());
     }
@@ -182,6 +180,15 @@ impl Partial {
                 }
             }
         }
+    }
+}
+
+/// Most keys are one number, which takes nine bytes, and a call of `memcmp` would cost more than the rest.
+#[inline]
+fn is_same(a: &[u8], b: &[u8]) -> bool {
+    match (<&[u8; 9]>::try_from(a), <&[u8; 9]>::try_from(b)) {
+        (Ok(a), Ok(b)) => a == b,
+        _ => a == b,
     }
 }
 

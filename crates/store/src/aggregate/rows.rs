@@ -2,7 +2,7 @@
 //!
 //! Each row's cell is found once. A condition then leaves a list of the rows that pass, and an operand
 //! is worked out for just those, so that `1 / value` can be guarded by `value <> 0`. Neighbouring rows
-//! are mostly of one cell, so each state is updated once for each *stretch* of them.
+//! are mostly of one cell, so each state is updated once for each [stretch](super::stretches) of them.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -14,13 +14,14 @@ use trefoil_model::{ColumnRole, ColumnType, Condition, Operand, Result, ValueSet
 
 use super::calls::Running;
 use super::formulas::declined;
-use super::groups::{Groups, Resolved, TagMask};
+use super::groups::{Resolved, TagMask};
 use super::partial::Partial;
 use super::parts::{Kind, Part};
 use super::question::Question;
 use super::sheet::{Column, Latest};
+use super::stretches::Stretches;
 use crate::cells::{Cells, float, key};
-use crate::rowset::RowSet;
+use crate::rowset::{RowSet, runs};
 use crate::scan::bug;
 
 /// A stretch of at least so many rows is summed with vector instructions.
@@ -53,18 +54,20 @@ impl Adder {
         }
         let Self { question, resolved, running } = self;
         let grouping = &*question.aggregate.grouping;
-        let cells = find_places(rows, partial, &resolved.groups);
-        let all = Batch { question, rows, picks: None, cells };
+        let stretches = Stretches::of_places(rows, partial, &resolved.groups);
+        let all = Batch { question, rows, picks: None, stretches };
         let mut all = all.passing(&grouping.condition, None)?.unwrap_or(all);
-        if !grouping.row_keys.is_empty() && !all.cells.is_empty() {
+        if !grouping.row_keys.is_empty() && all.len() > 0 {
             let keys = grouping.row_keys.iter().map(|&key| all.evaluate(key));
             let keys = keys.collect::<Result<Vec<_>>>()?;
             let keys = key_converter(question)?.convert_columns(&keys).map_err(declined)?;
-            partial.find_cells(&mut all.cells, keys.iter().map(|key| key.data()));
+            let mut cells = all.stretches.cells();
+            partial.find_cells(&mut cells, keys.iter().map(|key| key.data()));
+            all.stretches = Stretches::of_cells(cells.into_iter());
         }
-        let (sheet, all_stretches) = (&mut partial.sheet, Stretches::of(&all.cells));
+        let sheet = &mut partial.sheet;
         if !are_counted {
-            all_stretches.count(&mut sheet.rows);
+            all.stretches.count(&mut sheet.rows);
         }
 
         let is_wanted = |part: &Part| {
@@ -78,10 +81,8 @@ impl Adder {
                 None => None,
                 Some(at) => all.passing(&grouping.conditions[at], resolved.tests[at].as_ref())?,
             };
-            let some = some.map(|some| (Stretches::of(&some.cells), some));
-            let (stretches, batch) =
-                some.as_ref().map_or((&all_stretches, &all), |it| (&it.0, &it.1));
-            if batch.cells.is_empty() {
+            let batch @ Batch { stretches, .. } = some.as_ref().unwrap_or(&all);
+            if batch.len() == 0 {
                 continue;
             }
             for parts in parts.chunk_by(|a, b| a.1.of == b.1.of) {
@@ -89,10 +90,10 @@ impl Adder {
                 match (&mut sheet.columns[at], first.of) {
                     (Column::Counts(counts), Operand::Row) => stretches.count(counts),
                     (Column::Members(sets), _) => {
-                        let (values, mut before) = (resolved.members(at), None);
-                        for pair @ (&cell, &series) in batch.cells.iter().zip(&*batch.series()) {
-                            if before.replace(pair) != Some(pair) {
-                                sets[cell as usize].add([values.of(series); 2]);
+                        let (values, series) = (resolved.members(at), batch.series());
+                        for (cell, rows) in stretches.iter() {
+                            for run in runs(&series[rows.clone()]) {
+                                sets[cell].add([values.of(series[rows.start + run.start]); 2]);
                             }
                         }
                     }
@@ -104,7 +105,7 @@ impl Adder {
                         let lengths = stretches.iter().map(|(cell, rows)| (cell, rows.len()));
                         running.add(batch.columns_of(call)?, lengths)?;
                     }
-                    _ => batch.add_values(parts, stretches, &mut sheet.columns)?,
+                    _ => batch.add_values(parts, &mut sheet.columns)?,
                 }
             }
         }
@@ -128,51 +129,20 @@ fn key_converter(question: &Question) -> Result<RowConverter> {
     RowConverter::new(aggregate.grouping.row_keys.iter().map(field).collect()).map_err(declined)
 }
 
-/// The place of each row.
-fn find_places(rows: &RowSet, partial: &Partial, groups: &Groups) -> Vec<u32> {
-    let (intervals, width) = (&partial.intervals[..], partial.groups as u32);
-    // Neighbouring rows are nearly always of one interval, or of one and the next.
-    let (mut at, mut interval) = (0, intervals[0]);
-    let mut find = |time: i64| {
-        if !interval.contains(time) {
-            let is_next = intervals.get(at + 1).is_some_and(|next| next.contains(time));
-            at = if is_next { at + 1 } else { partial.interval_at(time) };
-            interval = intervals[at];
-        }
-        (at as u32 * width, interval.last)
-    };
-    let mut places = Vec::with_capacity(rows.len());
-    let runs = rows.long_runs.iter().map(|run| run.start as usize..run.end as usize);
-    for run in runs.chain(std::iter::once(rows.len()..rows.len())) {
-        let between = places.len()..run.start;
-        let singles = rows.times[between.clone()].iter().zip(&rows.series[between]);
-        places.extend(singles.map(|(&time, &series)| find(time).0 + groups.of(series)));
-        let mut times = &rows.times[run.clone()];
-        let group = rows.series.get(run.start).map_or(0, |&series| groups.of(series));
-        while let [first, .., last] | [first @ last] = *times {
-            let (start, end) = find(first);
-            let len = if last <= end {
-                times.len()
-            } else {
-                times.iter().take_while(|&&it| it <= end).count()
-            };
-            places.resize(places.len() + len, start + group);
-            times = &times[len..];
-        }
-    }
-    places
-}
-
 /// Some of the rows of a set, each with its cell.
 struct Batch<'a> {
     question: &'a Question,
     rows: &'a RowSet,
     /// Their positions, unless they are all.
     picks: Option<Vec<u32>>,
-    cells: Vec<u32>,
+    stretches: Stretches,
 }
 
 impl<'a> Batch<'a> {
+    fn len(&self) -> usize {
+        self.stretches.rows()
+    }
+
     fn picked<T: Copy>(&self, all: &'a [T]) -> Cow<'a, [T]> {
         match &self.picks {
             None => all.into(),
@@ -215,77 +185,68 @@ impl<'a> Batch<'a> {
 
     fn evaluate(&self, formula: usize) -> Result<ArrayRef> {
         let compiled = &self.question.aggregate.formulas[formula];
-        compiled.evaluate(self.columns_of(formula)?, self.cells.len())
+        compiled.evaluate(self.columns_of(formula)?, self.len())
     }
 
-    /// Those that pass a condition, unless all do. `test` is what came of its part on tags.
-    fn passing(&self, condition: &Condition, test: Option<&TagMask>) -> Result<Option<Self>> {
+    /// Those that pass a condition, unless all do. `mask` is what came of its part on tags.
+    fn passing(&self, condition: &Condition, mask: Option<&TagMask>) -> Result<Option<Self>> {
         let mut some = None;
-        if let Some(test) = test {
-            let mut before = (u32::MAX, false);
-            some = self.only(self.series().iter().map(|&series| {
-                before = if series == before.0 { before } else { (series, test.passes(series)) };
+        if let Some(mask) = mask {
+            let (series, mut before) = (&self.series()[..], (u32::MAX, false));
+            some = self.only(|row| {
+                if series[row] != before.0 {
+                    before = (series[row], mask.passes(series[row]));
+                }
                 before.1
-            }));
+            });
         }
         for set in &condition.on_values {
             some = some.as_ref().unwrap_or(self).within(set).or(some);
         }
         let so_far = some.as_ref().unwrap_or(self);
-        if let Some(formula) = condition.on_rows.filter(|_| !so_far.cells.is_empty()) {
+        if let Some(formula) = condition.on_rows.filter(|_| so_far.len() > 0) {
             let results = so_far.evaluate(formula)?;
             let results = results.as_boolean_opt().ok_or_else(|| declined("no truth values"))?;
-            some = match results.nulls() {
-                Some(valid) => so_far.only((results.values() & valid.inner()).iter()),
-                None => so_far.only(results.values().iter()),
+            let are_true = match results.nulls() {
+                Some(valid) => results.values() & valid.inner(),
+                None => results.values().clone(),
+            };
+            if are_true.count_set_bits() < so_far.len() {
+                some = so_far.only(|row| are_true.value(row));
             }
-            .or(some);
         }
         Ok(some)
     }
 
     fn within(&self, set: &ValueSet) -> Option<Self> {
         let values = self.value(set.column);
+        let bits = &values.bits[..];
         match set.keys[..] {
             [[least, greatest]] if values.ty == ColumnType::Float64 && !values.has_nulls() => {
                 let width = greatest.abs_diff(least);
                 let above = |bits: u64| key(ColumnType::Float64, bits).wrapping_sub(least) as u64;
-                self.only(values.bits.iter().map(|&bits| above(bits) <= width))
+                self.only(|row| above(bits[row]) <= width)
             }
-            _ => self.only(values.bits.iter().enumerate().map(|(row, &bits)| {
-                let key = key(values.ty, bits);
+            _ => self.only(|row| {
+                let key = key(values.ty, bits[row]);
                 let range = set.keys.get(set.keys.partition_point(|range| range[1] < key));
                 range.is_some_and(|range| range[0] <= key) & !values.is_null(row)
-            })),
+            }),
         }
     }
 
-    /// Those that pass, unless all do. Whether a row passes is often random, so nothing branches on it.
+    /// Those that pass, unless all do.
     #[inline]
-    fn only(&self, passes: impl Iterator<Item = bool>) -> Option<Self> {
-        let (mut kept, mut len) = (vec![0u32; self.cells.len() + 1], 0);
-        for (row, passes) in passes.enumerate() {
-            kept[len] = row as u32;
-            len += usize::from(passes);
-        }
-        if len == self.cells.len() {
-            return None;
-        }
-        kept.truncate(len);
-        let cells = kept.iter().map(|&row| self.cells[row as usize]).collect();
+    fn only(&self, passes: impl FnMut(usize) -> bool) -> Option<Self> {
+        let (mut kept, stretches) = self.stretches.only(passes)?;
         if let Some(picks) = &self.picks {
             kept.iter_mut().for_each(|row| *row = picks[*row as usize]);
         }
-        Some(Self { picks: Some(kept), cells, ..*self })
+        Some(Self { picks: Some(kept), stretches, ..*self })
     }
 
     /// Adds to some parts, each given with its position, that all have one number as their operand.
-    fn add_values(
-        &self,
-        parts: &[(usize, &Part)],
-        stretches: &Stretches,
-        columns: &mut [Column],
-    ) -> Result<()> {
+    fn add_values(&self, parts: &[(usize, &Part)], columns: &mut [Column]) -> Result<()> {
         let Part { of, ty, .. } = *parts[0].1;
         let mut computed = Cells::of_type(ty);
         let values = match of {
@@ -299,11 +260,10 @@ impl<'a> Batch<'a> {
                 Cow::Owned(computed)
             }
         };
-        let present = values.has_nulls().then(|| {
-            let rows = (0..self.cells.len()).filter(|&row| !values.is_null(row));
-            let (cells, bits): (Vec<u32>, Vec<u64>) =
-                rows.map(|row| (self.cells[row], values.bits[row])).unzip();
-            (Stretches::of(&cells), bits)
+        let stretches = &self.stretches;
+        let present = values.has_nulls().then(|| stretches.only(|row| !values.is_null(row)));
+        let present = present.flatten().map(|(rows, stretches)| {
+            (stretches, Vec::from_iter(rows.iter().map(|&row| values.bits[row as usize])))
         });
         let present = present.as_ref().map_or((stretches, &values.bits), |it| (&it.0, &it.1));
         for &(at, part) in parts {
@@ -318,43 +278,6 @@ impl<'a> Batch<'a> {
             }
         }
         Ok(())
-    }
-}
-
-/// Rows, cut wherever their cell changes: each stretch's cell, and where it ends.
-struct Stretches(Vec<[u32; 2]>);
-
-impl Stretches {
-    fn of(cells: &[u32]) -> Self {
-        const STRIDE: usize = 16;
-        let Some(&last) = cells.last() else { return Self(Vec::new()) };
-        let (mut all, mut found) = (Vec::new(), [[0; 2]; STRIDE + 1]);
-        let pairs = cells[..cells.len() - 1].chunks(STRIDE).zip(cells[1..].chunks(STRIDE));
-        for ((own, next), start) in pairs.zip((1..).step_by(STRIDE)) {
-            if own == next {
-                continue;
-            }
-            let mut len = 0;
-            for ((&own, &next), end) in own.iter().zip(next).zip(start..) {
-                found[len] = [own, end];
-                len += usize::from(own != next);
-            }
-            all.extend_from_slice(&found[..len]);
-        }
-        all.push([last, cells.len() as u32]);
-        Self(all)
-    }
-
-    #[inline]
-    fn iter(&self) -> impl Iterator<Item = (usize, std::ops::Range<usize>)> {
-        let mut start = 0;
-        self.0.iter().map(move |&[cell, end]| {
-            (cell as usize, std::mem::replace(&mut start, end as usize)..end as usize)
-        })
-    }
-
-    fn count(&self, counts: &mut [u64]) {
-        self.iter().for_each(|(cell, rows)| counts[cell] += rows.len() as u64);
     }
 }
 

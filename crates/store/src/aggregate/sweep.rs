@@ -27,6 +27,8 @@ use crate::series::{Grain, Selection};
 const STEP_BLOCKS: usize = 64;
 /// Rows are gathered until there are so many, and then added.
 const BATCH_ROWS: usize = 2048;
+/// One series in so many is a small share.
+const NARROW: usize = 8;
 
 /// Something to read, for the rows that it has in a range of time.
 struct Task {
@@ -115,11 +117,16 @@ impl Sweep {
         }
     }
 
-    /// For a search, which reads only the times in which it expects the last rows.
-    pub fn read_rows_for_ends(&mut self) {
+    /// The first rounds of a search read only times in which it expects the last rows, and do not.
+    pub fn use_summaries_for_ends(&mut self, uses: bool) {
         if self.shortcuts.periods_in_interval > 1 {
-            self.shortcuts.summaries = false;
+            self.shortcuts.summaries = uses;
         }
+    }
+
+    /// Whether it has been [narrowed](Self::narrow_to_unseen) to a small share of its series.
+    pub fn is_narrow(&self) -> bool {
+        self.sieve.series.as_ref().is_some_and(|left| left.len() * NARROW <= self.resolved.len())
     }
 
     pub fn blocks_left(&self) -> u64 {

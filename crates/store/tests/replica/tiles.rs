@@ -105,6 +105,16 @@ fn a_last_value_beside_a_mean_reads_only_the_last_rows_of_each_tile() {
 }
 
 #[test]
+fn a_few_silent_series_are_searched_for_by_themselves() {
+    let mut hour = Hour::new();
+    hour.model.write(SECOND, &Vec::from_iter((1..40).map(|series| reading(4_000, series, 1.0))));
+    for measures in [vec![], vec![Measure::of(Function::Last, 2)]] {
+        assert!(hour.blocks(&by(vec![1], None, measures), TimeRange::default()) < 100);
+    }
+    assert_eq!(hour.cache.bytes(), 0);
+}
+
+#[test]
 fn known_buckets_are_neither_read_nor_sent_but_a_change_in_them_is_reported() {
     let mut hour = Hour::new();
     let known = Known { stamp: hour.model.stamp(), time: seconds(10, 2_990) };
