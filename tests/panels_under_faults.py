@@ -388,8 +388,8 @@ def play(run, seed, meanwhile):
     # These have chance of their own, so that a seed's other panels and its faults stay as they were.
     own = random.Random(f"{seed} general")
     any_of = lambda count: own.choice([None, own.randrange(count)])
-    shapes = [(kind, own.choice([10, 60]), any_of(SENSORS), any_of(TURBINES), any_of(SITES)) for kind in GENERAL * 2]
-    general = [(kind, length, *rest) for kind, *rest in shapes for length in own.sample([70, 600, 3600], 2)]
+    shapes = [(kind, width, any_of(SENSORS), any_of(TURBINES), any_of(SITES)) for kind in GENERAL for width in (10, 60)]
+    general = [(kind, length, *rest) for kind, *rest in shapes for length in (own.choice([70, 600]), 3600)]
     with ThreadPoolExecutor(SITES + 6) as pool, ThreadPoolExecutor(3) as more:
         clients = [pool.submit(site.keep_writing) for site in sites]
         clients += [pool.submit(keep_refreshing, run, sites, dashboards, fork()) for _ in range(6)]

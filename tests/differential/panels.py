@@ -168,6 +168,10 @@ class GeneralPanel(Panel):
         self.conditions = [f"({some()})"] * maker.chance(0.4)
         if maker.chance(0.4):
             # Summaries can answer these, wherever the least and the greatest settle the conditions.
+            numbers = [column for column in values if column.type not in ("bool", "text")]
+            limit = lambda x: f"{x} {maker.one_of('<', '<=', '>', '>=', '<>')} {maker.constant(x)}"
+            some = lambda: maker.one_of(*[limit(random.choice(numbers))] * 3, maker.test(self.tags))
+            keys, self.conditions = maker.some(self.tags, 0, 2), [some()] * maker.chance(0.5)
             tails = [f" FILTER (WHERE {some()})" * maker.chance(0.5) for _ in range(random.randint(1, 3))]
             calls = [self._measure(maker, maker.one_of("count", "sum", "min", "max"), it) for it in tails]
             calls += [Expr(f"count(DISTINCT {random.choice(self.tags)}){tails[0]}", "int")] * maker.chance(0.4)
