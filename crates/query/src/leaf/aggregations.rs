@@ -7,7 +7,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReser
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, MutexGuard};
 use trefoil_model::{Error, PartitionId};
-use trefoil_store::{Aggregation, Totals};
+use trefoil_store::{Aggregation, Totals, declined};
 
 use super::morsels::TURN;
 use super::scanner::Failure;
@@ -18,6 +18,7 @@ use crate::scheduler::Request;
 const TURNSTILES: usize = 1 << 12;
 /// The query ahead may be one that its client has stopped reading.
 const MAX_WAIT: Duration = Duration::from_secs(2);
+const LARGE_BYTES: usize = 4 << 20;
 
 /// Lets aggregations that would fill the same tiles through one at a time.
 ///
@@ -66,6 +67,15 @@ pub(super) async fn run(
     Ok((Totals::merge(done.into_iter().map(|(totals, _)| totals).collect()), blocks))
 }
 
+/// Takes more memory for an aggregate. A large one that cannot have it is declined, since a scan can
+/// spill. A small one fails, since a scan would only add to the shortage.
+pub(super) fn reserve(memory: &MemoryReservation, more: usize) -> Result<(), Error> {
+    memory.try_grow(more).map_err(|error| match memory.size() + more {
+        LARGE_BYTES.. => declined(error),
+        _ => from_datafusion(error),
+    })
+}
+
 /// One partition's aggregation.
 pub(super) struct Job {
     pub partition: PartitionId,
@@ -79,18 +89,19 @@ impl Job {
     pub async fn finish(mut self) -> Result<(Totals, u64), Failure> {
         let _turn = self.turnstiles.pass(&mut self.aggregation).await;
         let (mut reserved, mut turn_began) = (self.aggregation.bytes(), Instant::now());
-        self.memory.try_grow(reserved).map_err(from_datafusion)?;
+        reserve(&self.memory, reserved)?;
         loop {
             let blame = |error: Error| Failure { partitions: vec![self.partition], ..error.into() };
             let totals = self.aggregation.step().map_err(blame)?;
             let blocks = self.aggregation.blocks_read();
             if let Some(totals) = totals {
+                self.memory.shrink(reserved);
+                reserve(&self.memory, totals.bytes())?;
                 return Ok((totals, blocks));
             }
             if turn_began.elapsed() > TURN {
-                // States that grow with the rows are better left to a scan, which can spill.
                 let more = self.aggregation.bytes().saturating_sub(reserved);
-                self.memory.try_grow(more).map_err(trefoil_store::declined)?;
+                reserve(&self.memory, more)?;
                 reserved += more;
                 tokio::task::yield_now().await;
                 turn_began = Instant::now();

@@ -66,9 +66,9 @@ pub(super) async fn run(
     (turnstiles, pool): (&Arc<Turnstiles>, &Arc<dyn MemoryPool>),
     (request, lanes): (&Request, usize),
 ) -> Result<Vec<(Totals, u64)>, Failure> {
+    let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
     let run = |(partition, view, whole): (PartitionId, View, Option<Whole>)| {
-        let (question, turnstiles) = (question.clone(), turnstiles.clone());
-        let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
+        let (question, turnstiles, memory) = (question.clone(), turnstiles.clone(), memory.clone());
         let job = async move {
             let blame = |error: Error| Failure { partitions: vec![partition], ..error.into() };
             let aggregation = question.plan(&view, whole.is_some()).map_err(blame)?;

@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use trefoil_model::{ErrorKind, Filter, Grouping, Result};
 use trefoil_store::Totals;
 
+use super::aggregations::reserve;
 use super::buckets::Refresh;
 use super::fetch::Fetch;
 use super::route::{Dispatcher, Route, Target};
@@ -19,7 +20,6 @@ use super::tally::Tally;
 use super::totals::{FEW_GROUPS, Groups};
 use super::wire;
 use crate::bulk;
-use crate::failure::from_datafusion;
 
 #[async_trait]
 pub(crate) trait Replicas: fmt::Debug + Send + Sync {
@@ -80,7 +80,10 @@ impl Replicas for Dispatcher {
         };
         self.note_cached(route);
         let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
-        memory.try_grow(totals.iter().map(Totals::bytes).sum()).map_err(from_datafusion)?;
+        match reserve(&memory, totals.iter().map(Totals::bytes).sum()) {
+            Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),
+            reserved => reserved?,
+        }
 
         let are_few = totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
         let (table, aggregate) = (route.entry.table.clone(), scanner.compile(grouping)?);

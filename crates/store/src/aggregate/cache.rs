@@ -155,7 +155,7 @@ impl Cache {
         }
 
         let mut seen = HashSet::default();
-        let slabs = windows.iter().flat_map(|window| &window.slabs);
+        let slabs = windows.iter().flat_map(|window| window.slabs.iter().chain(&window.middle));
         let slabs = slabs.filter(|slab| windows.len() == 1 || seen.insert(Arc::as_ptr(slab)));
         let bytes = key.bytes() + slabs.map(|slab| slab.bytes).sum::<usize>();
         self.tiles.insert(key, windows.into(), bytes as u64);
@@ -192,6 +192,8 @@ pub struct Window {
     pub now: i64,
     pub wanted: TimeRange,
     pub slabs: Vec<Arc<Slab>>,
+    /// Those of its [middle](super::tiles::middle) once more, merged, if it has no buckets.
+    pub middle: Option<Arc<Slab>>,
     /// Those for its edges. If the cache lacks one, no other is made until the edge has passed it.
     pub excerpts: Vec<Label>,
 }

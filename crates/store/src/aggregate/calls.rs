@@ -105,8 +105,12 @@ fn merged<'a>(
 ) -> Result<Box<dyn Accumulator>> {
     let (count, bytes) = cells.clone().fold((0, 0), |(n, bytes), it| (n + 1, bytes + it.0.len()));
     let (mut states, mut groups) = (LargeBinaryBuilder::with_capacity(count, bytes), Vec::new());
+    let mut own = Vec::new();
     for (group, cell) in cells.enumerate() {
-        for state in cell.iter() {
+        // A merge may take as long as its larger side, so the short states go first.
+        own.extend(cell.iter());
+        own.sort_by_key(|state| state.len());
+        for state in own.drain(..) {
             states.append_value(state);
             groups.push(group);
         }

@@ -92,7 +92,7 @@ enum Strategy {
     /// The sweep has covered the times after `earlier`, in so many rounds.
     Backwards { earlier: TimeRange, rounds: usize },
     /// The sweep covers those of the tiles that had no slab in the entry that was `found`.
-    Tiled { key: Key, found: Option<Entry>, tiles: Tiles, edges: Edges },
+    Tiled { key: Key, found: Option<Entry>, tiles: Tiles, middle: Middle, edges: Edges },
 }
 
 impl View {
@@ -188,8 +188,10 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
             Some((&**window, version.changes.between(window.stamp, stamp, series)?))
         });
         let reusable = Reusable(windows.collect());
+        let middle = tiles::middle(&tiles).filter(|_| grid.is_none());
+        let middle = middle.map(|time| (time, reusable.middle_of(time).cloned()));
         let (tiles, edges) = plan_tiles(&mut sweep, tiles, &reusable, cache);
-        return Ok((sweep, Strategy::Tiled { key, found, tiles, edges }));
+        return Ok((sweep, Strategy::Tiled { key, found, tiles, middle, edges }));
     }
     sweep.partial.add_intervals(intervals(time, grid));
     if searches {
@@ -201,6 +203,8 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
 
 /// Each with its slab, if that was cached.
 type Tiles = Vec<(Tile, Option<Arc<Slab>>)>;
+/// The same for the window's [middle](tiles::middle).
+type Middle = Option<(TimeRange, Option<Arc<Slab>>)>;
 /// The excerpts for a window's edges: the labels of all, and those that there are.
 type Edges = (Vec<Label>, Vec<Arc<Excerpt>>);
 
@@ -312,13 +316,15 @@ impl Aggregation {
         self.sweep.finish()?;
         let (question, sweep) = (&*self.question, &self.sweep);
         let strategy = std::mem::replace(&mut self.strategy, Strategy::Whole);
-        let (Strategy::Tiled { key, tiles, edges, .. }, Some(cache)) = (strategy, &question.cache)
+        let (Strategy::Tiled { key, tiles, middle, edges, .. }, Some(cache)) =
+            (strategy, &question.cache)
         else {
             return Ok(Totals::of(&sweep.partial, question, &sweep.resolved));
         };
 
         let Grouping { grid, row_keys, .. } = question.grouping();
-        let mut all = Partial::new(&question.parts, sweep.partial.groups, !row_keys.is_empty());
+        let empty = || Partial::new(&question.parts, sweep.partial.groups, !row_keys.is_empty());
+        let mut all = empty();
         let span = tiles::span(tiles.iter().map(|it| it.0));
         all.add_intervals(question.unknown_in(span).flat_map(|time| intervals(time, *grid)));
         let missing = tiles.iter().filter(|it| it.1.is_none()).map(|it| it.0.time);
@@ -327,16 +333,26 @@ impl Aggregation {
             let slab = cached.clone().or_else(|| new.next().map(Arc::new)).expect("it was missing");
             let position =
                 |last| count_intervals(TimeRange { last, ..tile.time }, *grid) as usize - 1;
-            for time in question.unknown_in(tile.time) {
+            let is_in_middle = middle.as_ref().is_some_and(|(time, _)| time.overlaps(tile.time));
+            for time in question.unknown_in(tile.time).filter(|_| !is_in_middle) {
                 all.add_slab(&slab, position(time.first)..position(time.last) + 1, time.first);
             }
             slabs.extend(tile.lasts.then_some(slab));
         }
+        let middle = middle.map(|(time, cached)| {
+            cached.map_or_else(
+                || empty().merging(&slabs, time, &question.aggregate).map(Arc::new),
+                Ok,
+            )
+        });
+        let middle = middle.transpose()?;
+        middle.iter().for_each(|slab| all.add_slab(slab, 0..1, slab.time.first));
         let window = Window {
             stamp: question.effective_stamp(),
             now: question.version.time_of(question.stamp),
             wanted: question.filter.time,
             slabs,
+            middle,
             excerpts: edges.0,
         };
         cache.put(key, window, &edges.1);

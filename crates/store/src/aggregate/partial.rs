@@ -6,11 +6,13 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use trefoil_model::{Grid, TimeRange};
+use trefoil_model::{Grid, Result, TimeRange};
 
+use super::formulas::Aggregate;
 use super::names::Names;
 use super::packed::Packed;
 use super::parts::Part;
@@ -144,6 +146,20 @@ impl Partial {
                 size_of::<Slab>() + cells.bytes() + keys.as_ref().map_or(0, |it| it.bytes());
             Slab { time, groups, cells, keys, bytes }
         })
+    }
+
+    /// One slab for those of `slabs` that make up `time`, which no bucket cuts. It has no intervals yet.
+    pub fn merging(
+        mut self,
+        slabs: &[Arc<Slab>],
+        time: TimeRange,
+        aggregate: &Aggregate,
+    ) -> Result<Slab> {
+        self.add_intervals(std::iter::once(time));
+        let within = slabs.iter().filter(|slab| slab.time.overlaps(time));
+        within.for_each(|slab| self.add_slab(slab, 0..1, slab.time.first));
+        self.sheet.compact(aggregate)?;
+        Ok(self.slabs(std::iter::once(time)).next().expect("there is one for each tile"))
     }
 
     /// Adds some neighbouring intervals of a slab, the first of which begins at `time`. Each lies

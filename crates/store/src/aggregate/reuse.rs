@@ -43,6 +43,11 @@ impl<'a> Reusable<'a> {
         Some(found.find(|(slab, touched)| slab.time == tile && is_untouched(tile, touched))?.0)
     }
 
+    pub fn middle_of(&self, time: TimeRange) -> Option<&'a Arc<Slab>> {
+        let windows = self.0.iter().filter(|(_, touched)| is_untouched(time, touched));
+        windows.filter_map(|&(window, _)| window.middle.as_ref()).find(|slab| slab.time == time)
+    }
+
     /// Pieces that lie within a tile, in order and apart.
     pub fn pieces_of(&self, tile: TimeRange, grid: Option<Grid>) -> Vec<Piece<'a>> {
         let mut pieces = Vec::new();

@@ -80,6 +80,15 @@ pub fn cover(wanted: TimeRange, held: TimeRange, now: i64, is_crowded: bool) -> 
     }
 }
 
+/// The time of a window's longest tiles but the latest, if there are several. Those stay the same for
+/// many refreshes and are seldom corrected, so it pays to keep them merged.
+pub fn middle(tiles: &[Tile]) -> Option<TimeRange> {
+    let length = |tile: &Tile| tile.lasts.then(|| tile.time.last - tile.time.first);
+    let runs = tiles.chunk_by(|a, b| length(a) == length(b)).filter(|run| run[0].lasts);
+    let (_, earlier) = runs.max_by_key(|run| length(&run[0]))?.split_last()?;
+    (earlier.len() > 2).then(|| span(earlier.iter().copied()))
+}
+
 /// All the time of some tiles.
 pub fn span(tiles: impl Iterator<Item = Tile>) -> TimeRange {
     range_of(tiles.flat_map(|tile| [tile.time.first, tile.time.last]))
@@ -126,6 +135,13 @@ mod tests {
         let window = seconds(163, 3_075);
         let expected = [&[-7, 10, 60, 60][..], &[300; 8], &[60; 5], &[10; 7], &[-5]].concat();
         assert_eq!(lengths(window, window, 3_075), expected);
+    }
+
+    #[test]
+    fn the_middle_is_the_longest_tiles_but_the_latest() {
+        let middle = |window| middle(&cover(window, window, window.last, false));
+        assert_eq!(middle(seconds(163, 3_075)), Some(seconds(300, 2_400)));
+        assert_eq!(middle(seconds(163, 195)), None);
     }
 
     #[test]
