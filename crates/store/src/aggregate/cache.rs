@@ -131,9 +131,6 @@ impl Cache {
 
     /// Keeps a window and the excerpts that it names, in place of any that it follows.
     pub(super) fn put(&self, key: Key, window: Window, excerpts: &[Arc<Excerpt>]) {
-        if window.slabs.is_empty() && window.excerpts.is_empty() {
-            return;
-        }
         let before = self.tiles.peek(&key).unwrap_or_default();
         let stays = |old: &&Arc<Window>| {
             !window.follows(old) && window.now.saturating_sub(old.now) < MAX_IDLE

@@ -216,7 +216,9 @@ fn plan_tiles(
     cache: &Cache,
 ) -> (Tiles, Edges) {
     let (grid, mut gaps) = (sweep.question.grouping().grid, Vec::new());
-    let edges = tiles.iter().filter(|tile| !tile.lasts).map(|tile| tile.time);
+    // Reading ahead of an edge pays only if the query comes again, so it begins at the second sight.
+    let edges =
+        tiles.iter().filter(|tile| !tile.lasts && !reusable.0.is_empty()).map(|tile| tile.time);
     let edges = sweep.excerpts_for(edges, &reusable.excerpts(), cache);
     let plan = |tile: Tile| {
         if let Some(slab) = reusable.slab_of(tile.time) {

@@ -237,7 +237,7 @@ fn an_edge_that_slides_through_a_block_reads_it_once_and_again_after_a_correctio
         found.1
     };
     let before = model.stamp();
-    assert!(blocks(&model, before, 3) > 0);
+    assert!(blocks(&model, before, 2) > 0 && blocks(&model, before, 3) > 0);
     assert_eq!([13, 23, 33].map(|second| blocks(&model, before, second)), [0; 3]);
     model.write(1, &[reading(57, 1, 0.25)]);
     assert!(blocks(&model, model.stamp(), 43) > 0);
