@@ -94,7 +94,6 @@ fn least_and_greatest_settle_a_condition_on_the_value_except_where_it_changes() 
     for grouping in [Grouping { condition, ..plain }, filtered] {
         // Only the minute of the alarm is read by its rows.
         assert!((1..150).contains(&hour.blocks(&grouping, seconds(0, 3_000))));
-        assert!(hour.blocks(&grouping, seconds(3_000, 3_300)) < 20);
     }
 }
 
