@@ -187,6 +187,30 @@ def test_snapshots_from_before_are_refused_also_when_the_catalog_kept_its_majori
     assert_pin_is_refused(survivor, pin)
 
 
+def test_a_node_keeps_no_bucket_of_a_chart_whose_rows_a_recovery_or_a_delete_has_taken(up):
+    cluster = up(nodes=5)
+    cluster.sql(readings.create(shards=1))
+    rows = write(cluster, grid(range(0, 120, 2), sensors=1))
+    cluster.settle()
+    survivor, *lost = holders = [cluster.node(replica.node) for replica in cluster.replicas()]
+    asked = next(node for node in cluster.nodes if node not in holders)
+    chart = "SELECT date_bin('5 seconds', time), count(*) FROM readings GROUP BY 1"
+    charted = lambda: eventually(lambda: sum(count for _, count in asked.sql(chart)))
+
+    survivor.kill()
+    late = write(lost[0], day(0, second=1))
+    assert charted() == len(rows) + len(late)
+    cluster.kill(lost)
+    survivor.start()
+    eventually(lambda: survivor.value("SELECT trefoil_snapshot()"))
+    recover(survivor, *lost)
+    assert charted() == len(rows)
+
+    first = min(row.time for row in rows)
+    eventually(lambda: asked.sql("DELETE FROM readings WHERE time <= %s", [first]))
+    assert charted() == sum(row.time > first for row in rows)
+
+
 @pytest.mark.parametrize("returns", ["as it was", "restored"])
 def test_a_restore_waits_for_every_node_until_one_is_named_and_that_one_then_starts_afresh(up, returns):
     cluster, rows = start_with_rows(up, 4)

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::TimestampMicrosecondType;
+use trefoil_catalog::Catalog;
 use trefoil_model::{Filter, Grid, Grouping, PartitionId, Result, Stamp, TableId, TimeRange};
 use trefoil_resources::{Cache, Share};
 use trefoil_store::Known;
@@ -88,6 +89,7 @@ impl Buckets {
         &'a self,
         route: &'a Route,
         grouping: &Arc<Grouping>,
+        catalog: &Catalog,
     ) -> Option<Refresh<'a>> {
         let grid = grouping
             .grid
@@ -107,7 +109,9 @@ impl Buckets {
         };
         let mut partitions: Vec<_> = route.targets.iter().map(|target| target.partition).collect();
         partitions.sort_unstable();
-        let earlier = self.0.get(&key);
+        // A forced recovery can take rows away without a write, and no replica would report that.
+        let earlier =
+            self.0.get(&key).filter(|it| catalog.check_not_before_recovery(it.stamp).is_ok());
         if earlier.as_ref().is_some_and(|chart| chart.stamp > route.stamp) {
             return None;
         }

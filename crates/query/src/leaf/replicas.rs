@@ -54,7 +54,7 @@ impl Replicas for Dispatcher {
         grouping: &Arc<Grouping>,
     ) -> Result<Option<Groups>> {
         let scanner = &self.scanner;
-        let mut refresh = scanner.buckets.refresh(route, grouping);
+        let mut refresh = scanner.buckets.refresh(route, grouping, &self.cluster.catalog());
         let totals = loop {
             let known = refresh.as_ref().and_then(Refresh::known);
             let work = Work::Totals {

@@ -123,8 +123,9 @@ where
         return Ok(());
     }
     let [lefts, rights] = [0, 1].map(|at| operands[at].values.as_primitive::<T>().values());
+    let nulls = result.nulls();
     for (row, value) in values.iter().map(|&value| value.into()).enumerate() {
-        if !is_suspect(value) || result.is_null(row) {
+        if !is_suspect(value) || nulls.is_some_and(|it| it.is_null(row)) {
             continue;
         }
         let left: f64 = lefts[row.min(lefts.len() - 1)].into();
