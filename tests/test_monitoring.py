@@ -69,6 +69,7 @@ def test_a_slow_query_is_logged_with_where_its_time_went_and_is_in_the_totals(up
     [logged] = [line for line in lines if line.get("sql") == query.format("s001")]
     assert (logged["target"], logged["outcome"], logged["user"]) == ("trefoil::slow_query", "finished", "trefoil")
     assert logged["mostly"] == "running"
+    assert logged["slowest_node"] in [1, 2, 3] and 0 < logged["slowest_node_ms"] <= logged["running_ms"]
     assert sum(logged[f"{phase}_ms"] for phase in PHASES) == pytest.approx(logged["total_ms"], abs=0.01)
 
     [row] = cluster.node(3).sql("SELECT * FROM system.slow_queries WHERE id = %s", [logged["id"]])

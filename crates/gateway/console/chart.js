@@ -66,7 +66,7 @@ export class Chart {
     });
     return {
       ...this.#size(),
-      padding: [8, 14, 0, 0],
+      padding: [8, 24, 0, 0],
       cursor: { y: false, drag: { x: false }, points: { show: !this.stacked && undefined } },
       legend: { markers: { width: 0, fill: (_, at) => this.series[at - 1]?.colour } },
       scales: {

@@ -84,7 +84,8 @@ function showRunning() {
 }
 
 function showSlow() {
-  const columns = [["started", (row) => clock(row.started)], ["outcome", (row) => row.state], ...QUERY_COLUMNS];
+  const slowest = (row) => row.slowest_node && `node ${row.slowest_node}, ${duration(row.slowest_node_ms / 1000)}`;
+  const columns = [["started", (row) => clock(row.started)], ["outcome", (row) => row.state], ...QUERY_COLUMNS, ["slowest request", slowest]];
   return showTable("slow", records(SLOW), columns, "No query has been slow or refused.");
 }
 

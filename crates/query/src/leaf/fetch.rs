@@ -113,8 +113,10 @@ impl Fetch {
         node: NodeId,
         targets: Vec<Target>,
     ) -> Result<(Vec<Totals>, Vec<Target>)> {
-        let mut held = Held::default();
-        let replies = match self.receive(node, &targets, &mut held).await {
+        let (mut held, began) = (Held::default(), Instant::now());
+        let received = self.receive(node, &targets, &mut held).await;
+        self.tally.add(Reading { slowest: Some((began.elapsed(), node)), ..Reading::default() });
+        let replies = match received {
             Ok(replies) => replies,
             Err(failure) => {
                 return Ok((Vec::new(), self.fall_back(node, targets, failure, &held)?));
@@ -124,7 +126,7 @@ impl Fetch {
         for Reply { node, layouts, summary, mut held } in replies {
             self.dispatcher.weather.note_loads(node, summary.load);
             let Summary { blocks, work, reads, .. } = summary;
-            self.tally.add(Reading { blocks, work, reads, layouts, interrupted: false });
+            self.tally.add(Reading { blocks, work, reads, layouts, ..Reading::default() });
             self.pass_on(&mut held).await;
             totals.extend(summary.totals);
         }

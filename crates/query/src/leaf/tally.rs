@@ -20,6 +20,8 @@ pub(crate) struct Reading {
     pub reads: Reads,
     /// The layouts that were read, by position.
     pub layouts: BTreeSet<usize>,
+    /// The longest that any request waited for its reply or its failure, and the node that it went to.
+    pub slowest: Option<(Duration, NodeId)>,
     /// Whether a replica was lost after some of its rows had been used, so that only starting the
     /// whole query again can help.
     pub interrupted: bool,
@@ -53,6 +55,7 @@ impl Tally {
         sum.work += reading.work;
         sum.reads += reading.reads;
         sum.layouts.extend(reading.layouts);
+        sum.slowest = sum.slowest.max(reading.slowest);
         sum.interrupted |= reading.interrupted;
     }
 }

@@ -88,6 +88,8 @@ impl SlowLog {
             running_ms = ms(Phase::Running),
             sending_ms = ms(Phase::Sending),
             replica_cpu_ms = query.replica_cpu.as_micros() as f64 / 1000.0,
+            slowest_node = query.slowest.map(|(_, node)| node.0),
+            slowest_node_ms = query.slowest.map(|(wait, _)| wait.as_micros() as f64 / 1000.0),
             layouts = query.layouts,
             blocks = query.blocks,
             rows = query.rows,

@@ -80,9 +80,11 @@ impl Ending<'_> {
     pub(super) fn count(&self) {
         let class = self.class.name();
         metrics::QUERIES.with([class, self.outcome.name()]).inc();
+        // A client may keep a cursor open for hours, which is no wait of the cluster's making.
+        let wait = self.phases.total() - self.phases[Phase::Sending];
         // A quick refusal must not pass for a quick answer. One that was given up on took at least this long.
         if matches!(self.outcome, Outcome::Finished | Outcome::Cancelled) {
-            metrics::QUERY_WAIT.with([class]).observe(self.phases.total().as_secs_f64());
+            metrics::QUERY_WAIT.with([class]).observe(wait.as_secs_f64());
         }
         for phase in Phase::ALL.into_iter().filter(|&phase| !self.phases[phase].is_zero()) {
             metrics::QUERY_PHASES
@@ -187,7 +189,7 @@ impl Totals {
         let new_row = || TotalsRow {
             minute,
             class,
-            kind: has_room.then(|| kind.into()),
+            kind: has_room.then(|| crate::session::redact(&kind).into()),
             client: ending.client.filter(|_| has_room).cloned(),
             sums: Sums::default(),
         };

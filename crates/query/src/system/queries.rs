@@ -55,6 +55,8 @@ pub struct QueryReport {
     pub(crate) phases: PhaseTimes,
     pub(crate) replica_cpu: Duration,
     reads: Reads,
+    /// The request to a replica that took longest, and its node.
+    pub(crate) slowest: Option<(Duration, NodeId)>,
     pub(crate) error: Option<String>,
 }
 
@@ -285,6 +287,7 @@ impl Record {
             started: self.started,
             phases,
             replica_cpu,
+            slowest: progress.scans.iter().filter_map(|(_, tally)| tally.get().slowest).max(),
             reads: progress
                 .scans
                 .iter()
@@ -357,6 +360,8 @@ pub(super) fn query_columns<Row>(columns: &mut Columns<'_, Row>, query: fn(&Row)
     columns.float("replica_cpu_ms", |row| millis(query(row).replica_cpu));
     columns.integer("bytes_read", |row| Some(query(row).reads.bytes));
     columns.integer("requests", |row| Some(query(row).reads.requests));
+    columns.integer("slowest_node", |row| Some(query(row).slowest?.1.0));
+    columns.float("slowest_node_ms", |row| millis(query(row).slowest?.0));
 }
 
 pub(super) fn phase_columns<Row>(

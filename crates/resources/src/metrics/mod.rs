@@ -49,7 +49,7 @@ macro_rules! metrics {
 metrics! {
     // Queries that clients sent to this node.
     QUERIES: Counter[class, outcome] = "queries", "Queries that have ended: finished, failed, refused or cancelled";
-    QUERY_WAIT: Histogram[class] = "query_wait_seconds", "The time from a query's arrival to its end, unless it was refused or failed";
+    QUERY_WAIT: Histogram[class] = "query_wait_seconds", "The time that a query took, apart from sending its rows, unless it was refused or failed";
     QUERY_PHASES: Seconds[class, phase] = "query_phase_seconds", "The time that queries have spent in each phase";
     QUERIES_RUNNING: Gauge = "queries_running", "Queries that are waiting or running";
     LAYOUT_SCANS: Counter[table, layout] = "layout_scans", "Scans of which a layout answered all or part";
