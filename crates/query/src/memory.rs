@@ -52,6 +52,10 @@ impl QueryMemory {
 
     /// Takes `more`, unless that would fill the pool beyond `ceiling`.
     pub fn take(&self, more: usize, ceiling: usize) -> bool {
+        // A node that is about to exceed its whole budget gives more only to the small operators of panels.
+        if ceiling < self.capacity && trefoil_resources::is_exhausted() {
+            return false;
+        }
         let grow = |used: usize| used.checked_add(more).filter(|&used| used <= ceiling);
         if self.used.fetch_update(Relaxed, Relaxed, grow).is_err() {
             return false;
@@ -106,7 +110,8 @@ fn ceiling(capacity: usize, bytes: usize, can_spill: bool) -> usize {
 
 impl fmt::Display for QueryMemory {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "all of this node's queries share {}", human_readable_size(self.capacity))
+        let size = human_readable_size(self.capacity);
+        write!(f, "all of this node's queries share {size}, or less while it is near its --memory")
     }
 }
 

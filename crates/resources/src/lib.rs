@@ -18,5 +18,5 @@ mod usage;
 pub use budget::{Budget, Share};
 pub use cache::{Cache, CacheReport, cache_reports};
 pub use machine::{available_memory, page_bytes, resident_memory};
-pub use pressure::{Governor, is_short, note_worker_bytes};
+pub use pressure::{Governor, is_exhausted, is_short, note_worker_bytes};
 pub use usage::usage;

@@ -2,13 +2,14 @@
 //!
 //! The shares bound what can be counted. Much cannot be: the scratch space of flushes and merges, the dictionaries of
 //! replicas that take writes, and above all what the allocator keeps after it was freed. So a [`Governor`] is told
-//! again and again what the process really holds, and as the headroom runs out it does three things, cheapest first:
+//! again and again what the process really holds, and as the headroom runs out it does four things, cheapest first:
 //!
 //! 1. it has the allocator give back what is free, which costs page faults later;
 //! 2. it declares memory [short](is_short), so that buffers are flushed sooner and large loads go one at a time;
-//! 3. it shrinks every cache, and lets them grow again slowly once there is room.
+//! 3. it shrinks every cache, and lets them grow again slowly once there is room;
+//! 4. it declares memory [exhausted](is_exhausted), so that large queries and analysts' scans get no more.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::{Budget, Share};
@@ -23,12 +24,24 @@ const GROW_RATE: f64 = 0.05;
 const FASTEST_GROWTH: f64 = 4e9;
 const PAUSES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(1));
 
-static IS_SHORT: AtomicBool = AtomicBool::new(false);
+static PRESSURE: AtomicU8 = AtomicU8::new(Pressure::None as u8);
 static WORKER_BYTES: AtomicU64 = AtomicU64::new(0);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Pressure {
+    None,
+    Short,
+    Exhausted,
+}
 
 /// Whether the process is close to its budget, so that whatever can wait or make do with less should.
 pub fn is_short() -> bool {
-    IS_SHORT.load(Relaxed)
+    PRESSURE.load(Relaxed) >= Pressure::Short as u8
+}
+
+/// Whether it is about to exceed its budget, so that whatever can be refused without losing data should be.
+pub fn is_exhausted() -> bool {
+    PRESSURE.load(Relaxed) == Pressure::Exhausted as u8
 }
 
 /// Says how much memory the process's workers hold, which counts against its budget too.
@@ -55,15 +68,19 @@ impl Governor {
     /// Takes one look, and says how long to wait for the next. `resident` reads the process's own memory, and
     /// `purge` has the allocator give back what is free.
     pub fn step(&mut self, resident: impl Fn() -> u64, purge: impl FnOnce()) -> Duration {
-        let is_short = self.decide(|| resident() + WORKER_BYTES.load(Relaxed), purge);
-        IS_SHORT.store(is_short, Relaxed);
+        let pressure = self.decide(|| resident() + WORKER_BYTES.load(Relaxed), purge);
+        PRESSURE.store(pressure as u8, Relaxed);
         crate::cache::scale_caches(self.scale);
-        crate::metrics::MEMORY_SHORT.inc_by(if is_short { self.pause.as_secs_f64() } else { 0.0 });
+        crate::metrics::MEMORY_SHORT.inc_by(if is_short() {
+            self.pause.as_secs_f64()
+        } else {
+            0.0
+        });
         self.pause
     }
 
-    /// Sets the scale and the pause, and says whether memory is short.
-    fn decide(&mut self, used: impl Fn() -> u64, purge: impl FnOnce()) -> bool {
+    /// Sets the scale and the pause.
+    fn decide(&mut self, used: impl Fn() -> u64, purge: impl FnOnce()) -> Pressure {
         let mut headroom = self.total.saturating_sub(used());
         if headroom < 2 * self.reserve {
             purge();
@@ -77,7 +94,11 @@ impl Governor {
         self.scale = (self.scale + rate * self.pause.as_secs_f64()).clamp(LEAST_SCALE, 1.0);
         let safe = headroom.saturating_sub(self.reserve) as f64 / FASTEST_GROWTH;
         self.pause = Duration::from_secs_f64(safe).clamp(PAUSES.0, PAUSES.1);
-        headroom < self.reserve
+        match headroom {
+            _ if headroom < self.reserve / 2 => Pressure::Exhausted,
+            _ if headroom < self.reserve => Pressure::Short,
+            _ => Pressure::None,
+        }
     }
 }
 
@@ -90,27 +111,27 @@ mod tests {
     const MB: u64 = 1_000_000;
 
     /// Runs for a minute with so many megabytes that are live, in full caches, and free but not given back. Gives
-    /// the caches' scale, whether memory is short, and whether the allocator was asked.
-    fn settle(governor: &mut Governor, live: u64, cached: u64, free: u64) -> (f64, bool, bool) {
-        let (left, mut time, mut is_short) = (Cell::new(free), Duration::ZERO, false);
+    /// the caches' scale, the pressure, and whether the allocator was asked.
+    fn settle(governor: &mut Governor, live: u64, cached: u64, free: u64) -> (f64, Pressure, bool) {
+        let (left, mut time, mut pressure) = (Cell::new(free), Duration::ZERO, Pressure::None);
         while time < Duration::from_secs(60) {
             let cached = (cached as f64 * governor.scale) as u64;
-            is_short = governor.decide(|| (live + cached + left.get()) * MB, || left.set(0));
+            pressure = governor.decide(|| (live + cached + left.get()) * MB, || left.set(0));
             time += governor.pause;
         }
-        ((governor.scale * 10.0).round() / 10.0, is_short, left.get() < free)
+        ((governor.scale * 10.0).round() / 10.0, pressure, left.get() < free)
     }
 
     #[test]
     fn the_cheapest_remedy_that_is_enough_is_used_and_caches_recover() {
         let governor = &mut Governor::new(&Budget::new(1000 * MB));
         for (case, live, cached, free, expected) in [
-            ("there is room", 200, 300, 100, (1.0, false, false)),
-            ("the allocator holds it", 200, 300, 450, (1.0, false, true)),
-            ("it is close", 560, 300, 0, (1.0, true, false)),
-            ("caches must make room", 730, 300, 0, (0.5, true, false)),
-            ("nothing helps", 1200, 300, 0, (0.1, true, false)),
-            ("it is over", 200, 300, 0, (1.0, false, false)),
+            ("there is room", 200, 300, 100, (1.0, Pressure::None, false)),
+            ("the allocator holds it", 200, 300, 450, (1.0, Pressure::None, true)),
+            ("it is close", 560, 300, 0, (1.0, Pressure::Short, false)),
+            ("caches must make room", 730, 300, 0, (0.5, Pressure::Short, false)),
+            ("nothing helps", 1200, 300, 0, (0.1, Pressure::Exhausted, false)),
+            ("it is over", 200, 300, 0, (1.0, Pressure::None, false)),
         ] {
             assert_eq!(settle(governor, live, cached, free), expected, "{case}");
         }

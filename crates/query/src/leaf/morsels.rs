@@ -18,9 +18,11 @@ use datafusion::physical_plan::{
 };
 use parking_lot::Mutex;
 use trefoil_model::PartitionId;
+use trefoil_router::Class;
 use trefoil_store::Morsel;
 
 use crate::bounded::Footprint;
+use crate::bulk;
 use crate::failure::into_datafusion;
 use crate::operators::coded;
 
@@ -138,6 +140,10 @@ impl Reader {
             if self.turn_began.elapsed() > TURN {
                 tokio::task::yield_now().await;
                 self.turn_began = Instant::now();
+                // What a scan holds on its way is in no pool.
+                if bulk::class() == Class::Analyst && trefoil_resources::is_exhausted() {
+                    return resources_err!("a node that this query reads is out of memory");
+                }
             }
             if let Some(batch) = self.rest.take() {
                 return Ok(Some((self.step_of(batch)?, self)));
