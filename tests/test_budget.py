@@ -9,7 +9,7 @@ FAULT = Path(__file__).parents[1] / "scripts/fault.sh"
 
 
 def test_a_small_node_stays_within_its_memory_while_history_is_loaded_and_a_node_is_lost(up):
-    """With memory to spare, the same load takes about 700 MiB of each node."""
+    """With memory to spare, the same load takes about 600 MiB of the fullest node."""
     cluster = up(4, memory="512MiB", threads=2, grace="1s")
     fleet = ["--turbines", 400, "--history", "5m", "--panel-rate", 60, "--analyst-rate", 1]
     times = ["--warmup", "1s", "--duration", "2s", "--check-time", "1s"]
