@@ -35,7 +35,7 @@ use crate::plan::size::{self, Size};
 use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
 use crate::plan::table::UserTable;
-use crate::plan::{native, subqueries, table};
+use crate::plan::{native, subqueries, table, tag_lookup};
 use crate::stages::Staging;
 use crate::{Answer, Distribute, Snapshot, bounded};
 
@@ -123,12 +123,31 @@ impl Execution {
         let plan = self.planner().optimize(plan).map_err(from_datafusion)?;
         let sizes = self.sizes(std::slice::from_ref(&plan), &Some).await?;
         let (mut allowed, mut earlier_routes) = (self.rewrites, Vec::new());
-        let plan = loop {
-            match self.run_small_sides(plan.clone(), &sizes, allowed, &mut earlier_routes).await? {
+        let mut plan = loop {
+            let mut inputs = Vec::new();
+            let rewritten = joins::rewrite(plan.clone(), &sizes, allowed, &mut inputs);
+            let rewritten = rewritten.map_err(from_datafusion)?;
+            if !rewritten.transformed {
+                break plan;
+            }
+            let optimized = |plan| self.planner().optimize_analyzed(plan).map_err(from_datafusion);
+            for input in &mut inputs {
+                input.plan = optimized(std::mem::take(&mut input.plan))?;
+            }
+            match self.filled(optimized(rewritten.data)?, inputs, &mut earlier_routes).await? {
                 Ok(plan) => break plan,
                 Err(fewer) => allowed = fewer,
             }
         };
+        if self.rewrites > Rewrites::None {
+            let mut inputs = Vec::new();
+            let rewritten =
+                tag_lookup::rewrite(plan.clone(), &mut inputs).map_err(from_datafusion)?;
+            if rewritten.transformed {
+                plan =
+                    self.filled(rewritten.data, inputs, &mut earlier_routes).await?.unwrap_or(plan);
+            }
+        }
         let mut cursor = self.open_optimized(plan).await?;
         cursor.earlier_routes.splice(..0, earlier_routes);
         Ok(cursor)
@@ -159,24 +178,18 @@ impl Execution {
         Ok(sizes)
     }
 
-    /// Rewrites a plan's joins, runs their small sides, and fills in what those give. If their rows
-    /// are not as was assumed, this says how far the joins can be rewritten instead.
-    async fn run_small_sides(
+    /// Runs a plan's inputs, and fills in what they give. If their rows are not as was assumed, this
+    /// says how far its joins can be rewritten instead.
+    async fn filled(
         &self,
         plan: LogicalPlan,
-        sizes: &Sizes,
-        allowed: Rewrites,
+        inputs: Vec<Input>,
         routes: &mut Vec<Arc<Route>>,
     ) -> Result<Result<LogicalPlan, Rewrites>> {
-        let (mut inputs, mut outcomes) = (Vec::new(), Vec::<Vec<ScalarValue>>::new());
-        let plan = joins::rewrite(plan, sizes, allowed, &mut inputs).map_err(from_datafusion)?;
-        if !plan.transformed {
-            return Ok(Ok(plan.data));
-        }
+        let mut outcomes = Vec::<Vec<ScalarValue>>::new();
         let filled = |plan, outcomes: &[Vec<ScalarValue>]| {
-            let plan = self.planner().optimize_analyzed(plan);
             let value = |placeholder: &_| inputs::value_of(placeholder, outcomes).cloned();
-            plan.and_then(|plan| Filler::new(&value).plan(plan)).map_err(from_datafusion)
+            Filler::new(&value).plan(plan).map_err(from_datafusion)
         };
         for Input { plan, purpose } in inputs {
             let mut cursor = self.clone().open_optimized(filled(plan, &outcomes)?).await?;
@@ -193,7 +206,7 @@ impl Execution {
                 Err(fewer) => return Ok(Err(fewer)),
             }
         }
-        filled(plan.data, &outcomes).map(Ok)
+        filled(plan, &outcomes).map(Ok)
     }
 
     async fn open_optimized(self, plan: LogicalPlan) -> Result<Cursor> {

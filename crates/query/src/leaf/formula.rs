@@ -28,7 +28,7 @@ use crate::operators::coded;
 use crate::plan::states::{States, ZoneStates};
 
 /// A formula is part of every request and of every cached tile's key.
-const MAX_CODE_BYTES: usize = 1 << 20;
+const MAX_CODE_BYTES: usize = 2 << 20;
 const MAX_TEXT_CHARACTERS: usize = 200;
 /// A formula cannot be stopped within a batch, so it may make no more than this of one.
 const MAX_STEP_BYTES: usize = 32 << 20;

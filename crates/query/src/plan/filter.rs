@@ -7,6 +7,7 @@
 //!
 //! A residual that reads only tags then becomes one of the filter's [`tag_tests`], if it can.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
@@ -22,6 +23,8 @@ use crate::dialect::{POSITION, called};
 use crate::leaf::tag_tests;
 
 const NO_TIME: TimeRange = TimeRange { first: i64::MAX, last: i64::MIN };
+/// Only so many comparisons of a scan have their bounds on time found by bisection.
+const MAX_SEARCHES: usize = 32;
 
 /// Splits predicates, which must all hold, into a filter and those that remain to be checked.
 pub(crate) fn split(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, Vec<Expr>) {
@@ -33,8 +36,9 @@ pub(crate) fn split(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, 
 /// The same, but leaves among the residuals what could be tests.
 pub(crate) fn boxed(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, Vec<Expr>) {
     let (mut all, mut residual) = (Cover::everything(), Vec::new());
+    let keys = Keys { table, zone, searches: Cell::new(0) };
     for predicate in predicates.iter().flat_map(split_conjunction) {
-        let cover = Keys { table, zone }.cover(predicate);
+        let cover = keys.cover(predicate);
         if !cover.exact {
             residual.push(predicate.clone());
         }
@@ -119,6 +123,7 @@ impl Cover {
 struct Keys<'a> {
     table: &'a Table,
     zone: &'a str,
+    searches: Cell<usize>,
 }
 
 impl Keys<'_> {
@@ -169,7 +174,10 @@ impl Keys<'_> {
             return times_where(op, value).map(Cover::time);
         }
         let time = &self.table.columns[self.table.time].name;
-        Some(Cover::time(monotone::times_where(key, op, value, time, self.zone)?).loosely())
+        (self.searches.get() < MAX_SEARCHES).then_some(())?;
+        let (time, exact) = monotone::times_where(key, op, value, time, self.zone)?;
+        self.searches.set(self.searches.get() + 1);
+        Some(Cover { exact, ..Cover::time(time) })
     }
 
     fn any_of(&self, key: &Expr, values: &[&ScalarValue]) -> Option<Cover> {

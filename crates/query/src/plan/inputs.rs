@@ -41,7 +41,7 @@ pub(crate) struct Input {
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Purpose {
-    /// The value in its only row.
+    /// The values in its only row.
     Value,
     /// Each column as an array, in the order of the first `keys` of them. Rows with a null key are
     /// left out. A key that is there twice counts once, unless it `must_be_unique`.
@@ -102,7 +102,7 @@ impl Purpose {
     /// What comes of an input's rows.
     pub fn outcome(&self, rows: &RecordBatch) -> Result<Outcome> {
         Ok(match self {
-            Self::Value => Ok(vec![only_value(rows.column(0))?]),
+            Self::Value => Ok(rows.columns().iter().map(only_value).collect::<Result<_>>()?),
             &Self::Lookup { keys, must_be_unique } => {
                 let (rows, has_repeats) = by_keys(rows, keys)?;
                 if must_be_unique && has_repeats {

@@ -32,6 +32,7 @@ pub(crate) mod statement;
 pub(crate) mod states;
 pub(crate) mod subqueries;
 pub(crate) mod table;
+pub(crate) mod tag_lookup;
 mod tag_set;
 
 use std::sync::Arc;

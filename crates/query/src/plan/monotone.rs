@@ -4,18 +4,17 @@
 //! enough to know that the expression never decreases as time goes on: then bisection, running the
 //! expression itself, finds where the comparison changes its mind.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use datafusion::common::{DFSchema, ScalarValue};
-use datafusion::logical_expr::execution_props::ExecutionProps;
-use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, Operator, binary_expr, lit};
-use datafusion::physical_expr::create_physical_expr;
 use trefoil_model::TimeRange;
 use trefoil_scalar::Zone;
 
+use crate::bounded::{self, Footprint};
 use crate::dialect::called;
 
 /// The years 1970 to 2200, in which no unit of time overflows. No bound is found outside them.
@@ -25,14 +24,15 @@ const PROBES: i64 = 16;
 /// Where clocks are put back, local time does decrease, though never by more than this.
 const CLOCK_CHANGE: i64 = 86_400_000_000;
 
-/// A range that holds every time at which `expr op value` is true, if one can be found.
+/// A range that holds every time at which `expr op value` is true, if one can be found, and whether it
+/// holds no other.
 pub(super) fn times_where(
     expr: &Expr,
     op: Operator,
     value: &ScalarValue,
     time: &str,
     zone: &str,
-) -> Option<TimeRange> {
+) -> Option<(TimeRange, bool)> {
     let ty = DataType::Timestamp(TimeUnit::Microsecond, Some(zone.into()));
     let schema = DFSchema::try_from(Schema::new(vec![Field::new(time, ty, false)])).ok()?;
     let mut rising = Rising { schema: &schema, zone, zones: Vec::new(), shifts: false };
@@ -40,9 +40,15 @@ pub(super) fn times_where(
         return None;
     }
 
-    let turns = |op| first_true(&binary_expr(expr.clone(), op, lit(value.clone())), &schema, zone);
-    let from = |op| turns(op).map_or(i64::MIN, |time| time - rising.slack(time));
-    let until = |op| turns(op).map_or(i64::MAX, |time| time - 1 + rising.slack(time));
+    let is_exact = Cell::new(true);
+    let turns = |op| {
+        let turn = first_true(&binary_expr(expr.clone(), op, lit(value.clone())), &schema, zone);
+        let turn = turn.map(|time| (time, rising.slack(time)));
+        is_exact.set(is_exact.get() && matches!(turn, Some((_, 0))));
+        turn
+    };
+    let from = |op| turns(op).map_or(i64::MIN, |(time, slack)| time - slack);
+    let until = |op| turns(op).map_or(i64::MAX, |(time, slack)| time - 1 + slack);
     let (first, last) = match op {
         Operator::Gt | Operator::GtEq => (from(op), i64::MAX),
         Operator::Lt => (i64::MIN, until(Operator::GtEq)),
@@ -50,14 +56,14 @@ pub(super) fn times_where(
         Operator::Eq => (from(Operator::GtEq), until(Operator::Gt)),
         _ => return None,
     };
-    Some(TimeRange { first, last })
+    Some((TimeRange { first, last }, is_exact.get()))
 }
 
 /// The time at which a predicate that is false at first becomes true for good.
 fn first_true(predicate: &Expr, schema: &DFSchema, zone: &str) -> Option<i64> {
-    let context = PhysicalPlanningContext::default();
-    let predicate =
-        create_physical_expr(predicate, schema, &ExecutionProps::new(), &context).ok()?;
+    let predicate = bounded::lower(predicate, schema)?;
+    // This may be in a node.
+    Footprint::default().add(&predicate, schema.as_arrow())?;
     let (mut low, mut high) = (SEARCHED.first, SEARCHED.last);
     while high - low > 1 {
         let times: Vec<i64> = (0..=PROBES).map(|i| low + (high - low) * i / PROBES).collect();

@@ -1,6 +1,6 @@
 //! A query's text, with the literals of its conditions taken out.
 //!
-//! This reads only tokens. Each literal in a `WHERE`, `ON` or `VALUES` clause is replaced by a
+//! This reads only tokens. Each literal in a `WHERE`, `ON` or `VALUES` clause, and each date, is replaced by a
 //! [blank](crate::dialect::typing::blanks), which the planner types just as it would the literal but
 //! cannot see into. Which literals are taken out therefore decides how widely a plan is shared, and
 //! never what it means. Where the grammar needs a literal, the text fails to parse and has no template.
@@ -24,6 +24,7 @@ const CLAUSES: &str =
 /// The words whose brackets hold the modifiers of a type.
 const TYPES: &str =
     "numeric decimal varchar char character varying float time timestamp timestamptz";
+const DATE: &str = "0000-00-00";
 const UNITS: &str = "year month week day hour minute second";
 
 /// What queries that can share a plan have in common, and what one of them has of its own.
@@ -76,13 +77,15 @@ impl Shape {
                     parameters.push(parameter);
                     None
                 }
-                _ if !is_condition || sql[..start].ends_with(is_prefix) => None,
-                Token::Text(literal) if sql[start..].starts_with('\'') => {
+                _ if sql[..start].ends_with(is_prefix) => None,
+                Token::Text(literal)
+                    if sql[start..].starts_with('\'') && (is_condition || is_date(literal)) =>
+                {
                     let has_unit = is_among(UNITS, &lexer.peek().ok()?);
                     (!has_unit).then_some((Blank::Text, &**literal))
                 }
                 // A number's sign is part of it, and decides its type.
-                &Token::Number(digits) if !is_signed && !lexer.touches_word() => {
+                &Token::Number(digits) if is_condition && !is_signed && !lexer.touches_word() => {
                     blank_for(digits).map(|blank| (blank, digits))
                 }
                 _ => None,
@@ -111,6 +114,13 @@ fn is_among(words: &str, token: &Token) -> bool {
 /// Whether a character, just before a literal, may make another kind of it, as in `x'1F'` or `U&'a'`.
 fn is_prefix(character: char) -> bool {
     character.is_alphanumeric() || "_&\"'".contains(character)
+}
+
+/// Whether a text begins as a dashboard's times do. Those change with each refresh, wherever they are.
+fn is_date(text: &str) -> bool {
+    let fits =
+        |(form, byte): (u8, u8)| if form == b'0' { byte.is_ascii_digit() } else { byte == form };
+    text.len() >= DATE.len() && DATE.bytes().zip(text.bytes()).all(fits)
 }
 
 fn blank_for(digits: &str) -> Option<Blank> {
@@ -146,6 +156,10 @@ mod tests {
                 "6",
             ),
             ("select 1 where a = e'a' and b = x'1F' and c = $$c$$ and d > interval '1' day", ""),
+            (
+                "select '2027-01-05T00:00', '2027' from r where t > '2027-01-05T00:00'",
+                "2027-01-05T00:00",
+            ),
             ("select 1 where /* 'a' */ t > timestamptz 'b' -- 3", "b"),
         ] {
             assert_eq!(Shape::of(sql).unwrap().literals.join(" "), literals, "{sql}");

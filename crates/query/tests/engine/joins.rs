@@ -108,6 +108,18 @@ const QUERIES: &[(&str, bool)] = &[
     ),
     (
         "SELECT site, n, total FROM (SELECT site, count(*) n FROM readings GROUP BY 1) a, (SELECT count(*) total FROM readings WHERE turbine > ?) b",
+        false,
+    ),
+    (
+        "WITH b AS (SELECT timestamptz '2030-01-01 00:09:5?' AS since, 's1' AS name) SELECT name, count(*) FROM readings JOIN b ON sensor = name WHERE time > since GROUP BY 1",
+        false,
+    ),
+    (
+        "SELECT count(*), max(most) FROM (SELECT max(rating) most FROM assets WHERE farm = 'f?') a, readings WHERE value < most",
+        false,
+    ),
+    (
+        "SELECT site, n, total FROM (SELECT site, count(*) n FROM readings GROUP BY 1) a, (SELECT region, count(*) total FROM readings WHERE turbine > ? GROUP BY 1) b",
         true,
     ),
 ];

@@ -48,11 +48,11 @@ async fn predicates_become_filters_that_lose_no_row() {
         ("time >= to_timestamp(1893456540)", from_9, EXACT),
         ("time >= date_trunc('minute', now()) - interval '1 minute'", from_9, EXACT),
         ("time >= date '2030-01-01'", "time >= '2030-01-01T00:00:00Z'", EXACT),
-        ("date_bin('1 minute', time) > '2030-01-01T00:08:00Z'", from_9, !EXACT),
-        ("date_trunc('minute', time) < '2030-01-01T00:08:30Z'", until_9, !EXACT),
-        ("floor(extract(epoch from time) / 60) * 60 >= 1893456500", from_9, !EXACT),
-        ("extract(epoch from time) >= 1893456540", from_9, !EXACT),
-        ("time + interval '1 minute' >= '2030-01-01T00:10:00Z'", from_9, !EXACT),
+        ("date_bin('1 minute', time) > '2030-01-01T00:08:00Z'", from_9, EXACT),
+        ("date_trunc('minute', time) < '2030-01-01T00:08:30Z'", until_9, EXACT),
+        ("floor(extract(epoch from time) / 60) * 60 >= 1893456500", from_9, EXACT),
+        ("extract(epoch from time) >= 1893456540", from_9, EXACT),
+        ("time + interval '1 minute' >= '2030-01-01T00:10:00Z'", from_9, EXACT),
         ("extract(second from time) >= 30", "none", !EXACT),
     ] {
         let sql = format!("SELECT count(*) FROM readings WHERE {predicate}");

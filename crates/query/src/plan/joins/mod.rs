@@ -134,6 +134,11 @@ impl Rewriter<'_> {
                 return Ok(Transformed::yes(LogicalPlan::Join(join)));
             }
         }
+        for is_left_small in [false, true] {
+            if let Some(plan) = self.as_constants(&Sides::of(&join, is_left_small))? {
+                return Ok(Transformed::yes(plan));
+            }
+        }
         // The left side comes first, since a subquery that it has pruned may still become a filter.
         for is_left_small in [true, false] {
             let sides = Sides::of(&join, is_left_small);
@@ -155,6 +160,39 @@ impl Rewriter<'_> {
             }
         }
         Ok(Transformed::new_transformed(LogicalPlan::Join(join), is_changed))
+    }
+
+    /// An inner join to just one row, such as a CTE of a dashboard's bounds, with constants for that row.
+    fn as_constants(&mut self, sides: &Sides) -> Result<Option<LogicalPlan>> {
+        let Sides { join, small, large, keys, kind } = sides;
+        let is_one_row = match inline::source(small) {
+            LogicalPlan::EmptyRelation(empty) => empty.produce_one_row,
+            LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
+            _ => false,
+        };
+        let is_plain = |ty: &DataType| bounded::is_fixed(ty) || ty.is_string();
+        let qualifies = is_one_row
+            && *kind == JoinType::Inner
+            && self.allowed >= Rewrites::Filters
+            && (keys.is_empty() || join.null_equality == NullEquality::NullEqualsNothing)
+            && small.schema().fields().iter().all(|field| is_plain(field.data_type()));
+        if !qualifies {
+            return Ok(None);
+        }
+        let input = self.add(Input { plan: LogicalPlan::clone(small), purpose: Purpose::Value });
+        let value = |column: Column| match small.schema().maybe_index_of_column(&column) {
+            Some(at) => {
+                let value = reference(input, at, small.schema().field(at).data_type().clone());
+                value.alias_qualified(column.relation, column.name)
+            }
+            None => column.into(),
+        };
+        let values = join.schema.columns().into_iter().map(value).collect();
+        let plan =
+            Arc::new(LogicalPlan::Projection(Projection::try_new(values, Arc::clone(large))?));
+        let equalities = keys.iter().map(|&(own, other)| own.clone().eq(other.clone()));
+        let condition = conjunction(equalities.chain(join.filter.clone()));
+        Ok(Some(Arc::unwrap_or_clone(condition.map_or(Ok(plan.clone()), |it| filter(&plan, it))?)))
     }
 
     /// The join as a filter and a projection of its large side, if it can be one.
