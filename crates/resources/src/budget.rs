@@ -35,9 +35,9 @@ shares! {
     Log "log" 5 Some(512 * MIB), "log entries that are recent, or on their way to the disk and to peers";
     Replicas "replicas" 5 Some(6 * GIB), "what every replica keeps, even when it is idle";
     Tiles "tiles" 16 None, "cached partial aggregates";
-    Indexes "indexes" 9 None, "cached parts of segments' indexes";
-    Dictionaries "dictionaries" 7 None, "cached series dictionaries of idle replicas";
-    Plans "plans" 2 Some(256 * MIB), "cached plans, statement types and routing estimates";
+    Indexes "indexes" 8 None, "cached parts of segments' indexes";
+    Dictionaries "dictionaries" 6 None, "cached series dictionaries of idle replicas";
+    Plans "plans" 4 Some(GIB), "cached plans, statement types and routing estimates";
     Runtime "runtime" 16 Some(8 * GIB), "code, stacks, scratch space, and what the allocator has yet to give back";
 }
 

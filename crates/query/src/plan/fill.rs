@@ -117,6 +117,13 @@ impl<'a> Filler<'a> {
                         return Some(if decides { side } else { other }.as_ref().clone());
                     }
                 }
+                // A list of placeholders was split up, and is looked up sooner than compared.
+                if *op == Operator::Or
+                    && let Some(((value, some), (same, others))) = listed(left).zip(listed(right))
+                    && value == same
+                {
+                    return Some(value.clone().in_list([some, others].concat(), false));
+                }
             }
             _ => {}
         }
@@ -154,6 +161,22 @@ impl<'a> Filler<'a> {
         let items = (0..items.len()).map(item).collect::<Option<_>>()?;
         Some(value.clone().in_list(items, quantifier == "all"))
     }
+}
+
+/// A column and some texts or integers, if a test is just whether it is among those.
+fn listed(test: &Expr) -> Option<(&Expr, &[Expr])> {
+    let (value, items) = match test {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
+            (&**left, std::slice::from_ref(&**right))
+        }
+        Expr::InList(list) if !list.negated => (&*list.expr, &list.list[..]),
+        _ => return None,
+    };
+    let is_plain = |it: &ScalarValue| {
+        !it.is_null() && (it.data_type().is_string() || it.data_type().is_integer())
+    };
+    let are_plain = items.iter().all(|item| item.as_literal().is_some_and(is_plain));
+    (are_plain && matches!(value, Expr::Column(_))).then_some((value, items))
 }
 
 /// The value of an operation on constants. One that fails is left to fail if a row ever reaches it.

@@ -90,9 +90,9 @@ impl PlanCache {
     pub fn new() -> Self {
         let sixteenth = Share::Plans.bytes() / 16;
         Self {
-            templates: Cache::new("templates", Share::Plans, 5 * sixteenth, 8 << 10),
-            descriptions: Cache::new("statement_types", Share::Plans, sixteenth, 2 << 10),
-            runs: super::RunCaches::new(4 * sixteenth, 2 * sixteenth),
+            templates: Cache::new("templates", Share::Plans, 4 * sixteenth, 8 << 10),
+            descriptions: Cache::new("statement_types", Share::Plans, sixteenth / 2, 2 << 10),
+            runs: super::RunCaches::new(4 * sixteenth, sixteenth, 3 * sixteenth / 2),
         }
     }
 

@@ -66,6 +66,8 @@ pub(super) struct Compiled {
     pub steps: Steps,
     /// The buckets of its only scan, if it needs only some.
     pub end_buckets: Option<EndBuckets>,
+    /// The least estimate of its scans' rows at which its steps have had too much to do.
+    pub too_many_rows: AtomicU64,
 }
 
 impl Fragment {
@@ -142,7 +144,12 @@ impl Fragment {
         });
         let plan = plan.ok()?;
         let steps = Steps::of(&plan, states, variant.native)?;
-        Some(Compiled { tests, steps, end_buckets: EndBuckets::of(&plan) })
+        Some(Compiled {
+            tests,
+            steps,
+            end_buckets: EndBuckets::of(&plan),
+            too_many_rows: u64::MAX.into(),
+        })
     }
 }
 

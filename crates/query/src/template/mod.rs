@@ -20,6 +20,7 @@ mod fragment;
 mod reader;
 mod run;
 mod shape;
+mod small_tables;
 mod steps;
 
 use std::sync::Arc;

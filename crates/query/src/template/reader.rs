@@ -1,14 +1,13 @@
 //! Reads the leaves of one compiled fragment from the replicas, and finishes it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::physical_plan::ExecutionPlan;
-use futures::TryStreamExt;
 use futures::future::try_join_all;
 use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Grouping, Result, TimeRange};
@@ -16,13 +15,12 @@ use trefoil_router::Kind;
 
 use super::Arguments;
 use super::fragment::Compiled;
-use super::steps::{Leaf, Scanned};
+use super::small_tables::SmallTables;
+use super::steps::Leaf;
 use crate::execution::{Execution, needs_worker};
-use crate::failure::from_datafusion;
-use crate::leaf::{FEW_GROUPS, Groups, LeafExec, Route, Source};
+use crate::leaf::{FEW_GROUPS, Groups, Route};
 use crate::plan::buckets::EndBuckets;
 use crate::plan::fill::{Filler, has_placeholder};
-use crate::plan::states::ZoneStates;
 use crate::plan::table::UserTable;
 use crate::plan::{inputs, native};
 use crate::{Answer, bounded};
@@ -44,6 +42,7 @@ pub(super) struct Reader<'a> {
     pub arguments: &'a Arguments,
     pub execution: &'a Execution,
     pub compiled: Arc<Compiled>,
+    pub tables: Option<&'a SmallTables>,
     /// Whether the store is offered the aggregates.
     pub native: bool,
 }
@@ -122,6 +121,12 @@ impl Reader<'_> {
                 _ => {}
             }
         }
+        // What it would read has once been too much, and the worker would only read it again.
+        let scanned_rows = routes.iter().map(|route| route.rows).fold(0, u64::saturating_add);
+        let too_many = self.compiled.too_many_rows.load(Relaxed);
+        if scanned_rows > too_many - too_many / 8 {
+            return Err(needs_worker());
+        }
         let mut chains = Vec::new();
         for leaf in &steps.leaves {
             let Leaf::Chain(plan) = leaf else { continue };
@@ -131,11 +136,13 @@ impl Reader<'_> {
         }
         let class = host.proceed(Some(self.arguments.snapshot.stamp), &routes, Some(kind)).await?;
         let (compiled, arguments) = (self.compiled.clone(), self.arguments.clone());
-        let (threads, states) = (bulk.clone(), self.execution.states.clone());
+        let (execution, tables) = (self.execution.clone(), self.tables.cloned());
         let work = async move {
             let reads = compiled.steps.routed().zip(&routes);
             let read = try_join_all(
-                reads.map(|((_, leaf), route)| read(leaf, route, &states)).collect::<Vec<_>>(),
+                reads
+                    .map(|((_, leaf), route)| read(leaf, route, &execution, tables.as_ref()))
+                    .collect::<Vec<_>>(),
             )
             .await?;
             let Some(read) = Option::<Vec<_>>::from_iter(read) else { return Ok(None) };
@@ -143,10 +150,13 @@ impl Reader<'_> {
             let are_few = batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= FEW_GROUPS;
             let finish = async move {
                 let rows = compiled.steps.run(batches, &|it| arguments.value(it), are_few);
+                if !are_few && rows.as_ref().is_err_and(|error| *error == needs_worker()) {
+                    compiled.too_many_rows.fetch_min(scanned_rows, Relaxed);
+                }
                 drop(read);
                 rows
             };
-            if are_few { finish.await } else { threads.run(finish).await }.map(Some)
+            if are_few { finish.await } else { execution.bulk.run(finish).await }.map(Some)
         };
         bulk.run_as(class, work).await
     }
@@ -177,26 +187,15 @@ impl Reader<'_> {
 async fn read(
     leaf: &Leaf,
     route: &Route,
-    states: &ZoneStates,
+    execution: &Execution,
+    tables: Option<&SmallTables>,
 ) -> Result<Option<(RecordBatch, Option<Groups>)>> {
     match leaf {
         Leaf::Groups(table) => {
             let groups = route.groups(&table.grouping, &table.schema).await?;
             Ok(groups.map(|groups| (groups.batch.clone(), Some(groups))))
         }
-        Leaf::Scan(scan) => Ok(Some((Box::pin(scanned(scan, route, states)).await?, None))),
+        Leaf::Scan(scan) => Ok(Some((Box::pin(scan.read(route, execution, tables)).await?, None))),
         Leaf::Chain(_) | Leaf::Constant(_) => Err(needs_worker()),
-    }
-}
-
-async fn scanned(scan: &Scanned, route: &Route, states: &ZoneStates) -> Result<RecordBatch> {
-    let (filter, columns, zone) = (route.filter.clone(), scan.columns.clone(), states.zone.clone());
-    let source = Source { stamp: route.stamp, filter, columns, zone };
-    let leaf = LeafExec::new(source, scan.fragment.clone(), route, 1);
-    let batches = leaf.execute(0, states.task.clone()).map_err(from_datafusion)?;
-    match inputs::collect(&leaf.schema(), batches.map_err(from_datafusion)).await {
-        // The other ways of running it can start again.
-        Err(_) if route.tally.get().interrupted => Err(needs_worker()),
-        rows => rows?.ok_or_else(needs_worker),
     }
 }

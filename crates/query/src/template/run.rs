@@ -14,6 +14,7 @@ use trefoil_scalar::Zone;
 use super::cache::ENTRY_BYTES;
 use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
+use super::small_tables::SmallTables;
 use super::{Draft, Shape, Template, are_current, entry_of};
 use crate::dialect::typing::blanks;
 use crate::execution::{Execution, needs_worker};
@@ -53,6 +54,7 @@ pub(crate) struct RunCaches {
     compiled: Cache<Variant, Option<Arc<Compiled>>>,
     /// The outcomes of inputs, each with the stamp at which it was read.
     outcomes: Cache<InputKey, (Stamp, Outcome)>,
+    tables: SmallTables,
 }
 
 /// All that an input's outcome depends on, but for the rows in its partitions. The panels of a
@@ -68,10 +70,11 @@ struct InputKey {
 }
 
 impl RunCaches {
-    pub fn new(compiled_bytes: u64, outcome_bytes: u64) -> Self {
+    pub fn new(compiled_bytes: u64, outcome_bytes: u64, table_bytes: u64) -> Self {
         Self {
             compiled: Cache::new("compiled_plans", Share::Plans, compiled_bytes, 8 << 10),
             outcomes: Cache::new("subquery_results", Share::Plans, outcome_bytes, 8 << 10),
+            tables: SmallTables::new(table_bytes),
         }
     }
 }
@@ -262,7 +265,8 @@ impl Run<'_> {
             }
             let (arguments, execution, native) =
                 (&self.arguments, &*self.execution, variant.native);
-            let reader = Reader { arguments, execution, compiled, native };
+            let tables = self.caches.map(|it| &it.tables);
+            let reader = Reader { arguments, execution, compiled, tables, native };
             if let Some(rows) = reader.rows(&mut scans).await? {
                 return Ok(rows);
             }

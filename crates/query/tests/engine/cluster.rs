@@ -72,6 +72,11 @@ pub struct World {
 }
 
 impl World {
+    /// Moves the stamps on.
+    pub fn pass(&self, time: Duration) {
+        self.clock.fetch_add(time.as_micros() as i64, SeqCst);
+    }
+
     fn link(&self, node: NodeId) -> &Link {
         &self.links.get().unwrap()[node.0 as usize - 1]
     }

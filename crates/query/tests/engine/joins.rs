@@ -1,6 +1,7 @@
 //! A join whose small side is run first has the rows of the join as it is written.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{
     ArrayRef, Float64Array, Int32Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
@@ -209,4 +210,26 @@ async fn a_subquery_is_read_again_only_after_a_write_to_its_table_or_at_an_older
     }
     let pinned = Settings { snapshot: before, ..Settings::default() };
     assert_eq!(cluster.try_rows(sql, &pinned).await.unwrap(), ["3"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_quiet_small_table_is_filtered_by_the_node_until_it_is_written_to() {
+    let cluster = with_assets().await;
+    let ask = async |farm: &str| {
+        let sql = format!(
+            "SELECT turbine FROM assets WHERE farm IN ('{farm}', 'none') AND rating > 2 ORDER BY 1"
+        );
+        let rows = cluster.rows(&sql).await.join(" ");
+        let last = "SELECT blocks > 0 FROM system.queries WHERE state <> 'running' ORDER BY id DESC LIMIT 1";
+        (rows, cluster.rows(last).await == ["true"])
+    };
+    cluster.world.pass(Duration::from_secs(10));
+    assert_eq!(ask("f0").await, ("2 3".into(), true));
+    assert_eq!(ask("f1").await, ("4 5 7".into(), true));
+    assert_eq!(ask("f0").await, ("2 3".into(), false));
+    write_assets(&cluster, 0..6, 99).await;
+    assert_eq!(ask("f0").await, ("2 3 4 5".into(), true));
+    cluster.world.pass(Duration::from_secs(10));
+    assert_eq!(ask("f1").await, ("7".into(), true));
+    assert_eq!(ask("f0").await, ("2 3 4 5".into(), false));
 }

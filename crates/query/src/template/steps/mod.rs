@@ -19,10 +19,10 @@ use arrow::compute::{
 use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr, TableScan};
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::ExecutionPlan;
 
+use super::small_tables::Scanned;
 use crate::bounded::{self, Footprint};
 use crate::execution::needs_worker;
 use crate::failure::{from_datafusion, into_datafusion};
@@ -58,23 +58,6 @@ pub(super) enum Leaf {
     /// A bounded chain that reduces one scan. DataFusion plans it for each run, and pushes it down.
     Chain(LogicalPlan),
     Constant(RecordBatch),
-}
-
-/// The rows of a scan that pass its residual predicates.
-pub(super) struct Scanned {
-    number: usize,
-    /// The table's columns that the fragment reads.
-    pub columns: Vec<usize>,
-    pub fragment: Arc<dyn ExecutionPlan>,
-}
-
-impl Scanned {
-    fn of(scan: &TableScan) -> Option<Self> {
-        let table = UserTable::of(scan).filter(|_| scan.fetch.is_none())?;
-        let (columns, fragment) =
-            table.filtered(scan.projection.as_ref(), &scan.filters, |_, rows| rows).ok()?;
-        bounded::operators(&fragment).map(|_| Self { number: table.place, columns, fragment })
-    }
 }
 
 enum Step {
@@ -143,14 +126,14 @@ impl Steps {
     pub fn routed(&self) -> impl Iterator<Item = (usize, &Leaf)> {
         self.leaves.iter().filter_map(|leaf| match leaf {
             Leaf::Groups(table) => Some((table.rows.place, leaf)),
-            Leaf::Scan(scan) => Some((scan.number, leaf)),
+            Leaf::Scan(scan) => Some((scan.place, leaf)),
             Leaf::Chain(_) | Leaf::Constant(_) => None,
         })
     }
 
     /// The most rows that may be expected to pass a scan's filter, if they are to be gathered whole.
     pub fn most_rows(&self, scan: &Scanned) -> u64 {
-        let gives_all = scan.fragment.children().is_empty();
+        let gives_all = !scan.has_predicates();
         (if gives_all && self.stream.is_some() { FEW_GROUPS } else { MAX_ROWS }) as u64
     }
 
