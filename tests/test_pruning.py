@@ -207,3 +207,19 @@ def test_a_condition_on_tags_fails_only_for_a_series_whose_rows_are_read(shared_
         assert shared_cluster.sql(f"{query} AND time < '{at(9)}'") == [(1,)]
         with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="eight"):
             shared_cluster.sql(query)
+
+
+def test_a_cached_subquery_follows_inserts_corrections_and_deletes(shared_cluster):
+    node = shared_cluster.node(1)
+    node.sql("CREATE TABLE loads (time timestamptz, name text, v int, PRIMARY KEY (time, name))")
+    node.sql("CREATE TABLE owners (time timestamptz, name text, team text, PRIMARY KEY (time, name))")
+    node.sql(f"INSERT INTO loads SELECT '{FROM}', 'n' || n, 1 << n FROM generate_series(0, 29) AS n")
+    query = "SELECT sum(v) FROM loads WHERE name IN (SELECT name FROM owners WHERE team = 'ours')"
+    for change, expected in [
+        (f"INSERT INTO owners VALUES ('{FROM}', 'n0', 'ours'), ('{FROM}', 'n1', 'ours')", 3),
+        (f"INSERT INTO owners VALUES ('{FROM}', 'n1', 'theirs')", 1),
+        (f"INSERT INTO owners VALUES ('{at(-3 * 86400)}', 'n2', 'ours')", 5),
+        ("DELETE FROM owners WHERE name = 'n0'", 4),
+    ]:
+        shared_cluster.node(2).sql(change)
+        assert [node.value(query) for _ in range(3)] == [expected] * 3, change

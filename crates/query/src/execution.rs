@@ -16,7 +16,7 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp};
 use trefoil_router::{Class, Kind};
 
 use crate::bulk::{self, Bulk};
@@ -113,6 +113,15 @@ impl Execution {
             Ok(batch.map(names::unmarked_rows).transpose()?.map(|batch| (batch, cursor)))
         };
         Answer { schema, batches: stream::try_unfold(cursor, next).boxed() }
+    }
+
+    /// A stamp since which the rows of some partitions have been what the query's snapshot sees. There
+    /// is none if the query is to use no earlier results.
+    pub fn unchanged_since(&self, partitions: &[PartitionId]) -> Option<Stamp> {
+        let Snapshot { stamp, catalog } = self.snapshot.as_ref()?;
+        // A forced recovery may lose rows without any write.
+        let after_recovery = Stamp(catalog.recovered.0.saturating_add(1));
+        Some(self.host.last_write(partitions, *stamp)?.max(after_recovery))
     }
 
     fn planner(&self) -> Planner<'_> {

@@ -135,7 +135,10 @@ impl<'a> Filler<'a> {
             return self.as_list(expr);
         }
         self.operations += 1;
-        (self.operations <= MAX_OPERATIONS && !expr.is_volatile()).then(|| evaluate(expr))?.map(lit)
+        let may_go_on = self.operations <= MAX_OPERATIONS && self.bytes <= MAX_BYTES;
+        let value = (may_go_on && !expr.is_volatile()).then(|| evaluate(expr))??;
+        self.bytes += bounded::constant_bytes(&value);
+        Some(lit(value))
     }
 
     /// `x = ANY (array)` as `x IN (...)`, which prunes, and is looked up where the array is searched.

@@ -208,20 +208,19 @@ impl Run<'_> {
         purpose: &Purpose,
         scans: &Scans,
     ) -> Option<(InputKey, Stamp)> {
-        let Arguments { snapshot, zone, .. } = &self.arguments;
         let is_lasting =
             |it: &Placeholder| !["$now", "$trefoil_snapshot"].contains(&it.id.as_str());
         fragment.placeholders.iter().all(is_lasting).then_some(())?;
         let matching = scans.entries.iter().zip(&scans.filters);
         let partitions = matching.flat_map(|(entry, filter)| entry.partitions_matching(filter));
         let partitions: Vec<_> = partitions.map(|partition| partition.id).collect();
-        let last_write = self.execution.host.last_write(&partitions, snapshot.stamp)?;
+        let last_write = self.execution.unchanged_since(&partitions)?;
         let values = fragment.placeholders.iter().map(|it| self.arguments.value(it));
         let key = InputKey {
             plan: fragment.plan.clone(),
             scans: fragment.scans.clone(),
             purpose: purpose.clone(),
-            zone: zone.0.clone(),
+            zone: self.arguments.zone.0.clone(),
             values: values.collect::<Option<_>>()?,
             partitions,
         };

@@ -98,7 +98,7 @@ impl Scanned {
             (Filter { bands: route.filter.bands.clone(), ..Filter::default() }, route.stamp);
         let partitions: Vec<_> = route.targets.iter().map(|target| target.partition).collect();
         let last_write = (route.filter == all && !partitions.is_empty())
-            .then(|| execution.host.last_write(&partitions, stamp));
+            .then(|| execution.unchanged_since(&partitions));
         let Some(last_write) = last_write.flatten().filter(|it| it.0 <= stamp.0 - QUIET) else {
             return Ok(None);
         };

@@ -85,7 +85,7 @@ impl World {
         Stamp(NOW + self.clock.fetch_add(1, SeqCst))
     }
 
-    fn change(&self, change: Change) -> Result<()> {
+    pub fn change(&self, change: Change) -> Result<()> {
         Arc::make_mut(&mut self.catalog.lock()).apply(self.stamp(), &change)
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use arrow::array::{
     ArrayRef, Float64Array, Int32Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
 };
+use trefoil_catalog::Change;
 use trefoil_model::{Column, ColumnType, Rows, Table, TableDefinition};
 use trefoil_query::Settings;
 
@@ -210,6 +211,10 @@ async fn a_subquery_is_read_again_only_after_a_write_to_its_table_or_at_an_older
     }
     let pinned = Settings { snapshot: before, ..Settings::default() };
     assert_eq!(cluster.try_rows(sql, &pinned).await.unwrap(), ["3"]);
+    assert_eq!(cluster.rows(sql).await, ["6"]);
+    // A forced recovery may have lost rows.
+    cluster.world.change(Change::Recover).unwrap();
+    assert_eq!((cluster.rows(sql).await, scans().await), (vec!["6".into()], true));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
