@@ -76,13 +76,7 @@ impl Cluster {
         let mode = if connection.is_encrypted { SslMode::Require } else { SslMode::Disable };
         login.postgres.ssl_mode(mode);
         let first = Self::of(vec![Node::new(given, String::new())], login.clone());
-        let sql = match std::env::var_os("TREFOIL_BARE_VOTERS") {
-            None => "SELECT postgres_address, flight_address FROM system.nodes ORDER BY node",
-            Some(_) => {
-                "SELECT postgres_address, flight_address FROM system.nodes \
-                 WHERE NOT catalog_voter ORDER BY node"
-            }
-        };
+        let sql = "SELECT postgres_address, flight_address FROM system.nodes ORDER BY node";
         let reply = Pool::new(first, 1).ask(sql).await.context("finding the nodes")?;
         let node =
             |row: Record| Some(Node::new(row.get("postgres_address")?, row.get("flight_address")?));

@@ -122,19 +122,7 @@ impl Batcher {
     fn route(&mut self, catalog: &Catalog) -> Arc<StampRoute> {
         self.route.take_if(|(version, _)| *version != catalog.version);
         let (me, group) = (self.client.leaders.peers.me.node, self.client.stamp_group);
-        let work_out = || {
-            let mut route = catalog.stamp_route(me, self.tier, group);
-            if super::has_bare_voters() && (self.tier > 0 || !route.proxies.is_empty()) {
-                let leader = self.client.leaders.guess(&Electorate::from(catalog));
-                let voters = catalog.voters.iter().map(|voter| voter.node);
-                let mut proxies =
-                    Vec::from_iter(voters.filter(|&it| it != leader && self.tier == 0));
-                let turn = (me.0 as usize).checked_rem(proxies.len()).unwrap_or(0);
-                proxies.rotate_left(turn);
-                route = StampRoute { proxies, ..StampRoute::default() };
-            }
-            (catalog.version, route.into())
-        };
+        let work_out = || (catalog.version, catalog.stamp_route(me, self.tier, group).into());
         self.route.get_or_insert_with(work_out).1.clone()
     }
 

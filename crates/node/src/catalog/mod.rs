@@ -13,11 +13,3 @@ mod timekeeper;
 pub(crate) mod voter;
 pub(crate) mod windows;
 pub(crate) mod witness;
-
-/// Whether the catalog's voters are to hold no replicas, and to be the proxies for stamps. This is a
-/// switch for comparing designs.
-fn has_bare_voters() -> bool {
-    static IS_SET: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("TREFOIL_BARE_VOTERS").is_some());
-    *IS_SET
-}

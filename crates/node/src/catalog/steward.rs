@@ -51,11 +51,7 @@ impl Steward {
         let (mut seen, mut unfinished) = (Arc::<Catalog>::default(), BTreeSet::new());
         while self.voter.role().1 {
             let catalog = self.catalog.copy.get();
-            let mut health =
-                absences.observe(self.silent_nodes(&catalog), Instant::now(), self.grace);
-            if super::has_bare_voters() && catalog.voters.len() == 5 {
-                health.down.extend(catalog.voters.iter().map(|voter| voter.node));
-            }
+            let health = absences.observe(self.silent_nodes(&catalog), Instant::now(), self.grace);
             let situation = (catalog.version, health);
             let mut steps = Vec::new();
             if planned_for.as_ref() != Some(&situation) {

@@ -27,8 +27,6 @@ pub(crate) async fn plan(
 ) -> Result<(Vec<ShardPlan>, ShardMap)> {
     // A node that has been written off has no disk, and may never have one again.
     let nodes = catalog.nodes.values().filter(|entry| !entry.draining && entry.disk != 0);
-    let nodes =
-        nodes.filter(|it| !super::has_bare_voters() || !catalog.voters.contains(&it.member));
     let nodes: Vec<&NodeEntry> = nodes.map(|entry| &**entry).collect();
     // In a large cluster the steward's last ping will do. Of a thousand new ones, some would be late.
     let is_large = nodes.len() > SMALL_CLUSTER;
