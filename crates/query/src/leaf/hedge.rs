@@ -7,6 +7,9 @@
 //! A node that is working on the request would have its work done twice, so that hedge must be paid for,
 //! and there is none while processors are short. A node that is *silent* is doing nothing, and its
 //! hedges are free. To tell which it is, the node is sent a *knock*: a request to read nothing.
+//!
+//! A node can stay silent here and never be suspected, if only its small messages get out. So after a long
+//! silence every other replica is tried in turn, also one that has been late and is otherwise left alone.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -19,34 +22,53 @@ use trefoil_resources::metrics;
 use trefoil_router::Class;
 
 use super::fetch::{Fetch, Held, Reply, by_node};
-use super::route::Target;
+use super::route::{Choice, Target};
 use super::scanner::{Piece, Read, Scan, Work};
 use crate::bulk;
 
 /// By then a silent node is suspect.
 const KNOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// After a silence of this long, a late replica is better than none.
+const LONG_SILENCE: Duration = Duration::from_millis(400);
 
 impl Fetch {
     /// Whole replies for all of `targets`, from replicas other than their first. If there are to be
     /// none, for whatever reason, it never ends.
     pub(super) async fn hedge(&self, node: NodeId, targets: &[Target]) -> Vec<Reply> {
-        match self.try_hedge(node, targets).await {
-            Some(replies) => replies,
-            None => pending().await,
+        if bulk::class() != Class::Panel {
+            return pending().await;
+        }
+        if let Some(replies) = self.try_hedge(node, targets).await {
+            return replies;
+        }
+        let mut turn = 0;
+        loop {
+            self.until_long_silent(node).await;
+            let other = |target: &Target| target.replicas[1..].iter().cycle().nth(turn).copied();
+            if let Some(replies) = self.ask_instead(targets, other).await {
+                return replies;
+            }
+            turn += 1;
         }
     }
 
     async fn try_hedge(&self, node: NodeId, targets: &[Target]) -> Option<Vec<Reply>> {
-        if bulk::class() != Class::Panel {
-            return None;
-        }
         let price = targets.iter().map(|target| target.stand_in()?.hedge_price);
         self.until_worth_hedging(node, price.sum::<Option<Duration>>()?).await;
+        self.ask_instead(targets, Target::stand_in).await
+    }
+
+    /// Whole replies from the `other` replica of each target.
+    async fn ask_instead(
+        &self,
+        targets: &[Target],
+        other: impl Fn(&Target) -> Option<Choice>,
+    ) -> Option<Vec<Reply>> {
+        let moved = |target| Some(Target { replicas: vec![other(target)?], ..*target });
+        let moved: Vec<Target> = targets.iter().map(moved).collect::<Option<_>>()?;
         metrics::HEDGES.inc();
-        let moved =
-            |target: &Target| Target { replicas: Vec::from_iter(target.stand_in()), ..*target };
         let ask = |(node, targets): (NodeId, Vec<Target>)| self.whole_reply(node, targets);
-        try_join_all(by_node(targets.iter().map(moved)).map(ask)).await.ok()
+        try_join_all(by_node(moved).map(ask)).await.ok()
     }
 
     async fn until_worth_hedging(&self, node: NodeId, price: Duration) {
@@ -64,6 +86,20 @@ impl Fetch {
                 return tracing::debug!(%node, ?price, ?silence, "hedging a request");
             }
             if node != dispatcher.cluster.node() && weather.begin_knock(node) {
+                self.knock(node);
+            }
+        }
+    }
+
+    async fn until_long_silent(&self, node: NodeId) {
+        let weather = &self.dispatcher.weather;
+        let long = LONG_SILENCE.max(weather.hedge_delay(Duration::ZERO));
+        loop {
+            tokio::time::sleep(long / 4).await;
+            if weather.silence(node) >= long {
+                return;
+            }
+            if node != self.dispatcher.cluster.node() && weather.begin_knock(node) {
                 self.knock(node);
             }
         }

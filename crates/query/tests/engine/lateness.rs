@@ -32,6 +32,16 @@ async fn a_hedge_overtakes_a_node_that_is_silent_and_never_suspected() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_node_that_stays_silent_is_overtaken_even_by_replicas_that_have_been_late() {
+    // So short that every replica looks late after the first query.
+    let cluster = hedging_after(Duration::ZERO).await;
+    let expected = cluster.rows(QUERIES[0]).await;
+    cluster.link(2).freeze();
+    let found = tokio::time::timeout(PATIENCE, cluster.rows(QUERIES[0])).await;
+    assert_eq!(found.expect("only a hedge can end it"), expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn hedges_that_race_their_requests_count_each_row_once() {
     let (patient, eager) =
         (TestCluster::with_readings(10).await, hedging_after(Duration::ZERO).await);
