@@ -37,8 +37,8 @@ const PROXY_TIMEOUT: Duration = Duration::from_millis(40);
 const PREFER_FOR: Duration = Duration::from_secs(1);
 /// When the leader is asked directly as well. That is after most elections, which no proxy can speed up.
 const PROXIES_TIMEOUT: Duration = Duration::from_millis(800);
-/// When a leader that still answers pings is asked again, over another connection.
-const LEADER_TIMEOUT: Duration = Duration::from_millis(300);
+/// When the leader is asked again over another connection, even though nobody knows of a better way to it.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A request in a queue. It is answered with its first stamp to read at, and its first for writes.
 pub(super) type Waiter = (StampsWanted, oneshot::Sender<Result<(Stamp, Stamp)>>);
@@ -184,7 +184,8 @@ async fn ask_leader(
     let (leaders, voters) = (&client.leaders, Electorate::from(catalog));
     let petition = Petition { version: catalog.version, wish: Wish::Stamps(wanted.clone()) };
     let leader = leaders.guess(&voters);
-    let overdue = tokio::time::timeout(LEADER_TIMEOUT, leaders.peers.until_late(leader)).map(drop);
+    let overdue =
+        tokio::time::timeout(LEADER_TIMEOUT, leaders.find_way_round(leader, &voters)).map(drop);
     let confirmed = || leaders.ask(&voters, &petition);
     let outcome = hedge(witnesses.ask(catalog, leader, petition.clone()), overdue, confirmed).await;
     outcome.map_err(|unconfirmed| unconfirmed.error)

@@ -20,7 +20,6 @@ use trefoil_log::{Failure, Group};
 use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Term};
 
 use super::call::{Call, Handlers, NoReply};
-use super::peer::LATE_AFTER;
 use super::peers::{Peers, Ping};
 
 /// How long a request looks for a leader: several elections' worth.
@@ -28,6 +27,9 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// All nodes look for the catalog's leader at once, and must not keep its voters from electing one.
 const CATALOG_PAUSE_PER_NODE: Duration = Duration::from_micros(250);
+/// A member offers to pass a call on only if the leader answers it this much sooner than a late caller.
+/// Otherwise the leader is slow for everybody, and a second copy of each request would make it slower.
+const RELAY_IF_WITHIN: Duration = Duration::from_millis(40);
 /// The memory of leaders is only a shortcut, so it is simply emptied when it reaches this size.
 const MAX_REMEMBERED: usize = 1 << 16;
 
@@ -98,7 +100,7 @@ where
             _ => None,
         };
         let reachable = async {
-            let answer = tokio::time::timeout(LATE_AFTER, peers.call(leader?, &Ping)).await;
+            let answer = tokio::time::timeout(RELAY_IF_WITHIN, peers.call(leader?, &Ping)).await;
             answer.ok()?.ok().and(leader)
         };
         tokio::select! {
@@ -231,33 +233,46 @@ impl Leaders {
     where
         C: Call<Reply = Result<T, Rebuff>>,
     {
-        let (peers, find) = (&self.peers, FindLeader(electorate.group));
-        if C::IS_AWAITED && electorate.nodes.iter().any(|&member| member != asked) {
-            loop {
-                peers.until_late(asked).await;
-                let ask = async |via| Some((via, peers.call(via, &find).await.ok()??));
-                let others = electorate.nodes.iter().filter(|&&member| member != asked);
-                let asking = others.map(|&via| Box::pin(ask(via).map(|way| way.ok_or(()))));
-                if let Ok((via, leader)) = select_ok(asking).await.map(|(way, _)| way) {
-                    let was_in_doubt = std::mem::replace(maybe_done, true);
-                    let reply = match via == leader {
-                        true => Box::pin(peers.call(leader, call)).await,
-                        false => Box::pin(peers.call_via(via, leader, call)).await,
-                    };
-                    match reply {
-                        Ok(Ok(reply)) => {
-                            self.remember(electorate.group, leader);
-                            return reply;
-                        }
-                        Ok(Err(Rebuff::Deposed)) => {}
-                        Ok(Err(_)) => *maybe_done = was_in_doubt,
-                        Err(failure) => *maybe_done = was_in_doubt || failure.maybe_received,
-                    }
-                }
-                tokio::time::sleep(electorate.longest_pause).await;
-            }
+        if !C::IS_AWAITED {
+            return std::future::pending().await;
         }
-        std::future::pending().await
+        loop {
+            let (via, leader) = self.find_way_round(asked, electorate).await;
+            let was_in_doubt = std::mem::replace(maybe_done, true);
+            let reply = match via == leader {
+                true => Box::pin(self.peers.call(leader, call)).await,
+                false => Box::pin(self.peers.call_via(via, leader, call)).await,
+            };
+            match reply {
+                Ok(Ok(reply)) => {
+                    self.remember(electorate.group, leader);
+                    return reply;
+                }
+                Ok(Err(Rebuff::Deposed)) => {}
+                Ok(Err(_)) => *maybe_done = was_in_doubt,
+                Err(failure) => *maybe_done = was_in_doubt || failure.maybe_received,
+            }
+            tokio::time::sleep(electorate.longest_pause).await;
+        }
+    }
+
+    /// Waits until `asked` is late, and another member leads or can reach the leader. Returns that member
+    /// and the leader.
+    pub async fn find_way_round(&self, asked: NodeId, electorate: &Electorate) -> (NodeId, NodeId) {
+        let (peers, find) = (&self.peers, FindLeader(electorate.group));
+        loop {
+            peers.until_late(asked).await;
+            let ask = async |via| Some((via, peers.call(via, &find).await.ok()??));
+            let others = electorate.nodes.iter().filter(|&&member| member != asked);
+            let asking =
+                Vec::from_iter(others.map(|&via| Box::pin(ask(via).map(|way| way.ok_or(())))));
+            if !asking.is_empty()
+                && let Ok(way) = select_ok(asking).await.map(|(way, _)| way)
+            {
+                return way;
+            }
+            tokio::time::sleep(electorate.longest_pause).await;
+        }
     }
 
     fn remember(&self, group: PartitionId, leader: NodeId) {

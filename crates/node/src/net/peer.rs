@@ -25,7 +25,7 @@ use crate::clock::Reading;
 
 /// A ping that has taken this long makes its peer late. With the wait before the ping is sent, that is
 /// a little less than a group takes to replace a silent leader.
-pub(super) const LATE_AFTER: Duration = Duration::from_millis(120);
+const LATE_AFTER: Duration = Duration::from_millis(120);
 /// The longest that a group waits for a silent leader, so a peer is not suspected for less than would depose it.
 const SUSPECT_AFTER: Duration = Duration::from_millis(600);
 /// After this long the ping's connections are given up too.
