@@ -9,7 +9,7 @@ from test_faults import assert_whole
 def proxies_of(cluster):
     """The nodes that have gathered requests for stamps, the busiest first."""
     proxies = [node for node in cluster.nodes if 'role="proxy"' in scrape(node)]
-    return sorted(proxies, key=lambda node: -total([node], "stamp_requests", role="proxy"))
+    return sorted(proxies, key=lambda node: -total([node], "stamp_requests_total", role="proxy"))
 
 
 def test_every_node_sees_each_write_at_once_through_proxies_that_freeze_and_die(up):
