@@ -13,6 +13,8 @@ const MEMORY_TICKS: usize = 5 * ELECTION_TICKS;
 /// A node that is deposed for its distance again and again is passed over for twice as long each time, up
 /// to this. It may be far from the others for good.
 const LONGEST_EXILE_TICKS: usize = 128 * MEMORY_TICKS;
+/// It counts as again within this long after the last time was over. Handing a lead back may take several attempts.
+const RELAPSE_TICKS: usize = 20 * MEMORY_TICKS;
 /// A full or clogged follower takes entries for this long, by when its leader has heard. Otherwise those
 /// already appended might not commit until there is room, and every fence would wait for them.
 const GRACE_TICKS: usize = ELECTION_TICKS / 2;
@@ -48,7 +50,7 @@ impl Health {
     pub fn note_deposed(&mut self, was_distant: bool) {
         self.slow_for = MEMORY_TICKS;
         if was_distant && self.since_exile >= self.exile {
-            let is_relapse = self.since_exile < self.exile + 3 * MEMORY_TICKS;
+            let is_relapse = self.since_exile < self.exile + RELAPSE_TICKS;
             let exile = if is_relapse { 2 * self.exile } else { 0 };
             (self.exile, self.since_exile) = (exile.clamp(MEMORY_TICKS, LONGEST_EXILE_TICKS), 0);
         }

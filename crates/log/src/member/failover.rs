@@ -5,13 +5,13 @@
 //! Raft would keep them apart by random waits, they agree on which of them is the greatest, and the others
 //! make way. All this only decides who asks for votes and when, so no promise rests on it.
 
-use raft::eraftpb::Message;
+use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
 use super::{Context, Member};
-use crate::election::CONTEST_TICKS;
+use crate::election::{CONTEST_TICKS, HEARTBEAT_TICKS};
 
 impl Member {
     pub(super) fn follows(&self, peer: u64) -> bool {
@@ -32,9 +32,31 @@ impl Member {
         self.raft.election_elapsed = self.patience.nearly_out();
     }
 
+    /// Follows a message that may have moved this member on from `term`, which means that somebody has
+    /// become a candidate. To stand at once would only disturb that one.
+    ///
+    /// But if this member has the longer log and does not vote, the candidate may lose, and this member had
+    /// better not wait a whole timeout.
+    pub(super) fn note_campaign_after(&mut self, term: u64, kind: MessageType) {
+        use MessageType::{MsgRequestPreVoteResponse, MsgRequestVote};
+        if self.raft.term == term {
+            return;
+        }
+        self.awaiting_rival = 0;
+        if self.contest > 0 {
+            (self.is_eager, self.contest) = (false, 0);
+        }
+        if matches!(kind, MsgRequestVote | MsgRequestPreVoteResponse)
+            && self.raft.vote == INVALID_ID
+        {
+            self.raft.election_elapsed = self.patience.nearly_out();
+        }
+    }
+
     /// Counts a tick of its leader's silence.
     pub(super) fn watch_leader(&mut self, context: &mut Context) {
         self.contest = self.contest.saturating_sub(1);
+        self.awaiting_rival = self.awaiting_rival.saturating_sub(1);
         let (leader, silence) = (self.raft.leader_id, self.raft.election_elapsed);
         if self.follows(leader) && context.detector.gives_up_on(leader, silence) {
             self.give_up_on(leader);
@@ -66,7 +88,7 @@ impl Member {
         }
         if !is_greater && self.raft.state != StateRole::Candidate {
             self.step_back();
-            self.is_eager = false;
+            (self.is_eager, self.awaiting_rival) = (false, HEARTBEAT_TICKS);
         }
         false
     }

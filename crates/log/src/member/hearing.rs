@@ -56,6 +56,11 @@ impl Member {
             context.detector.note_gap(message.from, self.raft.election_elapsed);
         }
         match message.msg_type {
+            MsgAppend | MsgHeartbeat
+                if self.awaiting_rival > 0 && message.term == self.raft.term =>
+            {
+                return Ok(());
+            }
             // It cannot stand, so it must not get ahead of those who can.
             MsgAppend | MsgSnapshot if record.membership_in_doubt => return Ok(()),
             MsgAppend
@@ -104,7 +109,9 @@ impl Member {
         }
         if self.lead_in(message.term).is_none_or(|(lead, raft)| lead.followers.hear(raft, &message))
         {
+            let (term, kind) = (self.raft.term, message.msg_type);
             self.step(message);
+            self.note_campaign_after(term, kind);
         }
         Ok(())
     }

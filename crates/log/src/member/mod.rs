@@ -76,6 +76,9 @@ pub(crate) struct Member {
     is_eager: bool,
     /// For how many more ticks it supports no lesser rival, after giving up on a leader.
     contest: usize,
+    /// For how many more ticks it ignores that leader, since it has made way for a rival. One more entry
+    /// would keep it from giving the vote that the rival is about to ask for.
+    awaiting_rival: usize,
     lead: Option<Lead>,
     doubt: Option<Doubt>,
     /// Peers in doubt that get a report once all is on disk, each with its nonce.
@@ -134,6 +137,7 @@ impl Member {
             patience: Patience::draw(&mut context.rng),
             is_eager: false,
             contest: 0,
+            awaiting_rival: 0,
             lead: None,
             doubt: is_in_doubt.then(|| Doubt::new(context.rng.random())),
             surveyors: BTreeMap::new(),
