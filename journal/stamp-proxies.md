@@ -69,3 +69,54 @@ last two rows are that design, and it breaks the promises in two ways that have 
 
 It would also have bounded nothing. Writes and fleet-wide panels would still have gone to the leader one by one, and writes are
 about two fifths of the requests at `wide`.
+
+## The simulation
+
+    TREFOIL_SEEDS=0..3000 cargo test --release -p trefoil-node simulation::proxies -- --nocapture
+
+The usual storms run again with groups of two, which gives three or four nodes one tier of proxies and five nodes two. 3,000 seeds passed, with some 720,000 requests to
+proxies. Each of a proxy's duties was then dropped in turn, in a scratch copy of ed9563a, for the 60 seeds that CI runs:
+
+| a proxy | seeds that failed | mostly as |
+| --- | --- | --- |
+| lets a request share one that has left | 7 | stamps went back |
+| does not pass on the ledger | 52 | a missed write |
+| does not pass on the catalog | 3 | a missed write |
+| does not say which partitions its stamps for writes are for | 58 | a missed write |
+| takes its ledger for current after a batch of writes alone | 48 | a missed write |
+| gives everybody the first stamp of the batch | 51 | a stamp issued twice |
+
+## Three designs on real machines
+
+The second design is FoundationDB's: the voters hold no replicas and take no clients, and the four that do not lead are the proxies, without pauses. It was added in a397023
+and removed in the commit named "Remove the switch for voters that hold no replicas and are the proxies".
+
+Each ran once, for 45 s after 15 s of warming up, on 45 one-core VMs with the full 1,200 panels and 400 writes a second of `wide`, but only 2,000 turbines. `--stamp-group 8` gave the six
+proxies that 192 nodes have, and `--stamp-group 1000` none. No answer that was checked was wrong.
+
+    scripts/machines.py drive ... -- --scenario steady --turbines 2000 --sites 400 --shards 14 --panel-rate 1200 --analyst-rate 1 --history 1m --warmup 15s --duration 45s
+
+| | no proxies | **proxies on ordinary nodes** | bare voters as proxies |
+| --- | --- | --- | --- |
+| requests for stamps at the leader, in the whole run | 53,091 | **24,200** | 54,584 |
+| at the busiest proxy | | 13,690 | 17,254 |
+| the leader's machine, where the median is about 50% busy | 67%, the busiest | not the busiest, which had 64% | not recorded |
+| TCP segments that it sent a second, where the median is 5,600 | 12,400 | 8,100 | not recorded |
+| a site's panel: p50, p99 in ms | 36, 266 | 41, 201 | 22, 878 |
+| all panels: p99 in the last 10 s | 89 | 108 | 92 |
+| writes: p50, p99 | 27, 144 | 34, 136 | 19, 75 |
+
+Read these with care. All three refused some panels in their first 10 s, while their caches were cold, and that decides the p99 of the whole run. The third ran some minutes before the others,
+and the VMs' speed varies. Counts can be trusted more than waits. The 45 nodes also shared requests among themselves more than 192 would, so the leader was never saturated, and **the gain at
+192 machines is not shown by this run**.
+
+The pauses cost what was worked out, about 5 ms a stamp. Bare voters had the best median, probably because nothing else runs where stamps pass. We kept the first design because only it has a bound: with bare voters the leader
+got as many requests as with no proxies, and each of four machines takes a quarter of all that the cluster asks. They also take five machines out of service, which makes the others uneven
+when there is one replica for each machine.
+
+Not done: the two designs combine. Keeping replicas off the voters and the proxies of a very large cluster would keep the bound, and might give the better median too.
+
+## What still grows
+
+The leader pings every node once a second, and every node has a standing request for changes of the catalog, which is answered at most 500 times a second in all. Neither depends on the
+clients' requests. If clients crowd onto the nodes of one group, that group's proxy takes all their requests, though each node has only two under way at a time.
