@@ -204,6 +204,8 @@ def test_a_node_keeps_no_bucket_of_a_chart_whose_rows_a_recovery_or_a_delete_has
     survivor.start()
     eventually(lambda: survivor.value("SELECT trefoil_snapshot()"))
     recover(survivor, *lost)
+    ready = f"SELECT count(*) FROM system.replicas WHERE state = 'ready' AND node NOT IN {tuple(n.number for n in lost)}"
+    wait_until(lambda: asked.value(ready) == 3, "the partition is rebuilt")
     assert charted() == len(rows)
 
     first = min(row.time for row in rows)
