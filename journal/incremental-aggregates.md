@@ -66,6 +66,9 @@ bucket and not the five minutes around it, and lets the left edge of a chart tak
 The record of recent writes gave each distinct time a box, up to eight, and widened the last. With uneven clocks every write has more than
 eight times, so a correction in the same write would seem to touch everything in between. Times within two seconds now share a box.
 
+A table or a ranking has no buckets to finish, and merged the same ten long tiles on every refresh. So a window also keeps its longest tiles
+merged into one. That took a refresh of an approximate percentile by site from 37 ms to 28.
+
 ## Finished buckets
 
 With tiles alone, a chart's refresh still merges, sends and finishes every bucket of every partition, which for sketches is kilobytes each.
@@ -77,7 +80,61 @@ Replicas could then forget their old tiles, which would save most of the cache. 
 anew. A replica that was just rebuilt cannot say what changed before it existed, and without old tiles on the others that would make every
 wide chart a first sight again on all its partitions.
 
+## What it bought
+
+`tests/measure_variations.py --duckdb --rounds 4 --key site --key '10 seconds'`, on a quiet 8-core machine: three nodes, an hour of one sensor of
+400 turbines with uneven clocks (1.4 million rows), and writes going on. The figures are milliseconds of CPU on all the nodes, from one run.
+Every answer equalled that with shortcuts off.
+
+| a refresh, by site | ms |
+| --- | --- |
+| `avg(value)` | 7.4 |
+| `avg(value / 1000)` | 8.3 |
+| `stddev(value)` | 8.9 |
+| `avg(value)` where `value > 0` | 8.1 |
+| `avg(value), count(DISTINCT turbine)` | 8.1 |
+| `corr` of the value and the time | 10.9 |
+| `count(DISTINCT round(value))` | 14.7 |
+| an approximate percentile | 28.4 |
+
+Over all the script's variations a refresh costs 1.2 times the plain panel's as a geometric mean, both by site and by buckets of ten seconds. The
+worst is the percentile at 3.9 times by site, and nothing is over 2.6 by bucket. **The plain panel is dear here, which flatters the ratios.** Its time includes the writes that arrive
+meanwhile, and much of the rest is picking rows from the buffer. The 2 ms at the top of this page were measured in another way, and the script was not run on the old code.
+
+**A first sight misses both of its aims**, 10 ns a row and DuckDB's CPU on its best order:
+
+| a first sight, in ms | Trefoil | DuckDB |
+| --- | --- | --- |
+| by site | 24 to 72 (17 to 53 ns a row) | 12 to 28 |
+| the percentile by site | 176 | 99 |
+| by ten seconds | 41 to 119 | 25 to 59 |
+| the percentile by ten seconds | 249 | 120 |
+
+The profile is flat: 15% decoding, 10% switching threads, 8% allocating and copying, 8% adding to cells and 6% in formulas. Another 6% sorted the
+rows that are read ahead of a window's edge, which is now put off until a query comes again. That was not measured again.
+
+The nine fixed panels on `shard`, at 300 a second for 30 s, took 33.3 CPU-seconds with ingest and merges, against 31.3 before. That is one run each,
+with a day's other changes between them, so it does not show that they are no dearer. The bytes of the cache on `wide` were not measured. An estimate from the sizes of
+cells is several times what a node of 4 GiB can give it.
+
+## Do the tests see the cache?
+
+Five errors were planted, one at a time, under the differential test's panels and `tests/panels_under_faults.py`.
+
+| the error | differential findings | the fault test |
+| --- | --- | --- |
+| a piece of a stale tile is used again | 144 | fails |
+| a replica does not report changed buckets | 27 | fails |
+| a merge loses a function's states | 11 | fails |
+| a row gets the wrong key | 91 | fails |
+| the lower bound of a condition is ignored in settling a summary | **none** | passed at first, and now fails |
+
+The last survived because no panel with such a condition had buckets and a window wide enough for summaries. The fault test now draws one.
+
 ## What failed
+
+A review found that finished buckets outlived a forced recovery, which takes rows away without a write. None of the tests above makes such a recovery. `test_recovery.py` now has one
+under a chart.
 
 A step of an aggregation was 64 blocks, which was short while the store did only sums. With a heavy formula it took seconds, and the test of
 cancelling caught that. A step is now one batch of rows, and formulas that make over 3 KiB of a row are left to the scan.
