@@ -81,6 +81,9 @@ So for each row, a backup costs about a two-hundredth of an export. Its effect o
 
 - Files were first fetched in ranges of 8 MiB, to pace them. The S3 server of the tests answers a range with status 200, which
   object_store refuses. A store in a folder or in memory would never have shown that. Files are now fetched whole.
+- One backup was slowed to over 17 minutes with `copy_rate = 16KiB`, while rows were deleted and then replaced in all its 48 partitions. One node was frozen
+  for the last part of it, and two were killed and restarted after the fifteenth minute. By its end SQL refused its snapshot as too old. The restore had the
+  count and sums of the start. That is too long for the test suite, and was run once.
 - object_store does not sync what it writes to a folder, so the repository does.
 
 ## Two TLS providers

@@ -50,7 +50,8 @@ Tiles needed nothing new: a deletion is recorded as a box of series and time, li
 
 A deleted row must stay until the horizon has passed it. The horizon follows a partition's last write, so in an old partition it would never move.
 A node that holds such rows therefore logs an empty deletion once 15 minutes have passed. Segments wait for that before they are rewritten, so that one rewrite
-drops the rows, where rewriting at once would have taken two. A segment with more than 32 tombstones does not wait.
+drops the rows, where rewriting at once would have taken two. A segment with more than 32 tombstones does not wait. On three nodes, half the series of two
+sealed partitions were deleted, and 16 minutes later their replicas had gone from 9.8 MB to 4.9 MB with no other write.
 
 ## From a condition to series and a time
 
