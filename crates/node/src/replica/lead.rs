@@ -116,7 +116,7 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
     handlers.serve(host, |host, save: Save| async move {
         let replica = host.member_of(save.partition)?;
         leading_term(&replica.group)?;
-        replica.hold_back(&host.workshop.peers).await.map_err(Rebuff::Refused)?;
+        replica.hold_back(save.rows.size(), &host.workshop.peers).await.map_err(Rebuff::Refused)?;
         let rows = match save.may_be_repeats {
             true => replica.unless_held(save.rows, &host.workshop).await,
             false => save.rows,

@@ -3,6 +3,11 @@
 //! The log takes a write long before any store has sorted it. So a leader that is being written to
 //! asks its peers, now and then, how their stores are doing, and goes at the pace of a majority: one
 //! slow or full node does not hold the others up.
+//!
+//! A bulk load, though, can outrun the slowest of three healthy replicas until the log that it needs is
+//! dropped, and it has to copy a peer and sort everything again. So while one that answers is far
+//! behind, a partition takes rows at a rate that any healthy replica beats, and that live traffic does
+//! not reach.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -25,12 +30,17 @@ const LONGEST_DELAY: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// How long a write waits before it is refused: long enough for the peers to be asked again.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// The rate of writes while a replica is far behind, which is about a million readings a second, and how long a burst above it may be.
+const CATCH_UP_BYTES_A_SECOND: f64 = 4e6;
+const BURST: Duration = Duration::from_millis(500);
 
 /// How far behind a store is. The greater is the worse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Strain {
     is_out_of_room: bool,
     merge_backlog: u64,
+    /// Whether it is half way to having more unsaved log than it may keep.
+    is_far_behind: bool,
 }
 
 /// What a leader last heard from its peers.
@@ -38,6 +48,23 @@ struct Strain {
 pub(super) struct PeerStrains {
     asked: Option<Instant>,
     answers: Vec<Strain>,
+    /// Whether one of those that answered is far behind, but not for want of room.
+    has_straggler: bool,
+    /// When the writes that have been admitted since then will have had their time.
+    paid_until: Option<Instant>,
+}
+
+impl PeerStrains {
+    /// How long a write of so many bytes must wait for a straggler.
+    fn pace(&mut self, bytes: usize, now: Instant) -> Duration {
+        if !self.has_straggler {
+            return Duration::ZERO;
+        }
+        let turn = self.paid_until.unwrap_or(now).clamp(now, now + BURST + LONGEST_DELAY);
+        self.paid_until =
+            Some(turn + Duration::from_secs_f64(bytes as f64 / CATCH_UP_BYTES_A_SECOND));
+        (turn - now).saturating_sub(BURST)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,13 +82,19 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
 }
 
 impl Replica {
-    /// Waits for as long as a write should be delayed, or says why it is refused.
-    pub(super) async fn hold_back(self: &Arc<Self>, peers: &Arc<Peers>) -> Result<()> {
+    /// Waits for as long as a write of so many bytes should be delayed, or says why it is refused.
+    pub(super) async fn hold_back(
+        self: &Arc<Self>,
+        bytes: usize,
+        peers: &Arc<Peers>,
+    ) -> Result<()> {
         let started = Instant::now();
         loop {
             let (replicas, heard) =
                 (self.partition.lock().replicas.len(), self.peer_strains(peers));
-            let (kind, why) = match delay(self.strain(), heard, replicas) {
+            let pace =
+                |delay: Duration| delay.max(self.peer_strains.lock().pace(bytes, Instant::now()));
+            let (kind, why) = match delay(self.strain(), heard, replicas).map(pace) {
                 Ok(Duration::ZERO) => return Ok(()),
                 Ok(delay) => return tokio::time::sleep(delay).map(Ok).await,
                 Err(ErrorKind::DiskFull) => (ErrorKind::DiskFull, "has no room for its segments"),
@@ -84,6 +117,7 @@ impl Replica {
         is_in_service.then(|| Strain {
             is_out_of_room: self.is_out_of_room(),
             merge_backlog: self.store.merge_backlog(),
+            is_far_behind: self.group.status().borrow().wants_release,
         })
     }
 
@@ -95,10 +129,22 @@ impl Replica {
             let (replica, peers) = (self.clone(), peers.clone());
             tokio::spawn(async move {
                 let (partition, ask) = (replica.partition.lock().clone(), AskStrain(replica.id));
-                let others = partition.nodes().filter(|&node| node != peers.me.node);
-                let answers = join_all(others.map(|node| peers.call(node, &ask))).await;
-                replica.peer_strains.lock().answers =
-                    answers.into_iter().flatten().flatten().collect();
+                let others: Vec<_> =
+                    partition.nodes().filter(|&node| node != peers.me.node).collect();
+                let answers = join_all(others.iter().map(|&node| peers.call(node, &ask))).await;
+                let heard = others
+                    .into_iter()
+                    .zip(answers)
+                    .filter_map(|(node, it)| Some((node, it.ok()??)));
+                let (lagging, mut known) =
+                    (replica.group.status().borrow().lagging.clone(), replica.peer_strains.lock());
+                (known.answers, known.has_straggler) = (Vec::new(), false);
+                for (node, strain) in heard {
+                    let is_behind =
+                        strain.is_far_behind || lagging.iter().any(|it| it.node == node);
+                    known.has_straggler |= is_behind && !strain.is_out_of_room;
+                    known.answers.push(strain);
+                }
             });
         }
         known.answers.clone()
@@ -130,10 +176,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_straggler_slows_a_bulk_load_and_not_live_writes() {
+        let waits = |has_straggler, bytes, millis_apart: u64| {
+            let (mut known, start) =
+                (PeerStrains { has_straggler, ..Default::default() }, Instant::now());
+            let at = |write| start + Duration::from_millis(write * millis_apart);
+            Vec::from_iter((0..5).map(|write| known.pace(bytes, at(write)).as_millis()))
+        };
+        assert_eq!(waits(false, 2_000_000, 0), [0; 5]);
+        assert_eq!(waits(true, 2_000_000, 0), [0, 0, 500, 1000, 1000]);
+        assert_eq!(waits(true, 200_000, 0), [0; 5]);
+        assert_eq!(waits(true, 2_000_000, 500), [0; 5]);
+    }
+
+    #[test]
     fn writers_go_at_the_pace_of_a_majority() {
         use ErrorKind::{DiskFull, Overloaded};
-        let behind = |merge_backlog| Strain { merge_backlog, is_out_of_room: false };
-        let (fine, full) = (behind(0), Strain { is_out_of_room: true, merge_backlog: 0 });
+        let behind = |merge_backlog| Strain { merge_backlog, ..Strain::default() };
+        let (fine, full) = (behind(0), Strain { is_out_of_room: true, ..Strain::default() });
         for (case, leader, peers, expected) in [
             ("all keep up", Some(fine), vec![behind(64), behind(64)], Ok(0)),
             ("one is far behind", Some(behind(999)), vec![fine, fine], Ok(0)),
