@@ -1,5 +1,7 @@
 # The segment format
 
+This is the first format, which sorted by the exact time. [Runs](runs.md) have since replaced it.
+
 ## The problem
 
 A segment must hold rows in an order that is chosen for queries, not for compression. None of the three
