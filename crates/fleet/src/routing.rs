@@ -17,7 +17,7 @@ use crate::clock::{self, MILLISECOND, Micros};
 use crate::data::Fleet;
 use crate::load::Subject;
 use crate::options::Setup;
-use crate::traffic::varied::{self, Grammar};
+use crate::traffic::varied::{self, Form, Grammar};
 use crate::traffic::{Analysts, Edges, Layout, Window, dashboards};
 
 /// That of 300 panels.
@@ -139,6 +139,12 @@ fn panels(
     let written = panels.enumerate().map(|(number, mut panel)| {
         if let Some(varied::Window::Moving { edges, .. }) = &mut panel.window {
             *edges = Edges::Literal;
+        }
+        // A layout can be forced only on a query whose tables all have it.
+        for selection in &mut panel.selections {
+            if matches!(selection.form, Form::Subquery | Form::Join) {
+                selection.form = Form::List;
+            }
         }
         (Subject::Panel(panel.class), panel.sql(fleet, due(number)))
     });

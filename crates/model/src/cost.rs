@@ -14,10 +14,20 @@ pub struct Cost {
     pub bytes: u64,
     /// The separate reads that those bytes take.
     pub requests: u64,
-    /// The rows and summaries to decode, whether or not they pass the filter.
+    /// The values to decode, with other work on runs and summaries counted as the values that it equals.
     pub values: u64,
-    /// Those of them that pass it.
+    /// The rows that pass the filter, each counted once for every simple operation on it.
     pub rows: u64,
+}
+
+impl Cost {
+    /// The cost of so many times as much.
+    pub fn scaled(self, factor: f64) -> Self {
+        let Self { blocks, bytes, requests, values, rows } = self;
+        let [blocks, bytes, requests, values, rows] = [blocks, bytes, requests, values, rows]
+            .map(|count| (count as f64 * factor).ceil() as u64);
+        Self { blocks, bytes, requests, values, rows }
+    }
 }
 
 impl Add for Cost {

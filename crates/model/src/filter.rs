@@ -64,6 +64,16 @@ impl Default for TimeRange {
 }
 
 impl TimeRange {
+    /// The microseconds in it, if it is not empty.
+    pub fn length(self) -> f64 {
+        self.last.abs_diff(self.first) as f64 + 1.0
+    }
+
+    /// The share of it that is in `other` too.
+    pub fn share_in(self, other: Self) -> f64 {
+        if self.overlaps(other) { self.intersect(other).length() / self.length() } else { 0.0 }
+    }
+
     /// Whether no time lies in the range.
     pub fn is_empty(self) -> bool {
         self.first > self.last

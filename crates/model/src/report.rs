@@ -4,19 +4,21 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogIndex, NodeId, PartitionId, Result};
+use crate::{Cost, LogIndex, NodeId, PartitionId, Result};
 
 /// What a scan of one replica would cost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Estimate {
     /// The blocks that it would read, the buffer's included.
     pub blocks: u64,
     /// Those of them that are still in the order of the replica that they were copied from.
     pub unsorted_blocks: u64,
-    /// About what `blocks` would be with the buffer flushed. Replicas flush at different moments, so
-    /// this says better which of them suits a filter from one minute to the next.
-    /// There is no telling if most of the time that it covers is in the buffer.
-    pub flushed_blocks: Option<u64>,
+    /// The cost of reading what it wants of the files.
+    pub in_files: Cost,
+    /// The same for the buffer.
+    pub in_buffer: Cost,
+    /// About the share of its rows that are in files.
+    pub flushed: f32,
     /// The rows in the blocks.
     pub rows: u64,
     /// About how many of those rows pass the filter.

@@ -4,7 +4,8 @@
 //! fraction of a millisecond. A free thread takes a task of the smallest request, and the oldest
 //! among those of about one size. A request's size is its price, or the work that it has really done
 //! if that is far more. So a cheap panel waits for no dear one, a wrong price is soon put right, and
-//! nothing has to be guessed from what a statement cost before.
+//! nothing has to be guessed from what a statement cost before. A request that has waited for many times
+//! its size is passed no more, which makes this *earliest deadline first*, with deadlines by size.
 //!
 //! Very large requests, and those of analysts, have threads of a low priority, so that they give way to
 //! writes and merges too. When there is more work than the threads can do, the dearest requests
@@ -25,6 +26,9 @@ const LOW: usize = 11;
 /// A request keeps its place until it has done so many times its price. If each fell behind the newcomers
 /// as soon as it passed its price, then under overload all would be begun and none finished.
 const OVERRUN: u32 = 4;
+/// A request goes before those that come more than this many times its size after it, however small they
+/// are. Otherwise a stream of slightly smaller ones could keep one of a few milliseconds waiting for ever.
+const STRETCH: u32 = 50;
 /// Each gateway bounds only what it sends itself, and a thousand of them may all want one node.
 const MAX_REQUESTS_PER_THREAD: usize = 256;
 /// A panel's request that would wait for longer is refused.
@@ -76,6 +80,8 @@ struct Request<Task> {
     class: Class,
     price: Duration,
     done: Duration,
+    /// When it first wanted a thread.
+    came: Option<Instant>,
     /// Those of its tasks that want a thread, and how many have one.
     ready: VecDeque<Task>,
     running: usize,
@@ -91,6 +97,11 @@ impl<Task> Request<Task> {
 
     fn level(&self) -> usize {
         level_of(self.size()) + if self.class == Class::Analyst { LOW } else { 0 }
+    }
+
+    /// Its place in the order, once it has wanted a thread. Requests of one level go by their arrival.
+    fn deadline(&self) -> Option<Instant> {
+        Some(self.came? + SMALL * STRETCH * (1 << level_of(self.size()).min(LOW + 4)))
     }
 
     /// What has outrun its price will, on average, go on for about as long again.
@@ -109,7 +120,7 @@ pub struct Queue<Task> {
     last_id: u64,
     requests: BTreeMap<RequestId, Request<Task>>,
     /// For each class's threads: the requests that have a task ready, in order, and how many tasks.
-    ready: [(BTreeSet<(usize, RequestId)>, usize); 2],
+    ready: [(BTreeSet<(Option<Instant>, RequestId)>, usize); 2],
     /// For each level, with all the low ones in the last.
     work_left: [Duration; LOW + 1],
 }
@@ -129,8 +140,8 @@ impl<Task> Queue<Task> {
             return None;
         }
         self.last_id += 1;
-        let (done, ready, running, waited, waiting_since) = Default::default();
-        let request = Request { class, price, done, ready, running, waited, waiting_since };
+        let (done, came, ready, running, waited, waiting_since) = Default::default();
+        let request = Request { class, price, done, came, ready, running, waited, waiting_since };
         self.account(RequestId(self.last_id), &request, true);
         self.requests.insert(RequestId(self.last_id), request);
         Some(RequestId(self.last_id))
@@ -155,6 +166,7 @@ impl<Task> Queue<Task> {
         let mut task = Some(task);
         self.change(id, now, |request| {
             request.done = request.done.max(done);
+            request.came.get_or_insert(now);
             request.ready.extend(task.take());
         });
         task
@@ -219,10 +231,10 @@ impl<Task> Queue<Task> {
         let (order, tasks) = &mut self.ready[usize::from(level >= LOW)];
         let work = &mut self.work_left[level.min(LOW)];
         if adds {
-            order.extend((!request.ready.is_empty()).then_some((level, id)));
+            order.extend((!request.ready.is_empty()).then_some((request.deadline(), id)));
             (*tasks, *work) = (*tasks + request.ready.len(), *work + request.work_left());
         } else {
-            order.remove(&(level, id));
+            order.remove(&(request.deadline(), id));
             (*tasks, *work) = (*tasks - request.ready.len(), *work - request.work_left());
         }
     }
@@ -249,6 +261,20 @@ mod tests {
             [1, 50, 1_000].map(|ms| queue.load().wait_for(MS * ms).as_millis()),
             [0, 75, 1_172]
         );
+    }
+
+    #[test]
+    fn a_request_is_passed_by_smaller_ones_only_for_a_while() {
+        for (price, later_ms, expected) in
+            [(5, 100, "small"), (5, 300, "old"), (200, 5_000, "small")]
+        {
+            let (now, mut queue) = (Instant::now(), Queue::new(1));
+            for (name, price, came) in [("old", price, now), ("small", 3, now + MS * later_ms)] {
+                let id = queue.enter(Class::Panel, MS * price).unwrap();
+                queue.push(id, name, Duration::ZERO, came);
+            }
+            assert_eq!(queue.pop(Class::Panel, now + MS * later_ms).unwrap().1, expected);
+        }
     }
 
     #[test]

@@ -99,10 +99,10 @@ pub fn rank(policy: Policy, turn: u64, runs: u32, partitions: &mut [Vec<Candidat
     }
 }
 
-/// Whether the first of these ranked candidates must work out tiles that a suspect one has.
+/// Whether the first of these ranked candidates stands in for a cheaper one that is suspect.
 pub fn is_displaced(ranked: &[Candidate]) -> bool {
-    let cached = |candidate: &Candidate| candidate.quote.map_or(0.0, |quote| quote.cached);
-    ranked.iter().any(|other| other.suspect && cached(other) > cached(&ranked[0]))
+    let is_cheaper = |other: &Candidate| other.price_over(1) < ranked[0].price_over(1);
+    ranked.iter().any(|other| other.suspect && other.quote.is_some() && is_cheaper(other))
 }
 
 fn home(candidates: &[Candidate], runs: u32) -> Option<NodeId> {
@@ -220,11 +220,10 @@ mod tests {
     }
 
     #[test]
-    fn a_panel_is_displaced_until_it_is_as_warm_as_on_the_replica_that_it_lost() {
-        for (cached, expected) in [(0.0, true), (1.0, false)] {
+    fn a_panel_is_displaced_only_by_the_loss_of_its_cheapest_replica() {
+        for (lost, expected) in [(0, true), (2, false)] {
             let mut partitions = [replicas([900, 90, 9])];
-            let [lost, _, second] = &mut partitions[0][..] else { unreachable!() };
-            (lost.suspect, quote(lost).cached, quote(second).cached) = (true, 0.9, cached);
+            partitions[0][lost].suspect = true;
             rank(Adaptive, 0, 1, &mut partitions);
             assert_eq!(is_displaced(&partitions[0]), expected);
         }

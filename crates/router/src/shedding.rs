@@ -70,7 +70,7 @@ impl Shedder {
     }
 
     /// Adds the price of some scans to a query's, and returns the queries to refuse, which may include it.
-    /// It `is_displaced` if it must work out tiles that a failed replica has.
+    /// It `is_displaced` if a replica that has failed would have been cheaper.
     pub fn price(
         &mut self,
         id: QueryId,

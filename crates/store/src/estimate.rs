@@ -7,13 +7,17 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use trefoil_model::{Estimate, Filter, Result, TimeRange};
+use foldhash::HashMap;
+use trefoil_model::{Cost, Estimate, Filter, Result, TimeRange};
 
 use crate::View;
+use crate::buffer::Chunk;
+use crate::marks::Marked;
 use crate::rowset::Life;
 use crate::scan::{Pruner, Sieve};
-use crate::segment::Segment;
+use crate::segment::{Price, Segment};
 use crate::series::Selection;
+use crate::version::Version;
 
 /// An estimate looks into about so many blocks' bounds, and judges any others by them.
 const BLOCKS: usize = 4096;
@@ -21,60 +25,124 @@ const BLOCKS: usize = 4096;
 const SEGMENTS: usize = 12;
 /// A list of up to this many blocks is always worth reading.
 const SHORT_LIST: usize = 256;
+/// Making a row's columns for a fragment, and running that, takes about so many simple operations.
+pub(crate) const SCAN_OPERATIONS: u64 = 6;
+/// A row of the buffer is found in the time that it takes to decode so many values.
+const BUFFERED_VALUES: u64 = 4;
 
 impl View {
     /// What a scan with this filter would read, from the indexes alone.
     pub fn estimate(&self, filter: &Filter) -> Result<Estimate> {
         let version = &self.0.awake()?;
-        let sieve = Sieve::new(version, Life::NEVER, filter);
-        let (time, mut estimate) = (sieve.time, Estimate::default());
-        let is_foreign = |segment: &Segment| *segment.index.layout.order != *version.order;
-        let segments = version.segments.iter().map(|segment| &*segment.data);
-        let segments = segments.filter(|segment| segment.index.time.overlaps(time)).collect();
-        for (segment, blocks) in matching(segments, is_foreign, time, &mut sieve.pruner(version)) {
-            if blocks > 0 {
-                segment.note_demand();
-            }
-            if is_foreign(segment) {
-                estimate.unsorted_blocks += blocks;
-            }
-            let index = &segment.index;
-            estimate.blocks += blocks;
-            estimate.rows += index.rows.min(blocks * u64::from(index.blocks.most_rows));
+        let mut estimate =
+            Survey::of(version, &Sieve::new(version, Life::NEVER, filter), &[0]).estimate();
+        for cost in [&mut estimate.in_files, &mut estimate.in_buffer] {
+            cost.rows = cost.rows.saturating_mul(SCAN_OPERATIONS);
         }
-        let segment_blocks = estimate.blocks;
-        for chunk in version.buffer.iter().filter(|chunk| chunk.may_match(&sieve)) {
-            estimate.blocks += 1;
-            estimate.rows += chunk.data.len() as u64;
-        }
-
-        // Suppose that rows are spread evenly over the series, and over each segment's time.
-        let segments = version.segments.iter().map(|segment| &segment.data.index);
-        let chunks = version.buffer.iter().map(|chunk| (chunk.time, chunk.data.len() as u64));
-        let in_time = |(time, rows): (TimeRange, u64)| match time.overlaps(sieve.time) {
-            true => rows as f64 * length(time.intersect(sieve.time)) / length(time),
-            false => 0.0,
-        };
-        let flushed: f64 = segments.clone().map(|index| in_time((index.time, index.rows))).sum();
-        let in_time = flushed + chunks.map(in_time).sum::<f64>();
-        estimate.flushed_blocks = (segment_blocks > 0 && flushed > in_time / 4.0)
-            .then(|| (segment_blocks as f64 * in_time / flushed) as u64);
-        let share = |series: Selection| series.len() as f64 / version.dictionary.len() as f64;
-        let matching = in_time * sieve.series.map_or(1.0, share);
-        estimate.matching_rows = (matching.ceil() as u64).min(estimate.rows);
-        estimate.total_blocks =
-            (segments.map(|index| index.blocks.len()).sum::<usize>() + version.buffer.len()) as u64;
         Ok(estimate)
     }
 }
 
-/// About how many blocks of each segment a scan would read.
+/// About how many blocks of each of a replica's segments a sieve wants.
+pub(crate) struct Survey<'a> {
+    version: &'a Version,
+    sieve: &'a Sieve,
+    /// By the segments' positions.
+    blocks: Vec<u64>,
+    /// What was found of the reading of one segment's blocks, which is taken to hold for the others: the
+    /// bytes, over those of as many average blocks, and the requests for each block.
+    reads: Option<(f64, f64)>,
+}
+
+impl<'a> Survey<'a> {
+    /// For a scan of the values at these positions among the table's.
+    pub fn of(version: &'a Version, sieve: &'a Sieve, values: &[usize]) -> Self {
+        let (time, mut pruner) = (sieve.time, sieve.pruner(version));
+        let all = || version.segments.iter().map(|segment| &*segment.data);
+        let segments = all().filter(|segment| segment.index.time.overlaps(time)).collect();
+        let (found, witness) = matching(segments, |it| is_foreign(it, version), time, &mut pruner);
+        let found: HashMap<u64, u64> =
+            found.iter().map(|(it, blocks)| (it.file.number, *blocks)).collect();
+        let reads = witness.and_then(|segment| {
+            let Price { blocks, reads } = segment.price(time, pruner.ranks_in(segment), values);
+            let usual = segment.cost_of_blocks(blocks, 0.0, time).bytes;
+            (usual > 0)
+                .then(|| (reads.bytes as f64 / usual as f64, reads.requests as f64 / blocks as f64))
+        });
+        let blocks = all().map(|segment| found.get(&segment.file.number).copied().unwrap_or(0));
+        Self { version, sieve, blocks: blocks.collect(), reads }
+    }
+
+    /// The cost of the rows that the segment at this position has in a part of the sieve's time.
+    pub fn cost_in(&self, at: usize, time: TimeRange) -> Cost {
+        let segment = &self.version.segments[at].data;
+        let part = segment.share_around(time) / segment.share_around(self.sieve.time);
+        let blocks = (self.blocks[at] as f64 * part).ceil();
+        let cost =
+            segment.cost_of_blocks(blocks as u64, share_of_series(self.version, self.sieve), time);
+        self.reads.map_or(cost, |(bytes, requests)| Cost {
+            bytes: (cost.bytes as f64 * bytes) as u64,
+            requests: (blocks * requests).ceil() as u64,
+            ..cost
+        })
+    }
+
+    /// With each row counted for one operation.
+    pub fn estimate(&self) -> Estimate {
+        let (version, sieve, mut estimate) = (self.version, self.sieve, Estimate::default());
+        let (time, share) = (sieve.time, share_of_series(version, sieve));
+        // Suppose that rows are spread evenly over the series, and over each segment's time.
+        let (mut flushed, mut buffered) = (0.0, 0.0);
+        for (at, (segment, &blocks)) in version.segments.iter().zip(&self.blocks).enumerate() {
+            let (segment, index) = (&*segment.data, &segment.data.index);
+            flushed += index.rows as f64 * segment.share_in(time);
+            estimate.total_blocks += index.blocks.len() as u64;
+            if blocks > 0 {
+                segment.note_demand();
+                estimate.unsorted_blocks += if is_foreign(segment, version) { blocks } else { 0 };
+                estimate.blocks += blocks;
+                estimate.rows += index.rows.min(blocks * u64::from(index.blocks.most_rows));
+                estimate.in_files += self.cost_in(at, time);
+            }
+        }
+        for chunk in &version.buffer {
+            buffered += chunk.data.len() as f64 * chunk.time.share_in(time);
+            estimate.total_blocks += 1;
+            if chunk.may_match(sieve) {
+                estimate.blocks += 1;
+                estimate.rows += chunk.data.len() as u64;
+                estimate.in_buffer += cost_of_chunk(chunk, share, time);
+            }
+        }
+        estimate.flushed = (flushed / (flushed + buffered).max(1.0)) as f32;
+        estimate.matching_rows = (((flushed + buffered) * share).ceil() as u64).min(estimate.rows);
+        estimate
+    }
+}
+
+fn is_foreign(segment: &Segment, version: &Version) -> bool {
+    *segment.index.layout.order != *version.order
+}
+
+/// The share of a replica's series that a sieve wants.
+pub(crate) fn share_of_series(version: &Version, sieve: &Sieve) -> f64 {
+    let share = |series: &Selection| series.len() as f64 / version.dictionary.len().max(1) as f64;
+    sieve.series.as_ref().map_or(1.0, share)
+}
+
+/// The cost of the rows that a chunk of the buffer has in `time`, of a `share` of the series.
+pub(crate) fn cost_of_chunk(chunk: &Marked<Chunk>, share: f64, time: TimeRange) -> Cost {
+    let rows = (chunk.data.len() as f64 * chunk.time.share_in(time) * share) as u64;
+    Cost { blocks: 1, values: rows * BUFFERED_VALUES, rows, ..Cost::default() }
+}
+
+/// About how many blocks of each segment a scan would read, and the segment that was looked into most closely.
 fn matching<'a>(
     all: Vec<&'a Segment>,
     is_foreign: impl Fn(&Segment) -> bool,
     time: TimeRange,
     pruner: &mut Pruner,
-) -> Vec<(&'a Segment, u64)> {
+) -> (Vec<(&'a Segment, u64)>, Option<&'a Segment>) {
     let size = |segment: &Segment| segment.index.blocks.len();
     let is_inner =
         |it: &&Segment| !it.index.stray && time.intersect(it.index.time) == it.index.time;
@@ -92,18 +160,18 @@ fn matching<'a>(
             looked_at.push(some[0]);
         }
     }
-    let mut found: Vec<_> =
-        looked_at.iter().copied().zip(count(&looked_at, time, pruner)).collect();
+    let (counts, witness) = count(&looked_at, time, pruner);
+    let mut found: Vec<_> = looked_at.iter().copied().zip(counts).collect();
     for (segment, by) in spoken_for {
         let (speaker, blocks) = found[by];
         found.push((segment, (blocks * size(segment) as u64).div_ceil(size(speaker) as u64)));
     }
-    found
+    (found, witness.map(|at| looked_at[at]))
 }
 
 /// The same, looking at each. Of the long lists that are not in memory, it reads only the one with
 /// the most to say, and takes the others' stripes to be as full as that one's.
-fn count(segments: &[&Segment], time: TimeRange, pruner: &mut Pruner) -> Vec<u64> {
+fn count(segments: &[&Segment], time: TimeRange, pruner: &mut Pruner) -> (Vec<u64>, Option<usize>) {
     let stripes = |segment: &&Segment| segment.stripes(time, pruner.ranks_in(segment));
     let stripes: Vec<_> = segments.iter().map(stripes).collect();
     let within: Vec<usize> = stripes.iter().map(|all| all.iter().map(Range::len).sum()).collect();
@@ -113,15 +181,11 @@ fn count(segments: &[&Segment], time: TimeRange, pruner: &mut Pruner) -> Vec<u64
         let (segment, sample) = (segments[at], (&stripes[at][..], stride));
         segment.share_matching(sample, may_read, time, pruner.ranks_in(segment))
     };
-    let long = (0..segments.len()).filter(|&at| !is_short(at));
-    let usual = long.max_by_key(|&at| within[at]).and_then(|at| judge(at, true));
+    let witness = (0..segments.len()).max_by_key(|&at| (!is_short(at), within[at]));
+    let usual = witness.filter(|&at| !is_short(at)).and_then(|at| judge(at, true));
     let blocks = |at: usize| {
         let (found, tried) = judge(at, is_short(at)).or(usual).unwrap_or((1, 1));
         (within[at] * found).div_ceil(tried) as u64
     };
-    (0..segments.len()).map(blocks).collect()
-}
-
-fn length(time: TimeRange) -> f64 {
-    time.last.abs_diff(time.first) as f64 + 1.0
+    ((0..segments.len()).map(blocks).collect(), witness)
 }

@@ -10,12 +10,13 @@ use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, TimestampMicroseco
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use trefoil_model::{
-    Audit, Band, ColumnRole, ColumnType, Error, ErrorKind, Filter, LogPosition, Result, Stamp,
-    TimeRange,
+    Audit, Band, ColumnRole, ColumnType, Cost, Error, ErrorKind, Filter, LogPosition, Result,
+    Stamp, TimeRange,
 };
 
 use crate::audit::{audit, check_manifest};
 use crate::cells::Cells;
+use crate::estimate::{SCAN_OPERATIONS, cost_of_chunk, share_of_series};
 use crate::rowset::{Life, RowSet};
 use crate::segment::{Reader, Segment};
 use crate::series::{SelectedRanks, Selection};
@@ -272,6 +273,20 @@ impl Morsel {
     /// The blocks that reading it to the end reads.
     pub fn blocks(&self) -> u64 {
         self.blocks as u64
+    }
+
+    /// About what reading it to the end costs.
+    pub fn cost(&self) -> Cost {
+        let Scan { version, sieve, .. } = &*self.scan;
+        let (share, time) = (share_of_series(version, sieve), sieve.time);
+        let cost = |piece: &Piece| match piece {
+            Piece::Chunk(at) => cost_of_chunk(&version.buffer[*at], share, time),
+            Piece::Segment(at, blocks) => {
+                version.segments[*at].data.cost_of_blocks(blocks.len() as u64, share, time)
+            }
+        };
+        let cost: Cost = self.pieces.iter().map(cost).sum();
+        Cost { rows: cost.rows * SCAN_OPERATIONS, ..cost }
     }
 
     /// As [`next`](Self::next), but a tag that is text may come as a dictionary with 32-bit keys.

@@ -19,9 +19,10 @@ use trefoil_resources::{Cache, Share};
 use trefoil_router::{Agreement, Quote, Shape, is_refresh};
 
 use super::inquiry::{ByNode, PATIENCE, Subject};
-use super::route::Dispatcher;
+use super::route::{Dispatcher, Target};
 
-/// A large load that has yet to be flushed costs the same in every layout, but not for long.
+/// A large load that has yet to be flushed costs the same in every layout, but not for long. So
+/// quotes that have not settled are kept only up to this price, or for a dashboard, which must not wait for them.
 const MAX_UNSETTLED_PRICE: Duration = Duration::from_millis(5);
 /// A scan that is this dear, and is no dashboard's refresh, is worth quotes of its own.
 const WORTH_ASKING: Duration = Duration::from_millis(50);
@@ -91,13 +92,17 @@ impl Remembered {
         memory
     }
 
-    /// Notes that these replicas have just cached all that they can of a scan.
-    pub fn note_cached(
+    /// Notes that so many of the first replicas of each target need no more than the edges of a scan.
+    pub fn note_cached<'a>(
         &self,
         key: (TableId, Shape),
-        replicas: impl Iterator<Item = (PartitionId, NodeId)>,
+        targets: impl Iterator<Item = &'a Target>,
+        count: usize,
     ) {
         let (Some(memory), now) = (self.0.peek(&key), Instant::now()) else { return };
+        let replicas = targets.flat_map(|it| {
+            it.replicas.iter().take(count).map(|choice| (it.partition, choice.node))
+        });
         memory.lock().cached.extend(replicas.map(|replica| (replica, (1.0, now))));
     }
 }
@@ -153,12 +158,13 @@ struct Memories {
 impl Memories {
     /// Returns the quotes as the next query will find them, so that both choose alike.
     fn learn(&self, partitions: &[Arc<Partition>], mut fresh: Vec<ByNode>) -> Vec<ByNode> {
-        let now = Instant::now();
+        let (now, mut exact) = (Instant::now(), self.exact.lock());
+        let is_refreshed = exact.is_refreshed;
         let lasts = |known: &ByNode| {
-            known.values().any(|quote| quote.is_settled)
+            is_refreshed
+                || known.values().any(|quote| quote.is_settled)
                 || known.values().all(|quote| quote.price() <= MAX_UNSETTLED_PRICE)
         };
-        let mut exact = self.exact.lock();
         exact.forget_old(now);
         for (partition, known) in partitions.iter().zip(&mut fresh) {
             for (&node, quote) in known.iter().filter(|(_, quote)| quote.blocks > 0) {
@@ -195,9 +201,9 @@ impl Dispatcher {
             let partitions = self.inquire(partitions, subject).wait(PATIENCE).await;
             return Quoted { partitions, shape: None, is_refresh: false };
         };
-        let Subject { filter, grouping, uses_tiles } = subject;
+        let Subject { filter, grouping, shortcuts, tiles } = subject;
         let ((exact, general), now) =
-            (Shape::of(filter, (grouping, uses_tiles), time), Instant::now());
+            (Shape::of(filter, (grouping, shortcuts, tiles), time), Instant::now());
         let memories = Memories {
             exact: self.remembered.of((first.table, exact), partitions.len()),
             general: self.remembered.of((first.table, general), 1),
@@ -221,9 +227,9 @@ impl Dispatcher {
         let price: Duration = recalled.iter().flatten().filter_map(least).sum();
         // A partition that lacked the last value cost nothing in any layout, which says nothing of
         // the next value. The router has it follow the others, so one of those must have had rows.
-        if recalled.iter().flatten().flat_map(ByNode::values).all(|quote| quote.rows == 0)
-            || price > WORTH_ASKING && !is_refresh
-        {
+        let is_empty =
+            recalled.iter().flatten().flat_map(ByNode::values).all(|quote| quote.rows == 0);
+        if is_empty && is_shared || (is_empty || price > WORTH_ASKING) && !is_refresh {
             recalled.fill(None);
         } else if !due.is_empty() {
             let (dispatcher, subject, memories) = (self.clone(), subject.clone(), memories.clone());

@@ -176,9 +176,10 @@ impl Fetch {
                 }
                 Some(Piece::End(end)) => {
                     match &end {
-                        Ok(summary) if !held.is_streaming() => {
-                            note_wait(began.elapsed().saturating_sub(summary.queued), summary.work)
-                        }
+                        Ok(summary) if !held.is_streaming() => note_wait(
+                            began.elapsed().saturating_sub(summary.fair_wait),
+                            summary.work,
+                        ),
                         Err(failure) if failure.behind.values().any(Option::is_none) => {
                             note_wait(began.elapsed(), Duration::ZERO)
                         }

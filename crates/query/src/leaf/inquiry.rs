@@ -23,9 +23,11 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Subject {
     pub filter: Filter,
-    /// The aggregate that they are to work out, if they may take shortcuts to it.
+    /// The aggregate that they are to work out, if any.
     pub grouping: Option<Arc<Grouping>>,
-    pub uses_tiles: bool,
+    /// The settings of those names.
+    pub shortcuts: bool,
+    pub tiles: bool,
 }
 
 /// The quotes of those of a partition's replicas that gave one.

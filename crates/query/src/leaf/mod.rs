@@ -36,6 +36,7 @@ mod replicas;
 mod route;
 mod sample;
 mod scanner;
+mod standby;
 pub(crate) mod tag_tests;
 mod tally;
 mod totals;

@@ -17,7 +17,7 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
 use parking_lot::Mutex;
-use trefoil_model::PartitionId;
+use trefoil_model::{Cost, PartitionId};
 use trefoil_router::Class;
 use trefoil_store::Morsel;
 
@@ -39,7 +39,7 @@ pub(super) struct Morsels {
     /// That of the fragment which reads them.
     footprint: Footprint,
     pub count: usize,
-    pub blocks: u64,
+    pub cost: Cost,
     pub blocks_taken: AtomicU64,
     /// The partitions whose replicas could not be read.
     pub unreadable: Mutex<Vec<PartitionId>>,
@@ -47,12 +47,12 @@ pub(super) struct Morsels {
 
 impl Morsels {
     pub fn new(morsels: Vec<(PartitionId, Morsel)>, footprint: Footprint) -> Self {
-        let blocks = morsels.iter().map(|(_, morsel)| morsel.blocks()).sum();
+        let cost = morsels.iter().map(|(_, morsel)| morsel.cost()).sum();
         Self {
             count: morsels.len(),
             waiting: Mutex::new(morsels.into_iter()),
             footprint,
-            blocks,
+            cost,
             blocks_taken: AtomicU64::new(0),
             unreadable: Mutex::default(),
         }

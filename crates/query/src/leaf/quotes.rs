@@ -1,13 +1,17 @@
 //! The replicas' side of routing: what each of a node's replicas says that a scan would take.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Cost, PartitionId, Result};
+use trefoil_model::{PartitionId, Result};
 use trefoil_router::{Load, Quote, price};
-use trefoil_store::{Cache, View};
+use trefoil_store::{Aggregate, Cache, View};
 
 use super::inquiry::Subject;
 use super::scanner::Scanner;
 use super::tag_tests;
+
+const LEAST_FLUSHED: f32 = 0.25;
 
 /// The quote of each replica that was asked, if it is in a state to give one.
 #[derive(Debug, Serialize, Deserialize)]
@@ -24,38 +28,56 @@ impl Scanner {
     ) -> Result<Estimates> {
         let views =
             futures::future::join_all(partitions.iter().map(|&id| self.cluster.view(id, None)));
-        let subject = &subject;
         tag_tests::prepare(&subject.filter, &self.states);
+        let aggregate =
+            subject.grouping.as_ref().map(|grouping| self.compile(grouping)).transpose()?;
+        let quoter = &Arc::new(Quoter {
+            cache: self.cache_for(subject.shortcuts, subject.tiles),
+            subject,
+            aggregate,
+        });
         let quote = |view: Result<View>| async move {
             let view = view.ok()?;
-            tag_tests::evaluate(&subject.filter, &view).await;
+            tag_tests::evaluate(&quoter.subject.filter, &view).await;
             if view.is_at_hand() {
-                return quote(&view, subject, &self.cache).ok();
+                return quoter.quote(&view).ok();
             }
-            let (subject, cache) = (subject.clone(), self.cache.clone());
-            self.bulk().run(async move { quote(&view, &subject, &cache) }).await.ok()
+            let quoter = quoter.clone();
+            self.bulk().run(async move { quoter.quote(&view) }).await.ok()
         };
         let replicas = futures::future::join_all(views.await.into_iter().map(quote)).await;
         Ok(Estimates { replicas, load: self.load() })
     }
 }
 
-fn quote(view: &View, subject: &Subject, cache: &Cache) -> Result<Quote> {
-    let estimate = view.estimate(&subject.filter)?;
-    let blocks = estimate.flushed_blocks.unwrap_or(estimate.blocks);
-    let rows = if subject.grouping.is_some() { 0 } else { estimate.matching_rows };
-    let tiled = subject.grouping.as_ref().filter(|_| subject.uses_tiles && estimate.blocks > 0);
-    Ok(Quote {
-        blocks: estimate.blocks,
-        rows: estimate.matching_rows,
-        cold: price(Cost { rows, ..cost_of_blocks(blocks) }),
-        cached: tiled.map_or(0.0, |grouping| view.cached_share(&subject.filter, grouping, cache)),
-        is_settled: estimate.unsorted_blocks == 0
-            && (estimate.blocks == 0 || estimate.flushed_blocks.is_some()),
-    })
+struct Quoter {
+    subject: Subject,
+    aggregate: Option<Aggregate>,
+    cache: Option<Cache>,
 }
 
-/// About what it takes to read so many blocks.
-pub(super) fn cost_of_blocks(blocks: u64) -> Cost {
-    Cost { blocks, bytes: blocks << 12, requests: blocks / 8, values: blocks << 12, rows: 0 }
+impl Quoter {
+    fn quote(&self, view: &View) -> Result<Quote> {
+        let (Subject { filter, grouping, tiles, .. }, cache) = (&self.subject, self.cache.as_ref());
+        let estimate = match &self.aggregate {
+            Some(aggregate) => view.estimate_aggregate(filter, aggregate, cache)?,
+            None => view.estimate(filter)?,
+        };
+        // Replicas flush at different moments, and a quote is kept for minutes. So it is for the files
+        // alone, as they would be with the buffer flushed, unless too little is in them to tell.
+        let is_flushed = estimate.in_files.blocks > 0 && estimate.flushed > LEAST_FLUSHED;
+        let cost = match is_flushed {
+            true => estimate.in_files.scaled(f64::from(estimate.flushed).recip()),
+            false => estimate.in_files + estimate.in_buffer,
+        };
+        let tiled = grouping.as_ref().zip(cache).filter(|_| *tiles && estimate.blocks > 0);
+        Ok(Quote {
+            blocks: estimate.blocks,
+            rows: estimate.matching_rows,
+            cold: price(cost),
+            cached: tiled
+                .map_or(0.0, |(grouping, cache)| view.cached_share(filter, grouping, cache)),
+            is_settled: estimate.unsorted_blocks == 0 && (estimate.blocks == 0 || is_flushed),
+        })
+    }
 }

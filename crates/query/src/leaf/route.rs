@@ -22,6 +22,7 @@ use super::inquiry::{ByNode, Subject};
 use super::replicas::Replicas;
 use super::sample::Sample;
 use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
+use super::standby::Warmer;
 use super::tally::{Tallies, Tally};
 use super::weather::Weather;
 use super::wire;
@@ -41,6 +42,7 @@ pub(crate) struct Dispatcher {
     pub(super) scanner: Arc<Scanner>,
     pub(super) remembered: Remembered,
     pub(super) weather: Weather,
+    pub(super) warmer: Warmer,
     pub tallies: Tallies,
     pub cancellations: Cancellations,
     pub(super) estimate_grace: Duration,
@@ -102,6 +104,8 @@ pub(crate) struct Choice {
     pub passes: u32,
     /// Its price as a hedge, if it may be one.
     pub hedge_price: Option<Duration>,
+    /// What it would take to fill its cache for the scan.
+    pub fill: Duration,
     /// The lag that it has told this scan of.
     pub lag: Option<Duration>,
 }
@@ -142,10 +146,10 @@ pub(crate) struct Routing {
     pub is_queued: bool,
     /// Whether it is a dashboard's refresh.
     pub is_refresh: bool,
-    /// Whether it must work out tiles that a failed replica has.
+    /// Whether a replica that has failed would have been cheaper.
     pub is_displaced: bool,
     /// Under which its quotes are remembered, if they are.
-    shape: Option<Shape>,
+    pub(super) shape: Option<Shape>,
     /// About how many rows pass the filter.
     pub rows: u64,
     /// How many partitions the whole table has. They are counted only for `EXPLAIN`.
@@ -178,6 +182,7 @@ impl Dispatcher {
             cluster,
             remembered: Remembered::default(),
             weather: Weather::new(options),
+            warmer: Warmer::new(options.threads),
             scanner: Arc::new(scanner),
             tallies: Tallies::default(),
             cancellations: Cancellations::default(),
@@ -229,8 +234,9 @@ impl Dispatcher {
         let thresholds = self.cluster.thresholds(&partitions, stamp);
         assert_eq!(thresholds.len(), partitions.len(), "a partition would go unread");
         let sample = Sample::of(&partitions);
-        let grouping = grouping.filter(|_| settings.shortcuts).cloned();
-        let subject = Subject { filter: filter.clone(), grouping, uses_tiles: settings.tiles };
+        let Settings { shortcuts, tiles, .. } = *settings;
+        let subject =
+            Subject { filter: filter.clone(), grouping: grouping.cloned(), shortcuts, tiles };
         let time = self.cluster.catalog().time.at(stamp);
         let Quoted { partitions: known, shape, is_refresh } =
             self.quotes(&sample.asked, &subject, time, is_explained).await;
@@ -263,6 +269,7 @@ impl Dispatcher {
             layout: candidate.layout,
             passes: 0,
             hedge_price: candidate.hedge_price,
+            fill: candidate.quote.map_or(Duration::ZERO, |quote| quote.fill()),
             lag: None,
         };
         let mut targets = Vec::with_capacity(partitions.len());
@@ -290,8 +297,8 @@ impl Dispatcher {
             times: filter.time.intersect(TimeRange { first, last }),
             stamp,
             filter: filter.clone(),
-            shortcuts: settings.shortcuts,
-            tiles: settings.tiles,
+            shortcuts,
+            tiles,
             targets,
             quotes,
             price: prices.values().sum(),
@@ -306,20 +313,12 @@ impl Dispatcher {
         Ok(Arc::new(Route { entry, routing, tally: Arc::default(), replicas }))
     }
 
-    /// Notes that the replicas which a route chose have worked out its aggregate, and so have its tiles.
-    pub(super) fn note_cached(&self, route: &Route) {
-        if let Some(shape) = route.shape.filter(|_| route.shortcuts && route.tiles) {
-            let asked = route.targets.iter().filter(|target| !target.is_long_ago);
-            let chosen = asked.map(|target| (target.partition, target.replicas[0].node));
-            self.remembered.note_cached((route.entry.id, shape), chosen);
-        }
-    }
-
     /// About how many of a table's rows would pass a filter.
     pub(super) async fn count(self: &Arc<Self>, entry: &TableEntry, filter: &Filter) -> u64 {
         let partitions = entry.partitions_matching(filter);
         let sample = Sample::of(&partitions);
-        let subject = Subject { filter: filter.clone(), grouping: None, uses_tiles: false };
+        let subject =
+            Subject { filter: filter.clone(), grouping: None, shortcuts: false, tiles: false };
         let known = self.inquire(&sample.asked, &subject).wait(Duration::ZERO).await;
         matching_rows(&sample.spread(known))
     }

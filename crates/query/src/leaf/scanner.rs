@@ -31,7 +31,6 @@ use super::buckets::Buckets;
 use super::formula::Formulas;
 use super::morsels::Morsels;
 use super::past::{self, Begun, Question};
-use super::quotes::cost_of_blocks;
 use super::{fragment, tag_tests};
 use crate::Cluster;
 use crate::bounded::Footprint;
@@ -40,6 +39,9 @@ use crate::failure::{contain, from_datafusion};
 use crate::operators::{coded, with_stand_ins};
 use crate::plan::states::States;
 use crate::scheduler::{Request, Scheduler};
+
+/// A scan may wait in the queue for so many times its work before its replica counts as late.
+const FAIR_STRETCH: u32 = 4;
 
 /// Which rows to read, and what to make of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,8 +103,9 @@ pub(super) struct Summary {
     /// The processor time that it took.
     pub work: Duration,
     pub reads: Reads,
-    /// For how long it waited behind cheaper scans.
-    pub queued: Duration,
+    /// For how long it waited behind cheaper scans, as far as its own size explains that. A dear scan
+    /// that waits does not show its replica to be late for cheap ones.
+    pub fair_wait: Duration,
     pub load: Load,
     /// Of all its partitions together, if they were asked for.
     pub totals: Option<Totals>,
@@ -133,7 +136,7 @@ pub(crate) struct Scanner {
     /// Those of panels, and those of analysts.
     turnstiles: [Arc<Turnstiles>; 2],
     starvation: Mutex<Starvation>,
-    pub(super) cache: Cache,
+    cache: Cache,
     formulas: Formulas,
     pub(super) buckets: Buckets,
 }
@@ -157,6 +160,11 @@ impl Scanner {
     /// A grouping, with its formulas ready to run.
     pub(super) fn compile(&self, grouping: &Arc<Grouping>) -> Result<Aggregate> {
         self.formulas.compile(grouping, &self.states)
+    }
+
+    /// The cache for an aggregate under these settings, if it may take any shortcut.
+    pub(super) fn cache_for(&self, shortcuts: bool, tiles: bool) -> Option<Cache> {
+        shortcuts.then(|| if tiles { self.cache.clone() } else { self.cache.without_tiles() })
     }
 
     pub(super) fn bulk(&self) -> &Bulk {
@@ -224,7 +232,8 @@ impl Scanner {
             // This scan is over, and must not count in the load that its own reply reports.
             let (queued, load) = (request.finish(), self.load());
             let (work, reads) = (meter.total(), meter.reads());
-            Piece::End(end.map(|summary| Summary { work, reads, queued, load, ..summary }))
+            let fair_wait = queued.min(work * FAIR_STRETCH);
+            Piece::End(end.map(|summary| Summary { work, reads, fair_wait, load, ..summary }))
         }
     }
 
@@ -235,8 +244,7 @@ impl Scanner {
         grouping: Arc<Grouping>,
         (shortcuts, tiles, known): (bool, bool, Option<Known>),
     ) -> Result<Summary, Failure> {
-        let cache =
-            shortcuts.then(|| if tiles { self.cache.clone() } else { self.cache.without_tiles() });
+        let cache = self.cache_for(shortcuts, tiles);
         let aggregate = Aggregate { known, ..self.compile(&grouping)? };
         let question = Question { scan: read.scan.clone(), aggregate, cache };
         let (mut begun, mut put_off, mut done) = (Vec::new(), Vec::new(), Vec::new());
@@ -247,9 +255,9 @@ impl Scanner {
                 Begun::PutOff(view, whole) => put_off.push((partition, view, whole)),
             }
         }
-        let blocks: u64 = begun.iter().map(|(_, aggregation)| aggregation.blocks()).sum();
+        let cost = begun.iter().map(|(_, aggregation)| aggregation.cost()).sum();
         // Nothing is known of those that were put off, except that they are not small.
-        let lanes = request.priced_at(price(cost_of_blocks(blocks)) + SMALL * put_off.len() as u32);
+        let lanes = request.priced_at(price(cost) + SMALL * put_off.len() as u32);
         let shared = (&self.turnstiles[bulk::class() as usize], self.memory());
         done.push(aggregations::run(begun, shared, (request, lanes)).await?);
         done.extend(past::run(put_off, &question, shared, (request, self.states.threads)).await?);
@@ -275,8 +283,7 @@ impl Scanner {
         if morsels.count == 0 && !fragment.needs_empty_input {
             return Ok(Summary::default());
         }
-        let lanes =
-            request.priced_at(price(cost_of_blocks(morsels.blocks))).min(morsels.count).max(1);
+        let lanes = request.priced_at(price(morsels.cost)).min(morsels.count).max(1);
 
         let task = self.states.in_zone(&fragment.zone)?.task.clone();
         let plan = fragment::decode(&fragment.operators, &task, Some(morsels.clone()), lanes)

@@ -24,6 +24,7 @@
 
 mod cache;
 mod calls;
+mod cost;
 mod deleted;
 mod excerpt;
 mod finish;
@@ -50,7 +51,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{Cost, Filter, Grouping, Result, Stamp, TimeRange};
 
 use crate::View;
 use crate::rowset::range_of;
@@ -120,9 +121,9 @@ impl View {
 
     /// The share of the filter's time, as far as that may have rows, which is not [`uncached`](Self::uncached).
     pub fn cached_share(&self, filter: &Filter, grouping: &Arc<Grouping>, cache: &Cache) -> f32 {
-        let length = |time: &TimeRange| time.last.abs_diff(time.first) as f64 + 1.0;
-        let uncached: f64 = self.uncached(filter, grouping, cache).iter().map(length).sum();
-        (1.0 - uncached / length(&filter.time.intersect(times_held(&self.0)))) as f32
+        let uncached: f64 =
+            self.uncached(filter, grouping, cache).iter().map(|time| time.length()).sum();
+        (1.0 - uncached / filter.time.intersect(times_held(&self.0)).length()) as f32
     }
 
     /// The parts of the filter's time that may have rows and that no cached tile of this aggregate
@@ -245,6 +246,11 @@ impl Aggregation {
     /// The blocks that it has yet to read, as far as is known.
     pub fn blocks(&self) -> u64 {
         self.sweep.blocks_left()
+    }
+
+    /// About what it has yet to do, as far as is known.
+    pub fn cost(&self) -> Cost {
+        self.sweep.cost()
     }
 
     /// About the memory that its cells take. That can grow with each step.

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use trefoil_model::{Result, Stamp, TimeRange};
+use trefoil_model::{Cost, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
+use super::cost::operations;
 use super::deleted::Deleted;
 use super::excerpt::{Excerpt, Label};
 use super::groups::Resolved;
@@ -18,6 +19,7 @@ use super::tiles::add_gaps;
 use crate::bitset::BitSet;
 use crate::buffer::CONDENSATION;
 use crate::cells::Cells;
+use crate::estimate::{cost_of_chunk, share_of_series};
 use crate::rowset::RowSet;
 use crate::scan::{Pruner, Sieve};
 use crate::segment::{Reader, Segment, Tier};
@@ -66,7 +68,7 @@ impl Shortcuts {
     }
 
     /// The tiers of a file that can be used at `stamp`, the quickest to read first.
-    fn tiers(self, file: &Segment, stamp: Stamp) -> impl Iterator<Item = Tier> {
+    pub(super) fn tiers(self, file: &Segment, stamp: Stamp) -> impl Iterator<Item = Tier> {
         let cohorts = file.index.cohorts.iter().copied().filter(move |_| self.cohorts);
         let are_usable = self.summaries && file.is_summarised_at(stamp);
         cohorts.chain([file.index.series]).filter(move |_| are_usable)
@@ -127,6 +129,32 @@ impl Sweep {
     /// Whether it has been [narrowed](Self::narrow_to_unseen) to a small share of its series.
     pub fn is_narrow(&self) -> bool {
         self.sieve.series.as_ref().is_some_and(|left| left.len() * NARROW <= self.resolved.len())
+    }
+
+    /// About what the tasks that it has yet to begin cost.
+    pub fn cost(&self) -> Cost {
+        let version = &*self.question.version;
+        let share = share_of_series(version, &self.sieve);
+        let cost = |task @ &Task { time, .. }: &Task| match &task.work {
+            // Condensed chunks have a row for each set of series.
+            Work::Chunks(chunks) if self.shortcuts.grain().is_some() => {
+                Cost { blocks: chunks.len() as u64, ..Cost::default() }
+            }
+            Work::Chunks(chunks) => {
+                chunks.iter().map(|&at| cost_of_chunk(&version.buffer[at], share, time)).sum()
+            }
+            Work::Blocks(at, _) => {
+                version.segments[*at].data.cost_of_blocks(task.blocks(), share, time)
+            }
+            Work::Skim(Skim { source, tier, rosters, periods, .. }, feared) => {
+                let file = source.file(version);
+                file.cost_of_summaries(*tier, rosters, periods.clone(), share)
+                    + file.cost_of_blocks(*feared, share, time)
+            }
+            Work::Excerpt(_) => Cost { blocks: task.blocks(), ..Cost::default() },
+        };
+        let cost: Cost = self.tasks.iter().map(cost).sum();
+        Cost { rows: cost.rows * operations(self.question.grouping()), ..cost }
     }
 
     pub fn blocks_left(&self) -> u64 {

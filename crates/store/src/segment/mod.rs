@@ -21,6 +21,7 @@ mod bounds;
 mod cached;
 mod census;
 mod column;
+mod cost;
 mod expand;
 pub mod grain;
 mod hidden;

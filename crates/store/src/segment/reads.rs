@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Result, TimeRange};
 
 use super::blocks::part_with;
-use super::{Extent, Segment, Tier, malformed, read_into};
+use super::{Extent, Segment, malformed, read_into};
 use crate::series::SelectedRanks;
 
 /// Pieces of a file that are no further apart than this are read in one request.
@@ -130,50 +130,23 @@ pub(super) fn read_each(
 /// What some reading of one file would take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Price {
-    /// Blocks of rows, or pages of summaries.
+    /// Blocks of rows.
     pub blocks: u64,
-    /// The rows or the summaries in those, wanted or not.
-    pub rows: u64,
     /// The reading of those from the file. It leaves out the indexes, which are mostly cached.
     pub reads: Reads,
 }
 
-#[allow(dead_code, reason = "the estimates are about to use these")]
 impl Segment {
     /// The price of these `values` of the rows in `time` and, if given, with one of some ranks.
     pub fn price(&self, time: TimeRange, ranks: Option<&SelectedRanks>, values: &[usize]) -> Price {
         let (index, blocks) = (&self.index, self.blocks_matching(time, ranks));
         let mut price = Price { blocks: blocks.len() as u64, ..Price::default() };
         let Ok(lists) = index.lists(&self.file.path, &blocks) else { return price };
-        price.rows = blocks.iter().map(|&at| u64::from(lists.block(at).rows)).sum();
         let stored = values.iter().filter(|&&value| value < index.values);
         let parts = stored.map(|&value| part_with(value, index.values)).filter(|&part| part > 0);
         for part in parts.chain([0]) {
             price.reads += Reads::of_pieces(blocks.iter().map(|&at| lists.parts(at)[part]));
         }
         price
-    }
-
-    /// The price of a tier's summaries of some periods and, if given, of some ranks.
-    pub fn price_of_summaries(
-        &self,
-        tier: Tier,
-        periods: Range<usize>,
-        ranks: Option<&SelectedRanks>,
-    ) -> Price {
-        let (rosters, count) = (self.rosters_matching(tier, ranks), periods.len() as u64);
-        let mut extents: Vec<Extent> = Vec::new();
-        if let Ok(places) = self.places(tier) {
-            let pages =
-                periods.flat_map(|it| rosters.iter().map(move |at| it * tier.rosters() + at));
-            extents.extend(pages.filter_map(|at| places.pages.get(at)));
-            extents.extend(rosters.iter().map(|&at| places.rosters[at]));
-            extents.sort_unstable_by_key(|extent| extent.end());
-        }
-        Price {
-            blocks: count * rosters.len() as u64,
-            rows: count * rosters.iter().map(|&at| tier.ranks_in(at) as u64).sum::<u64>(),
-            reads: Reads::of_pieces(extents),
-        }
     }
 }
