@@ -8,13 +8,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::Cost;
 
-// In nanoseconds. The first three were fitted to processor time (see journal/prices.md). The other two
-// are those of a disk that gives 2 GB a second, since most of a large table is not in memory.
-const BLOCK: f64 = 1_500.0;
-const VALUE: f64 = 2.0;
-const ROW: f64 = 3.0;
-const BYTE: f64 = 0.7;
-const REQUEST: f64 = 20_000.0;
+// In nanoseconds. They were fitted to processor time (see journal/prices.md). The last two also have the time
+// of a disk that gives 2 GB a second, since most of a large table is not in memory.
+const BLOCK: f64 = 2_900.0;
+const VALUE: f64 = 2.4;
+const ROW: f64 = 8.0;
+const BYTE: f64 = 0.72;
+const REQUEST: f64 = 18_000.0;
 
 /// Even with every tile cached, a panel reads the edges of its window: about this share of it.
 const EDGES: f32 = 1.0 / 64.0;
@@ -46,11 +46,6 @@ impl Quote {
     /// The price of the next run.
     pub fn price(&self) -> Duration {
         self.price_over(1)
-    }
-
-    /// The part of that which a full cache would save.
-    pub fn fill(&self) -> Duration {
-        self.price().saturating_sub(Self { cached: 1.0, ..*self }.price())
     }
 
     /// The mean price of so many runs, of which the first fills the cache.

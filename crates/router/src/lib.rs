@@ -17,7 +17,6 @@ mod queue;
 mod rank;
 mod shape;
 mod shedding;
-mod standby;
 mod starvation;
 
 pub use class::{Class, Form, Kind};
@@ -29,5 +28,4 @@ pub use queue::{Load, Queue, RequestId, SMALL};
 pub use rank::{Candidate, Policy, is_displaced, rank};
 pub use shape::{Agreement, Shape, is_refresh};
 pub use shedding::{QueryId, Shedder};
-pub use standby::Standby;
 pub use starvation::Starvation;

@@ -26,7 +26,7 @@ const SEGMENTS: usize = 12;
 /// A list of up to this many blocks is always worth reading.
 const SHORT_LIST: usize = 256;
 /// Making a row's columns for a fragment, and running that, takes about so many simple operations.
-pub(crate) const SCAN_OPERATIONS: u64 = 6;
+pub(crate) const SCAN_OPERATIONS: u64 = 3;
 /// A row of the buffer is found in the time that it takes to decode so many values.
 const BUFFERED_VALUES: u64 = 4;
 

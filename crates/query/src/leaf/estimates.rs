@@ -19,7 +19,7 @@ use trefoil_resources::{Cache, Share};
 use trefoil_router::{Agreement, Quote, Shape, is_refresh};
 
 use super::inquiry::{ByNode, PATIENCE, Subject};
-use super::route::{Dispatcher, Target};
+use super::route::Dispatcher;
 
 /// A large load that has yet to be flushed costs the same in every layout, but not for long. So
 /// quotes that have not settled are kept only up to this price, or for a dashboard, which must not wait for them.
@@ -92,17 +92,13 @@ impl Remembered {
         memory
     }
 
-    /// Notes that so many of the first replicas of each target need no more than the edges of a scan.
-    pub fn note_cached<'a>(
+    /// Notes that these replicas need read no more than the edges of a scan.
+    pub fn note_cached(
         &self,
         key: (TableId, Shape),
-        targets: impl Iterator<Item = &'a Target>,
-        count: usize,
+        replicas: impl Iterator<Item = (PartitionId, NodeId)>,
     ) {
         let (Some(memory), now) = (self.0.peek(&key), Instant::now()) else { return };
-        let replicas = targets.flat_map(|it| {
-            it.replicas.iter().take(count).map(|choice| (it.partition, choice.node))
-        });
         memory.lock().cached.extend(replicas.map(|replica| (replica, (1.0, now))));
     }
 }

@@ -36,7 +36,6 @@ mod replicas;
 mod route;
 mod sample;
 mod scanner;
-mod standby;
 pub(crate) mod tag_tests;
 mod tally;
 mod totals;

@@ -78,7 +78,7 @@ impl Replicas for Dispatcher {
                 None => break totals,
             }
         };
-        self.note_cached(route, grouping, refresh.as_ref().and_then(Refresh::known).is_some());
+        self.note_cached(route, refresh.as_ref().and_then(Refresh::known).is_some());
         let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
         match reserve(&memory, totals.iter().map(Totals::bytes).sum()) {
             Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),

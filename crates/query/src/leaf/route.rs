@@ -22,7 +22,6 @@ use super::inquiry::{ByNode, Subject};
 use super::replicas::Replicas;
 use super::sample::Sample;
 use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
-use super::standby::Warmer;
 use super::tally::{Tallies, Tally};
 use super::weather::Weather;
 use super::wire;
@@ -42,7 +41,6 @@ pub(crate) struct Dispatcher {
     pub(super) scanner: Arc<Scanner>,
     pub(super) remembered: Remembered,
     pub(super) weather: Weather,
-    pub(super) warmer: Warmer,
     pub tallies: Tallies,
     pub cancellations: Cancellations,
     pub(super) estimate_grace: Duration,
@@ -104,8 +102,6 @@ pub(crate) struct Choice {
     pub passes: u32,
     /// Its price as a hedge, if it may be one.
     pub hedge_price: Option<Duration>,
-    /// What it would take to fill its cache for the scan.
-    pub fill: Duration,
     /// The lag that it has told this scan of.
     pub lag: Option<Duration>,
 }
@@ -149,7 +145,7 @@ pub(crate) struct Routing {
     /// Whether a replica that has failed would have been cheaper.
     pub is_displaced: bool,
     /// Under which its quotes are remembered, if they are.
-    pub(super) shape: Option<Shape>,
+    shape: Option<Shape>,
     /// About how many rows pass the filter.
     pub rows: u64,
     /// How many partitions the whole table has. They are counted only for `EXPLAIN`.
@@ -182,7 +178,6 @@ impl Dispatcher {
             cluster,
             remembered: Remembered::default(),
             weather: Weather::new(options),
-            warmer: Warmer::new(options.threads),
             scanner: Arc::new(scanner),
             tallies: Tallies::default(),
             cancellations: Cancellations::default(),
@@ -269,7 +264,6 @@ impl Dispatcher {
             layout: candidate.layout,
             passes: 0,
             hedge_price: candidate.hedge_price,
-            fill: candidate.quote.map_or(Duration::ZERO, |quote| quote.fill()),
             lag: None,
         };
         let mut targets = Vec::with_capacity(partitions.len());
@@ -311,6 +305,17 @@ impl Dispatcher {
         };
         let (entry, replicas) = (entry.clone(), self.clone());
         Ok(Arc::new(Route { entry, routing, tally: Arc::default(), replicas }))
+    }
+
+    /// Notes that the replicas which a route chose have worked out its aggregate, and so have its tiles.
+    /// If this node `has_buckets` of its own, the others are as good as warm too.
+    pub(super) fn note_cached(&self, route: &Route, has_buckets: bool) {
+        let Some(shape) = route.shape.filter(|_| route.shortcuts && route.tiles) else { return };
+        let count = if has_buckets { usize::MAX } else { 1 };
+        let warm = route.targets.iter().filter(|target| !target.is_long_ago).flat_map(|target| {
+            target.replicas.iter().take(count).map(|choice| (target.partition, choice.node))
+        });
+        self.remembered.note_cached((route.entry.id, shape), warm);
     }
 
     /// About how many of a table's rows would pass a filter.

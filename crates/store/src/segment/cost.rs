@@ -12,7 +12,7 @@ use super::{Segment, Tier};
 /// Passing over a run in a block, or a series in a roster.
 const KEY: f64 = 3.0;
 /// Setting out to decode a run.
-const RUN: f64 = 16.0;
+const RUN: f64 = 24.0;
 /// Decoding a summary and adding it to a total.
 const SUMMARY: f64 = 24.0;
 /// About the size of a summary on disk, and the pieces that one read takes in.
