@@ -267,9 +267,12 @@ impl Engine {
             };
             let answer = tokio::select! {
                 biased;
-                answer = starting => answer?,
-                error = &mut refused => return Err(error),
+                answer = starting => answer,
+                error = &mut refused => Err(error),
             };
+            // An error is an answer too, and not a sign that the client has given up.
+            let note = |_: &Error| start.statement.run.iter().for_each(|it| it.1.note_answer());
+            let answer = answer.inspect_err(note)?;
             Ok(recorded(answer.until(refused), start.statement))
         });
         running.unless_cancelled(answer).await.inspect_err(|error| running.finish(Some(error)))
@@ -357,7 +360,7 @@ impl Engine {
     async fn run_in_worker(self: &Arc<Self>, start: &mut Start<'_>) -> Result<Answer> {
         let has_template = |(_, key): &(_, Key)| self.plans.get(key).is_some();
         let had_template = start.keyed.as_ref().is_some_and(has_template);
-        start.statement.run.iter().for_each(|(_, pass)| pass.leave_gate());
+        start.statement.run.iter().try_for_each(|(_, pass)| pass.turn_to_worker())?;
         let mut place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         // After a restart, many like it may have been waiting while the first were planned.
         if !had_template && start.keyed.as_ref().is_some_and(has_template) {

@@ -114,13 +114,16 @@ impl<Task> Request<Task> {
     }
 }
 
+/// Requests, by their deadlines.
+type Order = BTreeSet<(Option<Instant>, RequestId)>;
+
 /// The requests of one node. A `Task` is whatever the caller runs.
 pub struct Queue<Task> {
     threads: usize,
     last_id: u64,
     requests: BTreeMap<RequestId, Request<Task>>,
     /// For each class's threads: the requests that have a task ready, in order, and how many tasks.
-    ready: [(BTreeSet<(Option<Instant>, RequestId)>, usize); 2],
+    ready: [(Order, usize); 2],
     /// For each level, with all the low ones in the last.
     work_left: [Duration; LOW + 1],
 }

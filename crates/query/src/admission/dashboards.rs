@@ -2,6 +2,8 @@
 //!
 //! Clients do not say that they are dashboards. But a dashboard server sends all its panels through one
 //! pool, so a connection that has carried a refresh is taken to be a dashboard's, whatever comes next on it.
+//! A client that gives up on a query often closes its connection too, so that none lives to see a refresh. When that
+//! overloads the node, all connections from the same host count as dashboards'.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -47,7 +49,15 @@ impl Dashboards {
     }
 
     pub fn has(&self, connection: SocketAddr) -> bool {
-        self.connections.get(&connection).is_some_and(|last| last.elapsed() < LIFE)
+        let has = |key| self.connections.get(&key).is_some_and(|last| last.elapsed() < LIFE);
+        has(connection) || has(host_of(connection))
+    }
+
+    /// Notes the end of any query that came over this connection.
+    pub fn note_end(&self, connection: SocketAddr, is_abandoned: bool) {
+        if self.state.lock().shedder.note_end(is_abandoned, Instant::now()) {
+            self.note_refresh(host_of(connection));
+        }
     }
 
     pub fn note_refresh(&self, connection: SocketAddr) {
@@ -86,6 +96,11 @@ impl Dashboards {
     }
 }
 
+/// The key that stands for all connections from the same host.
+fn host_of(connection: SocketAddr) -> SocketAddr {
+    SocketAddr::new(connection.ip(), 0)
+}
+
 impl State {
     fn refuse(&mut self, queries: Vec<QueryId>) {
         queries
@@ -96,6 +111,13 @@ impl State {
 }
 
 impl Sheddable {
+    /// See [`Shedder::plan`].
+    pub fn plan(&self) {
+        let mut state = self.0.state.lock();
+        let refused = state.shedder.plan(self.1, Instant::now());
+        state.refuse(refused);
+    }
+
     /// See [`Shedder::price`].
     pub fn price(&self, price: Duration, is_displaced: bool) {
         let mut state = self.0.state.lock();

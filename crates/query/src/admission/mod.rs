@@ -61,6 +61,7 @@ struct PassState {
     place: Option<Place>,
     /// If it is a dashboard's, until its answer begins.
     sheddable: Option<Sheddable>,
+    is_answered: bool,
 }
 
 impl Admission {
@@ -134,7 +135,15 @@ impl Pass {
 
     /// Notes that its answer has begun, or that it has ended. It is not refused from now on.
     pub fn note_answer(&self) {
-        self.state.lock().sheddable = None;
+        let mut state = self.state.lock();
+        (state.sheddable, state.is_answered) = (None, true);
+    }
+
+    /// Gives up its place to wait for a worker, whose pool limits it instead, unless it is refused.
+    pub fn turn_to_worker(&self) -> Result<()> {
+        self.leave_gate();
+        self.state.lock().sheddable.iter().for_each(Sheddable::plan);
+        if self.refusal.is_cancelled() { Err(shed()) } else { Ok(()) }
     }
 
     /// Gives up its place: at its end, or while something other than the gate limits it.
@@ -166,6 +175,15 @@ impl Pass {
         };
         self.state.lock().place = Some(place?);
         Ok(())
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        let is_abandoned = !self.state.get_mut().is_answered;
+        self.connection
+            .into_iter()
+            .for_each(|it| self.admission.dashboards.note_end(it, is_abandoned));
     }
 }
 

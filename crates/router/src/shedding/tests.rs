@@ -125,3 +125,18 @@ fn a_few_slow_panels_are_no_overload() {
     let queries = run(&[(query(4), 10, ALWAYS), (query(1_900), 600, 0..58_000)], 0..0);
     assert_eq!(share(&queries, 1_900, ALWAYS, true, 1_000), 1.0);
 }
+
+#[test]
+fn once_most_queries_are_abandoned_only_a_few_are_planned_at_a_time() {
+    for (abandoned, answered, expected) in [(10, 0, 0), (100, 200, 0), (100, 10, 8)] {
+        let (now, mut shedder) = (Instant::now(), Shedder::new(THREADS));
+        (0..answered + abandoned).for_each(|at| _ = shedder.note_end(at >= answered, now));
+        let mut plan = |at: u32| {
+            let id = shedder.enter(now + MS * at);
+            let refused = shedder.plan(id, now + MS * at);
+            assert!(refused.iter().all(|&other| other == id), "those that have begun are kept");
+            refused.len()
+        };
+        assert_eq!((0..10).map(&mut plan).sum::<usize>(), expected);
+    }
+}
