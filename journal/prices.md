@@ -31,3 +31,48 @@ that ran on the analysts' threads, statements that waited for a worker, and work
 There will always be another queue. What runs out is connections, and only the gateway sees those. So the gateway now counts its dashboards' slow queries, whatever they wait for,
 and under overload stops the dearest. It knows a dashboard's connection by its having carried a refresh. Analysts' connections never do, so they still wait their turn, and a
 closed-loop benchmark with random windows is never refused.
+
+With that, and the tiles and plans that were written beside it, the same run had a median of 6 ms and a p99 of 108 ms on 2.2 cores. With twice the load, of new pages, they were 51 and 536 ms.
+Nothing was refused, so that run shows the other work more than it shows the shedding, which `tests/test_load.py` and the model do.
+
+## Two ways in which this still failed
+
+**Starving on small nodes.** On 48 saturated one-core VMs, requests of 4 ms stayed in one replica's queue for 16 to 22 s. We infer that slightly smaller ones kept passing them. No gateway had enough of them to count as
+overloaded, and time in the queue was not counted as lateness, so none went elsewhere. Each request now has a deadline of 50 to 100 times its size, and only four times its work is excused. We have not repeated that run.
+
+**A collapse that looked like nothing.** On `wide` with varied panels, 12,000 panels are all new at the start. They queued in the client until each was sent with about 280 ms of its time-out left, and 92% were abandoned. No query
+ever looked slow, no connection lived to carry a refresh, and each cancellation killed a worker, so that starting workers and planning took a third of the processors. Abandoned queries now show overload by themselves, and
+under overload only a few of a dashboard's queries are given to workers at a time.
+
+## The price
+
+A replica counts blocks, bytes, separate reads, values decoded and rows handed up. The figures in `router/src/cost.rs` were fitted to the processor time of 787 requests of varied panels, sent to each layout in turn with no tiles,
+on two partitions of the whole fleet's size: 2.9 µs a block, 0.22 ns a byte, 2 µs a read, 2.4 ns a value and 9 ns a row. Four requests in five took from 0.56 to 1.8 times the fit, and 98% from 0.22 to 3.7 times, which is
+within the four times that the queue allows. A disk of 2 GB/s is added, since no node knows which of its files are in memory. The weights of runs, summaries and formulas within those counts are reasoned.
+
+A quote for an aggregate could have been its real plan. But that puts every series in its group and lists every block, on three replicas of which one is read. So the quote shares only the division of the window between summaries and rows.
+
+The `routing` scenario used to compare blocks with blocks, and gave 98%. It now compares measured processor time and reads. These figures are from before the fit, with guessed weights:
+
+| | queries | within 10% of the cheapest layout | cost over the cheapest's |
+| --- | --- | --- | --- |
+| `shard`, fixed panels and studies, at first sight | 175 | 85% | 0.99 |
+| the same as scans | 175 | 91% | 1.28 |
+| TSBS `cpu-only`, 4,000 hosts, twelve types, on a busy host | 68 | 93% | at most 1.05 for each type |
+
+**That misses the bar of 95%.** A cost under 1 is possible because each partition may have another layout. Of the 26 misses at first sight, 22 are `latest` and `site_sensor`, which cost about a millisecond and were 5 to 18% over in all. A search for
+the latest rows is priced as a sixteenth of a scan, which ignores that it seldom leaves the newest grain. Nearly all the excess of the scans is three `threshold` studies that went to `by_region` at 4.6 times the cost. We could not make
+that happen again, and do not know why it did.
+
+    scripts/bench.sh --seed 78 --history 40m --warmup 2s --duration 100s --scenario routing
+
+## Warming the second replica
+
+When a node is lost, each panel that used it reads its whole window again, in a worse layout. We built the obvious remedy (the commit that prices scans by bytes): a node adds up what its refreshes would cost on their second replicas, and while that is more than the
+cluster could absorb, it has the dearest worked out there too, at the analysts' priority.
+
+We ran `loss` at 4,400 fixed panels a second on three eight-core VMs, twice each. With the warming, 35,500 and 56,700 panels were missed. Without it, none were, and 12,000, 15,700 and 61,700. That rate turned out to be about the whole capacity of that version,
+the VMs varied more than the designs, and the warming had only a minute, so **this shows no gain and proves no loss**. Meanwhile gateways began to keep charts' finished buckets, which outlive a replica at no cost. So the warming was removed (the next commit). It may yet
+pay for rankings and tables on a cluster that has run for a quarter of an hour with processors to spare.
+
+What is left is cheaper: for 30 s after a panel first has to leave a failed replica, neither the gate nor the shedder takes slowness for overload.

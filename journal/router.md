@@ -1,5 +1,7 @@
 # The router
 
+Prices have since replaced blocks and history here, in routing and in admission: see [prices.md](prices.md).
+
 ## The problem
 
 Only a replica knows what a filter costs it, since that depends on the orders that its segments really have
