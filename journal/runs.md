@@ -86,18 +86,22 @@ table like that should have a `time_window` of months.
 
 `trefoil bench --scenario cold` on that partition. The cost is MB read with an empty cache, plus 32 KiB for each request, on the cheapest layout.
 
-| | 6e7019f | first version |
-| --- | --- | --- |
-| geometric mean of 18 shapes | 3.93 | 2.00 |
-| a turbine's four sensors, an hour | 13 | 1.2 |
-| a turbine, an hour, `stddev` | 84 | 1.3 |
-| one series, five hours | 26 | 4.6 |
-| a turbine, five hours by ten minutes | 4.6 | 7.5 |
-| a sensor, five hours by the minute | 8.6 | 9.5 |
-| a sensor above a limit, five hours | 41 | 28 |
-| the best single layout over the best of three | 2.15 | 2.43 |
-| the least lead of a layout, on its best shape | 1.2 | 4.8 |
-| bytes a row, in all three | 2.77 | 1.77 |
+| | 6e7019f | 9e5aef6 | ee4471f | the aim |
+| --- | --- | --- | --- | --- |
+| geometric mean of 18 shapes | 3.93 | 2.00 | **1.50** | 1.31 |
+| a turbine's four sensors, an hour | 13 | 1.2 | 1.1 | 1.3 |
+| a turbine, an hour, `stddev` | 84 | 1.3 | 1.2 | 8.4 |
+| one series, five hours | 26 | 4.6 | 4.7 | 2.6 |
+| a turbine, five hours by ten minutes | 4.6 | 7.5 | 2.0 | 0.46 |
+| a sensor, five hours by the minute | 8.6 | 9.5 | 2.4 | |
+| a sensor above a limit, five hours | 41 | 28 | 19 | |
+| the best single layout over the best of three | 2.15 | 2.43 | 3.00 | 3 |
+| the least lead of a layout, on its best shape | 1.2 | 4.8 | 5.0 | 2 |
+| queries routed within 10% of the cheapest layout | 17% | 61% | 42% | 95% |
+| bytes a row, in all three | 2.77 | 1.77 | 1.80 | 1.8 |
+
+The three runs drew three, one and two queries of each shape, and the last two also had a newer router. The second column has no hourly rollups (see below). The third has them back, with each cohort by the minute, and with each
+series by ten minutes only in the layouts that do not begin with the time. So 0.03 bytes a row bought a quarter of the cold cost. Of the 4.7 for one series, 0.8 is bytes and the rest is requests.
 
 ## CPU
 
@@ -145,7 +149,8 @@ on `by_sensor` with uneven clocks, a region and model went from 8,568 µs to 350
 ## Bulk loads
 
 A bulk load could make a healthy replica copy a peer. Writers went at the pace of a majority, so the slowest replica fell behind until it stopped taking entries, and then until the leader dropped them. We loaded 565 million rows into three nodes, one of
-which was confined to a single core. It copied a peer once, and with the change below it did not, at 5.6 million rows a second instead of 6.7. That is one run of each.
+which was confined to a single core. It copied a peer in one run of two. With the change below it did in none of three, and the load went at 5.6 million rows a second instead of 7.0. So few runs agree with
+the diagnosis, but do not prove it. All five loaded 1.4 to 1.5 million rows for each CPU-second, in either format.
 
 While a replica that answers is far behind, its partition now takes 4 MB of log a second, and no write waits more than a second for that. We did not simply wait for the slowest replica, since one that is stuck would then stop all writes.
 
