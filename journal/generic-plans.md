@@ -62,7 +62,11 @@ That the side is small and its keys unique is not known until it has run. So bot
 the joins are rewritten less far (only tests for a match, then only pruning, then not at all), and the template is built again that way.
 
 A node keeps a small side's result with the stamp at which it was read. The ledger that comes with each query's stamp says whether any of its
-partitions has been written to since, so a refresh asks no replica about the assets.
+partitions has been written to since, so a refresh asks no replica about the assets. A forced recovery can lose rows without any write, so it
+also ends what is kept; review found that.
+
+That does not help TSBS, whose every query names other hosts. Decoding the names of 40,000 hosts on their replicas was 3.3 ms of each query.
+So a node also keeps the columns of a small table that is seldom written, and filters those itself.
 
 ## The first and last rows
 
@@ -72,6 +76,25 @@ partitions has been written to since, so a refresh asks no replica about the ass
   SQL allows any, but this is a change in a documented rule.
 - The newest buckets are tried on a short range that grows eightfold. Bisecting on estimates, as is done for rows, would have cost more
   round trips than the query.
+
+## What it is worth
+
+These are milliseconds of CPU for a refresh on 100 turbines, from `tests/measure_variations.py` on a busy host.
+
+| panel | before | after |
+| --- | --- | --- |
+| a pattern on a tag | 987 | 0.9 |
+| `IN (SELECT ...)`, or a join to the assets | 26 | 2.1 |
+| grouped by a column of the assets | 22 | 2.6 |
+| a join to `VALUES` | 22 | 0.8 |
+| a window function over buckets | 1.7 to 3.3 | 1.0 |
+| one that already had a template | 0.4 to 0.8 | 0.6 to 0.8 |
+| the first time that a plain panel is seen | 5.4 to 6.1 | 5.7 |
+
+On an 8-core machine, `trefoil bench --turbines 100 --sites 12 --history 30m --scenario cost` compared 6e7019f with 2434a9b, which has much other work in it too.
+`--panels varied` went from 54 panels a CPU-second to 283. **The nine fixed panels went from about 660 to about 530**, with the writes stopped, and that is not mended.
+The profile shows no one cause: 14% of a node's time is the store's planning and stepping, 6% writing to sockets, 4% filling in a template and 4% routing.
+[performance.md](../docs/performance.md#the-time-series-benchmark-suite) has TSBS.
 
 ## What went wrong on the way
 
