@@ -15,6 +15,9 @@ use crate::{Load, Quote, SMALL};
 
 /// Prices that differ by less than one part in so many are a tie, which the layouts' order breaks.
 const TIE: u32 = 32;
+/// The same, for a replica that has about as many blocks as the cheapest. Neither order
+/// helps such a scan, and what else differs between the prices is less than their error.
+const WIDE_TIE: u32 = 8;
 /// To leave home, a scan must gain this much, and one part in so many of its price.
 const LEAST_GAIN: (Duration, u32) = (Duration::from_millis(4), 4);
 
@@ -112,8 +115,14 @@ fn home(candidates: &[Candidate], runs: u32) -> Option<NodeId> {
         _ => candidate.price_over(runs),
     };
     let mut sound = candidates.iter().filter(|candidate| candidate.is_doubtful() == (false, false));
-    let least = sound.clone().map(price).min()?;
-    sound.find(|candidate| price(candidate) - least <= least / TIE).map(|home| home.node)
+    let cheapest = sound.clone().min_by_key(|candidate| price(candidate))?;
+    let blocks = |candidate: &Candidate| candidate.quote.map_or(0, |quote| quote.blocks);
+    let (least, fewest) = (price(cheapest), blocks(cheapest));
+    let ties = |candidate: &&Candidate| {
+        let is_alike = blocks(candidate).abs_diff(fewest) <= fewest / u64::from(TIE / 2);
+        price(candidate) - least <= least / if is_alike { WIDE_TIE } else { TIE }
+    };
+    sound.find(ties).map(|home| home.node)
 }
 
 fn fill_in_empty(partitions: &mut [Vec<Candidate>]) {

@@ -140,6 +140,8 @@ async fn ask(client: &Client, example: &Example, number: usize) -> Result<()> {
     say!("\n{}\n", style(format!("{number}. {}", example.title)).bold());
     example.sql.lines().for_each(|line| say!("  {}", style(line).cyan()));
 
+    // The chart is of blocks, so it could not show why a route that counts summaries goes elsewhere.
+    client.run("SET trefoil.routing = fewest_blocks").await?;
     let started = Instant::now();
     let answer = client.run(&example.sql).await?;
     let took = display::duration(started.elapsed());
