@@ -38,7 +38,7 @@ pub use placement::{REPLICAS, ShardPlan, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
 pub use redundancy::{Answers, MemberReport, Memberships, TOO_FEW_NODES, own_shortcoming, risks};
 pub use reinstate::{DiskHistory, FORMER_DISKS};
-pub use repair::{Action, Health, Step, plan_repairs};
+pub use repair::{Action, Health, LossCosts, Step, plan_repairs};
 pub use restore::{RESTORE_LEASE, RestoreStep, restore_was_dropped};
 pub use retention::window_has_expired;
 pub use seal::{Phase, Transition};

@@ -187,7 +187,7 @@ mod tests {
     fn steps_that_were_planned_for_the_empty_disk_do_nothing_once_it_is_gone() {
         let mut catalog = after_the_mistake();
         let placement = Placement { member: incarnation(1), layout: 0, newcomer: true };
-        let begin = Action::Begin(Incoming { placement, replaces: Some(incarnation(0)) });
+        let begin = Action::Begin(Incoming { placement, replaces: Some(incarnation(0)), rank: 0 });
         let voters = Step::Voters { from: vec![incarnation(0)], to: vec![incarnation(1)] };
         let late = Change::Repair(vec![partition(&catalog).step(begin), voters]);
         change(&mut catalog, Change::Reinstate(applicant("a", 1)));
@@ -198,7 +198,7 @@ mod tests {
     #[test]
     fn a_replacement_by_the_empty_disk_is_called_off_at_any_stage() {
         let placement = Placement { member: incarnation(1), layout: 0, newcomer: true };
-        let begin = Action::Begin(Incoming { placement, replaces: Some(incarnation(0)) });
+        let begin = Action::Begin(Incoming { placement, replaces: Some(incarnation(0)), rank: 0 });
         for stages in [vec![begin.clone()], vec![begin, Action::Finish]] {
             let mut catalog = after_the_mistake();
             let before = partition(&catalog);

@@ -154,6 +154,8 @@ pub struct Incoming {
     pub placement: Placement,
     /// The member that it will stand in for, unless the partition is short of replicas.
     pub replaces: Option<MemberId>,
+    /// How many layouts its table's queries need more. Its node sorts the copies of those first.
+    pub rank: u8,
 }
 
 /// Where to find a partition in the catalog. Those of older windows sort first.

@@ -4,6 +4,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::LossCosts;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_query::{Engine, MonitorRequest, QueriesRequest, QueryReport};
 
@@ -27,6 +29,17 @@ impl Call for MonitorRequest {
     const TIMEOUT: Duration = Duration::from_secs(3);
 }
 
+/// Asks what each layout has been worth to a node's queries.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetLossCosts;
+
+impl Call for GetLossCosts {
+    type Reply = LossCosts;
+    const NAME: &'static str = "loss-costs";
+    /// A rebuild waits for this, and an answer that is missing can only change its order.
+    const TIMEOUT: Duration = Duration::from_millis(200);
+}
+
 pub(crate) fn serve(handlers: &mut Handlers) -> Arc<LateEngine> {
     let engine = Arc::<LateEngine>::default();
     handlers.serve(&engine, |engine, request: QueriesRequest| async move {
@@ -36,6 +49,9 @@ pub(crate) fn serve(handlers: &mut Handlers) -> Arc<LateEngine> {
     handlers.serve(&engine, |engine, request: MonitorRequest| async move {
         let starting = || ErrorKind::Unavailable.error("the node is starting");
         engine.get().and_then(Weak::upgrade).ok_or_else(starting)?.answer_monitor(request).await
+    });
+    handlers.serve(&engine, |engine, GetLossCosts| async move {
+        engine.get().and_then(Weak::upgrade).map(|engine| engine.loss_costs()).unwrap_or_default()
     });
     engine
 }

@@ -158,6 +158,11 @@ impl Engine {
         &self.cluster
     }
 
+    /// What the loss of each layout would have cost this node's recent queries.
+    pub fn loss_costs(&self) -> trefoil_catalog::LossCosts {
+        self.dispatcher.savings.get()
+    }
+
     /// This node's way to the audit log.
     pub fn audit(&self) -> &Arc<Audit> {
         &self.audit

@@ -117,7 +117,7 @@ fn whatever_keeps_a_group_from_sparing_a_node_is_named() {
         ("node 5 has only just fallen silent", |it| _ = it.nodes.remove(&NodeId(5))),
         ("a replica is moving to node 5, which is silent", |it| {
             let placement = placements("5")[0];
-            it.partition().incoming = Some(crate::Incoming { placement, replaces: None });
+            it.partition().incoming = Some(crate::Incoming { placement, replaces: None, rank: 0 });
             it.stop("5");
         }),
         ("this node's catalog is behind", |it| it.node(5).catalog_version = u64::MAX),

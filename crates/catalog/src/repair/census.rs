@@ -93,7 +93,7 @@ impl Census {
         self.building.get(&node).copied().unwrap_or(0)
     }
 
-    pub fn begin(&mut self, partition: &Partition, Incoming { placement, replaces }: Incoming) {
+    pub fn begin(&mut self, partition: &Partition, Incoming { placement, replaces, .. }: Incoming) {
         let (duty, to) = (Duty::Layout(placement.layout), placement.member.node);
         *self.building.entry(to).or_default() += 1;
         self.count(partition, duty, to, 1);

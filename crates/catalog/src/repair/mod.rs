@@ -10,11 +10,13 @@
 //! [`plan_repairs`] decides what to begin; the steps themselves are in `step`.
 
 mod census;
+mod loss;
 mod plan;
 mod queue;
 mod step;
 #[cfg(test)]
 mod tests;
 
+pub use loss::LossCosts;
 pub use plan::{Health, plan_repairs};
 pub use step::{Action, Step};

@@ -1,7 +1,8 @@
 //! Deciding which moves to begin.
 //!
 //! Redundancy comes first, newest windows first, as those take the writes and most of the queries, and
-//! the trash last. Evening out waits until every node is up and nothing is short of a replica.
+//! the trash last. Within a window, the layout whose loss [costs most](LossCosts) comes first.
+//! Evening out waits until every node is up and nothing is short of a replica.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -10,7 +11,7 @@ use trefoil_model::{MemberId, NodeId};
 
 use super::census::{Census, Duty};
 use super::queue::Queues;
-use super::{Action, Step};
+use super::{Action, LossCosts, Step};
 use crate::{Catalog, Incoming, NodeEntry, Partition, Placement, REPLICAS};
 
 /// How many replicas a node builds at once: to restore redundancy, and merely to even things out.
@@ -28,11 +29,16 @@ pub struct Health {
 }
 
 /// The steps to take now. Planning again once they are in the catalog gives the next ones.
-pub fn plan_repairs(catalog: &Catalog, health: &Health) -> Vec<Step> {
-    let mut partitions: Vec<&Partition> = catalog.partitions().map(|p| &**p).collect();
-    partitions.sort_by_key(|it| (catalog.is_in_trash(it), Reverse(it.time.first)));
+pub fn plan_repairs(catalog: &Catalog, health: &Health, costs: &LossCosts) -> Vec<Step> {
     let takers = takers(catalog, health).map(|entry| entry.member.node).collect();
-    let mut planner = Planner { catalog, health, queues: Queues::new(Census::of(catalog), takers) };
+    let queues = Queues::new(Census::of(catalog), takers);
+    let mut planner = Planner { catalog, health, costs, queues };
+    let mut partitions: Vec<&Partition> = catalog.partitions().map(|p| &**p).collect();
+    partitions.sort_by_cached_key(|it| {
+        let gone = it.replicas.iter().filter(|replica| planner.is_gone(replica.member));
+        let cost = gone.map(|replica| costs.of(it.table, replica.layout)).max();
+        (catalog.is_in_trash(it), Reverse(it.time.first), Reverse(cost))
+    });
 
     let mut steps = Vec::from_iter(planner.voters());
     steps.extend(partitions.iter().filter_map(|partition| planner.restore(partition)));
@@ -79,6 +85,7 @@ struct Gain {
 struct Planner<'a> {
     catalog: &'a Catalog,
     health: &'a Health,
+    costs: &'a LossCosts,
     queues: Queues,
 }
 
@@ -226,7 +233,8 @@ impl Planner<'_> {
         let (.., node) =
             self.queues.best(partition, layout, crowding).into_iter().chain(renewed).min()?;
         let member = catalog.nodes[&node].member;
-        Some(Incoming { placement: Placement { member, layout, newcomer: true }, replaces })
+        let rank = self.costs.rank(partition.table, layout);
+        Some(Incoming { placement: Placement { member, layout, newcomer: true }, replaces, rank })
     }
 
     /// Begins a move, unless its node is busy: then it waits, since a worse node would last longer.

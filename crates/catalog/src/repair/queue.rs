@@ -57,7 +57,7 @@ impl Queues {
     }
 
     pub fn begin(&mut self, partition: &Partition, incoming: Incoming) {
-        let Incoming { placement, replaces } = incoming;
+        let Incoming { placement, replaces, .. } = incoming;
         let mut moved = Vec::new();
         for node in replaces.iter().chain([&placement.member]).map(|member| member.node) {
             for (&layout, queue) in &mut self.by_layout {

@@ -62,7 +62,9 @@ impl Partition {
         match action {
             Action::Begin(incoming) => _ = self.incoming.get_or_insert(*incoming),
             Action::Finish => {
-                let Some(Incoming { placement, replaces }) = self.incoming.take() else { return };
+                let Some(Incoming { placement, replaces, .. }) = self.incoming.take() else {
+                    return;
+                };
                 self.dismiss(|member| Some(member) == replaces);
                 self.replicas.push(placement);
             }

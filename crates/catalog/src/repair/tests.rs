@@ -1,14 +1,18 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use trefoil_model::{Column, ColumnType, NodeId, Stamp, Table, TableDefinition, TableId};
 
-use crate::{Action, Applicant, Catalog, Change, Health, NodeEntry, Step, place, plan_repairs};
+use crate::{
+    Action, Applicant, Catalog, Change, Health, LossCosts, NodeEntry, Step, place, plan_repairs,
+};
 
 /// A catalog, and a stand-in for the nodes that finishes every move that is begun.
 #[derive(Default)]
 struct Story {
     catalog: Catalog,
     health: Health,
+    costs: LossCosts,
     disks: u128,
 }
 
@@ -60,11 +64,15 @@ impl Story {
         self.health.lost.extend(past_grace.then_some(NodeId(node)));
     }
 
+    fn plan(&self) -> Vec<Step> {
+        plan_repairs(&self.catalog, &self.health, &self.costs)
+    }
+
     /// Repairs until nothing is left to do, and returns the number of replicas built.
     fn repair(&mut self) -> usize {
         let mut built = 0;
         for _ in 0..1000 {
-            let steps = plan_repairs(&self.catalog, &self.health);
+            let steps = self.plan();
             if steps.is_empty() {
                 return built;
             }
@@ -133,18 +141,17 @@ fn the_catalog_has_three_voters_and_five_from_five_nodes_up() {
 fn nothing_is_rebuilt_for_a_blip() {
     let mut story = Story::with(6, 12);
     story.stop(2, false);
-    assert_eq!(plan_repairs(&story.catalog, &story.health), []);
+    assert_eq!(story.plan(), []);
 }
 
 #[test]
 fn a_lost_node_is_rebuilt_on_many_others_at_once_and_loses_its_vote() {
     let mut story = Story::with(6, 30);
     story.stop(2, true);
-    let targets =
-        plan_repairs(&story.catalog, &story.health).into_iter().filter_map(|step| match step {
-            Step::Partition { action: Action::Begin(new), .. } => Some(new.placement.member.node),
-            _ => None,
-        });
+    let targets = story.plan().into_iter().filter_map(|step| match step {
+        Step::Partition { action: Action::Begin(new), .. } => Some(new.placement.member.node),
+        _ => None,
+    });
     assert_eq!(targets.collect::<BTreeSet<_>>().len(), 5);
     story.repair();
     assert!(story.is_whole());
@@ -153,10 +160,31 @@ fn a_lost_node_is_rebuilt_on_many_others_at_once_and_loses_its_vote() {
 }
 
 #[test]
+fn the_layout_whose_loss_costs_most_is_rebuilt_first() {
+    for dearest in 0..3 {
+        // Three nodes can begin 12 of the 48 replicas, and 16 are of each layout.
+        let mut story = Story::with(4, 64);
+        story.costs.add(TableId(1), dearest, Duration::from_secs(9));
+        story.costs.add(TableId(1), (dearest + 1) % 3, Duration::from_secs(1));
+        story.stop(2, true);
+        let begun = story.plan().into_iter().filter_map(|step| match step {
+            Step::Partition { action: Action::Begin(it), .. } => {
+                Some((it.placement.layout, it.rank))
+            }
+            _ => None,
+        });
+        // One of them may already have a replica of each partition that lacks the dearest.
+        let begun = Vec::from_iter(begun);
+        assert_eq!((begun.len(), &begun[..8]), (12, &[(dearest, 0); 8][..]));
+        assert!(begun.is_sorted_by_key(|&(_, rank)| rank));
+    }
+}
+
+#[test]
 fn on_three_nodes_the_rebuild_waits_for_a_replacement() {
     let mut story = Story::with(3, 6);
     story.stop(3, true);
-    assert_eq!(plan_repairs(&story.catalog, &story.health), []);
+    assert_eq!(story.plan(), []);
     story.join(4, None);
     assert_eq!(story.repair(), 6);
     assert!(story.is_whole());
@@ -277,7 +305,7 @@ fn replicas_that_share_a_zone_are_parted_when_a_third_zone_appears() {
 fn a_move_to_a_node_that_is_lost_in_turn_is_made_again_elsewhere() {
     let mut story = Story::with(5, 1);
     story.stop(1, true);
-    story.change(Change::Repair(plan_repairs(&story.catalog, &story.health)));
+    story.change(Change::Repair(story.plan()));
     let incoming = story.catalog.partitions().next().unwrap().incoming.unwrap();
     story.stop(incoming.placement.member.node.0, true);
     assert_eq!(story.repair(), 1);
@@ -288,7 +316,7 @@ fn a_move_to_a_node_that_is_lost_in_turn_is_made_again_elsewhere() {
 fn a_step_that_arrives_late_changes_nothing() {
     let mut story = Story::with(4, 4);
     story.stop(1, true);
-    let early = plan_repairs(&story.catalog, &story.health);
+    let early = story.plan();
     story.repair();
     let before = story.catalog.clone();
     story.change(Change::Repair(early));

@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tokio::task::JoinSet;
-use trefoil_catalog::{Action, Catalog, Change, Health, Partition, Step, plan_repairs};
+use trefoil_catalog::{Action, Catalog, Change, Health, LossCosts, Partition, Step, plan_repairs};
 use trefoil_log::Roster;
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, ReplicaState, Result};
 
 use super::client::CatalogClient;
 use super::voter::Voter;
 use crate::net::leaders::{Electorate, Leaders};
+use crate::queries::GetLossCosts;
 use crate::replica::lead::Mark;
 use crate::replica::roster::{Inspect, Steer};
 use crate::threads::blocking;
@@ -24,6 +25,9 @@ use crate::verify::{AuditAt, DigestAt};
 
 const ROUND: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// For how long it goes by the same [`LossCosts`], and how many nodes it asks for them.
+const COSTS_LIFE: Duration = Duration::from_secs(60);
+const COSTS_SAMPLE: usize = 32;
 
 pub(crate) struct Steward {
     pub voter: Arc<Voter>,
@@ -46,7 +50,7 @@ impl Steward {
 
     async fn serve_while_leading(&self) {
         let mut absences = Absences::default();
-        let mut planned_for = None;
+        let (mut planned_for, mut costs) = (None, None);
         let (mut moves, mut moving) = (JoinSet::new(), HashSet::<PartitionId>::new());
         let (mut seen, mut unfinished) = (Arc::<Catalog>::default(), BTreeSet::new());
         while self.voter.role().1 {
@@ -55,8 +59,7 @@ impl Steward {
             let situation = (catalog.version, health);
             let mut steps = Vec::new();
             if planned_for.as_ref() != Some(&situation) {
-                let (catalog, health) = (catalog.clone(), situation.1.clone());
-                steps = blocking(move || plan_repairs(&catalog, &health)).await;
+                steps = self.plan(&catalog, &situation.1, &mut costs).await;
                 planned_for = steps.is_empty().then_some(situation);
             }
 
@@ -83,6 +86,32 @@ impl Steward {
                 tracing::warn!("cannot record the progress of repairs: {error}");
             }
             tokio::time::sleep(ROUND).await;
+        }
+    }
+
+    /// The steps to take now. Only if they begin a move does it ask the nodes for `costs`.
+    async fn plan(
+        &self,
+        catalog: &Arc<Catalog>,
+        health: &Health,
+        costs: &mut Option<(LossCosts, Instant)>,
+    ) -> Vec<Step> {
+        costs.take_if(|(_, asked)| asked.elapsed() > COSTS_LIFE);
+        loop {
+            let known = costs.as_ref().map(|(costs, _)| costs.clone()).unwrap_or_default();
+            let situation = (catalog.clone(), health.clone());
+            let steps = blocking(move || plan_repairs(&situation.0, &situation.1, &known)).await;
+            let begins =
+                |step: &Step| matches!(step, Step::Partition { action: Action::Begin(_), .. });
+            if costs.is_some() || !steps.iter().any(begins) {
+                return steps;
+            }
+            let up = catalog.nodes.keys().filter(|node| !health.down.contains(node));
+            let asked = up.step_by(catalog.nodes.len().div_ceil(COSTS_SAMPLE));
+            let replies = join_all(asked.map(|&node| self.leaders.peers.call(node, &GetLossCosts)));
+            let mut sum = LossCosts::default();
+            replies.await.into_iter().flatten().for_each(|costs| sum.merge(costs));
+            *costs = Some((sum, Instant::now()));
         }
     }
 

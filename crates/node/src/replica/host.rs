@@ -425,6 +425,7 @@ impl Host {
             lacks_room: Default::default(),
             peer_strains: Default::default(),
             meter: Meter::start(Task::Sorting, 0, 0).into(),
+            copy_rank: Default::default(),
             finding: Default::default(),
             saving_finding: Default::default(),
             condemned: Default::default(),

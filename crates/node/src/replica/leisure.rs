@@ -5,13 +5,19 @@
 //! No merge is put off until the next ones fall due, so resting cannot run up a debt.
 //!
 //! Sorting a copy cannot wait like that, since panels are slower until it is done. It takes no rests, but
-//! on a node that is being queried it too goes one piece at a time.
+//! on a node that is being queried it too goes one piece at a time, and the copy that queries miss most goes first.
 
+use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::Instant;
+
+use super::priority_lock::{Place, PriorityLock};
+
+/// Which copy is sorted first: that of the newest window, and then that of the layout with the least rank.
+pub(super) type SortOrder = (Reverse<i64>, u8);
 
 /// Merging then takes a fifth of one thread.
 const REST_PER_WORK: u32 = 4;
@@ -20,7 +26,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(240);
 pub(crate) struct Leisure {
     /// When the rest after the last merge ends. Whoever holds it has the turn.
     rested: Mutex<Instant>,
-    sorting: Mutex<()>,
+    sorting: PriorityLock<SortOrder>,
     /// Since the last turn was taken to merge, and to sort.
     was_queried: [AtomicBool; 2],
 }
@@ -33,7 +39,7 @@ pub(super) struct Turn<'a> {
 
 impl Leisure {
     pub fn new() -> Self {
-        let (sorting, was_queried) = Default::default();
+        let (sorting, was_queried) = (PriorityLock::new(), Default::default());
         Self { rested: Instant::now().into(), sorting, was_queried }
     }
 
@@ -54,8 +60,8 @@ impl Leisure {
     }
 
     /// Waits until a piece of a copy may be sorted. Others wait for as long as the result is kept.
-    pub(super) async fn turn_to_sort(&self) -> Option<MutexGuard<'_, ()>> {
-        let turn = self.sorting.lock().await;
+    pub(super) async fn turn_to_sort(&self, order: SortOrder) -> Option<Place<'_, SortOrder>> {
+        let turn = self.sorting.lock(order).await;
         self.was_queried[1].swap(false, Relaxed).then_some(turn)
     }
 }
@@ -81,7 +87,7 @@ mod tests {
     #[test]
     fn copies_are_sorted_one_at_a_time_only_while_there_are_queries() {
         let leisure = Leisure::new();
-        let turn = || futures::FutureExt::now_or_never(leisure.turn_to_sort());
+        let turn = || futures::FutureExt::now_or_never(leisure.turn_to_sort(SortOrder::default()));
         let unqueried = [turn(), turn()];
         assert!(unqueried.iter().all(Option::is_some));
         leisure.note_query();

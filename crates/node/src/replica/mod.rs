@@ -33,6 +33,7 @@ pub(crate) mod lead;
 mod leisure;
 mod lend;
 mod pace;
+mod priority_lock;
 mod quorum;
 pub(crate) mod repeats;
 mod retry;
@@ -120,6 +121,8 @@ pub(crate) struct Replica {
     peer_strains: Mutex<strain::PeerStrains>,
     /// The progress of the copy that is under way, or else of sorting the last one.
     meter: Mutex<pace::Meter>,
+    /// The [rank](trefoil_catalog::Incoming::rank) with which its last copy was made.
+    copy_rank: std::sync::atomic::AtomicU8,
     finding: Mutex<Option<damage::Finding>>,
     saving_finding: Mutex<()>,
     /// Wakes the applying task when the store has been condemned.

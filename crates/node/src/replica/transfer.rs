@@ -12,6 +12,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, NodeId, ReplicaState, Result, Task};
@@ -62,6 +63,9 @@ impl Replica {
         workshop: &Workshop,
     ) -> Result<()> {
         self.progress.send_modify(|now| _ = now.setback.get_or_insert(ReplicaState::Copying));
+        let incoming = self.partition.lock().incoming;
+        let incoming = incoming.filter(|it| it.placement.member == workshop.peers.me);
+        self.copy_rank.store(incoming.map_or(0, |it| it.rank), Ordering::Relaxed);
         let installed =
             self.copy_from_any(at_least.max(self.store.applied().index), workshop).await;
         self.meter_sorting();

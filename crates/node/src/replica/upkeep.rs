@@ -1,5 +1,6 @@
 //! Flushing and merging, behind the writes.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use trefoil_model::{ErrorKind, Fence, PartitionId, Result};
 
 use super::Replica;
 use super::host::{Host, Workshop};
+use super::leisure::SortOrder;
 use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
 use crate::threads::blocking;
@@ -99,6 +101,10 @@ impl Replica {
         }
     }
 
+    fn sort_order(&self) -> SortOrder {
+        (Reverse(self.partition.lock().time.first), self.copy_rank.load(Ordering::Relaxed))
+    }
+
     async fn come_to_rest(self: &Arc<Self>) {
         let replica = self.clone();
         blocking(move || replica.store.come_to_rest()).await;
@@ -136,7 +142,7 @@ impl Replica {
                 turn = workshop.leisure.turn(due) => Some(turn),
             };
             let _turn_to_sort = match is_copy() && !is_urgent() {
-                true => workshop.leisure.turn_to_sort().await,
+                true => workshop.leisure.turn_to_sort(self.sort_order()).await,
                 false => None,
             };
             let replica = self.clone();

@@ -35,6 +35,7 @@ mod quotes;
 mod replicas;
 mod route;
 mod sample;
+mod savings;
 mod scanner;
 pub(crate) mod tag_tests;
 mod tally;

@@ -21,6 +21,7 @@ use super::estimates::{Quoted, Remembered};
 use super::inquiry::{ByNode, Subject};
 use super::replicas::Replicas;
 use super::sample::Sample;
+use super::savings::Savings;
 use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
 use super::tally::{Tallies, Tally};
 use super::weather::Weather;
@@ -41,6 +42,7 @@ pub(crate) struct Dispatcher {
     pub(super) scanner: Arc<Scanner>,
     pub(super) remembered: Remembered,
     pub(super) weather: Weather,
+    pub savings: Savings,
     pub tallies: Tallies,
     pub cancellations: Cancellations,
     pub(super) estimate_grace: Duration,
@@ -179,6 +181,7 @@ impl Dispatcher {
             remembered: Remembered::default(),
             weather: Weather::new(options),
             scanner: Arc::new(scanner),
+            savings: Savings::default(),
             tallies: Tallies::default(),
             cancellations: Cancellations::default(),
             estimate_grace: options.estimate_grace,
@@ -256,6 +259,7 @@ impl Dispatcher {
             }
             candidates.push(all);
         }
+        self.savings.note(entry.id, &candidates);
         rank(settings.routing, self.turns.fetch_add(1, Relaxed), runs, &mut candidates);
         let is_displaced = candidates.iter().any(|ranked| is_displaced(ranked));
 
