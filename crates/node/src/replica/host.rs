@@ -47,6 +47,8 @@ pub(crate) struct Workshop {
     pub(super) buffers: Buffers,
     applying: Crew,
     pub(super) flushes: Pool,
+    /// Those that no write is waiting for, at a lower priority.
+    pub(super) unhurried_flushes: Pool,
     pub(super) merges: Pool,
     pub leisure: Leisure,
     /// Looking up writes that may be repeats.
@@ -83,6 +85,7 @@ impl Workshop {
             applying: threads.applying.clone(),
             // Writes wait for flushes, so these keep the normal priority.
             flushes: Pool::new(&threads.flushing, slots),
+            unhurried_flushes: Pool::new(&threads.background, slots),
             merges: Pool::new(&threads.background, slots),
             leisure: Leisure::new(),
             comparisons: Pool::new(&threads.background, slots.min(2)),

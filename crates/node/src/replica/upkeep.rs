@@ -15,12 +15,14 @@ use super::host::{Host, Workshop};
 use super::leisure::SortOrder;
 use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
-use crate::threads::blocking;
+use crate::threads::{Pool, blocking};
 
 /// A buffer that is not full is flushed once writes have paused for this long...
 const FLUSH_WHEN_QUIET_FOR: Duration = Duration::from_secs(3);
 /// ...and otherwise this often. Until then, no layout helps to find its rows.
 const FLUSH_EVERY: Duration = Duration::from_secs(30);
+/// A buffer that took this long to fill has room for as long again, so its flush can give way to queries.
+const UNHURRIED_FROM: Duration = Duration::from_secs(2);
 /// After so long without a flush, merging stops waiting for late rows, and the store goes dormant.
 const AT_REST_AFTER: Duration = Duration::from_secs(60);
 /// The backlog of merges, in segments, from which a replica does not wait for its turn.
@@ -50,7 +52,7 @@ async fn tidy(host: Arc<Host>, partition: PartitionId, fence: Fence) -> Result<(
     if replica.view(Some(fence), CATCH_UP_PATIENCE).await.is_err() {
         return Ok(());
     }
-    replica.flush(&host.workshop).await?;
+    replica.flush(&host.workshop.flushes).await?;
     replica.come_to_rest().await;
     match replica.merge(&host.workshop, true).await {
         Err(error) if error.kind == ErrorKind::Corrupt => replica.condemn(error),
@@ -68,7 +70,8 @@ impl Replica {
             let flushed = self.store.stats().flushed;
             let _ = progress.wait_for(|now| now.applied.index > flushed).await;
             let _in_use = workshop.buffers.count_one();
-            let turn = next_turn(phase, Instant::now());
+            let began = Instant::now();
+            let turn = next_turn(phase, began);
             while !workshop.buffers.wants_flush(&self.store)
                 && !self.awaits_flush.load(Ordering::Relaxed)
                 && !self.group.status().borrow().wants_release
@@ -77,7 +80,11 @@ impl Replica {
             {
             }
             self.until_sound().await;
-            self.cope(self.flush(workshop).await, &mut backoff).await?;
+            let is_hurried = began.elapsed() < UNHURRIED_FROM
+                || self.awaits_flush.load(Ordering::Relaxed)
+                || self.group.status().borrow().wants_release;
+            let pool = if is_hurried { &workshop.flushes } else { &workshop.unhurried_flushes };
+            self.cope(self.flush(pool).await, &mut backoff).await?;
         }
     }
 
@@ -110,7 +117,7 @@ impl Replica {
         blocking(move || replica.store.come_to_rest()).await;
     }
 
-    async fn flush(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+    async fn flush(self: &Arc<Self>, pool: &Pool) -> Result<()> {
         let replica = self.clone();
         let flush = move || {
             let flushed = replica.store.flush();
@@ -120,7 +127,7 @@ impl Replica {
             replica.flushes.send_replace(());
             Ok(())
         };
-        workshop.flushes.run(flush).await
+        pool.run(flush).await
     }
 
     /// Merges until nothing is due, giving other replicas their turn between pieces.
