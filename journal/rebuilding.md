@@ -94,7 +94,9 @@ These are the moves after each node in turn has been lost, replaced and brought 
 
     cargo test -p trefoil-catalog returns_too_late
 
-The first row has the fault test's shape. We also considered calling off the rebuilds that are under way when their node returns. That would save at most four moves for each node.
+Seed 9014 was then run once more, on five nodes at a load average of 45 to 70, and kept every promise. That shows little, since new kinds of fault have changed its schedule and the host was less busy. The table is the evidence.
+
+Its first row has the fault test's shape. We also considered calling off the rebuilds that are under way when their node returns. That would save at most four moves for each node.
 But the old replica may by then need a whole copy itself, and the partition would have two sound copies for longer. So they go on.
 
 ## Drawing on many nodes
@@ -114,6 +116,14 @@ They now start a third of the zone apart.
 
 More partners have a price. Two nodes that fail together are more likely to share some partition: by arithmetic about 25% in that cluster, against 1 to 2%. But they then share one or two
 partitions instead of fifteen or more, so the number of partitions that we expect to lose their majority is the same. And the time for which a second failure matters is shorter, by as much as the sources were the limit.
+
+## The layout that is missed most
+
+Within a window, a lost node's replicas used to be rebuilt in the order of their shards, and a node sorted its copies in turns. Now each node adds up, for each layout, how much cheaper its scans were there than at the next replica, with a half-life of ten minutes.
+Before it begins a move, the catalog's leader asks up to 32 nodes for those sums, and begins the dearest layout first. A node sorts the copy of the newest window and the dearest layout to its end before it turns to the next.
+
+A fixed order, such as `by_sensor` first, would suit our benchmark and not another mix. Counting scans would favour a layout that is much used and easily replaced. Both were only reasoned. The order is tested in the planner and in the lock,
+and **what it gains panels during a rebuild has not been measured.**
 
 ## Damage is not a move
 
