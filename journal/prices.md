@@ -42,7 +42,9 @@ overloaded, and time in the queue was not counted as lateness, so none went else
 
 **A collapse that looked like nothing.** On `wide` with varied panels, 12,000 panels are all new at the start. They queued in the client until each was sent with about 280 ms of its time-out left, and 92% were abandoned. No query
 ever looked slow, no connection lived to carry a refresh, and each cancellation killed a worker, so that starting workers and planning took a third of the processors. Abandoned queries now show overload by themselves, and
-under overload only a few of a dashboard's queries are given to workers at a time.
+under overload only a few of a dashboard's queries are given to workers at a time. We have not repeated that run either. On one eight-core VM with 1,000 turbines, a cold start
+at 1,500 varied panels a second had no time-out, and a p99 of 0 ms for the wait for a connection: 46% were answered and the rest refused. `system.nodes` was refused too, since the
+driver's own queries come from the same host.
 
 ## The price
 
@@ -52,27 +54,36 @@ within the four times that the queue allows. A disk of 2 GB/s is added, since no
 
 A quote for an aggregate could have been its real plan. But that puts every series in its group and lists every block, on three replicas of which one is read. So the quote shares only the division of the window between summaries and rows.
 
-The `routing` scenario used to compare blocks with blocks, and gave 98%. It now compares measured processor time and reads. These figures are from before the fit, with guessed weights:
+The `routing` scenario used to compare blocks with blocks, and gave 98%. It now compares measured processor time and reads. Each row is one run on an eight-core VM, of 282ab7c:
 
 | | queries | within 10% of the cheapest layout | cost over the cheapest's |
 | --- | --- | --- | --- |
-| `shard`, fixed panels and studies, at first sight | 175 | 85% | 0.99 |
-| the same as scans | 175 | 91% | 1.28 |
-| TSBS `cpu-only`, 4,000 hosts, twelve types, on a busy host | 68 | 93% | at most 1.05 for each type |
+| varied panels and studies, two partitions of the whole fleet's size, at first sight | 109 | **94%** | 1.04 |
+| the same as scans | 109 | 96% | 1.06 |
+| fixed panels and studies on `shard`, at first sight | 205 | **77%** | 1.02 |
+| the same as scans | 205 | 96% | 1.01 |
+| the last two with guessed weights, before the fit | 175 | **85%**, **91%** | 0.99, 1.28 |
+| TSBS `cpu-only`, 4,000 hosts, twelve types, with guessed weights, on a busy host | 68 | **93%** | at most 1.05 for each type |
 
-**That misses the bar of 95%.** A cost under 1 is possible because each partition may have another layout. Of the 26 misses at first sight, 22 are `latest` and `site_sensor`, which cost about a millisecond and were 5 to 18% over in all. A search for
-the latest rows is priced as a sixteenth of a scan, which ignores that it seldom leaves the newest grain. Nearly all the excess of the scans is three `threshold` studies that went to `by_region` at 4.6 times the cost. We could not make
-that happen again, and do not know why it did.
+**First sights miss the bar of 95%**, and the fit made those of the fixed panels worse. Of their 48 misses, 42 are `latest`, `site_sensor` and `turbine`, which cost about a millisecond and were 7 to 25% over in all. A search for
+the latest rows is priced as a sixteenth of a scan, which ignores that it seldom leaves the newest grain, where `by_time` is best. No price is charged for opening a file either, which is much of so small a query.
+Before the fit, three `threshold` studies went to `by_region` as scans, at 4.6 times the cost. We could not make that happen again, and do not know why it did. The wider tie of c83ed17 came after these runs.
 
     scripts/bench.sh --seed 78 --history 40m --warmup 2s --duration 100s --scenario routing
+    NODES=3 scripts/bench.sh --seed 77 --panels varied --profile wide --turbines 1250 --sites 12 --shards 2 --history 35m \
+        --panel-rate 1 --analyst-rate 0 --warmup 1s --duration 100s --scenario routing
 
 ## Warming the second replica
 
-When a node is lost, each panel that used it reads its whole window again, in a worse layout. We built the obvious remedy (the commit that prices scans by bytes): a node adds up what its refreshes would cost on their second replicas, and while that is more than the
+When a node is lost, each panel that used it reads its whole window again, in a worse layout. We built the obvious remedy (2aee16a): a node adds up what its refreshes would cost on their second replicas, and while that is more than the
 cluster could absorb, it has the dearest worked out there too, at the analysts' priority.
 
 We ran `loss` at 4,400 fixed panels a second on three eight-core VMs, twice each. With the warming, 35,500 and 56,700 panels were missed. Without it, none were, and 12,000, 15,700 and 61,700. That rate turned out to be about the whole capacity of that version,
-the VMs varied more than the designs, and the warming had only a minute, so **this shows no gain and proves no loss**. Meanwhile gateways began to keep charts' finished buckets, which outlive a replica at no cost. So the warming was removed (the next commit). It may yet
+the VMs varied more than the designs, and the warming had only a minute, so **this shows no gain and proves no loss**. Meanwhile gateways began to keep charts' finished buckets, which outlive a replica at no cost. So the warming was removed (e60606d). It may yet
 pay for rankings and tables on a cluster that has run for a quarter of an hour with processors to spare.
 
 What is left is cheaper: for 30 s after a panel first has to leave a failed replica, neither the gate nor the shedder takes slowness for overload.
+With that, `loss` at 60% of the capacity refused nothing in two runs, on capacities of 3,668 and 5,657 panels a second, where 733d5e4 refused 6,685 on one of 7,336. The capacities are lower than they were, and these
+runs had half the history. **The worst 10 s still had a p99 of 433 and 550 ms.** That was not the first window, whose p99 was 33 and 53 ms, but the one in which the replicas were rebuilt. We have no profile of it. `skew` kept 90%, in one run.
+
+    scripts/bench.sh --seed 8311 --panel-rate 1000 --step 5s --warmup 15s --history 30m --duration 25s --scenario steady,capacity,loss
