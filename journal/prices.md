@@ -87,3 +87,22 @@ With that, `loss` at 60% of the capacity refused nothing in two runs, on capacit
 runs had half the history. **The worst 10 s still had a p99 of 433 and 550 ms.** That was not the first window, whose p99 was 33 and 53 ms, but the one in which the replicas were rebuilt. We have no profile of it. `skew` kept 90%, in one run.
 
     scripts/bench.sh --seed 8311 --panel-rate 1000 --step 5s --warmup 15s --history 30m --duration 25s --scenario steady,capacity,loss
+
+## The whole fleet, with varied panels
+
+This is far from its targets. On six eight-core VMs with real disks and `--memory 4GiB`, at **a sixth of the load** and with five minutes of history (a version between 0c09eea and 2aee16a):
+
+    trefoil bench --profile wide --panels varied --seed 5150 --history 5m --panel-rate 200 --analyst-rate 1 \
+        --warmup 45s --duration 30s --timeout 10s --scenario opening,loss
+
+| | cores | median, ms | missed, nearly all by refusal | p99 of a turbine's panels, and a site's | p99 of the wait for a connection |
+| --- | --- | --- | --- | --- | --- |
+| healthy | 36 | 56 | 2.9% | 186, 384 | 0 |
+| twice the load, of new pages | 39 | 431 | 32% | over 1% refused | 818 |
+| a node lost, 29 s into a stage of 252 | 32 | 92 | 12% | 8,270, over 1% missed | 8,056 |
+
+No answer was wrong, and the fullest node reached 3.93 GiB. While healthy, the shedding did what it is for: the dear panels were refused, and none waited for a connection. After the loss it did not, and we infer that the 30 s
+of excuse let the pool fill. A first sight took about 140 ms of the replicas' time, and a refresh about 12. The dearest were the drop-down of a region's sites, at 4 to 5 s, and a region's table of all sensors with a filtered `last`.
+The fleet's pages took half of the replicas' time.
+
+**Merging fell behind throughout**: its backlog grew from 494 segments to 1,651, and a row took 4.4 bytes. Merges run below panels, so an overload of panels may make its own scans dearer. We did not test that.
