@@ -25,6 +25,7 @@ use super::windows;
 use super::witness::{self, Claim, OnTrust};
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Rebuff, leading_term};
+use crate::net::peers::Ping;
 
 /// Each node has only a few requests under way at a time.
 const QUEUE: usize = 4096;
@@ -142,6 +143,15 @@ impl Oracle {
 
     async fn petition(self: Arc<Self>, petition: Petition) -> Result<(Grant, Update), Rebuff> {
         self.check_leading()?;
+        // The node that passed the request on has looked too, but it may have been trying for seconds since,
+        // and an empty disk may have given way to the real one meanwhile.
+        if let Wish::Change(Change::Join(applicant)) = &petition.wish
+            && let Some(old) = self.voter.copy.get().predecessor_of(applicant)
+            && self.voter.peers.call(old.node, &Ping).await.is_ok()
+        {
+            let running = format!("node {} is running on another disk", old.node);
+            return Err(Rebuff::Refused(ErrorKind::Unavailable.error(running)));
+        }
         let grant = match petition.wish {
             Wish::Window { table, time } => self.open_window(table, time).await?,
             wish => self.submit(wish, None).await?,
