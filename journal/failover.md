@@ -39,4 +39,43 @@ A deposed leader helps to depose nobody for 3 s, so a write that is too large fo
 crosses that link about ten times: two stamps, each behind another's, the request, the check for a majority and the entry. So a leader also times its heartbeats, and has stalled when
 a majority is 100 ms away for 0.3 s. A node that is far away for good would then be handed its lead back and deposed every few seconds, so it is passed over for twice as long each time.
 
+**A campaign could be spoiled by the leader that it was against.** A stalled leader still sends entries. One that reached a follower between its pre-vote and its vote made the candidate lose, and
+everybody then waited a whole timeout, for up to 2 s in all. The log's simulation found that. A follower that has made way for a rival now ignores the old leader for a heartbeat.
+
+**Scans stayed on a black-holed node for as long as it lasted**, in 5 of 28 losses. It answers pings, so it is never suspect. The other replicas had just waited for the lost leader's last write, and so counted as
+late, and a late replica is not hedged to. That cause was found by reading. After 0.4 s of silence any other replica is now tried, and it has not recurred in 26 losses.
+
 No promise rests on any of this. It only decides who asks for votes and when, and where a request that is safe to repeat is repeated.
+
+## Figures
+
+Each cluster ran with its clients on one four-core VM. *Before* is afdfa65, optimised, with 4 losses in each cell. *After* is about b362c61 in a build with assertions, with 6. Half of the losses are of the
+catalog's leader. Each figure is the longest stall of writes or fresh reads on the other nodes, in seconds. The clients pause between calls, so 0.1 is no stall at all.
+
+| the leader is | 3 nodes: before | after | 6 nodes: before | after |
+| --- | --- | --- | --- | --- |
+| killed | 0.80 | 0.87 | 0.72 | 0.53 |
+| paused | 1.04 | 0.50 | 1.10 | 0.61 |
+| cut off | 1.02 | 0.38 | 1.02 | 0.55 |
+| unheard | 1.08 | 0.40 | 1.01 | 0.48 |
+| deaf | 1.00 | 0.43 | 0.92 | 0.73 |
+| cut off from one node | 1.00 | 0.73 | 0.84 | 0.43 |
+| black-holed | 4.04 | 0.57 | 3.96 | 0.56 |
+| slow | 3.24 | 1.23 | 3.15 | **2.01** |
+| flapping | 1.01 | 0.86 | 1.26 | 1.07 |
+| on a slow disk | 0.40 | 0.31 | 0.45 | 0.57 |
+| on a hung disk | 2.07 | 0.35 | 1.96 | 0.49 |
+| **the median of all losses** | 0.87 | **0.37** | 0.88 | **0.44** |
+| losses over 2 s | 8 of 44 | 0 of 66 | 8 of 44 | 1 of 66 |
+
+**One kind still misses.** In 14 more losses by a slow link, one stall took 2.17 s. Both misses were of the catalog's leader, and the one that we traced had about 70 ms of delay, which is too little to depose it. The test's proxy holds
+a message for up to twice its delay, and a statement's stamps wait behind one another. A lower threshold would need a finer test than the 0.1 s between heartbeats, or leaders would keep changing between distant sites.
+
+**Busy machines.** In three runs of a minute on 45 one-core VMs, about half busy and at first refusing panels, there was no election but each group's first. Saturated machines were not tried.
+
+## Three older reports
+
+- **The write of 60 s** was exactly the benchmark's own timeout, after a power cut of its gateway. The benchmark's connections had no keepalives, and now have. The power cut was not repeated to confirm that.
+- **The stall of 26 s** cannot be traced, since its history was not kept. That figure included the faulted node's own clients, whose timeout is 15 s, in a run with pauses of 11 s. A later run's gaps of 18 to 23 s
+  were shown to be such sums, so this is probably one too.
+- **The refusals at 1,000 nodes** were not reproduced, for want of a quiet host. They were blamed on a thousand nodes suspecting and redialling one slow leader. Only a few proxies now ask it for stamps, but all still watch it for changes.

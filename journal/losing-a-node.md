@@ -82,3 +82,6 @@ Both of those came from one choice, which has since been reversed: a silent vote
 nobody. But neither can two, and the two orders differ when the silent node comes back. With four voters it then makes up for the disk that was lost, and with two it no longer has a
 vote. So a group now never falls below three voters. The price is a moment in which the successor is needed too. Seed 1999 could not show the gain, since its timing had shifted. A
 story in the log's simulation loses a disk at a random moment of such a move, with or without a reboot of the leader. It failed before the change, and passes on all its 100 seeds after it.
+
+Seed 58 later showed the late request to join once more. It had passed the check that no disk displaces one that answers, and was then retried through an election, by when the real disk was back. The
+catalog's leader now checks again before it appends. A request that a leader appends just before it dies can still land late.

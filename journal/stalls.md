@@ -1,5 +1,7 @@
 # Stalls after losing a leader
 
+[Later work](failover.md) shortened most of what is left here.
+
 ## The problem
 
 After a leader is lost, writes and fresh queries must resume within 2 s. The fault test reported stalls, but it

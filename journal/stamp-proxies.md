@@ -89,7 +89,7 @@ proxies. Each of a proxy's duties was then dropped in turn, in a scratch copy of
 ## Three designs on real machines
 
 The second design is FoundationDB's: the voters hold no replicas and take no clients, and the four that do not lead are the proxies, without pauses. It was added in a397023
-and removed in the commit named "Remove the switch for voters that hold no replicas and are the proxies".
+and removed in 9a60729.
 
 Each ran once, for 45 s after 15 s of warming up, on 45 one-core VMs with the full 1,200 panels and 400 writes a second of `wide`, but only 2,000 turbines. `--stamp-group 8` gave the six
 proxies that 192 nodes have, and `--stamp-group 1000` none. No answer that was checked was wrong.
@@ -120,3 +120,8 @@ Not done: the two designs combine. Keeping replicas off the voters and the proxi
 
 The leader pings every node once a second, and every node has a standing request for changes of the catalog, which is answered at most 500 times a second in all. Neither depends on the
 clients' requests. If clients crowd onto the nodes of one group, that group's proxy takes all their requests, though each node has only two under way at a time.
+
+## Small clusters
+
+`scripts/round-trips.py --rates 1200 --kinds none stamp` ran twice on each version, on six nodes on one quiet VM. A stamp cost 217 and 137 µs of CPU more than `SELECT 1` before, and 233 and 136 µs after, in
+the same six context switches. The script's writes cost 2 to 5% more, in a build that had also gained metrics.
