@@ -85,3 +85,6 @@ story in the log's simulation loses a disk at a random moment of such a move, wi
 
 Seed 58 later showed the late request to join once more. It had passed the check that no disk displaces one that answers, and was then retried through an election, by when the real disk was back. The
 catalog's leader now checks again before it appends. A request that a leader appends just before it dies can still land late.
+
+With that, seed 43 failed in another way. The catalog's leader made every change that it was asked for, also those whose askers had given up and asked again. On slow disks it fell ten seconds
+behind and stayed there, so that every request timed out. It now skips a request that nobody waits for, and the seed passes.

@@ -313,6 +313,11 @@ impl Reign {
     async fn grant_all(&mut self, batch: &mut Vec<Request>, time: Stamp) {
         let (mut transitions, mut waiting) = (Vec::new(), Vec::new());
         for Request { wish, reply, .. } in batch.drain(..) {
+            // Its asker has given up, or was answered another way. To spend an fsync on it would keep the
+            // next ones waiting until they give up too.
+            if reply.is_closed() {
+                continue;
+            }
             if let Wish::Change(Change::Transitions(more)) = wish {
                 transitions.extend(more);
                 waiting.push(reply);
