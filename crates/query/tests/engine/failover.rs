@@ -141,9 +141,11 @@ async fn dropping_an_answer_stops_the_work_on_every_node() {
     let cluster = TestCluster::with_readings(10).await;
     cluster.world.afflict(Fault::Hang, |_, _| true);
     let hanging = || cluster.world.hanging.load(SeqCst);
-    for distribute in [Distribute::Off, Distribute::On] {
+    for (distribute, plan_cache) in
+        [(Distribute::Off, true), (Distribute::Off, false), (Distribute::On, true)]
+    {
         // With one layout there is no other replica to pass on to, so only cancelling ends the wait.
-        let settings = Settings { distribute, ..on_layout("by_time") };
+        let settings = Settings { distribute, plan_cache, ..on_layout("by_time") };
         // A query that is run from a template has its rows by the time that it gives an answer.
         let first_batch = async {
             let answer = cluster.engine.run(&Query::new(TOTALS), Vec::new(), &settings).await;
@@ -156,7 +158,7 @@ async fn dropping_an_answer_stops_the_work_on_every_node() {
         until("the work stops", || hanging() == 0).await;
     }
     let states = cluster.rows("SELECT state FROM system.queries ORDER BY id").await;
-    assert_eq!(states, ["cancelled", "cancelled", "running"]);
+    assert_eq!(states, ["cancelled", "cancelled", "cancelled", "running"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
