@@ -37,7 +37,6 @@ impl Dialect for Grammar {
         is_delimited_identifier_start(character: char) -> bool;
         is_identifier_start(character: char) -> bool;
         is_identifier_part(character: char) -> bool;
-        is_custom_operator_part(character: char) -> bool;
         is_reserved_for_identifier(keyword: Keyword) -> bool;
         prec_value(precedence: Precedence) -> u8;
         + supports_unicode_string_literal supports_filter_during_aggregation supports_group_by_expr
@@ -48,6 +47,11 @@ impl Dialect for Grammar {
         supports_interval_options supports_select_wildcard_with_alias supports_comma_separated_trim
         supports_xml_expressions supports_listen_notify supports_comment_on supports_load_extension
         supports_create_index_with_clause supports_alter_column_type_using supports_insert_table_alias
+    }
+
+    /// The sign in `a>-1` belongs to the number. None of our longer operators ends in one.
+    fn is_custom_operator_part(&self, character: char) -> bool {
+        !matches!(character, '+' | '-') && POSTGRES.is_custom_operator_part(character)
     }
 
     fn supports_named_fn_args_with_assignment_operator(&self) -> bool {
