@@ -63,13 +63,18 @@ async fn a_long_reply_that_breaks_off_restarts_the_query_or_fails_it() {
     let wide = &format!("SELECT time, nullif(sensor, '') || '{padding}' AS padding FROM readings");
     // The window keeps the aggregate out of the leaf, and holds the answer back until the end.
     let counted = format!("SELECT max(n) FROM (SELECT count(padding) OVER () n FROM ({wide}) a) b");
+    // By price, these rows would come from a layout of which node 3 has too few to reach the cut.
+    let by_blocks = trefoil_query::Settings {
+        routing: trefoil_router::Policy::FewestBlocks,
+        ..Default::default()
+    };
     cluster.link(3).cut_after(12 << 20);
-    assert_eq!(cluster.rows(&counted).await, ["72000"]);
+    assert_eq!(cluster.try_rows(&counted, &by_blocks).await.unwrap(), ["72000"]);
     assert!(cluster.link(3).is_cut());
 
     let cluster = TestCluster::with_readings(300).await;
     cluster.link(3).cut_after(12 << 20);
-    let error = cluster.error(wide).await;
+    let error = cluster.try_rows(wide, &by_blocks).await.unwrap_err();
     assert_eq!((error.kind, error.advice()), (ErrorKind::Unavailable, "Run the query again."));
 }
 
