@@ -1,5 +1,6 @@
 //! Keeps DataFusion's optimiser from undoing exactness, or bringing ties back.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -17,7 +18,9 @@ type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 pub fn guard(rules: &mut [Rule]) {
     let guarded: [Rule; 4] = [
         Arc::new(Guarded(PushDownFilter::new(), filters_no_grand_total)),
-        Arc::new(Guarded(CommonSubexprEliminate::new(), has_no_window)),
+        Arc::new(Guarded(CommonSubexprEliminate::new(), |plan| {
+            has_no_window(plan) && repeats_no_placeholder(plan)
+        })),
         Arc::new(Guarded(SingleDistinctToGroupBy::new(), has_no_plain_sum)),
         Arc::new(Guarded(EliminateDuplicatedExpr::new(), is_not_a_sort)),
     ];
@@ -42,6 +45,20 @@ fn has_no_plain_sum(plan: &LogicalPlan) -> bool {
 /// after an `unnest` has made it false.
 fn is_not_a_sort(plan: &LogicalPlan) -> bool {
     !matches!(plan, LogicalPlan::Sort(_))
+}
+
+/// The rule takes a placeholder that a node has twice for a common expression, and makes a column of it.
+/// But some functions' arguments, such as a bucket's origin or a lookup's arrays, must stay constants.
+fn repeats_no_placeholder(plan: &LogicalPlan) -> bool {
+    let repeats = |node: &LogicalPlan| {
+        let mut seen = HashSet::new();
+        let mut is_repeat =
+            |expr: &Expr| Ok(matches!(expr, Expr::Placeholder(it) if !seen.insert(it.id.clone())));
+        let is_scan = matches!(node, LogicalPlan::TableScan(_));
+        Ok(!is_scan
+            && node.expressions().iter().any(|it| it.exists(&mut is_repeat).unwrap_or(true)))
+    };
+    matches!(plan.exists(repeats), Ok(false))
 }
 
 /// The rule computes what adjacent windows share below all of them, even if that is the result of
