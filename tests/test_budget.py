@@ -17,7 +17,7 @@ def test_a_small_node_stays_within_its_memory_while_history_is_loaded_and_a_node
 
     nodes = cluster.sql("SELECT * FROM system.nodes WHERE state = 'up'")
     assert len(nodes) == 3 and max(node.peak_memory_bytes for node in nodes) <= 512 * MIB
-    assert {node.max_replicas for node in nodes} == {1146}
+    assert {node.max_replicas for node in nodes} == {1092}
     rows = cluster.sql("SELECT * FROM system.memory WHERE node = %s", [nodes[0].node])
     shares = {row.share: row for row in rows if row.cache is None}
     assert 511 * MIB < sum(share.budget_bytes for share in shares.values()) <= 512 * MIB

@@ -223,3 +223,29 @@ def test_a_cached_subquery_follows_inserts_corrections_and_deletes(shared_cluste
     ]:
         shared_cluster.node(2).sql(change)
         assert [node.value(query) for _ in range(3)] == [expected] * 3, change
+
+
+def test_repeated_placeholders_and_sort_keys_survive_planning(up):
+    cluster = up()
+    cluster.sql("CREATE TABLE rr (time timestamptz, site text, v float8, PRIMARY KEY (time, site))")
+    cluster.sql("CREATE TABLE aa (time timestamptz, site text, farm text, PRIMARY KEY (time, site))")
+    cluster.sql(
+        "INSERT INTO rr SELECT timestamptz '2026-01-01' + g * interval '1 s', 's' || g % 4, g "
+        "FROM generate_series(1, 50000) g"
+    )
+    cluster.sql("INSERT INTO aa VALUES ('2026-01-01', 's1', 'f'), ('2026-01-01', 's2', 'g')")
+    bucket = "date_bin('{} hour', time, '2026-01-01 00:00+00')::text AS b{}"
+    for query, expected in [
+        (
+            "SELECT rr.v, aa.site, aa.farm FROM rr LEFT JOIN aa ON aa.site = rr.site WHERE v < 4 ORDER BY 1",
+            [(1, "s1", "f"), (2, "s2", "g"), (3, None, None)],
+        ),
+        (f"SELECT {bucket.format(1, 1)}, {bucket.format(2, 2)} FROM rr WHERE v < 2", [("2026-01-01 00:00:00+00",) * 2]),
+        (
+            "SELECT DISTINCT ON (a) c FROM (SELECT v a, site b, site c FROM rr WHERE v < 3) x ORDER BY a, b, c",
+            [("s1",), ("s2",)],
+        ),
+    ]:
+        # A template is used from the second run on.
+        for _ in range(3):
+            assert [tuple(row) for row in cluster.sql(query)] == expected
