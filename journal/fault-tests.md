@@ -449,3 +449,62 @@ with every row. If the file before it still ends in its preallocated zeros, they
 no real power cut left it so.
 
 Not covered by any recorded history: `ACCEPT CLOCKS`, purging the trash, salvaging, the limit on replicas, changes of users and certificates, draining and zones.
+
+## After runs, general tiles, generic plans, proxies, deletions and backups
+
+A checker who had written none of it listed the promises from the documents again. No recorded history had a join to another table, a kept subquery,
+a window that follows the clock, a split site or a backup, so [`tests/shortcuts_under_faults.py`](../tests/shortcuts_under_faults.py) was written for those. It holds each
+panel against a plain scan at the same stamp, and each restored table against its source at the backup's snapshot. With `--plant`, which compares with an earlier
+snapshot, it gave 938 violations in one short run. No error was planted in a backup.
+
+### What it found
+
+**Three nodes wait for ever if one is lost for good and the other two are rebooted before it has been replaced.** Seeds 9203 and 9300 both drew `lose` and, 0.8 s later,
+a `readdress` that also took the nodes' marks. Both survivors were then `in_doubt`, and waited to hear from the node that was gone, which is `NoRecovery`. The server did what
+[the price of old disks](../docs/guarantees.md#old-disks) says. But the promise that the cluster recovers without an operator does not list that limit, and the test takes `reboot` and
+`readdress` for faults that may follow any other at once. Neither the rule nor the test's pairing is new. Both runs stand as failed, and neither could read its writes back at the end.
+
+No run gave a wrong answer or lost a write that was looked for, and no node panicked.
+
+### The runs
+
+Each had a VM of four to eight cores. "Proxies" is `TREFOIL_STAMP_GROUP=2`. `--changes` checks nothing after a forced recovery, so the runs named "changes" had every fault but `restore` and `recover`.
+
+| server | test | nodes | seed | faults | saved | answers | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| f9de664 | all faults, `--changes`, proxies | 5 | 9202 | 46 | 149,467 | 184,889 | passed |
+| f9de664 | changes, proxies | 3 | 9203 | 39 | 59,451 | 52,407 | **`NoRecovery`** |
+| f9de664 | shortcuts, before it split a site | 3 | 9208 | 18 | 3,905 | 8,270 | passed |
+| f9de664 | the same, with proxies | 5 | 9209 | 32 | 3,998 | 15,858 | passed |
+| 5980a05 | all faults | 3 | 9300 | 41 | 101,901 | 71,999 | **`NoRecovery`** |
+| 5980a05 | all faults | 5 | 9301 | 49 | 166,233 | 133,865 | passed |
+| 5980a05 | all faults, `--changes`, proxies | 5 | 9302 | 44 | 143,407 | 167,198 | passed |
+| 5980a05 | changes, proxies | 3 | 9303 | 39 | 77,287 | 68,518 | passed |
+| 5980a05 | changes | 5 | 9304 | 42 | 150,297 | 122,005 | passed |
+| 5980a05 | panels | 3 | 9305 | 42 | 29,914 | 83,602 | passed |
+| 5980a05 | protocols | 3 | 9306 | 59 | 17,816 | 14,648 | passed |
+| 5980a05 | protocols, proxies | 5 | 9307 | 71 | 14,335 | 12,050 | passed |
+| 5980a05 | shortcuts | 3 | 9308 | 38 | 6,474 | 18,959 | passed |
+| 5980a05 | shortcuts, proxies | 5 | 9309 | 49 | 6,099 | 24,435 | passed |
+| 5980a05 | all four, on separate VMs with power cuts | 3 | 9310 | 30 | 100,806 | 111,838 | passed |
+
+On 5980a05, `--changes` checked 3,887 deletions that removed rows. Seeds 9308 and 9309 took 136 backups and compared 134 restored tables, in each layout. The last run had
+ten power cuts, five of them of all three nodes, and 20 kills, stops and pauses. Each of its 40 starts served, and no log has an error. One node's clients once waited for 15.6 s,
+which is about their own time-out.
+
+### Changes to the tests, checked
+
+| change | verdict |
+| --- | --- |
+| The engine's test of a dropped answer drops the call that makes it | **Narrower**: it no longer dropped an answer that was streaming, unless in stages. Since ff891b3 it does both, and is stricter than before. |
+| The engine's test of a long reply that breaks off routes by blocks | As strict: it still asserts that the cut came. |
+| A segment's order is checked at its grain, with replaced rows last | As strict: it is still one exact order. The grain is the segment's own, and another test pins it. |
+| The test of a sealed partition waits until a rebooted node may vote | As strict: it had already waited for the replica, which is what it is about. |
+| Eight stories of recovery are aimed at one within an epoch | As strict: the thirty seeds and every check stay. The new ones count towards the coverage. |
+| The table of steering's steps promotes before it demotes | As strict: it follows the new design, is still exact, and has one more case. |
+| `--changes`, more kinds of panel, losses for `--stalls`, the simulations' proxies and black holes, deletions in the store's tests, wider fuzzing | They only add. |
+| Test clusters have 8 GiB, more tests run at once, and the formats' test uses later versions | No assertion is weaker. |
+
+Not covered by any recorded history: a deletion across a forced recovery, or the rewrite that follows one after twenty minutes; `TRUNCATE`; backups to S3, of users, or through a power cut;
+imports and exports; removing a node; upgrades; long replies that are granted in pieces, except as these clients happened to meet them; lasting overload or a tight memory budget; more than five
+nodes, and so a rebuild from many; a cut network between separate machines; and all that the last check left out.
