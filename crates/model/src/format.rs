@@ -17,8 +17,8 @@ use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use crate::{ErrorKind, Result};
 
 /// This release's own version. It must have an even number of one bits, so the
-/// next are 12, 15 and 17.
-pub const VERSION: u8 = 10;
+/// next are 15, 17 and 18.
+pub const VERSION: u8 = 12;
 const _: () = assert!(VERSION.count_ones().is_multiple_of(2));
 
 /// The version of the release before this one. There has been none whose files can be read.
