@@ -13,7 +13,7 @@
 //! suspended     present while the node waits for a forced recovery
 //! recovery      the plan of the last forced recovery
 //! retired       present from when the disk is found old or damaged until the node has a new name
-//! former-*/     what the disk held before that, each replica until it has been rebuilt
+//! former-*/     what the disk held before that, until the cluster is known to have it all
 //! apply-delay   put there by an operator, to rehearse lag
 //! scratch/      queries' spills; emptied at each start
 //! ```

@@ -22,6 +22,7 @@ mod delete;
 mod discovery;
 mod disk;
 mod fence;
+mod former;
 mod join;
 mod net;
 mod queries;
@@ -320,7 +321,7 @@ async fn take_part(
         vitals.spawn("the disk", renew::keep_revoking_receipts(copy.clone(), log.clone()));
         vitals.spawn("the disk", renew::keep_disowning(copy.clone(), peers.clone()));
     }
-    vitals.spawn("the disk", renew::discard_former(disk.clone(), copy, me));
+    vitals.spawn("the disk", former::look_after(disk.clone(), copy, me, reporter.notices.clone()));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let horizons =

@@ -6,32 +6,30 @@
 //! replicas are rebuilt like those of any new node.
 //!
 //! Nothing is deleted on the way. The old files stay where they are until a majority without this
-//! node has admitted the new incarnation, and each replica's beside it until that is rebuilt. And such a
+//! node has admitted the new incarnation, and are then [set aside](crate::former). And such a
 //! node never founds a cluster: if all nodes go back in time together, they all wait for an operator.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{FORMER_DISKS, Partition};
+use trefoil_catalog::FORMER_DISKS;
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
 use crate::catalog::copy::CatalogCopy;
-use crate::disk::{Disk, remove_dir_if_present};
+use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
-use crate::threads::blocking;
-use crate::{Config, join, recovery};
+use crate::{Config, former, join, recovery};
 
 const FILE: &str = "retired";
 const DISOWN_EVERY: Duration = Duration::from_millis(500);
 const MOST_PEERS: usize = 16;
-const FORMER: &str = "former-";
 const STATE: [&str; 6] = ["identity", "disk", "catalog", "voter", "log", "replicas"];
 
 #[derive(Serialize, Deserialize)]
@@ -68,7 +66,7 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     let (identity, catalog) =
         join::find_cluster(seeds, None, None, &applicant, config.tls.as_ref()).await?;
 
-    let former = disk.root().join(format!("{FORMER}{next_disk_id:032x}"));
+    let former = disk.root().join(format!("{}{next_disk_id:032x}", former::PREFIX));
     fs::create_dir_all(&former)?;
     for name in STATE.into_iter().chain(recovery::FILES) {
         // After a crash in here, what is in place may be the new incarnation's, and still unused.
@@ -140,57 +138,6 @@ pub(crate) async fn keep_revoking_receipts(copy: Arc<CatalogCopy>, log: Arc<Log>
     }
 }
 
-/// Deletes what earlier incarnations left, as the cluster ceases to count on it.
-///
-/// Each old replica goes as soon as it has been replaced. If all waited for the last, a disk that was
-/// over half full would never have room for it.
-pub(crate) async fn discard_former(
-    disk: Arc<Disk>,
-    copy: Arc<CatalogCopy>,
-    me: MemberId,
-) -> Result<()> {
-    let (former, mut settled) = (entries_named(disk.root(), FORMER), copy.settled());
-    let is_former = |member: MemberId| member.node == me.node && member != me;
-    let is_needed = |partition: &&Arc<Partition>| {
-        partition.replicas.iter().any(|replica| is_former(replica.member))
-    };
-    let mut last_needed = None;
-    while !former.is_empty() {
-        let catalog = settled.borrow_and_update().clone();
-        let needed: Option<HashSet<String>> = catalog.map(|catalog| {
-            catalog.partitions().filter(is_needed).map(|needed| needed.id.to_string()).collect()
-        });
-        if let Some(needed) = needed.filter(|needed| last_needed.as_ref() != Some(needed)) {
-            let (former, kept) = (former.clone(), needed.clone());
-            let discard = move || former.iter().try_for_each(|dir| discard_all_but(dir, &kept));
-            if let Err(error) = blocking(discard).await {
-                tracing::warn!("cannot delete what an earlier incarnation left: {error}");
-            }
-            if last_needed.insert(needed).is_empty() {
-                break;
-            }
-        }
-        if settled.changed().await.is_err() {
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// Deletes the replicas in a former disk's folder that are not `kept`, and the folder if none is.
-fn discard_all_but(former: &Path, kept: &HashSet<String>) -> io::Result<()> {
-    if kept.is_empty() {
-        return remove_dir_if_present(former);
-    }
-    let is_kept =
-        |dir: &PathBuf| dir.file_name().is_some_and(|name| kept.contains(&*name.to_string_lossy()));
-    let replicas = entries_named(&former.join("replicas"), "");
-    replicas
-        .iter()
-        .filter(|dir| dir.is_dir() && !is_kept(dir))
-        .try_for_each(|dir| remove_dir_if_present(dir))
-}
-
 /// Where the log keeps the mark by which it knows this disk, if there is a place for one.
 ///
 /// The name depends on the directory's path too, so that a copy which is run elsewhere is not taken
@@ -241,7 +188,7 @@ fn marks(config: &Config) -> Result<Option<(PathBuf, String)>> {
     Ok(dir.is_dir().then_some((dir, prefix)))
 }
 
-fn entries_named(dir: &Path, prefix: &str) -> Vec<PathBuf> {
+pub(crate) fn entries_named(dir: &Path, prefix: &str) -> Vec<PathBuf> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();
     let named = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
     named.map(|entry| entry.path()).collect()

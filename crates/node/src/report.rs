@@ -1,13 +1,15 @@
 //! What a node says about itself, for the `system` tables.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{MemberReport, Memberships};
 use trefoil_log::{Group, Log};
-use trefoil_model::PartitionId;
+use trefoil_model::{PartitionId, Problem};
 use trefoil_query::{NodeReport, NodeStatus, WorkerProcesses};
 use trefoil_resources::Budget;
 
@@ -28,12 +30,27 @@ impl Call for Report {
     const TIMEOUT: Duration = Duration::from_secs(3);
 }
 
+/// The problems that only this node can know of, each under a key that its poster chooses.
+#[derive(Default)]
+pub(crate) struct Notices(Mutex<BTreeMap<String, Problem>>);
+
+impl Notices {
+    pub fn post(&self, key: &str, problem: Problem) {
+        self.0.lock().insert(key.into(), problem);
+    }
+
+    pub fn withdraw(&self, key: &str) {
+        self.0.lock().remove(key);
+    }
+}
+
 pub(crate) struct Reporter {
     peers: Arc<Peers>,
     log: Arc<Log>,
     voter: Arc<Voter>,
     host: Arc<Host>,
     pub workers: WorkerProcesses,
+    pub notices: Arc<Notices>,
     started: Instant,
 }
 
@@ -45,7 +62,8 @@ pub(crate) fn serve(
     handlers: &mut Handlers,
 ) -> Arc<Reporter> {
     let (workers, started) = (WorkerProcesses::default(), Instant::now());
-    let reporter = Arc::new(Reporter { peers, log, voter, host, workers, started });
+    let notices = Arc::default();
+    let reporter = Arc::new(Reporter { peers, log, voter, host, workers, notices, started });
     handlers.serve(&reporter, |reporter, Report| async move { reporter.report() });
     reporter
 }
@@ -122,7 +140,7 @@ impl Reporter {
             replicas: self.host.reports(),
             memberships: self.memberships(),
             certificate: self.peers.tls.as_ref().map(|tls| tls.report()),
-            problems: Vec::new(),
+            problems: self.notices.0.lock().values().cloned().collect(),
         }
     }
 }

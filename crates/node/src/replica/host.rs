@@ -317,6 +317,10 @@ impl Host {
     /// A copy of the catalog that is old may not know that a replica has been moved here. And if the
     /// saved one still had a deleted replica here, a restart would bring it back without its votes.
     async fn remove_strays(&self, latest: &Catalog, saved: &Catalog) -> Result<bool> {
+        // A disk that has been written off is about to be set aside whole, and may have the only copies.
+        if !latest.is_current(self.workshop.peers.me) {
+            return Ok(true);
+        }
         let (placed, kept) = (self.placed_here(latest), self.placed_here(saved));
         let mut strays = self.workshop.disk.stored_partitions()?;
         strays.retain(|id| !placed.contains(id));
