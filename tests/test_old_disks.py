@@ -209,6 +209,20 @@ def test_an_old_replica_makes_room_as_soon_as_it_is_replaced(up):
     wait_until(only_the_large_is_kept, "the small one has gone, while the large is still being copied")
 
 
+def test_a_folder_with_the_files_of_another_partition_is_rebuilt_and_never_served(cluster):
+    cluster.sql(readings.create(shards=2))
+    readings.copy(cluster, grid(10))
+    cluster.sql("CHECKPOINT")
+    victim, witness, absent = cluster.nodes
+    one, other = (replica for replica in cluster.replicas() if replica.node == victim.number)
+    cluster.kill([victim, absent])
+    shutil.rmtree(cluster.folder_of(one))
+    shutil.copytree(cluster.folder_of(other), cluster.folder_of(one))
+    victim.start()
+    assert eventually(lambda: readings.read(witness, layout=one.layout)) == sorted(grid(10))
+    assert "belongs to another partition" in victim.log()
+
+
 def test_a_cluster_restored_from_copies_waits_until_an_operator_trusts_them(cluster):
     cluster.sql(readings.create())
     readings.copy(cluster, grid(5))

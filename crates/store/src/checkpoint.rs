@@ -7,6 +7,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use trefoil_model::{LogPosition, Result, Table};
 
+use crate::Owner;
 use crate::audit::audit;
 use crate::directory::{Directory, Kind, MANIFEST, StoredFile, failed, seal, unreadable};
 use crate::manifest::Manifest;
@@ -72,9 +73,10 @@ pub fn still_to_copy(staging: &Path) -> Result<Vec<String>> {
 pub(crate) fn adopt(
     directory: &Directory,
     staging: &Path,
+    owner: Owner,
     table: &Arc<Table>,
 ) -> Result<(Version, Writers)> {
-    let manifest = Manifest::read_of(&staging.join(MANIFEST), table)?;
+    let manifest = Manifest::read_of(&staging.join(MANIFEST), owner, table)?;
     let version = manifest.load(|kind, number| {
         let (source, file) = (staging.join(kind.name(number)), directory.claim(kind));
         fs::hard_link(&source, &file.path).map_err(unreadable(&source))?;

@@ -158,14 +158,15 @@ impl Rewriter<'_> {
     }
 }
 
-/// Makes the export in `dir`, which must have this `content`, a checkpoint of a replica whose only write
-/// is the one at `position` and `stamp`.
+/// Makes the export in `dir`, which must have this `content`, a checkpoint of `owner`'s replica whose only
+/// write is the one at `position` and `stamp`.
 ///
 /// An export holds stamps of the cluster that made it. Those of another cluster are nearly always higher,
 /// since both begin at the time of day. If they are not, it is given to `rewrite`, which must make an export
 /// without stamps in another folder. Returns the folder that is to be installed.
 pub fn as_checkpoint(
     dir: &Path,
+    owner: crate::Owner,
     content: Content,
     (position, stamp): (LogPosition, Stamp),
     rewrite: impl FnOnce(&Version, &Path) -> Result<()>,
@@ -183,7 +184,7 @@ pub fn as_checkpoint(
     }
     let flushed = Progress { position, stamp, ..version.flushed };
     let manifest =
-        Manifest::of(&Version { flushed, ..Version::clone(&version) }, &Writers::default());
+        Manifest::of(&Version { owner, flushed, ..Version::clone(&version) }, &Writers::default());
     // A crash must leave one manifest or the other, since this is then done again.
     let (draft, path) = (dir.join("manifest.next"), dir.join(MANIFEST));
     fs::write(&draft, seal(&manifest))

@@ -65,7 +65,7 @@ pub use delete::Delete;
 pub use export::{ExportedFile, exported_files};
 pub use format::check_format;
 pub use inspect::{BlockDescription, SegmentDescription, StoredRow, inspect};
-pub use options::Options;
+pub use options::{Options, Owner};
 pub use replica::Replica;
 pub use salvage::Damage;
 pub use scan::{Morsel, View};

@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Result, Stamp, Table};
 
+use crate::Owner;
 use crate::directory::{Kind, StoredFile, corrupt, unseal};
 use crate::marks::{Marked, Marks};
 use crate::rollup::Rollup;
@@ -25,6 +26,7 @@ use crate::writers::Writers;
 pub struct Manifest {
     /// Lets the files be checked and inspected without the catalog.
     pub table: Arc<Table>,
+    pub owner: Owner,
     pub progress: Progress,
     pub writers: Writers,
     donors_horizon: Stamp,
@@ -67,6 +69,7 @@ impl Manifest {
         Self {
             tombstones: tombstones.into_values().collect(),
             table: Arc::clone(&version.table),
+            owner: version.owner,
             progress: version.flushed,
             writers: writers.clone(),
             donors_horizon: version.donors_horizon,
@@ -83,11 +86,17 @@ impl Manifest {
         unseal(path)
     }
 
-    /// Reads a manifest that must be of `table`, though either may have more columns than the other.
-    pub fn read_of(path: &Path, table: &Arc<Table>) -> Result<Self> {
+    /// Reads a manifest that must be `owner`'s and of `table`, though either table may have more columns
+    /// than the other.
+    pub fn read_of(path: &Path, owner: Owner, table: &Arc<Table>) -> Result<Self> {
         let manifest = Self::read(path)?;
         let joined = table.with_columns_of(&manifest.table);
         let joined = joined.ok_or_else(|| corrupt(path, "belongs to another table"))?;
+        if manifest.owner.cluster != owner.cluster {
+            return Err(corrupt(path, "belongs to another cluster"));
+        } else if manifest.owner.partition != owner.partition {
+            return Err(corrupt(path, "belongs to another partition"));
+        }
         let table = if joined == **table { Arc::clone(table) } else { Arc::new(joined) };
         Ok(Self { table, ..manifest })
     }
@@ -105,7 +114,7 @@ impl Manifest {
     pub fn load(&self, find: impl Fn(Kind, u64) -> Result<StoredFile>) -> Result<Version> {
         let mut version = Version::empty(Arc::clone(&self.table));
         (version.applied, version.flushed) = (self.progress, self.progress);
-        version.donors_horizon = self.donors_horizon;
+        (version.owner, version.donors_horizon) = (self.owner, self.donors_horizon);
         if let Some((number, series, bytes)) = self.series_file {
             let file = Arc::new(SeriesFile { file: find(Kind::Series, number)?, series, bytes });
             version.dictionary = Handle::to_file(Arc::clone(&file));

@@ -1,4 +1,22 @@
-//! The sizes that shape a replica.
+//! The sizes that shape a replica, and whose it is.
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::PartitionId;
+
+/// The partition that a replica is a copy of. Its manifest names it, since a folder that has been put in
+/// the wrong place is well formed in every other way. An export has none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// The cluster's id.
+    pub cluster: u128,
+    /// The partition's id in that cluster.
+    pub partition: PartitionId,
+}
+
+impl Owner {
+    /// That of files which belong to no cluster.
+    pub const NONE: Self = Self { cluster: 0, partition: PartitionId::CATALOG };
+}
 
 /// Sizes that shape a replica's files. The defaults suit production; tests shrink them.
 #[derive(Clone, Debug)]
@@ -10,10 +28,17 @@ pub struct Options {
     /// The largest segment, counting 16 bytes a row, 8 a value, and text. Writing one takes about
     /// a fiftieth as much memory, and a sixth if its rows come in another order.
     pub segment_bytes: usize,
+    /// Files that name another owner are refused as damaged.
+    pub owner: Owner,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { block_rows: 4096, buffer_bytes: 32 << 20, segment_bytes: 1536 << 20 }
+        Self {
+            block_rows: 4096,
+            buffer_bytes: 32 << 20,
+            segment_bytes: 1536 << 20,
+            owner: Owner::NONE,
+        }
     }
 }

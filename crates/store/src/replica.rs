@@ -93,7 +93,7 @@ impl Replica {
         let path = dir.join(MANIFEST);
         let has_manifest = path.try_exists().map_err(failed(&path))?;
         let (version, writers) = if has_manifest {
-            let manifest = Manifest::read_of(&path, &table)?;
+            let manifest = Manifest::read_of(&path, options.owner, &table)?;
             (
                 manifest.load(|kind, number| Ok(StoredFile::listed(dir, kind, number)))?,
                 manifest.writers,
@@ -143,7 +143,7 @@ impl Replica {
         version: Version,
         saved: Saved,
     ) -> Self {
-        let version = Version { order: layout.order[..].into(), ..version };
+        let version = Version { owner: options.owner, order: layout.order[..].into(), ..version };
         let replica = Self {
             directory,
             layout,
@@ -196,7 +196,8 @@ impl Replica {
     pub fn check_manifest(&self) -> Result<()> {
         let saved = self.saved.lock();
         if saved.has_manifest {
-            Manifest::read(&self.dir().join(MANIFEST)).map(drop)
+            let path = self.dir().join(MANIFEST);
+            Manifest::read_of(&path, self.options.owner, &self.version().table).map(drop)
         } else {
             Ok(())
         }
@@ -510,7 +511,8 @@ impl Replica {
         self.directory.check_healthy()?;
         self.directory.establish()?;
         self.ensure_manifest(&mut self.saved.lock())?;
-        let (new, writers) = checkpoint::adopt(&self.directory, staging, &self.version().table)?;
+        let (new, writers) =
+            checkpoint::adopt(&self.directory, staging, self.options.owner, &self.version().table)?;
         let old = self.version();
         let new = Version { order: old.order.clone(), time_offset: old.time_offset.clone(), ..new };
         drop(old);
@@ -566,7 +568,14 @@ impl Replica {
         let rewrite = |version: &Version, dir: &Path| {
             self.rewriter(version, version.applied.stamp).export(content, |_| false, dir)
         };
-        self.install(&export::as_checkpoint(dir, content, (position, stamp), rewrite)?).map(drop)
+        self.install(&export::as_checkpoint(
+            dir,
+            self.options.owner,
+            content,
+            (position, stamp),
+            rewrite,
+        )?)
+        .map(drop)
     }
 
     fn version(&self) -> Arc<Version> {
@@ -582,6 +591,7 @@ impl Replica {
     fn ensure_manifest(&self, saved: &mut Saved) -> Result<()> {
         if !saved.has_manifest {
             let empty = Version::empty(Arc::clone(&self.version().table));
+            let empty = Version { owner: self.options.owner, ..empty };
             self.save(saved, &Manifest::of(&empty, &Writers::default()), false)?;
         }
         Ok(())

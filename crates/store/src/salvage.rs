@@ -109,7 +109,8 @@ impl Sources {
         let stamp = own.flushed.stamp;
         let open = |staging: &Path| Arc::new(load(staging)?).awake();
         let donors = donors.iter().filter_map(|staging| open(staging.as_ref()).ok());
-        let donors = donors.filter(|donor| donor.flushed.stamp >= stamp);
+        let donors =
+            donors.filter(|donor| donor.owner == own.owner && donor.flushed.stamp >= stamp);
         Self { versions: [Arc::clone(own)].into_iter().chain(donors).collect(), stamp }
     }
 

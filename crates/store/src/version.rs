@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
 use trefoil_model::{ErrorKind, LogPosition, Result, Stamp, Table};
 
+use crate::Owner;
 use crate::alarm::Alarm;
 use crate::buffer::Chunk;
 use crate::changes::Changes;
@@ -57,6 +58,7 @@ impl SeriesFile {
 /// A replica's content. Changes copy it if a view has it, so no reader ever waits or sees one.
 #[derive(Clone)]
 pub struct Version {
+    pub owner: Owner,
     pub table: Arc<Table>,
     /// That of the replica's layout. A segment in any other is foreign.
     pub order: Arc<[usize]>,
@@ -87,6 +89,7 @@ impl Version {
         Self {
             dictionary: Handle::holding(Dictionary::new(Arc::clone(&table))),
             table,
+            owner: Owner::NONE,
             order: Arc::default(),
             series_file: None,
             segments: Arc::default(),

@@ -67,7 +67,7 @@ impl Call for Relay {
 pub(crate) struct Peers {
     pub me: MemberId,
     pub running_clock: RunningClock,
-    cluster: ClusterId,
+    pub cluster: ClusterId,
     pub tls: Option<Arc<Tls>>,
     catalog: watch::Receiver<Arc<Catalog>>,
     in_use: Mutex<HashMap<NodeId, Arc<Peer>>>,

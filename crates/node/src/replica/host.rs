@@ -387,7 +387,11 @@ impl Host {
         let Posting { partition, table, placement } = posting;
         let dir = self.workshop.disk.replicas().join(partition.id.to_string());
         let layout = table.layouts[placement.layout].clone();
-        let sizes = self.workshop.sizes.clone();
+        let owner = trefoil_store::Owner {
+            cluster: self.workshop.peers.cluster.0,
+            partition: partition.id,
+        };
+        let sizes = trefoil_store::Options { owner, ..self.workshop.sizes.clone() };
         // There may be thousands of sealed ones, and a restart must not read all their files.
         use trefoil_store::Replica as Store;
         let open = if partition.seal().is_some() { Store::open_on_trust } else { Store::open };

@@ -15,7 +15,12 @@ fn replacements_survive_the_flushes_and_merges_that_run_beside_them() {
         let (table, mut random) = (every_type(), Random::new(layout as u64));
         let mut model = Model::new(&table);
         (0..400).for_each(|_| step(&mut random, &mut model));
-        let options = Options { block_rows: 64, buffer_bytes: 4000, segment_bytes: 400_000 };
+        let options = Options {
+            block_rows: 64,
+            buffer_bytes: 4000,
+            segment_bytes: 400_000,
+            ..Options::default()
+        };
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let replica = open(dirs[0].path(), &table, layout, &options).unwrap();
         let copy = open(dirs[1].path(), &table, layout + 1, &options).unwrap();

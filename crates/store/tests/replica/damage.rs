@@ -5,12 +5,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
-use trefoil_model::{ColumnType, ErrorKind, Filter, Result};
-use trefoil_store::{MANIFEST_NAME, Options, Replica, Scrub, still_to_copy};
+use trefoil_model::{ColumnType, ErrorKind, Filter, PartitionId, Result};
+use trefoil_store::{MANIFEST_NAME, Options, Owner, Replica, Scrub, still_to_copy};
 
 use crate::model::{Cell, EPOCH, Model, open, position, scan, stage, table};
 
-const OPTIONS: Options = Options { block_rows: 8, buffer_bytes: 1 << 20, segment_bytes: 1 << 20 };
+const OPTIONS: Options =
+    Options { block_rows: 8, buffer_bytes: 1 << 20, segment_bytes: 1 << 20, owner: Owner::NONE };
 
 fn new_model() -> Model {
     let columns =
@@ -254,4 +255,23 @@ fn a_replica_without_rows_keeps_its_position_in_one_file() {
     replica.flush().unwrap();
     assert_eq!(contents(dir.path()).len(), 1);
     assert_eq!(open(dir.path(), &model.table, 0, &OPTIONS).unwrap().applied(), position(1));
+}
+
+#[test]
+fn the_files_of_another_partition_or_cluster_are_neither_opened_nor_installed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (model, replica) = filled(dir.path(), 1);
+    drop(replica);
+    let before = contents(dir.path());
+    for owner in
+        [Owner { cluster: 7, ..Owner::NONE }, Owner { partition: PartitionId(7), ..Owner::NONE }]
+    {
+        let options = Options { owner, ..OPTIONS };
+        assert_corrupt(open(dir.path(), &model.table, 1, &options));
+        let elsewhere = tempfile::tempdir().unwrap();
+        assert_corrupt(
+            open(elsewhere.path(), &model.table, 1, &options).unwrap().install(dir.path()),
+        );
+        assert_eq!(contents(dir.path()), before);
+    }
 }

@@ -32,7 +32,8 @@ fn fuzz_segments_with_long_runs_and_shared_time_vectors() {
 
 /// Flushes a log in two halves, and reads each mutation of the files in every way.
 fn fuzz(model: &Model, block_rows: usize, measures: &[(Function, usize)], rounds: u64) {
-    let options = Options { block_rows, buffer_bytes: 1 << 20, segment_bytes: 1 << 20 };
+    let options =
+        Options { block_rows, buffer_bytes: 1 << 20, segment_bytes: 1 << 20, ..Options::default() };
     let (dir, table) = (tempfile::tempdir().unwrap(), &model.table);
     let replica = open(dir.path(), table, 1, &options).unwrap();
     for entries in [model.log.len() / 2, model.log.len()] {

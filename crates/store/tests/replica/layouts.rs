@@ -159,7 +159,12 @@ fn fleet() -> Model {
 #[test]
 fn each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout() {
     let model = fleet();
-    let options = Options { block_rows: 128, buffer_bytes: 100_000, segment_bytes: 2_000_000 };
+    let options = Options {
+        block_rows: 128,
+        buffer_bytes: 100_000,
+        segment_bytes: 2_000_000,
+        ..Options::default()
+    };
     let filter = |seconds: std::ops::Range<i64>, tags: &[usize]| Filter {
         bands: Vec::new(),
         tests: Vec::new(),
