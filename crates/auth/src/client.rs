@@ -1,8 +1,10 @@
-//! The client's side, for Trefoil's own commands: a `postgres://` URL read as libpq reads it.
+//! The client's side, for Trefoil's own commands: a `postgres://` URL, or `keyword=value` pairs, read as
+//! libpq reads them.
 //!
 //! The password may come from `PGPASSWORD`, and `sslmode` and `sslrootcert` from `PGSSLMODE` and
 //! `PGSSLROOTCERT`. So whatever connects `psql` to a cluster connects `trefoil status` too.
 
+use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -51,23 +53,20 @@ impl Login {
     }
 
     fn parse(url: &str, environment: impl Fn(&str) -> Option<String>) -> Result<Self> {
-        let (base, query) = url.split_once('?').unwrap_or((url, ""));
-        let mut parameters: Vec<_> = query.split('&').filter(|it| !it.is_empty()).collect();
-        let mut take = |prefix: &str, variable| {
-            let given = parameters.extract_if(.., |it| it.starts_with(prefix)).last();
-            let decode =
-                |it: &str| percent_decode_str(&it[prefix.len()..]).decode_utf8_lossy().into();
-            given.map(decode).or_else(|| environment(variable))
-        };
-        let mode: String = take("sslmode=", "PGSSLMODE").unwrap_or("prefer".into());
-        let root = take("sslrootcert=", "PGSSLROOTCERT").map(PathBuf::from);
-
-        let rest = if parameters.is_empty() {
-            base.into()
-        } else {
-            format!("{base}?{}", parameters.join("&"))
-        };
+        let (rest, mut tls_settings) = split_off_tls_settings(url).ok_or_else(|| invalid(FORM))?;
         let mut postgres: tokio_postgres::Config = rest.parse().map_err(|_| invalid(FORM))?;
+        // The driver may find a mode where we saw none, as behind a password with a question mark in it.
+        if postgres.get_ssl_mode() == SslMode::Require {
+            let mode = tls_settings.entry("sslmode".into()).or_default();
+            if !mode.starts_with("verify-") {
+                *mode = "require".into();
+            }
+        }
+        let mut take = |name, variable| tls_settings.remove(name).or_else(|| environment(variable));
+        let is_required = environment("PGREQUIRESSL").is_some_and(|it| it.starts_with('1'));
+        let default = if is_required { "require" } else { "prefer" };
+        let mode = take("sslmode", "PGSSLMODE").unwrap_or(default.into());
+        let root = take("sslrootcert", "PGSSLROOTCERT").map(PathBuf::from);
         if postgres.get_user().is_none() {
             postgres.user(environment("PGUSER").unwrap_or(FIRST_USER.into()));
         }
@@ -121,6 +120,53 @@ impl Login {
         let stream =
             connector.with_alpn(vec![alpn.into()]).connect(name.map_err(io::Error::other)?, socket);
         Ok(Stream::encrypted(stream.await?.into(), None))
+    }
+}
+
+/// Returns what the driver is to read, and the settings that it knows too little of.
+fn split_off_tls_settings(url: &str) -> Option<(String, HashMap<String, String>)> {
+    let (mut others, mut settings) = (Vec::new(), HashMap::new());
+    let mut sort = |name: &str, value: String, written| match name {
+        "sslmode" | "sslrootcert" => _ = settings.insert(name.to_owned(), value),
+        _ => others.push(written),
+    };
+    if url.starts_with("postgres://") || url.starts_with("postgresql://") {
+        // A password may hold a question mark.
+        let host = url.find('@').filter(|&at| url[..at].matches('/').count() == 2).unwrap_or(0);
+        let (base, query) = url.split_at(url[host..].find('?').map_or(url.len(), |at| host + at));
+        let decode = |text| percent_decode_str(text).decode_utf8_lossy();
+        for written in query.trim_start_matches('?').split('&').filter(|it| !it.is_empty()) {
+            let (name, value) = written.split_once('=')?;
+            sort(&decode(name), decode(value).into(), written);
+        }
+        let mark = if others.is_empty() { "" } else { "?" };
+        return Some((format!("{base}{mark}{}", others.join("&")), settings));
+    }
+    let mut rest = url.trim_start();
+    while !rest.is_empty() {
+        let (name, after) = rest.split_once('=')?;
+        let (value, after) = keyword_value(after.trim_start())?;
+        let name = Some(name.trim_end()).filter(|it| !it.is_empty())?;
+        sort(name, value, &rest[..rest.len() - after.len()]);
+        rest = after.trim_start();
+    }
+    Some((others.join(" "), settings))
+}
+
+/// Reads a value that ends at a space, or is in single quotes, and returns what follows it.
+fn keyword_value(text: &str) -> Option<(String, &str)> {
+    let is_quoted = text.starts_with('\'');
+    let (mut letters, mut value) = (text[usize::from(is_quoted)..].chars(), String::new());
+    loop {
+        match letters.next() {
+            None => return (!is_quoted).then_some((value, "")),
+            Some('\\') => value.extend(letters.next()),
+            Some('\'') if is_quoted => return Some((value, letters.as_str())),
+            Some(letter) if letter.is_whitespace() && !is_quoted => {
+                return Some((value, letters.as_str()));
+            }
+            Some(letter) => value.push(letter),
+        }
     }
 }
 
@@ -184,6 +230,29 @@ impl ServerCertVerifier for Check {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn tls_is_required_however_it_is_asked_for() {
+        let lax = |name: &str| (name == "PGSSLMODE").then(|| "disable".to_owned());
+        for url in [
+            "host=db sslmode=require",
+            " sslmode = 'require' host=db",
+            "host=db password='a?b sslmode=disable' sslmode=require port=1",
+            "host=db password=a\\ b sslmode=disable sslmode=require",
+            "postgres://db?ssl%6Dode=require",
+            "postgres://ada:a?b@db?sslmode=require",
+            "postgresql://ada:a?sslmode=disable&b@db/trefoil?sslmode=require",
+            "postgres://ada:a/b?c=d@db?sslmode=require",
+        ] {
+            let login = Login::parse(url, lax).unwrap_or_else(|error| panic!("{url}: {error}"));
+            assert_eq!(login.postgres.get_ssl_mode(), SslMode::Require, "{url}");
+            assert_eq!(login.postgres.get_hosts(), [Host::Tcp("db".into())], "{url}");
+        }
+        for url in ["host=db sslmode=verify-full", "host=db =x sslmode=require", "host=db sslmode"]
+        {
+            assert!(Login::parse(url, lax).is_err(), "{url}");
+        }
+    }
 
     #[test]
     fn the_url_comes_before_the_environment_and_is_never_quoted() {
