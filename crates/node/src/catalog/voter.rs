@@ -29,6 +29,7 @@ const FILE: &str = "voter";
 const SAVE_EVERY_ENTRIES: u64 = 1000;
 const READ_BYTES: usize = 1 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// An entry of the catalog's log.
 #[derive(Serialize, Deserialize)]
@@ -94,6 +95,8 @@ impl Call for CopyState {
 pub(crate) struct Voter {
     group: Mutex<Option<Group>>,
     pub state: watch::Sender<State>,
+    /// How far the state in the file goes.
+    saved: Mutex<LogPosition>,
     pub(super) copy: Arc<CatalogCopy>,
     pub(super) peers: Arc<Peers>,
     disk: Arc<Disk>,
@@ -108,8 +111,8 @@ impl Voter {
     ) -> Result<Arc<Self>> {
         let state: State = disk.load(FILE)?.unwrap_or_default();
         copy.accept(Update::Whole(state.catalog.clone().into()));
-        let state = watch::Sender::new(state);
-        let voter = Arc::new(Self { group: Mutex::default(), state, copy, peers, disk });
+        let (saved, state) = (state.applied.into(), watch::Sender::new(state));
+        let voter = Arc::new(Self { group: Mutex::default(), state, saved, copy, peers, disk });
         handlers.serve(&voter, |voter, CopyState| async move { voter.state.borrow().clone() });
         Ok(voter)
     }
@@ -149,12 +152,13 @@ impl Voter {
         let (mut latest, mut settled) = (self.copy.watch(), self.copy.settled());
         loop {
             let founder = latest.wait_for(has_seat).await.expect("the copy is held here").founder;
+            let applied = self.save_for_seat().await;
             let spec = GroupSpec {
                 id: PartitionId::CATALOG,
                 founders: vec![founder.unwrap_or(me)],
                 newcomer: founder.is_some(),
                 preferred_leader: None,
-                applied: self.state.borrow().applied,
+                applied,
             };
             let group = log.start(spec).await?;
             *self.group.lock() = Some(group.clone());
@@ -175,6 +179,19 @@ impl Voter {
                 outcome => outcome?,
             }
         }
+    }
+
+    /// The position that a new log begins after. The log takes it for durable, and the state that an
+    /// earlier seat has left in memory is not.
+    async fn save_for_seat(&self) -> LogPosition {
+        let state = self.state.borrow().clone();
+        while *self.saved.lock() != state.applied {
+            if let Err(error) = self.save(state.clone()).await {
+                tracing::warn!("cannot save the catalog's state, and so cannot vote yet: {error}");
+                tokio::time::sleep(SAVE_AGAIN_AFTER).await;
+            }
+        }
+        state.applied
     }
 
     async fn keep_applying(&self, group: &Group) -> Result<()> {
@@ -235,7 +252,7 @@ impl Voter {
     }
 
     async fn save(&self, state: State) -> Result<()> {
-        let disk = self.disk.clone();
-        blocking(move || state.save(&disk)).await
+        let (disk, applied) = (self.disk.clone(), state.applied);
+        blocking(move || state.save(&disk)).await.map(|()| *self.saved.lock() = applied)
     }
 }
