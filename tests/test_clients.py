@@ -315,7 +315,6 @@ def test_ingest_matches_columns_by_name_and_casts_them(node, table):
 
 
 def test_an_ingest_goes_to_the_table_that_has_its_name_now(shared_cluster):
-    """Each ingest leaves its node a recent snapshot, in which the name is still the old table's."""
     now = pa.array([datetime.now().astimezone()])
     with flight.connect(shared_cluster.node(1)) as connection, connection.cursor() as cursor:
         for turn, column in enumerate("aabbaabb"):

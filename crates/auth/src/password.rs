@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use aws_lc_rs::{constant_time, digest, hmac, pbkdf2};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use trefoil_model::{ErrorKind, Result, Verifier};
+use trefoil_model::{ErrorKind, Result, Secret, Verifier};
 
 /// PostgreSQL's number. Clients pay it at each login too.
 const ITERATIONS: u32 = 4096;
@@ -76,8 +76,8 @@ pub fn verifier(password: &str) -> Result<Verifier> {
 ///
 /// The login then fails as it would with a wrong password, and takes as long, so that a stranger does not
 /// learn which names exist. The salt depends only on the name and `secret`, as a real one would not change.
-pub fn decoy(name: &str, secret: &[u8]) -> Verifier {
-    let salt = sign(&hash(secret), name.as_bytes())[..SALT_BYTES].to_vec();
+pub fn decoy(name: &str, secret: &Secret) -> Verifier {
+    let salt = sign(&secret.0, name.as_bytes())[..SALT_BYTES].to_vec();
     Verifier { iterations: ITERATIONS, salt, stored_key: rand::random(), server_key: [0; 32] }
 }
 

@@ -25,6 +25,8 @@ pub struct Backup {
     pub tables: Vec<TableBackup>,
     /// The users, with the verifiers of their passwords.
     pub users: Vec<(String, Arc<User>)>,
+    /// The key that gave the salts of all other names.
+    pub decoys: Option<trefoil_model::Secret>,
 }
 
 /// One table of a backup.

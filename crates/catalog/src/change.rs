@@ -1,19 +1,19 @@
 //! The changes that the catalog's log carries, and what each does.
 //!
-//! A change whose outcome was lost is simply sent again, so every one is harmless the second time.
+//! A change whose answer is late is sent again. It travels inside [`Change::Once`], so only one copy counts.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    Error, ErrorKind, MemberId, NodeId, PartitionId, Result, ShardMap, Stamp, Table, TableChanges,
-    TableId,
+    Client, Error, ErrorKind, MemberId, NodeId, PartitionId, Result, ShardMap, Stamp, Table,
+    TableChanges, TableId,
 };
 
 use crate::retention::{has_expired, window_has_expired};
 use crate::{
-    Addresses, Catalog, Event, NodeEntry, Partition, Phase, REPLICAS, ShardPlan, Step, TableEntry,
-    TimeSetting, Transition, TrashKey, UserChange, Window,
+    Addresses, Catalog, Event, Fate, NodeEntry, Partition, Phase, REPLICAS, Request, Secrets,
+    ShardPlan, Step, TableEntry, TimeSetting, Transition, TrashKey, UserChange, Window,
 };
 
 /// A change to the catalog.
@@ -59,9 +59,17 @@ pub enum Change {
     Users {
         /// What changes.
         change: UserChange,
-        /// Drawn at random, and the same in every retry.
+        /// Drawn at random. It becomes the id of a new user, and of a new password.
         request: u64,
+        /// Who asked for it. Nothing changes unless that client still has the right.
+        by: Option<Arc<Client>>,
     },
+    /// Gives the cluster its secrets, unless it has some.
+    Secrets(Secrets),
+    /// Makes a change, if its request is still [open](Fate::Open).
+    Once(Request, Box<Change>),
+    /// Makes all of these changes, or none.
+    Together(Vec<Change>),
     /// Adds events to the audit log.
     Audit(Vec<Arc<Event>>),
     /// Changes a table's options.
@@ -116,7 +124,27 @@ pub struct Applicant {
 impl Catalog {
     /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
+        self.make(stamp, change)?;
+        self.version += 1;
+        self.changed = stamp;
+        Ok(())
+    }
+
+    fn make(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
         match change {
+            Change::Once(request, change) => {
+                if self.requests.fate(request) != Fate::Open {
+                    return Err(crate::request_is_too_old());
+                }
+                self.make(stamp, change)?;
+                self.requests.note(request, self.version + 1);
+            }
+            Change::Together(changes) => {
+                let mut after = self.clone();
+                changes.iter().try_for_each(|change| after.make(stamp, change))?;
+                *self = after;
+            }
+            Change::Secrets(secrets) => _ = self.secrets.get_or_insert(*secrets),
             Change::Join(applicant) => {
                 let before = self.node_with_disk(applicant.disk).cloned();
                 self.join(applicant)?;
@@ -143,7 +171,8 @@ impl Catalog {
             Change::Drain { node, draining } => self.drain(*node, *draining)?,
             Change::Repair(steps) => steps.iter().for_each(|step| self.take_step(step)),
             Change::Transitions(all) => all.iter().for_each(|it| self.make_transition(stamp, it)),
-            Change::Users { change, request } => {
+            Change::Users { change, request, by } => {
+                by.iter().try_for_each(|client| self.users.check_author(client, change))?;
                 self.users = self.users.after(*request, change)?.into();
             }
             Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
@@ -169,8 +198,6 @@ impl Catalog {
                 self.open_window(stamp, *table, *time, shards, map)?;
             }
         }
-        self.version += 1;
-        self.changed = stamp;
         Ok(())
     }
 
@@ -467,7 +494,9 @@ mod tests {
         let mut catalog = crate::example::catalog_with_windows(2);
         join(&mut catalog, "a", 1);
         let edits = vec![crate::UserEdit::Set("a".into(), "b".into())];
-        let user = Change::Users { change: UserChange::Create("ada".into(), edits), request: 9 };
+        let user =
+            Change::Users { change: UserChange::Create("ada".into(), edits), request: 9, by: None };
+        let user = Change::Once(catalog.request(9, user.subjects()), user.into());
         let changes = [create(u64::MAX), crate::example::open_window(5), user];
         let mut valid = vec![postcard::to_stdvec(&catalog).unwrap()];
         valid.extend(changes.iter().map(|change| postcard::to_stdvec(change).unwrap()));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, Result, Stamp, Table};
+use trefoil_model::{ErrorKind, Result, Secret, Stamp, Table};
 
 use crate::{Catalog, TableEntry, User};
 
@@ -29,6 +29,8 @@ pub enum RestoreStep {
         tables: usize,
         /// The backup's users.
         users: Vec<(String, Arc<User>)>,
+        /// The [key of the decoys](crate::Secrets::decoys) that stood beside them.
+        decoys: Option<Secret>,
     },
     /// Removes the tables, unless they are visible.
     Abandon,
@@ -56,16 +58,28 @@ impl Catalog {
                 let own = self.tables.values_mut().filter(|it| is_unfinished(it));
                 own.for_each(|entry| Arc::make_mut(entry).restoring = lease);
             }
-            RestoreStep::Finish { tables, users } => {
+            RestoreStep::Finish { tables, users, decoys } => {
                 if self.tables_of_restore(request).count() != *tables {
                     return Err(restore_was_dropped());
                 }
                 let own = self.tables.values().filter(|it| is_unfinished(it));
-                for (id, table) in Vec::from_iter(own.map(|it| (it.id, it.table.clone()))) {
+                let own = Vec::from_iter(own.map(|it| (it.id, it.table.clone())));
+                // It has finished before, and one of its users may have been dropped since.
+                if own.len() < *tables {
+                    return Ok(());
+                }
+                for (id, table) in own {
                     self.check_name_is_free(&table.name, stamp)?;
                     let entry = Arc::make_mut(self.table_mut(id)?);
                     (entry.created, entry.restoring) = (stamp, None);
                     self.spare_expired_windows(stamp, id)?;
+                }
+                // Real names keep their salts, so if the others' changed, a stranger could tell them apart.
+                // A cluster that has users of its own keeps its decoys for the same reason.
+                if let (Some(secrets), Some(decoys)) = (&mut self.secrets, decoys)
+                    && self.users.iter().count() == 1
+                {
+                    secrets.decoys = *decoys;
                 }
                 self.users = self.users.with_missing(users)?.into();
             }
@@ -103,7 +117,7 @@ mod tests {
     }
 
     fn finish() -> Change {
-        Change::Restore(7, RestoreStep::Finish { tables: 2, users: Vec::new() })
+        Change::Restore(7, RestoreStep::Finish { tables: 2, users: Vec::new(), decoys: None })
     }
 
     #[test]

@@ -8,7 +8,7 @@ use trefoil_model::{
     Filter, MemberId, NodeId, PartitionId, ShardMap, Stamp, Table, TableId, TimeRange,
 };
 
-use crate::{AuditLog, Epoch, Phase, Timekeeping, Trash, Users};
+use crate::{AuditLog, Epoch, Phase, Requests, Secrets, Timekeeping, Trash, Users};
 
 /// Everything that the cluster has agreed on, at one version. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +34,10 @@ pub struct Catalog {
     pub last_id: u64,
     /// Who may log in.
     pub users: Arc<Users>,
+    /// What logins rest on besides passwords. They are drawn before the first node joins.
+    pub secrets: Option<Secrets>,
+    /// The last requests that were applied, so that none is applied again.
+    pub requests: Requests,
     /// Who has changed the cluster, and who has been turned away.
     pub audit: AuditLog,
     /// The time of each stamp.
@@ -181,9 +185,10 @@ pub struct Placement {
 
 impl Catalog {
     /// All that planning a query needs. That leaves out the tables' windows and the audit log,
-    /// which are most of a catalog and most of what changes in it. It also leaves out the passwords.
+    /// which are most of a catalog and most of what changes in it. It also leaves out the passwords and secrets.
     pub fn outline(&self) -> Self {
         let mut outline = Self { version: 0, audit: AuditLog::default(), ..self.clone() };
+        (outline.secrets, outline.requests) = Default::default();
         Arc::make_mut(&mut outline.users).forget_passwords();
         for entry in outline.tables.values_mut().map(Arc::make_mut) {
             entry.windows.clear();

@@ -1,23 +1,29 @@
 //! The cluster's users: their roles, their passwords' verifiers and their limits.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Result, Role, UserId, Verifier};
+use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Result, Role, Secret, UserId, Verifier};
 
 /// Every node holds all users, and saves them with each change to the catalog.
 const MAX_USERS: usize = 10_000;
 /// As in PostgreSQL.
 pub const MAX_USER_NAME_BYTES: usize = 63;
-const REMEMBERED_REQUESTS: usize = 256;
 
 /// Everyone who may log in, by name. There is always the [`FIRST_USER`], an admin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
     by_name: BTreeMap<String, Arc<User>>,
-    /// The last requests that were applied. A late retry of a `GRANT` must not undo a `REVOKE`.
-    requests: VecDeque<u64>,
+}
+
+/// The cluster's random keys. With them, nothing that a stranger sees or makes depends on a password alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secrets {
+    /// Gives the salts of names that cannot log in. It goes into backups with the users' own salts.
+    pub decoys: Secret,
+    /// Seals bearer tokens.
+    pub tokens: Secret,
 }
 
 /// One user.
@@ -29,6 +35,8 @@ pub struct User {
     pub roles: BTreeSet<Role>,
     /// Without one, only the first user can log in, and only where a node trusts its clients.
     pub password: Option<Verifier>,
+    /// Tells its password from those that it had before. It is no secret.
+    pub password_id: u64,
     /// Whether it may log in, and go on using the connections that it has.
     pub can_login: bool,
     /// The PostgreSQL connections that it may have to each node.
@@ -75,7 +83,7 @@ pub enum UserEdit {
 impl Default for Users {
     fn default() -> Self {
         let first = User { roles: [Role::Admin].into(), ..User::new(UserId::default()) };
-        Self { by_name: [(FIRST_USER.into(), first.into())].into(), requests: VecDeque::new() }
+        Self { by_name: [(FIRST_USER.into(), first.into())].into() }
     }
 }
 
@@ -85,9 +93,31 @@ impl Users {
         self.by_name.get(name)
     }
 
-    /// The user that a client logged in as, unless it has been dropped or locked out since.
+    /// The user that a client logged in as, unless it has been dropped or locked out since, or the login
+    /// has ended with its password.
     pub fn of(&self, client: &Client) -> Option<&Arc<User>> {
-        self.get(&client.user).filter(|user| user.id == client.user_id && user.can_login)
+        let user = self.get(&client.user).filter(|user| user.id == client.user_id)?;
+        let is_logged_in = client.outlives_password || user.password_id == client.password_id;
+        (user.can_login && is_logged_in).then_some(user)
+    }
+
+    /// Fails unless a client may make this change now. Its node has looked too, but the change may have
+    /// been on its way while the client lost the right.
+    ///
+    /// Even a connection that outlives its password changes no user, or it could take the account back.
+    pub(crate) fn check_author(&self, client: &Client, change: &UserChange) -> Result<()> {
+        let name = &client.user;
+        let Some(user) = self.of(client).filter(|it| it.password_id == client.password_id) else {
+            return Err(ErrorKind::LoginRefused
+                .error(format!("user \"{name}\" has been dropped, locked or given a new password"))
+                .with_hint("Log in again."));
+        };
+        let is_own_password = matches!(change, UserChange::Alter(names, edits)
+            if names.iter().all(|it| it == name) && matches!(edits[..], [UserEdit::Password(_)]));
+        if is_own_password || user.has(Role::Admin) {
+            return Ok(());
+        }
+        Err(ErrorKind::Forbidden.error(format!("permission denied: user \"{name}\" is no admin")))
     }
 
     /// Every user, in the order of their names.
@@ -99,23 +129,20 @@ impl Users {
         self.by_name.values_mut().for_each(|user| Arc::make_mut(user).password = None);
     }
 
-    /// These users after a change. `request` is drawn at random, and is the same in every retry.
+    /// These users after a change. `request` is drawn at random.
     pub(crate) fn after(&self, request: u64, change: &UserChange) -> Result<Self> {
         let mut users = self.clone();
-        if self.requests.contains(&request) {
-            return Ok(users);
-        }
         match change {
             UserChange::Create(name, edits) => {
                 self.check_new(name)?;
                 let mut user = User::new(UserId(request));
-                edits.iter().for_each(|edit| user.edit(edit));
+                edits.iter().for_each(|edit| user.edit(edit, request));
                 users.by_name.insert(name.clone(), user.into());
             }
             UserChange::Alter(names, edits) => {
                 for name in names {
                     let user = users.by_name.get_mut(name).ok_or_else(|| no_such_user(name))?;
-                    edits.iter().for_each(|edit| Arc::make_mut(user).edit(edit));
+                    edits.iter().for_each(|edit| Arc::make_mut(user).edit(edit, request));
                 }
             }
             UserChange::Drop { names, if_exists } => {
@@ -127,10 +154,6 @@ impl Users {
             }
         }
         users.check_first_user(self)?;
-        if users.requests.len() == REMEMBERED_REQUESTS {
-            users.requests.pop_front();
-        }
-        users.requests.push_back(request);
         Ok(users)
     }
 
@@ -185,8 +208,8 @@ impl Users {
 
 impl User {
     fn new(id: UserId) -> Self {
-        let (roles, settings) = Default::default();
-        Self { id, roles, password: None, can_login: true, connection_limit: None, settings }
+        let (roles, password, password_id, connection_limit, settings) = Default::default();
+        Self { id, roles, password, password_id, can_login: true, connection_limit, settings }
     }
 
     /// The strongest of its roles.
@@ -199,9 +222,9 @@ impl User {
         self.role() >= Some(role)
     }
 
-    fn edit(&mut self, edit: &UserEdit) {
+    fn edit(&mut self, edit: &UserEdit, request: u64) {
         match edit.clone() {
-            UserEdit::Password(password) => self.password = password,
+            UserEdit::Password(password) => (self.password, self.password_id) = (password, request),
             UserEdit::Grant(role) => drop(self.roles.insert(role)),
             UserEdit::Revoke(role) => drop(self.roles.remove(&role)),
             UserEdit::Login(can_login) => self.can_login = can_login,
@@ -229,18 +252,28 @@ mod tests {
     }
 
     #[test]
-    fn a_late_retry_of_a_grant_does_not_undo_a_revoke() {
-        let create = UserChange::Create("ada".into(), vec![UserEdit::Grant(Role::Reader)]);
+    fn a_client_changes_no_user_once_its_password_or_its_role_is_gone() {
+        let create = UserChange::Create("ada".into(), vec![UserEdit::Grant(Role::Admin)]);
+        let users = Users::default().after(1, &create).unwrap();
+        assert_eq!(users.after(2, &create).unwrap_err().kind, ErrorKind::DuplicateObject);
+        let client = Client {
+            user: "ada".into(),
+            user_id: UserId(1),
+            password_id: 0,
+            outlives_password: true,
+            address: ([127, 0, 0, 1], 1).into(),
+            protocol: trefoil_model::Protocol::Postgres,
+        };
+        let own = alter("ada", UserEdit::Password(None));
         let grant = alter("ada", UserEdit::Grant(Role::Admin));
-        let revoke = alter("ada", UserEdit::Revoke(Role::Admin));
-        let mut users = Users::default();
-        for (request, change) in
-            [(1, &create), (1, &create), (2, &grant), (3, &revoke), (2, &grant)]
-        {
-            users = users.after(request, change).unwrap();
-        }
-        assert_eq!(users.get("ada").unwrap().role(), Some(Role::Reader));
-        assert_eq!(users.after(4, &create).unwrap_err().kind, ErrorKind::DuplicateObject);
+        let may = |users: &Users| [&own, &grant].map(|it| users.check_author(&client, it).is_ok());
+        assert_eq!(may(&users), [true, true]);
+        let demoted = users.after(2, &alter("ada", UserEdit::Revoke(Role::Admin))).unwrap();
+        assert_eq!(may(&demoted), [true, false]);
+        let replaced = users.after(2, &own).unwrap();
+        assert_eq!(may(&replaced), [false, false]);
+        assert!(replaced.of(&client).is_some());
+        assert!(replaced.of(&Client { outlives_password: false, ..client }).is_none());
     }
 
     #[test]

@@ -17,14 +17,18 @@ use tokio::sync::Semaphore;
 use trefoil_auth::password::{self, ClientKey};
 use trefoil_auth::token::Token;
 use trefoil_auth::{Slot, Throttle};
-use trefoil_catalog::{MAX_USER_NAME_BYTES, User};
-use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Protocol, Result, Role, Verifier};
+use trefoil_catalog::{MAX_USER_NAME_BYTES, Secrets, User};
+use trefoil_model::{
+    Client, Error, ErrorKind, FIRST_USER, Protocol, Result, Role, Secret, Verifier,
+};
 use trefoil_query::Engine;
 
 use crate::{Security, stopped};
 
 /// How long a login waits for a current catalog. Without a majority, admins must still get in.
 const CATALOG_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same where no password is asked for. Less depends on it, and stale reads must not wait long.
+const CATALOG_TIMEOUT_ON_TRUST: Duration = Duration::from_millis(250);
 /// Keys are derived on at most this many threads, so that strangers cannot take the node's cores.
 const DERIVATIONS: usize = 1;
 const TOKEN_SECONDS: i64 = 24 * 3600;
@@ -41,6 +45,8 @@ pub(crate) struct Logins {
     known: Mutex<HashMap<String, ([u8; 32], ClientKey)>>,
     /// Keys those fingerprints.
     secret: [u8; 32],
+    /// Stand in for the cluster's, which a founder lacks until it has entered its catalog.
+    own_secrets: Secrets,
 }
 
 /// One try at logging in.
@@ -52,13 +58,15 @@ pub(crate) struct Attempt<'a> {
     user: Option<Arc<User>>,
     /// The user's own, or a decoy.
     verifier: Verifier,
+    /// Whether the user was looked up in a catalog that is known to be current.
+    is_current: bool,
 }
 
 /// A request that has shown who made it.
 pub(crate) struct Login {
     pub client: Arc<Client>,
     /// What a token can be made from, unless no password was needed.
-    keys: Option<(ClientKey, Verifier)>,
+    keys: Option<(ClientKey, Verifier, Secret)>,
     /// Whether it showed a token that should be replaced.
     is_aging: bool,
 }
@@ -73,25 +81,31 @@ impl Logins {
     pub fn new(engine: Arc<Engine>, security: Security) -> Self {
         let (throttle, known) = Default::default();
         let derivations = Arc::new(Semaphore::new(DERIVATIONS));
-        Self { security, engine, throttle, derivations, known, secret: rand::random() }
+        let [decoys, tokens] = rand::random::<[[u8; 32]; 2]>().map(Secret);
+        let (secret, own_secrets) = (rand::random(), Secrets { decoys, tokens });
+        Self { security, engine, throttle, derivations, known, secret, own_secrets }
+    }
+
+    fn secrets(&self) -> Secrets {
+        self.engine.cluster().catalog().secrets.unwrap_or(self.own_secrets)
     }
 
     /// Whether whoever is on this connection may be the first user just by saying so.
     pub fn needs_no_password(&self, slot: &Slot) -> bool {
-        let is_trusted = self.security.insecure || slot.address.ip().is_loopback();
-        is_trusted && self.security.tls.is_none() && self.look_up(FIRST_USER).1.is_none()
+        self.trusts(slot) && self.look_up(FIRST_USER).1.is_none()
+    }
+
+    fn trusts(&self, slot: &Slot) -> bool {
+        self.security.tls.is_none() && (self.security.insecure || slot.address.ip().is_loopback())
     }
 
     pub fn attempt<'a>(&'a self, slot: &'a Slot, protocol: Protocol, name: &'a str) -> Attempt<'a> {
         // One byte more than any user has, so that a longer name is bounded and still is nobody's.
         let name = &name[..name.ceil_char_boundary(MAX_USER_NAME_BYTES + 1)];
         let (user, verifier) = self.look_up(name);
-        let verifier = verifier.unwrap_or_else(|| {
-            // The first user's key is a secret that all nodes share.
-            let secret = self.look_up(FIRST_USER).1.map_or(self.secret, |first| first.server_key);
-            password::decoy(name, &secret)
-        });
-        Attempt { logins: self, slot, protocol, name, user, verifier }
+        // Made in either case, so that a name which exists is no quicker.
+        let verifier = verifier.unwrap_or(password::decoy(name, &self.secrets().decoys));
+        Attempt { logins: self, slot, protocol, name, user, verifier, is_current: false }
     }
 
     /// A user and its password. Until the catalog has one for the first user, the node's folder does.
@@ -123,9 +137,13 @@ impl Logins {
             (None, Some(Credentials::Password { password, .. })) => {
                 let key = attempt.key_of(password).await?;
                 let client = attempt.conclude(&key)?;
-                Login { client, keys: Some((key, attempt.verifier)), is_aging: false }
+                Login {
+                    client,
+                    keys: Some((key, attempt.verifier, self.secrets().tokens)),
+                    is_aging: false,
+                }
             }
-            (None, Some(Credentials::Token(token))) => attempt.by_token(token)?,
+            (None, Some(Credentials::Token(token))) => attempt.by_token(token).await?,
             (None, None) => {
                 // What was sent instead is not recorded: it may be some other system's secret.
                 let why =
@@ -157,16 +175,26 @@ impl Attempt<'_> {
 
     /// The client, if it needs no password.
     pub fn without_password(&self) -> Option<Arc<Client>> {
-        let needs_none = self.name == FIRST_USER && self.logins.needs_no_password(self.slot);
-        self.user.as_deref().filter(|_| needs_none).map(|user| self.client(user))
+        let is_trusted = self.name == FIRST_USER && self.logins.trusts(self.slot);
+        let user = self.user.as_deref().filter(|user| is_trusted && user.password.is_none());
+        user.map(|user| self.client(user))
     }
 
     /// Looks the user up in a current catalog, if one is to be had. A node that has just come back
     /// must not take a password that was changed while it was away.
     pub async fn refresh(&mut self) {
+        let on_trust = self.without_password().is_some();
+        let patience = if on_trust { CATALOG_TIMEOUT_ON_TRUST } else { CATALOG_TIMEOUT };
         let snapshot = self.logins.engine.cluster().snapshot_to_write();
-        let _ = tokio::time::timeout(CATALOG_TIMEOUT, snapshot).await;
-        *self = self.logins.attempt(self.slot, self.protocol, self.name);
+        let is_current = matches!(tokio::time::timeout(patience, snapshot).await, Ok(Ok(_)));
+        *self = Self { is_current, ..self.logins.attempt(self.slot, self.protocol, self.name) };
+    }
+
+    /// Looks again at the end of an exchange, which a client can draw out while its password is replaced.
+    pub async fn confirm(&mut self) {
+        if self.is_current {
+            self.refresh().await;
+        }
     }
 
     /// Lets the client in if it has shown the right key, and is not having to wait.
@@ -192,9 +220,14 @@ impl Attempt<'_> {
             (Some(_), false) => "wrong password",
             (None, _) => "no such user",
         };
+        Err(self.fail(why))
+    }
+
+    /// Records the reason, which the client is not told.
+    fn fail(&self, why: &str) -> Error {
         self.record(why);
         let message = format!("password authentication failed for user \"{}\"", self.name);
-        Err(ErrorKind::WrongPassword.error(message))
+        ErrorKind::WrongPassword.error(message)
     }
 
     fn check_pace(&self, throttle: &Throttle) -> Result<()> {
@@ -237,21 +270,38 @@ impl Attempt<'_> {
         Ok(key)
     }
 
-    /// A token cannot be guessed, so it is taken even from an address that has to wait with passwords.
-    fn by_token(self, token: &Token) -> Result<Login> {
+    /// A token that the cluster has sealed is no guess, so it is taken even from an address that has to wait.
+    async fn by_token(mut self, token: &Token) -> Result<Login> {
+        let secret = self.logins.secrets().tokens;
+        if !token.is_sealed_by(&secret) {
+            let mut throttle = self.logins.throttle.lock();
+            self.check_pace(&throttle)?;
+            throttle.note_failure(self.slot.address.ip(), self.name, Instant::now());
+            return Err(self.fail("a token that this cluster did not issue"));
+        }
         let left = token.expires.saturating_sub(Utc::now().timestamp());
         if left < 0 {
             let error = ErrorKind::LoginRefused.error("the token has expired");
             return Err(self.refuse(error.with_hint("Log in with the password again.")));
         }
-        let key = token.key(&self.verifier);
+        // It may be for a password that this node has yet to hear of.
+        if !token.key(&self.verifier, &secret).fits(&self.verifier) {
+            self.refresh().await;
+        }
+        let key = token.key(&self.verifier, &secret);
         let (client, is_aging) = (self.judge(&key)?, left < TOKEN_SECONDS - RENEW_AFTER_SECONDS);
-        Ok(Login { client, keys: Some((key, self.verifier)), is_aging })
+        Ok(Login { client, keys: Some((key, self.verifier, secret)), is_aging })
     }
 
     fn client(&self, user: &User) -> Arc<Client> {
-        let (address, protocol) = (self.slot.address, self.protocol);
-        Arc::new(Client { user: self.name.to_owned(), user_id: user.id, address, protocol })
+        Arc::new(Client {
+            user: self.name.to_owned(),
+            user_id: user.id,
+            password_id: user.password_id,
+            outlives_password: self.protocol == Protocol::Postgres && self.is_current,
+            address: self.slot.address,
+            protocol: self.protocol,
+        })
     }
 
     fn record(&self, why: &str) {
@@ -272,8 +322,9 @@ impl Login {
             return None;
         }
         // A client that needs no password still expects a token from the handshake.
-        let Some((key, verifier)) = &self.keys else { return Some("none".into()) };
-        Some(Token::issue(&self.client.user, Utc::now().timestamp() + TOKEN_SECONDS, key, verifier))
+        let Some((key, verifier, secret)) = &self.keys else { return Some("none".into()) };
+        let expires = Utc::now().timestamp() + TOKEN_SECONDS;
+        Some(Token::issue(&self.client.user, expires, key, verifier, secret))
     }
 }
 
@@ -302,7 +353,8 @@ mod tests {
     #[test]
     fn fuzz_authorization_headers() {
         let verifier = password::verifier("x").unwrap();
-        let token = Token::issue("ada", 7, &ClientKey::derive(b"x", &verifier), &verifier);
+        let key = ClientKey::derive(b"x", &verifier);
+        let token = Token::issue("ada", 7, &key, &verifier, &Secret([0; 32]));
         let valid =
             ["Basic YWRhOmE6Yg==".into(), "token ada:a b".into(), format!("Bearer {token}")];
         trefoil_fuzz::Fuzzer::new(50_000)

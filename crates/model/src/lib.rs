@@ -42,4 +42,4 @@ pub use stamp::Stamp;
 pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableChanges, TableDefinition};
 pub use tag_test::{Evaluator, TagTest};
 pub use untrusted::{decode_untrusted, is_decoding_untrusted};
-pub use user::{Client, FIRST_USER, Protocol, Role, UserId, Verifier};
+pub use user::{Client, FIRST_USER, Protocol, Role, Secret, UserId, Verifier};

@@ -72,10 +72,25 @@ pub struct Client {
     pub user: String,
     /// The id that this user had at the login.
     pub user_id: UserId,
+    /// The id of the password that this user had then.
+    pub password_id: u64,
+    /// Whether it stays logged in if that password is replaced. Only a PostgreSQL connection does, and only
+    /// if its node made sure that the password had not been replaced already.
+    pub outlives_password: bool,
     /// Where it connected from.
     pub address: SocketAddr,
     /// The protocol that it speaks.
     pub protocol: Protocol,
+}
+
+/// A random key, which is never shown.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secret(pub [u8; 32]);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
 }
 
 /// What is kept of a password: enough to check it, and not enough to log in (RFC 5802, section 3).

@@ -56,15 +56,6 @@ pub(crate) struct ClusterHandle {
     pub backups: crate::backup::Jobs,
 }
 
-impl ClusterHandle {
-    async fn table_named(&self, name: &str) -> Result<TableId> {
-        let Snapshot { stamp, catalog } = self.snapshot(None).await?;
-        let missing =
-            || ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"));
-        Ok(catalog.table_at(name, stamp).ok_or_else(missing)?.id)
-    }
-}
-
 #[async_trait]
 impl Cluster for ClusterHandle {
     fn node(&self) -> NodeId {
@@ -86,10 +77,6 @@ impl Cluster for ClusterHandle {
         let refused = |_: &_| _ = metrics::WRITES.with(["refused"]).inc();
         let stamp = self.catalog.write_stamps(None, 1).await.inspect_err(refused)?;
         Ok(Snapshot { stamp, catalog: self.catalog() })
-    }
-
-    fn recent_snapshot(&self) -> Option<Snapshot> {
-        Some(Snapshot { stamp: self.catalog.recent_stamp()?, catalog: self.catalog() })
     }
 
     fn lease_cuts(&self) -> CutLease {
@@ -171,10 +158,6 @@ impl Cluster for ClusterHandle {
             return Err(upgrade::not_ready(self.node(), "it runs the old release"));
         }
         upgrade::finish(&self.catalog, &self.leaders).await
-    }
-
-    async fn drop_table(&self, name: &str) -> Result<()> {
-        self.catalog.change(Change::DropTable(self.table_named(name).await?)).await
     }
 
     async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Rows) -> Result<()> {

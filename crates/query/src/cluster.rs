@@ -118,12 +118,6 @@ pub trait Cluster: Send + Sync + 'static {
         self.snapshot(None).await
     }
 
-    /// The last such snapshot, if it was taken a moment ago. It may have a table that has been dropped
-    /// since, and a write to that is refused.
-    fn recent_snapshot(&self) -> Option<Snapshot> {
-        None
-    }
-
     /// Says that a connection allows stale reads.
     fn lease_cuts(&self) -> CutLease;
 
@@ -172,9 +166,6 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Sets the cluster's time to what most of the catalog's voters' clocks say, on an operator's word.
     async fn accept_clocks(&self) -> Result<()>;
-
-    /// Drops a table. Fails with `UndefinedTable` if there is none.
-    async fn drop_table(&self, name: &str) -> Result<()>;
 
     /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one.
     ///

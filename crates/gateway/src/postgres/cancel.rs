@@ -84,7 +84,14 @@ mod tests {
 
     fn client() -> Client {
         let (address, protocol) = (([127, 0, 0, 1], 1).into(), trefoil_model::Protocol::Postgres);
-        Client { user: "ada".into(), user_id: UserId(1), address, protocol }
+        Client {
+            user: "ada".into(),
+            user_id: UserId(1),
+            password_id: 0,
+            outlives_password: true,
+            address,
+            protocol,
+        }
     }
 
     #[test]

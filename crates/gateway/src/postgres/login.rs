@@ -25,6 +25,7 @@ pub(super) async fn log_in(
     outbox: &mut Outbox,
 ) -> Result<(Arc<Client>, Option<u32>)> {
     let mut attempt = logins.attempt(slot, Protocol::Postgres, user);
+    attempt.refresh().await;
     if let Some(client) = attempt.without_password() {
         return Ok((client, None));
     }
@@ -38,7 +39,6 @@ pub(super) async fn log_in(
             return Err(attempt.refuse(error));
         }
     };
-    attempt.refresh().await;
 
     let mechanisms = scram::mechanisms(binding.as_deref()).iter().map(|&name| name.into());
     outbox.send(Authentication::SASL(mechanisms.collect()));
@@ -55,6 +55,7 @@ pub(super) async fn log_in(
     let last = response(reader, outbox).await?;
     let proof = exchange.finish(&String::from_utf8_lossy(&last), attempt.verifier());
     let (key, signature) = proof.map_err(|error| attempt.refuse(error))?;
+    attempt.confirm().await;
     let client = attempt.conclude(&key)?;
     outbox.send(Authentication::SASLFinal(signature.into()));
     Ok((client, attempt.connection_limit()))

@@ -72,8 +72,8 @@ impl Job<'_> {
                 .await?;
             report.moved_bytes = self.fill_all(&backup.tables).await?;
             report.notes = self.notes(&backup).await?;
-            step(RestoreStep::Finish { tables: backup.tables.len(), users: backup.users.clone() })
-                .await
+            let (users, decoys) = (backup.users.clone(), backup.decoys);
+            step(RestoreStep::Finish { tables: backup.tables.len(), users, decoys }).await
         };
         let renew = || async { drop(step(RestoreStep::Renew).await) };
         let outcome = while_renewing(restoring, RESTORE_LEASE / 5, renew).await;
@@ -252,7 +252,7 @@ impl Job<'_> {
 
 /// Leaves only one table in a backup, under a new name.
 fn narrow(backup: &mut Backup, table: &str, name: String) -> Result<()> {
-    backup.users.clear();
+    (backup.users, backup.decoys) = Default::default();
     backup.tables.retain(|it| it.table.name == table);
     let missing =
         || ErrorKind::UndefinedTable.error(format!("the backup has no table \"{table}\""));

@@ -138,6 +138,7 @@ impl Job<'_> {
             time: snapshot.now(),
             tables: entries.iter().map(table).collect(),
             users: catalog.users.iter().map(|(name, user)| (name.into(), user.clone())).collect(),
+            decoys: catalog.secrets.map(|secrets| secrets.decoys),
         };
         self.check_present(&backup.tables).await?;
         let time = chrono::DateTime::from_timestamp_micros(backup.time).unwrap_or_default();

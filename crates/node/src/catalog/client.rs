@@ -10,7 +10,10 @@ use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc, oneshot};
-use trefoil_catalog::{Applicant, Catalog, Change, Ledger, PROXY_TIERS, Partition, Transition};
+use trefoil_catalog::{
+    Applicant, Catalog, Change, Fate, Ledger, PROXY_TIERS, Partition, Request, Subjects,
+    Transition, request_is_too_old,
+};
 use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp, TableId};
 
 use super::batch::{self, Batcher, Waiter};
@@ -25,8 +28,8 @@ use crate::vital::Vitals;
 
 pub(super) const QUEUE: usize = 1 << 14;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// A node that has been cut off for longer sends no write on, and so leaves none in doubt.
-const RECENT_FOR: Duration = Duration::from_millis(250);
+/// A request is overtaken only when another of its subject succeeds, so this many may be made at once.
+const MOST_OVERTAKINGS: usize = 1000;
 /// For each node of the cluster, how long one waits before it asks for changes again. So the leader
 /// answers at most 500 such calls a second, however many nodes there are and however much changes.
 const FOLLOWING_PAUSE: Duration = Duration::from_millis(2);
@@ -60,8 +63,6 @@ pub(crate) struct CatalogClient {
     pub copy: Arc<CatalogCopy>,
     /// Covers every stamp that [`Self::stamp`] has returned.
     pub ledger: RwLock<Ledger>,
-    /// The last stamp for writes, and when it was asked for.
-    recent: Mutex<Option<(Stamp, Instant)>>,
     /// What every request is told, once the node is waiting for a forced recovery.
     refusal: Mutex<Option<Error>>,
     /// Who has asked to be admitted, and when.
@@ -91,12 +92,11 @@ impl CatalogClient {
         let (proxied, proxying): (_, Vec<_>) =
             (0..PROXY_TIERS).map(|_| mpsc::channel(QUEUE)).unzip();
         let (reopeners, reopening) = mpsc::channel(QUEUE);
-        let (ledger, recent, applicants, hurry) = Default::default();
+        let (ledger, applicants, hurry) = Default::default();
         let refusal = Mutex::new(refusal);
         let client = Arc::new(Self {
             copy,
             ledger,
-            recent,
             refusal,
             applicants,
             leaders,
@@ -214,15 +214,7 @@ impl CatalogClient {
     /// named may log them: without one, they just show a statement the catalog and the time.
     pub async fn write_stamps(&self, partition: Option<PartitionId>, count: u32) -> Result<Stamp> {
         let wanted = StampsWanted { writes: vec![(partition, count)], ..StampsWanted::default() };
-        let asked = Instant::now();
-        let outcome = join_next_batch(&self.writers, wanted).await.map(|(_, write)| write);
-        *self.recent.lock() = outcome.as_ref().ok().map(|&stamp| (stamp, asked));
-        outcome
-    }
-
-    /// A stamp that [`Self::write_stamps`] gave a moment ago, if there is one.
-    pub fn recent_stamp(&self) -> Option<Stamp> {
-        self.recent.lock().filter(|(_, asked)| asked.elapsed() < RECENT_FOR).map(|(stamp, _)| stamp)
+        join_next_batch(&self.writers, wanted).await.map(|(_, write)| write)
     }
 
     /// Has a partition that is closing or sealed take writes again.
@@ -232,7 +224,35 @@ impl CatalogClient {
 
     /// Changes the catalog, and the copy with it.
     pub async fn change(&self, change: Change) -> Result<()> {
-        self.petition(Wish::Change(change)).await.map_err(Unconfirmed::into_outcome)
+        self.request(change.subjects(), |request| Wish::Change(request, change.clone())).await
+    }
+
+    /// Closes, seals or reopens partitions.
+    pub async fn make_transitions(&self, transitions: Vec<Transition>) -> Result<()> {
+        self.petition(Wish::Transitions(transitions)).await.map_err(|it| it.error)
+    }
+
+    /// Has a wish granted once, however many copies of it are sent.
+    async fn request(&self, subjects: Subjects, wish: impl Fn(Request) -> Wish) -> Result<()> {
+        for _ in 0..MOST_OVERTAKINGS {
+            let request = self.copy.get().request(rand::random(), subjects);
+            match self.petition(wish(request)).await {
+                Ok(()) => match self.copy.get().requests.fate(&request) {
+                    Fate::Applied => return Ok(()),
+                    Fate::Overtaken => {}
+                    Fate::Open | Fate::Forgotten => {
+                        let error = request_is_too_old();
+                        return Err(Unconfirmed { maybe_done: true, error }.into_outcome());
+                    }
+                },
+                // This node has been away, and any stamp brings its copy up to date.
+                Err(Unconfirmed { maybe_done: false, error }) if error == request_is_too_old() => {
+                    self.write_stamps(None, 1).await?;
+                }
+                Err(unconfirmed) => return Err(unconfirmed.into_outcome()),
+            }
+        }
+        Err(ErrorKind::Overloaded.error("others keep changing the same table, node or user"))
     }
 
     /// Waits until every node that answers has all that this node's copy has.
@@ -244,7 +264,7 @@ impl CatalogClient {
 
     /// Has the catalog's leader take the voters' clocks for right.
     pub async fn accept_clocks(&self) -> Result<()> {
-        self.petition(Wish::AcceptClocks).await.map_err(Unconfirmed::into_outcome)
+        self.request(Subjects::TIME, Wish::AcceptClocks).await
     }
 
     /// Makes sure that the window which holds `time` has its partitions.
@@ -311,8 +331,7 @@ impl CatalogClient {
         let mut batch = Vec::new();
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
             let (transitions, replies): (_, Vec<_>) = batch.drain(..).unzip();
-            let outcome = self.petition(Wish::Change(Change::Transitions(transitions))).await;
-            let outcome = outcome.map_err(|unconfirmed| unconfirmed.error);
+            let outcome = self.make_transitions(transitions).await;
             replies.into_iter().for_each(|reply| _ = reply.send(outcome.clone()));
         }
         Ok(())

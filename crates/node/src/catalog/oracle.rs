@@ -13,9 +13,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use trefoil_catalog::{Catalog, Change, Excerpt, Ledger, StampIssuer, Step, TimeSetting};
+use trefoil_catalog::{
+    Catalog, Change, Excerpt, Fate, Ledger, Secrets, StampIssuer, Step, Transition,
+    request_is_too_old,
+};
 use trefoil_log::{Failure, Group, Roster, Status};
-use trefoil_model::{ErrorKind, PartitionId, Stamp, TableId, Term};
+use trefoil_model::{ErrorKind, PartitionId, Secret, Stamp, TableId, Term};
 use trefoil_resources::metrics;
 
 use super::copy::Update;
@@ -42,14 +45,17 @@ pub(super) struct Petition {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Wish {
     Stamps(StampsWanted),
-    Change(Change),
+    /// It is granted also if the request is settled already. The asker finds its fate in the catalog.
+    Change(trefoil_catalog::Request, Change),
+    /// These need no request, since each names the phase that it was made for.
+    Transitions(Vec<Transition>),
     /// The partitions of the window that holds `time`, wherever the leader sees fit.
     Window {
         table: TableId,
         time: i64,
     },
     /// An operator's word that the voters' clocks are right.
-    AcceptClocks,
+    AcceptClocks(trefoil_catalog::Request),
 }
 
 /// A request for consecutive stamps: first those to read at, and then those for writes.
@@ -145,7 +151,7 @@ impl Oracle {
         self.check_leading()?;
         // The node that passed the request on has looked too, but it may have been trying for seconds since,
         // and an empty disk may have given way to the real one meanwhile.
-        if let Wish::Change(Change::Join(applicant)) = &petition.wish
+        if let Wish::Change(_, Change::Join(applicant)) = &petition.wish
             && let Some(old) = self.voter.copy.get().predecessor_of(applicant)
             && self.voter.peers.call(old.node, &Ping).await.is_ok()
         {
@@ -212,7 +218,9 @@ impl Oracle {
         }
         let plan = windows::plan(&self.voter.peers, &catalog, entry, time).await;
         let (shards, map) = plan.map_err(Rebuff::Refused)?;
-        self.submit(Wish::Change(Change::OpenWindow { table, time, shards, map }), None).await
+        let change = Change::OpenWindow { table, time, shards, map };
+        let request = catalog.request(rand::random(), change.subjects());
+        self.submit(Wish::Change(request, change), None).await
     }
 }
 
@@ -297,13 +305,13 @@ impl Reign {
     async fn keep_time(&mut self) -> Result<(), Rebuff> {
         let catalog = self.voter.state.borrow().catalog.clone();
         match self.timekeeper.correct(&catalog.time) {
-            Some(setting) => self.set_time(setting).await,
+            Some(setting) => self.set_time(Change::SetTime(setting)).await,
             None => Ok(()),
         }
     }
 
-    async fn set_time(&mut self, setting: TimeSetting) -> Result<(), Rebuff> {
-        self.change(Change::SetTime(setting), self.timekeeper.running()).await?;
+    async fn set_time(&mut self, setting: Change) -> Result<(), Rebuff> {
+        self.change(setting, self.timekeeper.running()).await?;
         self.timekeeper.note_setting();
         Ok(())
     }
@@ -318,7 +326,7 @@ impl Reign {
             if reply.is_closed() {
                 continue;
             }
-            if let Wish::Change(Change::Transitions(more)) = wish {
+            if let Wish::Transitions(more) = wish {
                 transitions.extend(more);
                 waiting.push(reply);
             } else {
@@ -336,15 +344,31 @@ impl Reign {
     async fn grant(&mut self, wish: Wish, time: Stamp) -> Result<Grant, Rebuff> {
         match wish {
             Wish::Stamps(wanted) => return self.grant_stamps(wanted, time).await,
-            Wish::Change(change) => self.change(change, time).await?,
-            Wish::AcceptClocks => {
+            Wish::Change(request, _) | Wish::AcceptClocks(request)
+                if !self.is_open(&request)? => {}
+            Wish::Change(request, change) => {
+                if self.voter.state.borrow().catalog.secrets.is_none() {
+                    let [decoys, tokens] = rand::random::<[[u8; 32]; 2]>().map(Secret);
+                    self.change(Change::Secrets(Secrets { decoys, tokens }), time).await?;
+                }
+                self.change(Change::Once(request, change.into()), time).await?;
+            }
+            Wish::Transitions(_) => unreachable!("those of a batch are made together"),
+            Wish::AcceptClocks(request) => {
                 let catalog = self.voter.state.borrow().catalog.clone();
                 let setting = self.timekeeper.accept(&catalog.time).map_err(Rebuff::Refused)?;
-                self.set_time(setting).await?;
+                self.set_time(Change::Once(request, Change::SetTime(setting).into())).await?;
             }
             Wish::Window { .. } => unreachable!("a window is planned before it is queued"),
         }
         Ok(Grant::default())
+    }
+
+    fn is_open(&self, request: &trefoil_catalog::Request) -> Result<bool, Rebuff> {
+        match self.voter.state.borrow().catalog.requests.fate(request) {
+            Fate::Forgotten => Err(Rebuff::Refused(request_is_too_old())),
+            fate => Ok(fate == Fate::Open),
+        }
     }
 
     /// The reads come first, so that they need not wait for the writes of their own batch.

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
-use trefoil_catalog::{Catalog, Change, Partition, Phase, Transition, is_current};
+use trefoil_catalog::{Catalog, Partition, Phase, Transition, is_current};
 use trefoil_model::Result;
 
 use super::Replica;
@@ -55,7 +55,7 @@ pub(crate) async fn keep_sealing(
         let steps = futures::stream::iter(due).buffer_unordered(FENCES_AT_ONCE);
         let steps: Vec<_> = steps.filter_map(std::future::ready).collect().await;
         if !steps.is_empty()
-            && let Err(error) = client.change(Change::Transitions(steps)).await
+            && let Err(error) = client.make_transitions(steps).await
         {
             tracing::debug!("cannot seal quiet partitions yet: {error}");
         }

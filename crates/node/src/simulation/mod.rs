@@ -32,6 +32,7 @@ mod faults;
 mod laggards;
 mod machine;
 mod network;
+mod orders;
 mod proxies;
 mod recoveries;
 mod replacing;
@@ -51,7 +52,7 @@ use self::checker::Tally;
 pub(crate) use self::machine::here;
 
 /// What the storms must have brought about, and how often in ten of them at the least.
-const COVERAGE: [(&str, u64); 14] = [
+const COVERAGE: [(&str, u64); 16] = [
     ("writes saved", 500),
     ("writes refused", 1),
     ("writes of unknown outcome", 1),
@@ -66,6 +67,8 @@ const COVERAGE: [(&str, u64); 14] = [
     ("wipes", 1),
     ("replicas moved", 5),
     ("checkpoints asked for", 5),
+    ("orders carried out", 20),
+    ("late copies of petitions", 20),
 ];
 const SEEDS_BY_DEFAULT: Range<u64> = 0..60;
 

@@ -2,7 +2,8 @@
 //!
 //! Each message has a delay of its own, so any may overtake any other. A cut holds calls back until
 //! it heals, and loses most packets. A call whose caller has given up, or whose connection has broken,
-//! may be dropped at any point, or may still arrive and run to its end.
+//! may be dropped at any point, or may still arrive and run to its end. Now and then a copy of a petition
+//! arrives seconds after the call itself, as one does that its caller has sent another way too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,6 +67,22 @@ impl World {
         true
     }
 
+    async fn deliver_late(
+        &self,
+        to: NodeId,
+        expected: Option<(MemberId, u64)>,
+        name: String,
+        call: Bytes,
+    ) {
+        sleep(up_to(2 * STRAGGLE)).await;
+        let Some(node) = self.machine(to).node().filter(|it| expected == Some(it.name())) else {
+            return;
+        };
+        let handlers = node.handlers.clone();
+        self.checker.count("late copies of petitions", 1);
+        node.run(async move { handlers.answer(&name, call).await }).await;
+    }
+
     /// Makes a call of whichever member is at `to`, or only of the one that is `expected` in an epoch.
     pub async fn call(
         &'static self,
@@ -82,6 +99,9 @@ impl World {
         self.checker.count_if(name == "ask-proxy", "requests to proxies");
         let breaks =
             rand::random_bool(if name == Ping::NAME { weather.loss } else { weather.breakage });
+        if name == "petition" && rand::random_bool(weather.straggling) {
+            self.spawn(self.deliver_late(to, expected, name.clone(), call.clone()));
+        }
         let exchange = async move {
             if breaks && rand::random() {
                 sleep(up_to(STRAGGLE)).await;

@@ -22,6 +22,7 @@ use super::faults::{self, Strike};
 use super::laggards::Laggards;
 use super::machine::Machine;
 use super::network::Link;
+use super::orders::Orders;
 use super::replacing;
 use super::weather::{Setup, Weather, ms};
 use crate::report::Report;
@@ -141,6 +142,7 @@ impl World {
             self.unleash(faults);
         }
         clients.start(&mut tasks);
+        let orders = Orders::start(self, clients, &mut tasks);
         clock_storm.inspect(|storm| storm.start(&mut tasks));
         match replacing::is_wanted() {
             true => self.operate(clients).await,
@@ -159,6 +161,13 @@ impl World {
         self.insist("a read of every replica", || clients.read_everywhere()).await?;
         self.insist("every earlier snapshot", || clients.read_all_again()).await?;
         self.insist("equal digests", || self.digests_agree()).await?;
+
+        tracing::info!("every node restarts");
+        self.machines.iter().for_each(|machine| machine.crash(&self.checker));
+        self.machines.iter().for_each(|machine| machine.start(false));
+        self.insist("a write after a restart of all", || clients.write_everywhere()).await?;
+        self.insist("a read after a restart of all", || clients.read_everywhere()).await?;
+        self.insist("the operator's last order", || orders.check()).await?;
         self.count_what_the_catalog_shows(&self.machines[0].node()?.cluster.catalog());
         Some(())
     }

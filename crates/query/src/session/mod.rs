@@ -443,13 +443,7 @@ impl Session {
                 Outcome::Done("CANCEL QUERY")
             }
             Command::Users(statement) => {
-                let (change, request) = (statement.change(&self.client)?, rand::random());
-                let change = async {
-                    engine.cluster().change(Change::Users { change, request }).await?;
-                    engine.cluster().spread_catalog().await;
-                    Ok(())
-                };
-                self.define(change, None).await?;
+                self.change_users(statement.change(&self.client)?).await?;
                 Outcome::Done(statement.tag)
             }
             Command::Set { name, value: Some(value), local } => {
@@ -499,15 +493,9 @@ impl Session {
     }
 
     /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
-    /// The table is that of the `snapshot`, or else of a fresh one.
-    pub async fn ingest(
-        &self,
-        table: &str,
-        schema: &Schema,
-        snapshot: Option<Snapshot>,
-    ) -> Result<Ingest> {
+    pub async fn ingest(&self, table: &str, schema: &Schema) -> Result<Ingest> {
         let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
-        Ingest::new(self.load_at(snapshot, table).await?, &names, names.len())
+        Ingest::new(self.load(table).await?, &names, names.len())
     }
 
     /// The tables that a query would see, for the protocols that list them without SQL.
@@ -518,26 +506,19 @@ impl Session {
         Ok(catalog.tables_at(stamp).map(|entry| entry.table_as_of(stamp)).collect())
     }
 
-    /// See [`Cluster::recent_snapshot`](crate::Cluster::recent_snapshot).
-    pub fn recent_snapshot(&self) -> Option<Snapshot> {
-        self.engine.cluster().recent_snapshot()
-    }
-
     async fn load(&self, table: &str) -> Result<Load> {
         self.load_at(None, table).await
     }
 
     async fn load_at(&self, snapshot: Option<Snapshot>, table: &str) -> Result<Load> {
         self.check_writable()?;
-        let cluster = self.engine.cluster().clone();
         let snapshot = match snapshot {
             Some(snapshot) => snapshot,
-            None => cluster.snapshot_to_write().await?,
+            None => self.engine.cluster().snapshot_to_write().await?,
         };
         // Every write begins here, with or without a statement, and the catalog is now up to date.
         self.require(Access::Write, || sql::writing_to(table))?;
-        let (memory, recency) = (self.loads.reservation(), self.variables.settings.recency.clone());
-        Load::begin(cluster, snapshot, table, self.zone(), memory, self.progress.clone(), recency)
+        Load::begin(self, snapshot, table)
     }
 
     /// Changes the catalog. An error of the `harmless` kind means that there was nothing to do.
@@ -602,14 +583,44 @@ impl Session {
 
     async fn drop_tables(&self, names: &[String], if_exists: bool) -> Result<()> {
         let cluster = self.engine.cluster();
-        if names.len() > 1 && !if_exists {
-            // A misspelt name must not cost the tables before it.
-            let snapshot = cluster.snapshot(None).await?;
-            names.iter().try_for_each(|name| write::find_table(&snapshot, name).map(drop))?;
-        }
+        self.check_writable()?;
+        let snapshot = cluster.snapshot(None).await?;
+        let mut drops = Vec::new();
         for name in names {
-            self.define(cluster.drop_table(name), if_exists.then_some(ErrorKind::UndefinedTable))
+            match write::find_table(&snapshot, name) {
+                Ok((table, _)) => drops.push(Change::DropTable(table)),
+                Err(_) if if_exists => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if drops.is_empty() {
+            return Ok(());
+        }
+        self.define(cluster.change(Change::Together(drops)), None).await
+    }
+
+    async fn change_users(&mut self, change: trefoil_catalog::UserChange) -> Result<()> {
+        let (cluster, request) = (self.engine.cluster().clone(), rand::random());
+        let change = async {
+            cluster
+                .change(Change::Users { change, request, by: Some(self.client.clone()) })
                 .await?;
+            cluster.spread_catalog().await;
+            Ok(())
+        };
+        self.define(change, None).await?;
+        // Whoever has set a password knows it, and stays logged in.
+        if cluster
+            .catalog()
+            .users
+            .get(&self.client.user)
+            .is_some_and(|it| it.password_id == request)
+        {
+            self.client = Arc::new(Client { password_id: request, ..Client::clone(&self.client) });
+            let in_transaction = self.transaction.iter_mut().map(|open| &mut open.after_commit);
+            for variables in in_transaction.chain([&mut self.variables, &mut self.initial]) {
+                variables.settings.client = Some(self.client.clone());
+            }
         }
         Ok(())
     }

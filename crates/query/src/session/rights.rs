@@ -63,7 +63,7 @@ impl Access {
 pub(crate) fn require(catalog: &Catalog, client: &Client, role: Option<Role>) -> Result<()> {
     let name = &client.user;
     let Some(user) = catalog.users.of(client) else {
-        let message = format!("user \"{name}\" has been dropped, or may no longer log in");
+        let message = format!("user \"{name}\" has been dropped, locked or given a new password");
         return Err(ErrorKind::LoginRefused.error(message));
     };
     match role.filter(|&role| !user.has(role)).map(Role::name) {

@@ -130,7 +130,7 @@ async fn a_pinned_snapshot_keeps_its_rows_its_tables_and_its_now() {
 
     cluster.write_readings(0..1).await;
     assert_eq!(cluster.rows("SELECT count(*) FROM readings").await, ["1440"]);
-    cluster.engine.cluster().drop_table("readings").await.unwrap();
+    cluster.world.drop_table("readings");
     assert_eq!(cluster.error(sql).await.kind, ErrorKind::UndefinedTable);
     let pinned = Settings { snapshot: Some(stamp), ..Settings::default() };
     assert_eq!(cluster.try_rows(sql, &pinned).await, Ok(before));

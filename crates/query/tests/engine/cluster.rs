@@ -72,6 +72,11 @@ pub struct World {
 }
 
 impl World {
+    pub fn drop_table(&self, name: &str) {
+        let (catalog, stamp) = (self.catalog.lock().clone(), self.stamp());
+        self.change(Change::DropTable(catalog.table_at(name, stamp).unwrap().id)).unwrap();
+    }
+
     /// Moves the stamps on.
     pub fn pass(&self, time: Duration) {
         self.clock.fetch_add(time.as_micros() as i64, SeqCst);
@@ -197,11 +202,6 @@ impl Cluster for Node {
 
     async fn accept_clocks(&self) -> Result<()> {
         Err(ErrorKind::Unsupported.error("these nodes have no clocks"))
-    }
-
-    async fn drop_table(&self, name: &str) -> Result<()> {
-        let id = self.catalog().table_at(name, self.world.stamp()).unwrap().id;
-        self.world.change(Change::DropTable(id))
     }
 
     async fn write(&self, _: &Snapshot, id: TableId, rows: Rows) -> Result<()> {

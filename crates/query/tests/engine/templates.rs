@@ -216,7 +216,7 @@ async fn nothing_is_remembered_of_a_table_that_has_been_defined_anew() {
         primary_key: vec!["time".into(), "sensor".into()],
         ..TableDefinition::default()
     });
-    cluster.engine.cluster().drop_table("readings").await.unwrap();
+    cluster.world.drop_table("readings");
     cluster.engine.cluster().create_table(table.unwrap()).await.unwrap();
     for _ in 0..2 {
         assert_eq!(

@@ -82,7 +82,15 @@ impl Batch {
         let rows = self.builder.take();
         let rows = if self.is_whole { rows } else { rows.slice(0..self.rows) };
         self.load.record(0);
-        self.load.finish(rows).await.map_err(|error| match self.statements {
+        let statements = self.statements;
+        let saving = async {
+            // The later statements may have begun after the snapshot that the first one took.
+            if statements > 1 {
+                self.load.refresh().await?;
+            }
+            self.load.finish(rows).await
+        };
+        saving.await.map_err(|error| match statements {
             1 => error,
             several => error.context(format_args!("a batch of {several} statements")),
         })

@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 use arrow::array::timezone::Tz;
 use chrono::DateTime;
 use parking_lot::Mutex;
-use trefoil_model::{Error, ErrorKind, Result, Rows, Table, TableId};
+use trefoil_model::{Client, Error, ErrorKind, Result, Role, Rows, Table, TableId};
 
 pub(super) use batch::Batch;
 pub use copy::CopyIn;
@@ -35,6 +35,7 @@ pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
 
 use super::sql::Target;
+use super::{Session, require};
 use crate::{Cluster, Recency, Snapshot};
 
 /// Input beyond this many bytes is saved in batches of this size.
@@ -113,8 +114,11 @@ impl Numbering {
 /// One statement's write to one table.
 pub(super) struct Load {
     cluster: Arc<dyn Cluster>,
+    client: Arc<Client>,
     snapshot: Snapshot,
     snapshot_taken: Instant,
+    /// What the statement called the table.
+    name: String,
     id: TableId,
     table: Arc<Table>,
     zone: Tz,
@@ -126,30 +130,25 @@ pub(super) struct Load {
 }
 
 impl Load {
-    pub fn begin(
-        cluster: Arc<dyn Cluster>,
-        snapshot: Snapshot,
-        name: &str,
-        zone: Tz,
-        memory: Reservation,
-        progress: Arc<Mutex<Progress>>,
-        recency: Recency,
-    ) -> Result<Self> {
+    pub fn begin(session: &Session, snapshot: Snapshot, name: &str) -> Result<Self> {
+        let progress = session.progress.clone();
         let (id, table) = find_table(&snapshot, name)?;
         progress.lock().unfinished = Some(Tally::default());
         let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
         Ok(Self {
-            cluster,
+            cluster: session.engine.cluster().clone(),
+            client: session.client.clone(),
             snapshot,
             snapshot_taken,
+            name: name.into(),
             id,
             table,
-            zone,
+            zone: session.zone(),
             numbering,
-            memory,
+            memory: session.loads.reservation(),
             saved,
             progress,
-            recency,
+            recency: session.variables.settings.recency.clone(),
         })
     }
 
@@ -173,18 +172,25 @@ impl Load {
         Err(self.numbering.locate(error, first + row))
     }
 
+    /// Takes a fresh snapshot, in which the table must still have its name, and the user its role.
+    async fn refresh(&mut self) -> Result<()> {
+        self.snapshot = self.cluster.snapshot_to_write().await?;
+        self.snapshot_taken = Instant::now();
+        require(&self.snapshot.catalog, &self.client, Some(Role::Writer))?;
+        if find_table(&self.snapshot, &self.name)?.0 != self.id {
+            let message = format!("table \"{}\" was dropped meanwhile", self.name);
+            return Err(ErrorKind::UndefinedTable.error(message));
+        }
+        Ok(())
+    }
+
     /// Saves one batch, and gives back its memory.
     async fn save(&mut self, rows: Rows) -> Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
         if self.snapshot_taken.elapsed() > FRESH_FOR {
-            self.snapshot = self.cluster.snapshot_to_write().await?;
-            self.snapshot_taken = Instant::now();
-            if find_table(&self.snapshot, &self.table.name)?.0 != self.id {
-                let message = format!("table \"{}\" was dropped meanwhile", self.table.name);
-                return Err(ErrorKind::UndefinedTable.error(message));
-            }
+            self.refresh().await?;
         }
         self.check_times(&rows.times, self.saved)?;
 

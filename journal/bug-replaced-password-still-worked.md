@@ -1,0 +1,18 @@
+# A password that had been replaced could take its account back
+
+**How it showed.** An admin replaced a stolen password while one node was paused or stopped. As that node came back, a request with the
+old password or token ran `ALTER USER CURRENT_USER PASSWORD`, and the thief had the account again.
+
+**The cause.** HTTP and Flight SQL log in against the node's own copy of the catalog. A statement is checked again once its snapshot has
+brought that copy up to date, but only for the user's id and roles. A PostgreSQL login had the same hole if its node could not reach the
+catalog, if it needed no password, or if the client put off its proof until the password had been replaced.
+
+**The fix.** Each password has an id, and a client remembers the one that it logged in with. The check of every statement compares
+them. Only a PostgreSQL connection outlives its password, as the guide promises, and only if its node saw a current catalog after the
+proof. Even then it can change no user. The catalog itself checks who asked for a change of users when it applies it, so one that was on
+its way during the reset does nothing.
+
+**The tests.** In `test_logins.py`, the four from `test_a_replaced_password_changes_nothing_through_a_node_that_has_been_away` on.
+
+**The cost.** A PostgreSQL login asks for one more stamp. One that needs no password waits up to 250 ms for it while the catalog has no
+majority.

@@ -1,0 +1,84 @@
+"""Nodes that reach one another through relays, which can delay what one sends to another."""
+
+import contextlib
+import queue
+import re
+import socket
+import threading
+import time
+
+from .waiting import eventually, wait_until
+
+
+def host_of(node):
+    return f"127.0.1.{node.number}"
+
+
+def _in_background(work, *arguments):
+    threading.Thread(target=work, args=arguments, daemon=True).start()
+
+
+class Relays:
+    """Starts the nodes of an unstarted cluster. Each advertises an address of its own, where a relay listens."""
+
+    def __init__(self, cluster, *arguments):
+        self._cluster, self._arguments = cluster, arguments
+        #: Seconds of delay for what a node sends on the connections that it opens, by its number and the callee's.
+        self.delays = {}
+        self._listeners = []
+
+    def __enter__(self):
+        nodes = self._cluster.nodes
+        for node in nodes:
+            self._listeners.append(socket.create_server((host_of(node), node.peer_port)))
+            _in_background(self._accept, self._listeners[-1], node)
+        seeds = ",".join(f"{host_of(node)}:{node.peer_port}" for node in nodes)
+        for node in nodes:
+            node.start(
+                *("--id", node.number, "--join", seeds, "--advertise", host_of(node)),
+                *("--base-port", node.port, "--data-dir", node.data, "--threads", 4, "--memory", "2GiB"),
+                *("--pid-file", node.dir / "pid", *self._arguments),
+            )
+        for node in nodes:
+            eventually(lambda: node.sql("SELECT trefoil_snapshot()"))
+        wait_until(lambda: not self._cluster.sql("SELECT * FROM system.problems"), "the cluster has formed")
+        return self
+
+    def __exit__(self, *_):
+        for listener in self._listeners:
+            listener.shutdown(socket.SHUT_RDWR)
+            listener.close()
+
+    def _accept(self, listener, to):
+        with contextlib.suppress(OSError):
+            while True:
+                caller, _ = listener.accept()
+                try:
+                    callee = socket.create_connection(("127.0.0.1", to.peer_port))
+                except OSError:
+                    caller.close()
+                    continue
+                for end in caller, callee:
+                    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                _in_background(self._pass_on, caller, callee, to.number)
+                _in_background(self._pass_on, callee, caller, None)
+
+    def _pass_on(self, source, sink, to):
+        line, sender = queue.Queue(), None
+
+        def deliver():
+            with contextlib.suppress(OSError):
+                for due, data in iter(line.get, None):
+                    time.sleep(max(0, due - time.monotonic()))
+                    sink.sendall(data)
+                sink.shutdown(socket.SHUT_WR)
+
+        _in_background(deliver)
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if sender is None:
+                    # A connection begins with a greeting, which has the caller's own address.
+                    found = re.search(rb"127\.0\.1\.(\d+):", data)
+                    sender = int(found[1]) if found else 0
+                line.put((time.monotonic() + self.delays.get((sender, to), 0), data))
+        line.put(None)

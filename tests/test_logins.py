@@ -1,0 +1,186 @@
+"""Nobody gets in by guessing, and a password that was replaced stays replaced."""
+
+import base64
+import hashlib
+import hmac
+import http.client
+import os
+import socket
+import ssl
+import struct
+import time
+
+import psycopg
+import pyarrow.flight
+import pytest
+
+from harness import PATIENCE, eventually, trefoil, wait_until
+from harness.clients import TABLE, Refused, User
+from harness.relays import Relays
+from harness.wire import message
+
+
+def trusting(node):
+    return ssl.create_default_context(cafile=node.authorities)
+
+
+class Login:
+    """A PostgreSQL login that has got as far as the node's challenge."""
+
+    def __init__(self, node, name):
+        plain = socket.create_connection(("127.0.0.1", node.port), PATIENCE)
+        plain.sendall(message(b"", struct.pack("!I", 80877103)))
+        assert plain.recv(1) == b"S"
+        self._socket = trusting(node).wrap_socket(plain, server_hostname="localhost")
+        self._incoming = self._socket.makefile("rb")
+        self._exchange(b"", struct.pack("!I", 3 << 16) + f"user\0{name}\0\0".encode())
+        first = b"n,,n=,r=nonce"
+        self._challenge = self._exchange(b"p", b"SCRAM-SHA-256\0" + struct.pack("!I", len(first)) + first)[1][4:]
+        fields = dict(field.split(b"=", 1) for field in self._challenge.split(b","))
+        self._nonce, self.salt, self._rounds = fields[b"r"], base64.b64decode(fields[b"s"]), int(fields[b"i"])
+
+    def _exchange(self, tag, body):
+        self._socket.sendall(message(tag, body))
+        tag, length = struct.unpack("!cI", self._incoming.read(5))
+        return tag, self._incoming.read(length - 4)
+
+    def proof(self, password, text):
+        salted = hashlib.pbkdf2_hmac("sha256", password.encode(), self.salt, self._rounds)
+        key = hmac.digest(salted, b"Client Key", "sha256")
+        signature = hmac.digest(hashlib.sha256(key).digest(), text, "sha256")
+        return bytes(a ^ b for a, b in zip(key, signature))
+
+    def is_let_in(self, password):
+        last = b"c=biws,r=" + self._nonce
+        proof = self.proof(password, b",".join([b"n=,r=nonce", self._challenge, last]))
+        return self._exchange(b"p", last + b",p=" + base64.b64encode(proof))[0] == b"R"
+
+
+def salt_of(node, name):
+    return Login(node, name).salt
+
+
+def token_of(node, name, password):
+    url = f"grpc+tls://localhost:{node.flight_port}"
+    with pyarrow.flight.connect(url, tls_root_certs=node.authorities.read_bytes()) as client:
+        return client.authenticate_basic_token(name, password)[1].decode()
+
+
+def test_the_salt_of_an_unknown_name_depends_on_no_password_and_lasts_as_a_real_one_does(up, tmp_path):
+    cluster = up(secure=True)
+    cluster.sql("CREATE USER ada PASSWORD 'secret'")
+    salts = lambda node: [salt_of(node, name) for name in ("ada", "nobody")]
+    before = salts(cluster.node(1))
+    cluster.sql("ALTER USER trefoil PASSWORD 'winter'")
+    cluster.password = "winter"
+    assert [salts(node) for node in cluster.nodes] == [before] * 3
+
+    trefoil("backup", tmp_path / "backups", "--url", cluster.url)
+    cluster.kill(cluster.nodes)
+    cluster.stop()
+    cluster.start()
+    assert [salts(node) for node in cluster.nodes] == [before] * 3
+
+    restored = up(nodes=1, secure=True)
+    assert salt_of(restored.node(1), "nobody") != before[1]
+    trefoil("restore", tmp_path / "backups", "--url", restored.url)
+    assert salts(restored.node(1)) == before
+
+
+def test_a_token_cannot_be_made_from_a_password_and_made_up_ones_count_as_failed_logins(up):
+    cluster = up(nodes=1, secure=True)
+    cluster.sql("CREATE USER ada PASSWORD 'secret' IN ROLE reader")
+    node = cluster.node(1)
+    genuine = token_of(node, "ada", "secret")
+
+    def answer_to(token):
+        try:
+            return User(node, None, None).http("/sql", "SELECT 41 + 1", {"Authorization": token})
+        except Refused as refusal:
+            return str(refusal)
+
+    def made_up(seal):
+        expires = int(time.time()) + 3600
+        proof = Login(node, "ada").proof("secret", f"token,{expires},ada".encode())
+        token = base64.urlsafe_b64encode(proof + seal + struct.pack("!q", expires) + b"ada")
+        return "Bearer trefoil." + token.decode().rstrip("=")
+
+    assert "sqlstate" in answer_to(made_up(b""))
+    assert "28P01" in answer_to(made_up(os.urandom(32)))
+    wait_until(lambda: "too many failed" in answer_to(made_up(os.urandom(32))), "guesses are held back")
+    assert "sqlstate" not in answer_to(genuine)
+
+
+def test_a_replaced_password_changes_nothing_through_a_node_that_has_been_away(up):
+    cluster = up(secure=True)
+    away = cluster.node(3)
+    cluster.sql(f"{TABLE.format('t')}; CREATE USER ada PASSWORD 'stolen' IN ROLE admin")
+    statements = ["ALTER USER CURRENT_USER PASSWORD 'mine'", "INSERT INTO t VALUES (now(), 'a', 1)", "DROP TABLE t"]
+    requests = []
+    for credentials in ["Token ada:stolen", token_of(away, "ada", "stolen")]:
+        for statement in statements:
+            connection = http.client.HTTPSConnection("localhost", away.http_port, context=trusting(away))
+            connection.request("POST", "/sql", "SELECT 1", {"Authorization": credentials})
+            assert b"sqlstate" not in connection.getresponse().read()
+            requests.append((connection, statement, {"Authorization": credentials}))
+    with away.paused():
+        eventually(lambda: cluster.sql("ALTER USER ada PASSWORD 'replaced'"))
+        for connection, statement, headers in requests:
+            connection.request("POST", "/sql", statement, headers)
+    assert [connection.getresponse().status for connection, *_ in requests].count(200) == 0
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 0
+    User(cluster.node(1), "ada", "replaced").run("postgres", "SELECT 1")
+
+
+def test_a_login_at_a_node_that_missed_a_new_password_ends_when_the_node_hears_of_it(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        cluster.sql(f"{TABLE.format('t')}; CREATE USER ada PASSWORD 'stolen' IN ROLE admin")
+        leader = cluster.catalog_leader()
+        away = next(node for node in cluster.nodes if node is not leader)
+        with away.paused():
+            others = [node.number for node in cluster.nodes if node is not away]
+            relays.delays.update({link: 8 for n in others for link in [(n, away.number), (away.number, n)]})
+            # The answer to a call that was under way must not bring the news.
+            eventually(lambda: leader.sql("DROP USER IF EXISTS nobody"))
+            eventually(lambda: leader.sql("ALTER USER ada PASSWORD 'replaced'"))
+        try:
+            thief = away.connect(user="ada", password="stolen")
+        except psycopg.OperationalError as error:
+            # On a slow host it has heard already.
+            assert "password authentication failed" in str(error)
+            return
+        relays.delays.clear()
+        with thief, pytest.raises(psycopg.Error) as refusal:
+            eventually(lambda: thief.execute("INSERT INTO t VALUES (now(), 'a', 1)"))
+        assert refusal.value.sqlstate == "28000"
+
+
+def test_a_login_that_is_drawn_out_does_not_outlast_its_password(shared_secure_cluster):
+    cluster = shared_secure_cluster
+    cluster.sql("CREATE USER slow PASSWORD 'stolen'")
+    assert Login(cluster.node(2), "slow").is_let_in("stolen")
+    login = Login(cluster.node(2), "slow")
+    cluster.sql("ALTER USER slow PASSWORD 'replaced'")
+    assert not login.is_let_in("stolen")
+
+
+def test_an_open_connection_outlives_its_password_but_cannot_take_the_account_back(shared_secure_cluster):
+    cluster = shared_secure_cluster
+    cluster.sql("CREATE USER robbed PASSWORD 'first' IN ROLE reader")
+    with User(cluster.node(2), "robbed", "first").postgres() as connection:
+        for password in "second", "stolen":
+            connection.execute(f"ALTER USER CURRENT_USER PASSWORD '{password}'")
+        cluster.sql("ALTER USER robbed PASSWORD 'replaced'")
+        with pytest.raises(psycopg.Error) as refusal:
+            connection.execute("ALTER USER CURRENT_USER PASSWORD 'mine'")
+        assert refusal.value.sqlstate == "28000"
+    User(cluster.node(3), "robbed", "replaced").http("/sql", "ALTER USER robbed PASSWORD 'last'")
+
+
+def test_a_client_that_asks_for_tls_in_keywords_gets_it_or_nothing(shared_cluster, shared_secure_cluster):
+    plain = f"host=127.0.0.1 port={shared_cluster.node(1).port} sslmode=require"
+    assert trefoil("sql", "--url", plain, "-c", "SELECT 1", check=False).returncode != 0
+    node, password = shared_secure_cluster.node(1), shared_secure_cluster.password
+    checked = f"host=127.0.0.1 port={node.port} sslmode=verify-full sslrootcert='{node.authorities}'"
+    trefoil("sql", "--url", checked, "-c", "SELECT 1", env={"PGPASSWORD": password})
