@@ -25,6 +25,7 @@ use tower::ServiceExt;
 use trefoil_model::{ErrorKind, NodeId};
 use url::Url;
 
+use super::ending::End;
 use super::relay::set_address;
 use crate::failure::into_datafusion;
 use crate::leaf::CancellationId;
@@ -54,11 +55,11 @@ impl ChannelResolver for Channels {
             set_address(request.headers_mut(), node, id);
             request
         });
-        Ok(Box::new(ToNode(node, create_worker_client(BoxCloneSyncChannel::new(addressed)))))
+        Ok(Box::new(ToNode(node, BoxCloneSyncChannel::new(addressed))))
     }
 }
 
-struct ToNode(NodeId, Box<dyn WorkerChannel>);
+pub(super) struct ToNode(pub NodeId, pub BoxCloneSyncChannel);
 
 /// Turns a failure of the way to `node` into `Unavailable`, and leaves the query's own errors alone.
 fn lost(node: NodeId) -> impl Fn(DataFusionError) -> DataFusionError + Copy {
@@ -87,7 +88,8 @@ impl WorkerChannel for ToNode {
         metrics: ExecutionPlanMetricsSet,
         task: &Arc<TaskContext>,
     ) -> Result<BoxStream<'static, Result<WorkerToCoordinatorMsg>>> {
-        let replies = self.1.coordinator_channel(headers, request, messages, metrics, task).await;
+        let mut client = create_worker_client(self.1.clone());
+        let replies = client.coordinator_channel(headers, request, messages, metrics, task).await;
         Ok(replies.map_err(lost(self.0))?.map_err(lost(self.0)).boxed())
     }
 
@@ -99,14 +101,16 @@ impl WorkerChannel for ToNode {
         task: &Arc<TaskContext>,
     ) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
         let lost = lost(self.0);
-        let lanes = self.1.execute_task(headers, request, metrics, task).await.map_err(lost)?;
-        Ok(lanes.into_iter().map(|lane| lane.map_err(lost).boxed()).collect())
+        let (channel, end) = End::watch(self.1.clone());
+        let mut client = create_worker_client(channel);
+        let lanes = client.execute_task(headers, request, metrics, task).await.map_err(lost)?;
+        Ok(lanes.into_iter().map(|lane| end.demand(lane).map_err(lost).boxed()).collect())
     }
 
     async fn get_worker_info(
         &mut self,
         request: GetWorkerInfoRequest,
     ) -> Result<GetWorkerInfoResponse> {
-        self.1.get_worker_info(request).await.map_err(lost(self.0))
+        create_worker_client(self.1.clone()).get_worker_info(request).await.map_err(lost(self.0))
     }
 }

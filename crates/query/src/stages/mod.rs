@@ -6,9 +6,11 @@
 //! in the shuffle. That is only an economy. Any task can read any partition, and fails over as usual.
 //!
 //! On each node the tasks run in a worker process that has no other query. They call one another
-//! through a [`channel`] to their own node, whose [`relay`] passes the calls on.
+//! through a [`channel`] to their own node, whose [`relay`] passes the calls on. Only an explicit
+//! [`ending`] says that all of a task's rows have come.
 
 mod channel;
+mod ending;
 mod relay;
 
 use std::any::Any;
@@ -33,6 +35,7 @@ use trefoil_model::{Error, NodeId};
 use url::Url;
 
 use self::channel::{Channels, url_of};
+use self::ending::Vouched;
 pub(crate) use self::relay::Relay;
 use crate::failure::from_datafusion;
 use crate::leaf::{CancellationId, LeafCodec, LeafExec, Replicas};
@@ -113,7 +116,10 @@ impl Participant {
             }
         });
         let tasks = tasks.with_runtime_env(states.runtime.clone());
-        relay::serve(inward.try_clone()?, Routes::new(tasks.clone().into_worker_server()))?;
+        relay::serve(
+            inward.try_clone()?,
+            Routes::new(Vouched::new(tasks.clone().into_worker_server())),
+        )?;
         Ok(Self {
             node,
             states,
