@@ -40,9 +40,15 @@ pub(crate) fn of(plan: &LogicalPlan, distribute: Distribute) -> Size {
         LogicalPlan::TableScan(scan) => {
             UserTable::of(scan).is_none() && GroupedTable::of(scan).is_none()
         }
-        other => matches!(other, LogicalPlan::RecursiveQuery(_)),
+        other => matches!(other, LogicalPlan::RecursiveQuery(_)) || has_long_limit(other),
     });
     decide(if shuffles { rows_from_leaves(plan) } else { 0 }, !tied_to_gateway, distribute)
+}
+
+/// Whether a node counts more rows than a shipped plan can say. DataFusion cuts the count to 32 bits.
+fn has_long_limit(node: &LogicalPlan) -> bool {
+    let (Ok(skip), Ok(fetch)) = (node.skip(), node.fetch()) else { return true };
+    u32::try_from(skip.unwrap_or(0).saturating_add(fetch.unwrap_or(0))).is_err()
 }
 
 fn decide(rows: u64, movable: bool, distribute: Distribute) -> Size {
