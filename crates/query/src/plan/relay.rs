@@ -1,9 +1,10 @@
 //! An operator that passes rows on unchanged, to make up for two failings of DataFusion's.
 //!
 //! It drops a sort when it can prove that the rows are in order already, from what it knows of
-//! constants, equal columns and orders. Around windows, unions and outer joins that knowledge
-//! is wrong: a column is still taken for a constant after nulls have been put in it, and a moving
-//! count for one that only rises. So there the plan is made to *forget* it.
+//! constants, equal columns and orders. Around windows, unions and joins that knowledge is wrong:
+//! a column is still taken for a constant after nulls have been put in it, a moving count for one
+//! that only rises, and a join for sorted by the keys of both its sides. It also moves sorts and
+//! limits through a subquery's limit. So in all these places the plan is made to *forget* it.
 //!
 //! And a window that needs whole partitions gathers all its input without asking for memory. So
 //! that memory is *reserved* for it, as the rows go by.
@@ -20,15 +21,15 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::GlobalLimitExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::union::UnionExec;
+use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
-    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties,
-    ReplaceChildrenOptions,
+    ChildStats, ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan,
+    PlanProperties, ReplaceChildrenOptions, Statistics, StatisticsArgs,
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use futures::StreamExt;
@@ -52,27 +53,10 @@ pub(crate) enum Duty {
 
 impl PhysicalOptimizerRule for Duty {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let place = |plan: Plan| {
-            let gathers = plan.is::<WindowAggExec>();
-            let is_window = gathers || plan.is::<BoundedWindowAggExec>();
-            Ok(match self {
-                Self::Forget if is_window => Transformed::yes(self.above(self.below(plan)?)),
-                Self::Forget if makes_grouping_sets(&plan) || is_top_k(&plan) => {
-                    Transformed::yes(self.below(plan)?)
-                }
-                Self::Forget
-                    if is_outer_join(&plan)
-                        || plan.is::<UnionExec>()
-                        || only_skips(&plan)
-                        || makes_groups_in_order(&plan) =>
-                {
-                    Transformed::yes(self.above(plan))
-                }
-                Self::Reserve if gathers => Transformed::yes(self.below(plan)?),
-                _ => Transformed::no(plan),
-            })
-        };
-        Ok(plan.transform_up(place)?.data)
+        match self {
+            Self::Forget => forget(plan.transform_up(limit_before_projecting)?.data, true),
+            Self::Reserve => Ok(plan.transform_up(reserve)?.data),
+        }
     }
 
     fn name(&self) -> &str {
@@ -85,6 +69,46 @@ impl PhysicalOptimizerRule for Duty {
     fn schema_check(&self) -> bool {
         true
     }
+}
+
+/// The order of a plan's rows `is_read` by the client and by a limit, and so must stay known there.
+fn forget(plan: Plan, is_read: bool) -> Result<Plan> {
+    let reads_order = plan.is::<GlobalLimitExec>() || is_read && plan.is::<ProjectionExec>();
+    let mut plan = plan.map_children(|it| forget(it, reads_order).map(Transformed::yes))?.data;
+    let is_window = plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>();
+    if is_window || makes_grouping_sets(&plan) || is_top_k(&plan) {
+        plan = Duty::Forget.below(plan)?;
+    }
+    let is_limit = plan.is::<GlobalLimitExec>() || plan.is::<SortExec>() && plan.fetch().is_some();
+    let misleads = is_window
+        || plan.children().len() > 1
+        || plan.is::<UnnestExec>()
+        || is_limit && !is_read
+        || makes_groups_in_order(&plan);
+    Ok(if misleads { Duty::Forget.above(plan) } else { plan })
+}
+
+/// A limit does not say what order it needs. Its sort is kept only if its input has an order, which
+/// that has not once a projection has left out the first key. So the limit goes right above the sort.
+fn limit_before_projecting(plan: Plan) -> Result<Transformed<Plan>> {
+    if !plan.is::<GlobalLimitExec>() || !plan.children()[0].is::<ProjectionExec>() {
+        return Ok(Transformed::no(plan));
+    }
+    let projection = plan.children()[0].clone();
+    let limit = limit_before_projecting(over(plan, projection.children()[0].clone())?)?;
+    over(projection, limit.data).map(Transformed::yes)
+}
+
+fn reserve(plan: Plan) -> Result<Transformed<Plan>> {
+    match plan.is::<WindowAggExec>() {
+        true => Duty::Reserve.below(plan).map(Transformed::yes),
+        false => Ok(Transformed::no(plan)),
+    }
+}
+
+fn over(plan: Plan, input: Plan) -> Result<Plan> {
+    let options = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute);
+    plan.replace_children(vec![input], options)
 }
 
 /// Whether it is a relay that does nothing once the plan is made.
@@ -111,17 +135,6 @@ fn is_top_k(plan: &Plan) -> bool {
     plan.is::<SortExec>() && plan.fetch().is_some() && !plan.children()[0].is::<LeafExec>()
 }
 
-/// A later sort would be moved below an `OFFSET` that has no `LIMIT`, and other rows be skipped.
-fn only_skips(plan: &Plan) -> bool {
-    plan.is::<GlobalLimitExec>() && plan.fetch().is_none()
-}
-
-fn is_outer_join(plan: &Plan) -> bool {
-    let by_hash = plan.downcast_ref::<HashJoinExec>().map(HashJoinExec::join_type);
-    let by_loop = plan.downcast_ref::<NestedLoopJoinExec>().map(NestedLoopJoinExec::join_type);
-    by_hash.or(by_loop).is_some_and(|kind| kind.is_outer())
-}
-
 impl Duty {
     fn above(self, input: Plan) -> Plan {
         let known = PlanProperties::clone(input.properties());
@@ -137,8 +150,7 @@ impl Duty {
         if input.downcast_ref::<RelayExec>().is_some_and(|relay| relay.duty == self) {
             return Ok(plan);
         }
-        let options = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute);
-        plan.replace_children(vec![self.above(input)], options)
+        over(plan, self.above(input))
     }
 }
 
@@ -185,6 +197,19 @@ impl ExecutionPlan for RelayExec {
 
     fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
         Ok(self.duty.above(children[0].clone()))
+    }
+
+    fn child_stats_requests(&self, lane: Option<usize>) -> Vec<ChildStats> {
+        vec![ChildStats::At(lane)]
+    }
+
+    /// Only a guess at the size, by which a join chooses the side to keep in memory.
+    fn statistics_from_inputs(
+        &self,
+        inputs: &[Arc<Statistics>],
+        _: &StatisticsArgs,
+    ) -> Result<Arc<Statistics>> {
+        Ok(Arc::new(Statistics::clone(&inputs[0]).to_inexact()))
     }
 
     fn execute(&self, lane: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
