@@ -87,11 +87,18 @@ impl Execution {
     ) -> Result<(LogicalPlan, Vec<Arc<Route>>)> {
         let mut earlier_routes = Vec::new();
         while let Some(subquery) = subqueries::innermost(&plan).map_err(from_datafusion)? {
-            let mut cursor = self.clone().open((*subquery).clone()).await?;
-            let value = cursor.only_value().await?;
-            earlier_routes.append(&mut cursor.earlier_routes);
-            earlier_routes.append(&mut cursor.attempt.routes);
-            plan = subqueries::substitute(plan, &subquery, &lit(value)).map_err(from_datafusion)?;
+            let value = async {
+                let mut cursor = self.clone().open((*subquery).clone()).await?;
+                let value = cursor.only_value().await;
+                earlier_routes.append(&mut cursor.earlier_routes);
+                earlier_routes.append(&mut cursor.attempt.routes);
+                value
+            };
+            let value = match value.await {
+                Ok(value) => lit(value),
+                Err(error) => subqueries::deferred(&plan, &subquery, &error).ok_or(error)?,
+            };
+            plan = subqueries::substitute(plan, &subquery, &value).map_err(from_datafusion)?;
         }
         Ok((plan, earlier_routes))
     }
@@ -272,6 +279,7 @@ impl Execution {
             (None, Size::Narrow) => (&self.states.narrow, self.states.task.clone()),
             (None, _) => (&self.states.wide, self.states.task.clone()),
         };
+        let plan = joins::with_distinct_keys(plan).map_err(from_datafusion)?;
         let plan = state.query_planner().create_physical_plan(&plan, state).await;
         let plan = if staging.is_some() { plan } else { plan.and_then(with_stand_ins) };
         Ok(Attempt { routes, class, staging, plan: plan.map_err(from_datafusion)?, task })

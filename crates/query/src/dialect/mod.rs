@@ -18,15 +18,35 @@ use std::sync::Arc;
 use datafusion::execution::SessionStateBuilder;
 
 pub(crate) use aggregate::{COUNT_DISTINCT, Framed, LAST, keep_the_same};
-pub(crate) use rewrite::series_column;
 pub(crate) use rewrite::{COUNTERS, ORDERED, RANKS};
+pub(crate) use rewrite::{can_be_raw, series_column};
 pub(crate) use scalar::bucket::Bucket;
 pub(crate) use scalar::builtin::called;
 pub(crate) use scalar::epoch;
 pub(crate) use scalar::float::{CANONICAL, RANK};
 pub(crate) use scalar::lookup::{ELEMENT, POSITION, held_as};
 pub(crate) use scalar::nested::BYTES;
-pub(crate) use scalar::rows::{POSITIONS, SAMPLE, SERIES, SHIFTABLE, SINGLE};
+pub(crate) use scalar::rows::{POSITIONS, RAISE, SAMPLE, SERIES, SHIFTABLE, SINGLE};
+
+/// The rules of DataFusion's two optimisers that are switched off.
+const UNTRUSTED: &[&str] = &[
+    // It takes the groups of a join for unique in some of their keys, and then drops their copies.
+    "eliminate_join",
+    // It drops groups as it goes, by comparisons of its own, and keeps the first of equals.
+    "LimitAggregation",
+    // It mistakes one aggregate for another that lies below it, and no table has exact statistics.
+    "aggregate_statistics",
+    // The rest are for sources, types and plans that Trefoil has not, so they could only do harm.
+    "extract_leaf_expressions",
+    "push_down_leaf_projections",
+    "FilterPushdown",
+    "FilterPushdown(Post)",
+    "LimitedDistinctAggregation",
+    "LimitPushPastWindows",
+    "PushdownSort",
+    "TopKRepartition",
+    "WindowTopN",
+];
 
 /// Turns a builder with DataFusion's default features into one for Trefoil's SQL.
 ///
@@ -44,18 +64,13 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.analyzer().get_or_insert_default().rules.push(Arc::new(rewrite::OneAnswer));
     let rules = &mut builder.optimizer().get_or_insert_default().rules;
     rewrite::guard(rules);
-    // It takes the groups of a join for unique in some of their keys, and then drops their copies.
-    rules.retain(|rule| rule.name() != "eliminate_join");
+    rules.retain(|rule| !UNTRUSTED.contains(&rule.name()));
     let finds_keys = rules.iter().position(|rule| rule.name() == "extract_equijoin_predicate");
     rules.insert(finds_keys.unwrap_or(0), Arc::new(rewrite::NullSafeJoins));
     let prunes = rules.iter().position(|rule| rule.name() == "optimize_projections");
     rules.insert(prunes.unwrap_or(0), Arc::new(rewrite::KeepGroupKeys));
-    rules.push(Arc::new(rewrite::DropRepeatedKeys));
-    // It drops groups as it goes, by comparisons of its own, and keeps the first of equals.
     let physical = builder.physical_optimizers().get_or_insert_default();
-    physical.rules.retain(|rule| rule.name() != "LimitAggregation");
-    // It mistakes one aggregate for another that lies below it, and no table has exact statistics.
-    physical.rules.retain(|rule| rule.name() != "aggregate_statistics");
+    physical.rules.retain(|rule| !UNTRUSTED.contains(&rule.name()));
     for at in (0..physical.rules.len()).rev() {
         if physical.rules[at].name() == "ProjectionPushdown" {
             physical.rules.insert(at, Arc::new(rewrite::SplitFilterColumns));

@@ -27,6 +27,7 @@ pub(crate) mod native;
 pub(crate) mod origin;
 pub(crate) mod parameters;
 pub(crate) mod relay;
+mod rounds;
 pub mod size;
 pub(crate) mod statement;
 pub(crate) mod states;

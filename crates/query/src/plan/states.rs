@@ -16,6 +16,7 @@ use parking_lot::RwLock;
 use trefoil_model::{ErrorKind, Result};
 
 use super::relay::Duty;
+use super::rounds::EqualRows;
 use super::{clock, identity};
 use crate::dialect;
 use crate::failure::from_datafusion;
@@ -111,6 +112,7 @@ pub(crate) fn configure(
     let rules = &mut builder.physical_optimizers().get_or_insert_default().rules;
     rules.insert(0, Arc::new(PushIntoLeaves));
     rules.insert(1, Arc::new(Duty::Forget));
+    rules.insert(2, Arc::new(EqualRows));
     rules.push(Arc::new(Duty::Reserve));
     builder
 }

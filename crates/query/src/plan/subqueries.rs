@@ -6,10 +6,13 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use trefoil_model::{Error, ErrorKind};
+
+use crate::dialect::RAISE;
 
 /// One such subquery that has no other inside it, if the plan has any.
 pub(crate) fn innermost(plan: &LogicalPlan) -> Result<Option<Arc<LogicalPlan>>> {
@@ -29,6 +32,28 @@ pub(crate) fn innermost(plan: &LogicalPlan) -> Result<Option<Arc<LogicalPlan>>> 
         })
     })?;
     Ok(last)
+}
+
+/// Whether an error comes of the rows that a subquery read. A query that needs no value from that
+/// subquery does not fail with it.
+pub(crate) fn is_of_values(error: &Error) -> bool {
+    use ErrorKind::{Cardinality, DivisionByZero, InvalidText, NumberOutOfRange};
+    matches!(error.kind, Cardinality | DivisionByZero | InvalidText | NumberOutOfRange)
+}
+
+/// What stands for a subquery that has failed, if a `CASE` may keep the plan from needing it.
+pub(crate) fn deferred(plan: &LogicalPlan, subquery: &LogicalPlan, error: &Error) -> Option<Expr> {
+    let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_)));
+    let protects = |expr: &Expr| Ok(matches!(expr, Expr::Case(_)) && expr.exists(is_subquery)?);
+    let walk = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| match expr.exists(protects)? {
+            true => Ok(TreeNodeRecursion::Stop),
+            false => Ok(TreeNodeRecursion::Continue),
+        })
+    });
+    (is_of_values(error) && walk.ok()? == TreeNodeRecursion::Stop).then_some(())?;
+    let null = ScalarValue::try_new_null(subquery.schema().field(0).data_type()).ok()?;
+    Some(RAISE.call(vec![lit(null), lit(serde_json::to_string(error).ok()?)]))
 }
 
 /// Replaces each use of the subquery by its value.

@@ -24,7 +24,7 @@ use crate::plan::bind::names;
 use crate::plan::fill::Filler;
 use crate::plan::inputs::{self, Purpose};
 use crate::plan::joins::{Rewrites, Sizes};
-use crate::plan::{filter, parameters};
+use crate::plan::{filter, parameters, subqueries};
 use crate::{Answer, Snapshot, bounded};
 
 /// Why a template gives no answer.
@@ -152,8 +152,12 @@ impl Run<'_> {
         self.arguments.outcomes = vec![Outcome::default(); template.inputs.len()];
         for (number, fragment, purpose) in &template.inputs {
             // On the heap, so that a run without inputs does not carry their state about.
-            self.arguments.outcomes[*number] =
-                Box::pin(self.input(template, fragment, purpose)).await?;
+            let outcome = Box::pin(self.input(template, fragment, purpose)).await;
+            self.arguments.outcomes[*number] = outcome.map_err(|declined| match declined {
+                // A full plan may not need the input, and tells.
+                Declined::Failed(error) if subqueries::is_of_values(&error) => Declined::Unsuited,
+                other => other,
+            })?;
         }
         let scans = self.scans(template, &template.query)?;
         let batches = match self.rows(&template.query, scans, false).await? {

@@ -39,6 +39,7 @@ pub static FIRST: Shared = LazyLock::new(|| function(&["first"], AtExtreme::<fal
 pub static LAST: Shared = LazyLock::new(|| function(&["last"], AtExtreme::<true>));
 pub static COUNT_DISTINCT: Shared =
     LazyLock::new(|| function(&["trefoil_count_distinct"], count_distinct::CountDistinct));
+pub static FIRST_VALUE: Shared = LazyLock::new(|| function(&["first_value"], Ordered::First));
 pub static NTH: Shared = LazyLock::new(|| function(&["nth_value"], Ordered::Nth));
 pub static IN_ORDER: Shared =
     LazyLock::new(|| function(&["trefoil_in_order"], Ordered::ByPosition));
@@ -58,6 +59,8 @@ pub fn all() -> Vec<Arc<AggregateUDF>> {
         function(&["array_agg"], Ordered::Array),
         function(&["mode"], Ordered::Mode),
         function(&["string_agg"], Ordered::Text),
+        Arc::clone(&FIRST_VALUE),
+        function(&["last_value"], Ordered::Last),
         Arc::clone(&NTH),
         function(&["var_samp", "var", "var_sample", "variance"], Spread::Variance(Sample)),
         function(&["var_pop", "var_population"], Spread::Variance(Population)),

@@ -1,8 +1,10 @@
-//! Aggregates that keep their values in an order: `array_agg`, `string_agg`, `nth_value` and `mode`.
+//! Aggregates that keep their values in an order: `array_agg`, `string_agg`, `mode` and the `_value`s.
 //!
 //! Each keeps its values with their sort keys, and sorts them at the end. So they need no sorted
 //! input, and two of them in one query can ask for different orders, which DataFusion's cannot.
+//! Its `first_value` and `last_value` also mix up their keys if two of them turn out to be the same.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, LargeStringArray, ListArray};
@@ -26,6 +28,10 @@ pub enum Ordered {
     Array,
     /// `string_agg(value, delimiter ORDER BY ...)`.
     Text,
+    /// `first_value(value ORDER BY ...)`.
+    First,
+    /// `last_value(value ORDER BY ...)`.
+    Last,
     /// `nth_value(value, n ORDER BY ...)`. A negative `n` counts from the end.
     Nth,
     /// `mode(value ORDER BY value)`: the first of the most frequent values.
@@ -38,7 +44,7 @@ pub enum Ordered {
 impl Definition for Ordered {
     fn takes(&self) -> &'static str {
         match self {
-            Self::Array | Self::Mode => "one value",
+            Self::Array | Self::Mode | Self::First | Self::Last => "one value",
             Self::Text => "a value and a delimiter",
             Self::Nth => "a value and a number",
             Self::ByPosition => "a value, a limit and a position",
@@ -48,7 +54,9 @@ impl Definition for Ordered {
     fn coerce(&self, types: &[DataType]) -> Option<Vec<DataType>> {
         use DataType::{Int64, LargeUtf8, Utf8};
         match (self, types) {
-            (Self::Array | Self::Mode, [value]) => Some(vec![value.clone()]),
+            (Self::Array | Self::Mode | Self::First | Self::Last, [value]) => {
+                Some(vec![value.clone()])
+            }
             (Self::Text, [_, _]) => Some(vec![LargeUtf8, Utf8]),
             (Self::Nth, [value, _]) => Some(vec![value.clone(), Int64]),
             (Self::ByPosition, [value, _, _]) => Some(vec![value.clone(), Int64, Int64]),
@@ -59,7 +67,7 @@ impl Definition for Ordered {
     fn returns(&self, types: &[DataType]) -> DataType {
         match self {
             Self::Array | Self::ByPosition => DataType::new_list(types[0].clone(), true),
-            Self::Text | Self::Nth | Self::Mode => types[0].clone(),
+            Self::Text | Self::First | Self::Last | Self::Nth | Self::Mode => types[0].clone(),
         }
     }
 
@@ -69,9 +77,10 @@ impl Definition for Ordered {
 
     fn fold(&self, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
         let (mut limit, mut from_end, mut delimiter) = (usize::MAX, false, String::new());
-        let is_unary = matches!(self, Self::Array | Self::Mode);
+        let is_unary = matches!(self, Self::Array | Self::Mode | Self::First | Self::Last);
         match (self, (!is_unary).then(|| constant(args, 1)).transpose()?) {
             (Self::Array | Self::Mode, _) => {}
+            (Self::First | Self::Last, _) => (limit, from_end) = (1, *self == Self::Last),
             (Self::Text, Some(ScalarValue::Utf8(text))) => delimiter = text.unwrap_or_default(),
             (_, Some(ScalarValue::Int64(Some(n)))) if n != 0 => {
                 (limit, from_end) = (n.unsigned_abs() as usize, n < 0);
@@ -130,7 +139,7 @@ impl Collect {
         state.bytes += entry.0.len() + entry.1.len();
         state.entries.push(entry);
         let can_shrink = self.distinct || state.entries.len() > self.limit;
-        if can_shrink && state.entries.len() > 2 * state.tidied {
+        if can_shrink && (self.limit == 1 || state.entries.len() > 2 * state.tidied) {
             self.tidy(state);
         }
     }
@@ -165,6 +174,13 @@ impl Fold for Collect {
     }
 
     fn add(&self, state: &mut Collected, (keys, values): &Self::Rows, row: usize) {
+        // Where only one row is wanted, most lose to the best so far, and need not be copied.
+        if let (1, Some(keys), [(best, _)]) = (self.limit, keys, &state.entries[..]) {
+            let loses = if self.from_end { Ordering::Less } else { Ordering::Greater };
+            if Bytes::compare(keys, row, best) == loses {
+                return;
+            }
+        }
         let key = keys.as_ref().map(|keys| Bytes::key(keys, row)).unwrap_or_default();
         self.push(state, (key, Bytes::key(values, row)));
     }
@@ -180,7 +196,7 @@ impl Fold for Collect {
                 "a window function can gather at most {MAX_FRAME} values for a row; use GROUP BY"
             );
         }
-        if self.kind == Ordered::Nth {
+        if matches!(self.kind, Ordered::First | Ordered::Last | Ordered::Nth) {
             let nth = states.iter().map(|state| Some(&state.entries.get(self.limit - 1)?.1));
             return self.values.values(nth);
         }

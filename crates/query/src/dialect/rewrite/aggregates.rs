@@ -6,23 +6,23 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{
     DFSchema, Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err,
 };
-use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
-    Aggregate, Distinct, DistinctOn, Expr, LogicalPlan, Projection, Sort, SortExpr, col,
+    Aggregate, Case, Distinct, DistinctOn, Expr, LogicalPlan, Projection, Sort, SortExpr, col,
 };
 
 use super::{bare, floats, keeping_name, keys, unaliased};
-use crate::dialect::aggregate::{MIN, NTH};
+use crate::dialect::aggregate::{FIRST_VALUE, MIN, NTH};
 
 /// The aggregates that give one answer once their `ORDER BY` leaves no tie.
 pub const ORDERED: [&str; 5] =
     ["array_agg", "string_agg", "first_value", "last_value", "nth_value"];
 
-/// `DISTINCT`.
+/// `DISTINCT`, as a `GROUP BY`. The optimiser would drop it if it believed the rows to be unique
+/// already, which it wrongly does after a grouped join or an `unnest`.
 pub fn distinct(input: Arc<LogicalPlan>) -> Result<LogicalPlan> {
-    if !input.schema().fields().iter().any(|field| floats::has_spellings(field.data_type())) {
-        return Ok(LogicalPlan::Distinct(Distinct::All(floats::canonical_columns(input)?)));
+    if input.schema().fields().is_empty() {
+        return Ok(LogicalPlan::Distinct(Distinct::All(input)));
     }
     let columns = keys::columns(input.schema()).collect();
     aggregate(Aggregate::try_new(input, columns, Vec::new())?)
@@ -61,6 +61,11 @@ fn with_canonical_keys(mut aggregate: Aggregate) -> Result<LogicalPlan> {
         .collect::<Result<_>>()?;
     for expr in &mut aggregate.aggr_expr {
         if let Expr::AggregateFunction(call) = bare(expr)
+            && let Some(call) = behind_filter(call)
+        {
+            *expr = keeping_name(std::mem::take(expr), |_| Ok(Expr::AggregateFunction(call)))?;
+        }
+        if let Expr::AggregateFunction(call) = bare(expr)
             && (call.params.distinct || ORDERED.contains(&call.func.name()))
         {
             let settled = Expr::AggregateFunction(settle(call.clone(), schema)?);
@@ -68,6 +73,27 @@ fn with_canonical_keys(mut aggregate: Aggregate) -> Result<LogicalPlan> {
         }
     }
     Ok(LogicalPlan::Aggregate(aggregate))
+}
+
+/// The same call, computing its arguments only for the rows that pass its `FILTER`, if they can fail.
+/// With groups, DataFusion computes them for all rows, as in `sum(1 / n) FILTER (WHERE n <> 0)`.
+fn behind_filter(call: &AggregateFunction) -> Option<AggregateFunction> {
+    let filter = call.params.filter.as_ref().filter(|filter| !filter.is_volatile())?;
+    let can_fail = |value: &Expr| {
+        let is_call = |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(_)));
+        value.any_column_refs() && value.exists(is_call).unwrap_or(true)
+    };
+    let (mut call, mut is_changed) = (call.clone(), false);
+    let keys = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+    for mut value in call.params.args.iter_mut().chain(keys).filter(|value| can_fail(value)) {
+        // An argument may have been cast, and must still match its key.
+        while let Expr::Cast(cast) = value {
+            value = &mut cast.expr;
+        }
+        let branch = (filter.clone(), Box::new(std::mem::take(value)));
+        (*value, is_changed) = (Expr::Case(Case::new(None, vec![branch], None)), true);
+    }
+    is_changed.then_some(call)
 }
 
 fn settle(mut call: AggregateFunction, schema: &DFSchema) -> Result<AggregateFunction> {
@@ -135,7 +161,11 @@ pub fn distinct_on(distinct: DistinctOn) -> Result<LogicalPlan> {
         .map(|(index, key)| Ok(floats::canonical(key, schema)?.alias(group_name(index))))
         .collect::<Result<_>>()?;
     let values = (select_expr.into_iter().enumerate())
-        .map(|(index, value)| first_value(value, order.clone()).alias(value_name(index)))
+        .map(|(index, value)| {
+            let (function, order) = (Arc::clone(&FIRST_VALUE), order.clone());
+            let call = AggregateFunction::new_udf(function, vec![value], false, None, order, None);
+            Expr::AggregateFunction(call).alias(value_name(index))
+        })
         .collect();
     let mut plan = LogicalPlan::Aggregate(Aggregate::try_new(input, groups, values)?);
     if !outer.is_empty() {

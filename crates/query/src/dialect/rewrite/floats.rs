@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, JoinConstraint, Result, ScalarValue};
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection,
+    BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection,
 };
 
 use super::keeping_name;
@@ -43,7 +43,8 @@ pub fn is_raw(expr: &Expr, schema: &DFSchema) -> Result<bool> {
     })
 }
 
-fn can_be_raw(ty: &DataType) -> bool {
+/// Whether values of a type can be equal although their bits differ.
+pub fn can_be_raw(ty: &DataType) -> bool {
     ty.is_floating() || has_spellings(ty)
 }
 
@@ -71,7 +72,7 @@ pub fn canonical_column(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 pub fn canonical_columns(plan: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
     let schema = plan.schema();
     let has_floats = schema.fields().iter().any(|field| can_be_raw(field.data_type()));
-    if !has_floats || matches!(*plan, LogicalPlan::Distinct(Distinct::All(_))) {
+    if !has_floats {
         return Ok(plan);
     }
     let columns =

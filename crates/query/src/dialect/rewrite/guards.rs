@@ -8,16 +8,19 @@ use datafusion::common::{DFSchema, FunctionalDependencies, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
-use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use super::lists::SimplifyWithNulls;
+use super::sides::PushDownComparisons;
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 /// Limits the rules that could change an answer to the nodes where they cannot.
 pub fn guard(rules: &mut [Rule]) {
-    let guarded: [Rule; 4] = [
-        Arc::new(Guarded(PushDownFilter::new(), filters_no_grand_total)),
+    let guarded: [Rule; 5] = [
+        Arc::new(Guarded(PushDownComparisons, filters_no_grand_total)),
+        Arc::new(SimplifyWithNulls),
         Arc::new(Guarded(CommonSubexprEliminate::new(), |plan| {
             has_no_window(plan) && repeats_no_placeholder(plan)
         })),

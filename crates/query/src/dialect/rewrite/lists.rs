@@ -2,31 +2,134 @@
 //!
 //! DataFusion joins two lists over one operand as if they were sets: `x IN (1, 2) AND x IN (3, 4)`
 //! becomes `false`. That is right only if the items are constants, none of them is null, and `x` is
-//! not null either. So other items are taken out of a list, and a null `x` is dealt with first.
+//! not null either. So other items are taken out of a list, and tests of an `x` that may be null are
+//! hidden while the simplifier runs. It makes lists of equalities and brings lists together as it
+//! folds constants, so the query's text does not tell which tests it will join.
 
-use datafusion::common::tree_node::Transformed;
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::Operator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
 use datafusion::logical_expr::expr::InList;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, when};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarUDF, Volatility, create_udf,
+};
+use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use super::constant;
 
-pub fn protect(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+/// Gives its argument. It is in a plan only while the simplifier runs.
+static HIDDEN: LazyLock<ScalarUDF> = LazyLock::new(|| {
+    let same = Arc::new(|arguments: &[ColumnarValue]| Ok(arguments[0].clone()));
+    let test = DataType::Boolean;
+    create_udf("trefoil_hidden", vec![test.clone()], test, Volatility::Immutable, same)
+});
+
+/// DataFusion's simplifier, which is not shown the tests that it could join wrongly.
+#[derive(Debug)]
+pub struct SimplifyWithNulls;
+
+impl OptimizerRule for SimplifyWithNulls {
+    fn name(&self) -> &str {
+        "simplify_expressions"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let hidden = hide_tests(plan)?;
+        let simplified = SimplifyExpressions::new().rewrite(hidden.data, config)?;
+        if !hidden.transformed {
+            return Ok(simplified);
+        }
+        simplified.data.map_expressions(|expr| {
+            expr.transform_up(|part| match part {
+                Expr::ScalarFunction(mut call) if *call.func == *HIDDEN => {
+                    Ok(Transformed::yes(call.args.remove(0)))
+                }
+                other => Ok(Transformed::no(other)),
+            })
+        })
+    }
+}
+
+fn hide_tests(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let has_joined_tests = plan.apply_expressions(|expr| {
+        expr.apply(|part| {
+            Ok(if joins_tests(part) {
+                TreeNodeRecursion::Stop
+            } else {
+                TreeNodeRecursion::Continue
+            })
+        })
+    })?;
+    if has_joined_tests != TreeNodeRecursion::Stop {
+        return Ok(Transformed::no(plan));
+    }
+    let schema = match &plan {
+        LogicalPlan::TableScan(scan) => {
+            DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
+        }
+        other => merge_schema(&other.inputs()),
+    };
+    let names = NamePreserver::new(&plan);
+    let hide = |expr: Expr| {
+        let mut tests = 0;
+        expr.apply(|part| {
+            tests += usize::from(tests_nullable(part, &schema));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        if tests < 2 {
+            return Ok(Transformed::no(expr));
+        }
+        let name = names.save(&expr);
+        let hidden = expr.transform_up(|part| match tests_nullable(&part, &schema) {
+            true => Ok(Transformed::yes(HIDDEN.call(vec![part]))),
+            false => Ok(Transformed::no(part)),
+        })?;
+        Ok(hidden.update_data(|expr| name.restore(expr)))
+    };
+    plan.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(hide),
+        _ => hide(expr),
+    })
+}
+
+/// Whether an expression joins tests, or may be simplified to one that does.
+fn joins_tests(expr: &Expr) -> bool {
+    matches!(expr, Expr::Case(_) | Expr::BinaryExpr(BinaryExpr { op: And | Or, .. }))
+}
+
+/// Whether it is a test that may end up in a list, of a value that may be null.
+fn tests_nullable(test: &Expr, schema: &DFSchema) -> bool {
+    let may_be_null = |it: &Expr| it.any_column_refs() && it.nullable(schema).unwrap_or(true);
+    match test {
+        Expr::InList(list) => may_be_null(&list.expr),
+        Expr::Like(like) => may_be_null(&like.expr),
+        Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }) => {
+            may_be_null(left) || may_be_null(right)
+        }
+        _ => false,
+    }
+}
+
+pub fn only_constants(expr: Expr) -> Transformed<Expr> {
     match expr {
         Expr::InList(list) if !list.list.iter().all(is_known) && !list.expr.is_volatile() => {
-            Ok(Transformed::yes(split(list)))
+            Transformed::yes(split(list))
         }
-        Expr::BinaryExpr(BinaryExpr { ref left, op: Operator::And | Operator::Or, ref right })
-            if is_list(left) && is_list(right) =>
-        {
-            match operand(&expr) {
-                Some(operand) if operand.nullable(schema)? && !operand.is_volatile() => {
-                    when(operand.clone().is_not_null(), expr).end().map(Transformed::yes)
-                }
-                _ => Ok(Transformed::no(expr)),
-            }
-        }
-        _ => Ok(Transformed::no(expr)),
+        _ => Transformed::no(expr),
     }
 }
 
@@ -53,28 +156,5 @@ fn any_of(mut tests: Vec<Expr>) -> Expr {
             let second_half = tests.split_off(count / 2);
             any_of(tests).or(any_of(second_half))
         }
-    }
-}
-
-/// Whether the optimiser might make a list of a test.
-fn is_list(test: &Expr) -> bool {
-    match test {
-        Expr::Not(inner) => is_list(inner),
-        Expr::BinaryExpr(BinaryExpr { op, .. }) => matches!(op, Operator::And | Operator::Or),
-        _ => matches!(test, Expr::InList(_)),
-    }
-}
-
-/// The one operand of all the lists and equalities in a test, which is null whenever that is.
-fn operand(test: &Expr) -> Option<&Expr> {
-    match test {
-        Expr::Not(inner) => operand(inner),
-        Expr::InList(list) => Some(&list.expr),
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
-            Operator::And | Operator::Or => operand(left).filter(|&x| operand(right) == Some(x)),
-            Operator::Eq | Operator::NotEq => Some(if is_known(left) { right } else { left }),
-            _ => None,
-        },
-        _ => None,
     }
 }

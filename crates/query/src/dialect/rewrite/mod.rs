@@ -18,7 +18,6 @@ mod lists;
 mod multisets;
 mod null_safe_joins;
 mod quantified;
-mod repeated_keys;
 mod sides;
 mod sorts;
 mod window_keys;
@@ -35,9 +34,9 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
 pub use filter_columns::SplitFilterColumns;
+pub use floats::can_be_raw;
 pub use guards::{KeepGroupKeys, guard};
 pub use null_safe_joins::NullSafeJoins;
-pub use repeated_keys::DropRepeatedKeys;
 pub use sorts::series_column;
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::RANKS};
 
@@ -91,7 +90,7 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
             epoch::bucket(expr, &schema)?
                 .transform_data(|expr| Ok(sides::constant_last(expr)))?
                 .transform_data(|expr| floats::comparison(expr, &schema))?
-                .transform_data(|expr| lists::protect(expr, &schema))?
+                .transform_data(|expr| Ok(lists::only_constants(expr)))?
                 .transform_data(quantified::rename_subquery)?
                 .transform_data(|expr| Ok(sorts::exists(expr)))
         })?;

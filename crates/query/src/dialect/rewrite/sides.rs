@@ -1,13 +1,71 @@
 //! Puts the constant of a comparison on the right.
 //!
 //! When DataFusion merges the conditions on one column, it takes `'a' = x` and `x = 'a'` for two
-//! different values, and so for a contradiction.
+//! different values, and so for a contradiction, and `3 < x` for no stricter than `x >= 3`. It also
+//! takes a null for the least of values, and so drops `x > NULL` in favour of `x > 10`.
+
+use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::Operator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, lit};
+use datafusion::optimizer::push_down_filter::PushDownFilter;
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+/// The rule that merges conditions, given only such as it gets right. It makes constants itself, as it
+/// moves a condition below the projection that defines a column, so they are seen to at each step.
+#[derive(Debug)]
+pub struct PushDownComparisons;
+
+impl OptimizerRule for PushDownComparisons {
+    fn name(&self) -> &str {
+        "push_down_filter"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::TopDown)
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        mend_filters(plan)?.transform_data(|plan| PushDownFilter::new().rewrite(plan, config))
+    }
+}
+
+/// The rule takes a filter and all those right below it in one step.
+fn mend_filters(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Filter(mut filter) = plan else { return Ok(Transformed::no(plan)) };
+    let predicate = mend_conditions(filter.predicate)?;
+    let mut is_changed = predicate.transformed;
+    filter.predicate = predicate.data;
+    if matches!(*filter.input, LogicalPlan::Filter(_)) {
+        let input = mend_filters(Arc::unwrap_or_clone(filter.input))?;
+        is_changed |= input.transformed;
+        filter.input = Arc::new(input.data);
+    }
+    Ok(Transformed::new_transformed(LogicalPlan::Filter(filter), is_changed))
+}
+
+fn mend_conditions(expr: Expr) -> Result<Transformed<Expr>> {
+    let is_null = |side: &Expr| side.as_literal().is_some_and(ScalarValue::is_null);
+    match &expr {
+        Expr::Alias(_) | Expr::BinaryExpr(BinaryExpr { op: And, .. }) => {
+            expr.map_children(mend_conditions)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Eq | Lt | LtEq | Gt | GtEq, right })
+            if is_null(left) || is_null(right) =>
+        {
+            Ok(Transformed::yes(lit(ScalarValue::Boolean(None))))
+        }
+        _ => Ok(constant_last(expr)),
+    }
+}
 
 pub fn constant_last(mut expr: Expr) -> Transformed<Expr> {
-    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     if let Expr::BinaryExpr(BinaryExpr {
         left,
         op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq),

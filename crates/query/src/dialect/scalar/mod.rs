@@ -26,6 +26,7 @@ pub fn all(zone: &str) -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&lookup::POSITION),
         Arc::clone(&nested::BYTES),
         Arc::clone(&rows::POSITIONS),
+        Arc::clone(&rows::RAISE),
         Arc::clone(&rows::SAMPLE),
         Arc::clone(&rows::SERIES),
         Arc::clone(&rows::SHIFTABLE),

@@ -12,7 +12,7 @@ use arrow::datatypes::{
     DataType, Field, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     TimestampMicrosecondType,
 };
-use datafusion::common::Result;
+use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
@@ -28,6 +28,8 @@ type Shared = LazyLock<Arc<ScalarUDF>>;
 
 /// `trefoil_single(value, rows)`: the value of a subquery, or an error if that has several rows.
 pub static SINGLE: Shared = LazyLock::new(|| function(Kind::Single));
+/// `trefoil_raise(null, error)`: stands for a subquery that has failed, and fails if a row needs its value.
+pub static RAISE: Shared = LazyLock::new(|| function(Kind::Raise));
 /// `trefoil_sample(percent, seed, key...)`: whether the row with a key is in a sample.
 pub static SAMPLE: Shared = LazyLock::new(|| function(Kind::Sample));
 /// `trefoil_series(start, end, step)`: the values of `generate_series`, as an array.
@@ -41,6 +43,7 @@ pub static SHIFTABLE: Shared = LazyLock::new(|| function(Kind::Shiftable));
 enum Kind {
     Shiftable,
     Single,
+    Raise,
     Sample,
     Series,
     Positions,
@@ -57,6 +60,7 @@ impl ScalarUDFImpl for Function {
     fn name(&self) -> &str {
         match self.0 {
             Kind::Single => "trefoil_single",
+            Kind::Raise => "trefoil_raise",
             Kind::Shiftable => "trefoil_shiftable",
             Kind::Sample => "trefoil_sample",
             Kind::Series => "trefoil_series",
@@ -70,7 +74,7 @@ impl ScalarUDFImpl for Function {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match self.0 {
-            Kind::Single | Kind::Shiftable => types[0].clone(),
+            Kind::Single | Kind::Raise | Kind::Shiftable => types[0].clone(),
             Kind::Sample => DataType::Boolean,
             Kind::Series => DataType::new_list(types[0].clone(), true),
             Kind::Positions => DataType::new_list(DataType::Int64, true),
@@ -83,6 +87,7 @@ impl ScalarUDFImpl for Function {
         Ok(ColumnarValue::Array(match self.0 {
             Kind::Single => single(&arrays[0], arrays[1].as_primitive())?,
             Kind::Shiftable => shiftable(&arrays[0], &arrays[1])?,
+            Kind::Raise => raise(&arrays[0], &arrays[1])?,
             Kind::Sample => sample(arrays[0].as_primitive(), &arrays[1..])?,
             Kind::Series => series(&arrays[0], &arrays[1], &arrays[2])?,
             Kind::Positions => positions(&arrays)?,
@@ -100,6 +105,13 @@ fn single(values: &ArrayRef, rows: &Int64Array) -> Result<ArrayRef> {
         return fail(ErrorKind::Cardinality, message);
     }
     Ok(Arc::clone(values))
+}
+
+fn raise(nulls: &ArrayRef, errors: &ArrayRef) -> Result<ArrayRef> {
+    match errors.as_string_opt::<i32>().and_then(|errors| errors.iter().flatten().next()) {
+        Some(error) => Err(DataFusionError::External(error.into())),
+        None => Ok(Arc::clone(nulls)),
+    }
 }
 
 fn shiftable(times: &ArrayRef, by: &ArrayRef) -> Result<ArrayRef> {

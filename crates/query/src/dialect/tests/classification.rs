@@ -61,8 +61,16 @@ fn the_rules_that_are_removed_still_have_those_names() {
     // One is added before each of the two rules that move projections, which are also found by name.
     let added = ours.physical_optimizers().iter().filter(|it| it.name() == "split_filter_columns");
     assert_eq!(added.count(), 2);
-    let kept = ours.physical_optimizers().len() - 2;
-    assert_eq!(plain.physical_optimizers().len(), kept + 2);
+    let names = |state: &datafusion::execution::SessionState| {
+        let logical = state.optimizers().iter().map(|it| it.name().to_owned());
+        Vec::from_iter(logical.chain(state.physical_optimizers().iter().map(|it| it.name().into())))
+    };
+    let (mut removed, kept) = (names(&plain), names(&ours));
+    removed.retain(|name| !kept.contains(name));
+    removed.sort();
+    let mut untrusted = crate::dialect::UNTRUSTED.to_vec();
+    untrusted.sort();
+    assert_eq!(removed, untrusted);
 }
 
 fn arguments(name: &str) -> &'static str {

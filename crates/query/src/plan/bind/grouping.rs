@@ -15,7 +15,7 @@ use trefoil_model::ErrorKind;
 
 use super::expression::{Call, positional, without_brackets};
 use super::query::union;
-use super::scope::Named;
+use super::scope::{Named, find};
 use super::select::Clauses;
 use super::{
     Binder, aggregate, contains, error, folded, foreign, named, project, refusal, replace,
@@ -139,16 +139,28 @@ impl Binder<'_> {
         })
     }
 
-    /// Here a name means a column of the input before one of the output.
+    /// Here a name means a column of the input, or else one of the output, before an outer query's.
     fn group_keys(&mut self, syntax: &[ast::Expr]) -> Result<Set> {
         let mut keys = Vec::new();
         for key in syntax {
             match without_brackets(key) {
                 ast::Expr::Tuple(inner) => keys.extend(self.group_keys(inner)?),
+                ast::Expr::Identifier(name) if let Some(output) = self.only_output(name)? => {
+                    keys.push(output);
+                }
                 key => keys.push(self.by_position(key)?.map_or_else(|| self.expression(key), Ok)?),
             }
         }
         Ok(keys)
+    }
+
+    /// The output with a name, unless the input has that name too.
+    fn only_output(&mut self, name: &ast::Ident) -> Result<Option<Expr>> {
+        let (level, name) = (self.level(), folded(name));
+        if find(&level.scope.columns, &name)?.is_some() {
+            return Ok(None);
+        }
+        Ok(find(&level.outputs, &name)?.map(|output| output.expr.clone()))
     }
 
     /// `grouping(a, b)`: a bit for each argument, which is set if a row is not grouped by it.

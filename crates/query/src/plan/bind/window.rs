@@ -11,7 +11,7 @@ use datafusion::logical_expr::{
     lit, when,
 };
 use datafusion::sql::sqlparser::ast;
-use trefoil_model::ErrorKind;
+use trefoil_model::{ErrorKind, WHOLE_NUMBER};
 
 use super::aggregate::{self, Bound};
 use super::expression::{Call, positional};
@@ -259,6 +259,9 @@ impl Binder<'_> {
         {
             return Err(refusal("a frame that is always empty", "Swap its start and its end."));
         }
+        if let ([key], DataType::Int64) = (&mut *order, offset_type) {
+            return Ok(widened(key, [start, end]));
+        }
         if let [key] = order {
             self.check_local_time(key, &start)?;
             self.check_local_time(key, &end)?;
@@ -362,6 +365,21 @@ impl Binder<'_> {
         }
         Ok(plan)
     }
+}
+
+/// A `RANGE` frame over integers, in a type in which its ends cannot overflow. DataFusion takes an end
+/// that does for the end of the partition, and so takes in the rows whose key is null.
+fn widened(key: &mut SortExpr, mut bounds: [WindowFrameBound; 2]) -> WindowFrame {
+    key.expr = cast(std::mem::take(&mut key.expr), WHOLE_NUMBER);
+    for bound in &mut bounds {
+        if let WindowFrameBound::Preceding(by) | WindowFrameBound::Following(by) = bound
+            && let ScalarValue::Int64(Some(number)) = *by
+        {
+            *by = ScalarValue::Decimal128(Some(number.into()), 38, 0);
+        }
+    }
+    let [start, end] = bounds;
+    WindowFrame::new_bounds(WindowFrameUnits::Range, start, end)
 }
 
 /// Has rows that tie in a window's order keep the order of its input, if the call can tell them apart.

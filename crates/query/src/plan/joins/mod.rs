@@ -9,6 +9,7 @@
 //! known as sideways information passing. A join to `max(time)` needs only the [`latest`] rows.
 //! Estimates only choose among these plans, which all give the same rows.
 
+mod keys;
 mod latest;
 mod sizes;
 
@@ -29,6 +30,7 @@ use super::origin::{self, Origin};
 use super::table::scans_of;
 use crate::dialect::{ELEMENT, POSITION};
 use crate::{Distribute, Settings, bounded};
+pub(crate) use keys::with_distinct_keys;
 pub(crate) use sizes::Sizes;
 
 /// A query runs at most so many inputs, one after the other.

@@ -93,13 +93,7 @@ impl<'a> Written<'a> {
     fn of(aggregate: &'a Aggregate) -> Option<Self> {
         let scan = inline::scan_under(&aggregate.input)?;
         let keys = inline::all(&aggregate.group_expr, &aggregate.input)?;
-        let mut calls = inline::all(&aggregate.aggr_expr, &aggregate.input)?;
-        // Two sort keys may have become the same, on which `first_value` panics.
-        for call in &mut calls {
-            let Expr::AggregateFunction(call) = call else { continue };
-            let mut seen = std::collections::HashSet::new();
-            call.params.order_by.retain(|key| seen.insert(key.expr.clone()));
-        }
+        let calls = inline::all(&aggregate.aggr_expr, &aggregate.input)?;
         let has_sets = keys.iter().any(|key| matches!(key, Expr::GroupingSet(_)));
         (!has_sets).then_some(Self { scan, keys, calls })
     }

@@ -1,6 +1,9 @@
 //! PostgreSQL's clauses that the parser lacks. Some are respelled before it sees them. For the rest, its
 //! syntax error is replaced by one that says what to write.
 
+use std::collections::HashSet;
+use std::ops::Range;
+
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use trefoil_model::{Error, ErrorKind};
 
@@ -84,6 +87,33 @@ impl<'a> Words<'a> {
         self.are(at, "on")
     }
 
+    /// The runs of tokens, beginning at or after a place, that the parser reads only within brackets.
+    fn to_enclose(&self, at: usize) -> Vec<Range<usize>> {
+        // It takes a quoted offset for an interval, whatever it is cast to.
+        let ends_offset = |at| self.are(at, "preceding|following");
+        if self.are(at, "' ::")
+            && !self.are(at + 2, "interval")
+            && (ends_offset(at + 3) || self.are(at + 3, "precision") && ends_offset(at + 4))
+        {
+            return std::iter::once(at..at + 1).collect();
+        }
+        // It takes a key that begins with a bracket for a list of keys.
+        let (mut keys, mut end) = (Vec::new(), at + 1);
+        let is_list =
+            self.are(at, "rollup|cube (") || self.are(at.wrapping_sub(1), "grouping sets (");
+        while is_list && self.are(end, "(|,") {
+            let start = end + 1;
+            end = start;
+            while end < self.tokens.len() && !self.are(end, ",|)") {
+                end = if self.are(end, "(") { self.after_brackets[end] } else { end + 1 };
+            }
+            keys.extend(
+                (self.are(start, "(") && self.after_brackets[start] < end).then_some(start..end),
+            );
+        }
+        keys
+    }
+
     /// How many tokens at a place to replace, and the words to put there.
     fn respelling(&self, at: usize) -> Option<(usize, &'static str)> {
         let before = at.wrapping_sub(1);
@@ -120,8 +150,25 @@ impl<'a> Words<'a> {
     }
 }
 
+fn with_brackets(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let words = Words::of(&tokens);
+    let runs = (0..words.tokens.len()).flat_map(|at| words.to_enclose(at));
+    let (firsts, lasts): (HashSet<_>, HashSet<_>) =
+        runs.map(|run| (words.tokens[run.start].0, words.tokens[run.end - 1].0)).unzip();
+    if firsts.is_empty() {
+        return tokens;
+    }
+    let enclosed = |(place, token): (usize, TokenWithSpan)| {
+        let open = firsts.contains(&place).then(|| TokenWithSpan::new(Token::LParen, token.span));
+        let close = lasts.contains(&place).then(|| TokenWithSpan::new(Token::RParen, token.span));
+        [open, Some(token), close].into_iter().flatten()
+    };
+    tokens.into_iter().enumerate().flat_map(enclosed).collect()
+}
+
 /// The same query, in tokens that the parser can read.
 pub(super) fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let tokens = with_brackets(tokens);
     let words = Words::of(&tokens);
     let (mut respelled, mut copied) = (Vec::new(), 0);
     for at in 0..words.tokens.len() {

@@ -1,0 +1,17 @@
+# Conditions on one column were merged wrongly
+
+**How it showed.** `x > NULL AND x > 10` became `x > 10`, and `x >= 3 AND 3 < x` became `x >= 3`, when the constant
+appeared only during optimisation. A `DELETE` removed too much, a `HAVING` kept the subtotals of a `ROLLUP`, and one
+query had two answers with cached plans on and off.
+
+**Cause.** DataFusion's rule that moves filters down also merges the bounds on each column. It takes a null for the
+least value, and ignores which side the constant is on. The dialect turned comparisons round only once, before the
+optimiser, but the rule itself makes constants as it moves a condition below a projection.
+
+**Fix.** `PushDownComparisons` in `dialect/rewrite/sides.rs` stands in for the rule. At each of its steps it first
+turns comparisons round, and replaces a comparison with null by null, in the filter and in all those right below it.
+
+**Test.** `conditions_on_one_column_all_hold`, and the `strict_bound` and `null_bound` cases of
+`test_a_delete_removes_the_rows_that_it_names`, in `tests/test_optimiser.py`.
+
+**Cost.** None.

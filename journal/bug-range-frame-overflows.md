@@ -1,0 +1,12 @@
+# A RANGE frame whose end overflowed took in the nulls
+
+**How it showed.** `RANGE BETWEEN CURRENT ROW AND 9223372036854775807 FOLLOWING` counted the rows whose key is null. So
+did small offsets from keys near the ends of `bigint`.
+
+**Cause.** DataFusion takes an end that overflows for the end of the partition, where the nulls are.
+
+**Fix.** An integer key and its offsets are widened to 128 bits, in which they cannot overflow.
+
+**Test.** `a_range_of_integers_never_reaches_the_nulls` in `tests/test_optimiser.py`.
+
+**Cost.** Such windows sort by a wider key, with the general sort.

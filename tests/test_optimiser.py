@@ -1,0 +1,208 @@
+"""Queries that DataFusion's rules once got wrong give PostgreSQL's answers, however they are planned."""
+
+import pytest
+
+from differential.verdict import EQUAL, Failure, judge, reply
+
+TABLES = {
+    "power (time timestamptz, turbine text, unit int, kw float8, PRIMARY KEY (time, turbine, unit))": """
+        SELECT timestamptz '2026-10-20 12:00Z' + d * interval '24 hours', 't' || u, u, (u * 7) % 5 * 100 + u
+        FROM generate_series(0, 5) d, generate_series(1, 5) u""",
+    "health (time timestamptz, turbine text, faults int, total bigint, PRIMARY KEY (time, turbine))": """
+        VALUES ('2026-10-01Z', 't1', 3, 3), ('2026-10-01Z', 't2', 50, 1), ('2026-10-01Z', 't3', 1, NULL),
+        ('2026-10-01Z', 't4', 40, 9223372036854775807), ('2026-10-01Z', 't5', 2, -9223372036854775807),
+        ('2026-10-01Z', 't6', NULL, NULL)""",
+    # This one has several batches of rows.
+    "many (time timestamptz, site text, i int, k int, n int, ok boolean, PRIMARY KEY (time, site))": """
+        SELECT timestamptz '2026-01-01Z' + i * interval '1 second', 's' || i % 4, i, i / 10, i % 7, i % 3 = 0
+        FROM generate_series(0, 29999) i""",
+}
+WAYS = [("on", "off"), ("on", "off"), ("off", "off"), ("off", "on")]
+
+BEST = "SELECT turbine FROM health ORDER BY faults DESC NULLS LAST"
+SORTED_SIDES = """(SELECT i, site FROM many ORDER BY i LIMIT 12) x
+    JOIN (SELECT k, site FROM many ORDER BY k, site LIMIT 29000) y ON x.site = y.site"""
+MEANS = """WITH known AS (SELECT DISTINCT turbine FROM health),
+    means AS (SELECT known.turbine, time, avg(kw) FROM known JOIN power USING (turbine) GROUP BY 1, 2)"""
+GROUPS = "(SELECT site, time, max(i) AS i, max(n) AS n FROM many WHERE i < 400 GROUP BY 1, 2) z"
+SAME_KEYS = "n = (SELECT max(n) FROM many) DESC, n = (SELECT max(unit) + 1 FROM power) DESC, time DESC"
+SPELT = """(VALUES (1.50::numeric, interval '1 month'), ('1.50', '1 month'), ('2.0', '36 hours'),
+    (NULL, NULL)) v(x, y)"""
+
+#: Each query ends with a semicolon, and has just one right order.
+CASES = {
+    "an offset skips rows in its own order": f"""
+        SELECT turbine FROM health WHERE turbine IN ({BEST} OFFSET 2) ORDER BY 1;
+        SELECT turbine FROM health WHERE turbine NOT IN ({BEST} OFFSET (SELECT 2)) ORDER BY 1;
+        SELECT turbine, count(*) FROM power JOIN ({BEST} OFFSET 2) x USING (turbine) GROUP BY 1 ORDER BY 1;
+        SELECT min(turbine), max(turbine) FROM ({BEST} OFFSET 4) x;
+        SELECT turbine FROM ({BEST} OFFSET 2) x UNION ALL SELECT 'z' FROM health ORDER BY 1;
+        SELECT turbine FROM (SELECT turbine FROM power GROUP BY 1 ORDER BY max(kw) DESC OFFSET 2) x,
+          generate_series(1, 1) g ORDER BY 1;
+        SELECT turbine FROM (SELECT * FROM ({BEST} OFFSET 1) x OFFSET 1) y, generate_series(1, 1) g ORDER BY 1;
+        SELECT turbine FROM (SELECT * FROM ({BEST} LIMIT 4 OFFSET 1) x ORDER BY 1 DESC OFFSET 1) y ORDER BY 1;
+        SELECT turbine FROM (SELECT turbine FROM health ORDER BY faults / 10, turbine OFFSET 1
+          FETCH FIRST 2 ROWS WITH TIES) x, generate_series(1, 1) g ORDER BY 1;
+        SELECT sum(k) FROM (SELECT k FROM many ORDER BY -i OFFSET 20000) x;
+        SELECT k FROM many ORDER BY -i OFFSET 9000;
+        {BEST} OFFSET 2""",
+    "a limit has 64 bits": """
+        SELECT count(*) FROM (SELECT 1 FROM power LIMIT 4294967296) x;
+        SELECT count(*) FROM (SELECT 1 FROM power LIMIT 4294967295 OFFSET 2) x;
+        SELECT count(*) FROM (SELECT unit FROM power ORDER BY kw OFFSET 4294967297) x, health;
+        SELECT count(*) FROM (SELECT unit FROM power ORDER BY kw LIMIT 9223372036854775807 OFFSET 3) x""",
+    "conditions on one column all hold": """
+        SELECT count(*) FROM (SELECT faults, NULL::int AS cap FROM health) x WHERE faults > cap AND faults > 10;
+        SELECT count(*) FROM (SELECT *, NULL::int AS cap FROM health WHERE faults > 10) x WHERE cap < faults;
+        SELECT count(*) FROM power WHERE unit >= 3 AND CASE WHEN 3 IS NULL THEN unit ELSE 3 END < unit;
+        SELECT count(*) FROM (SELECT unit, 3 AS three FROM power) x WHERE unit <= 3 AND three > unit;
+        SELECT count(*) FROM (SELECT unit, 3 AS three FROM power) x WHERE unit > 3 AND three <= unit;
+        SELECT count(*) FROM (SELECT unit, 3 AS three FROM power) x WHERE unit = 3 AND three = unit;
+        SELECT count(*) FROM (SELECT time, (SELECT max(time) FROM health WHERE turbine = 'none') AS since
+          FROM power) x WHERE time > since AND time > '2026-10-22';
+        SELECT turbine, faults FROM health GROUP BY ROLLUP (turbine, faults)
+          HAVING max(faults) >= faults AND max(faults) >= 0 ORDER BY 1, 2""",
+    "a null is in no list and outside none": """
+        SELECT count(*) FROM health WHERE faults NOT IN (1, 2, 3, 4) OR 1 = 0 OR faults NOT IN (5, 6, 7, 8);
+        SELECT count(*) FROM health WHERE NOT (faults IN (1, 2) AND true AND faults IN (3, 4));
+        SELECT count(*) FROM (SELECT faults AS a, faults AS b FROM health) x
+          WHERE a NOT IN (1, 2, 3, 4) OR b NOT IN (5, 6, 7, 8);
+        SELECT faults IN (1, 2) AND coalesce(faults, faults) IN (3, 4) AND faults IN (5, 6) FROM health ORDER BY 1;
+        SELECT (a = faults OR b = faults) AND (faults = 7 OR faults = 8)
+          FROM (SELECT faults, 1 AS a, 2 AS b FROM health) x ORDER BY 1;
+        SELECT faults IN (1, 2) AND faults IN (3, 4), count(*) FROM health GROUP BY 1 ORDER BY 1""",
+    "distinct rows are distinct": f"""
+        {MEANS} SELECT DISTINCT turbine FROM means ORDER BY 1;
+        {MEANS} SELECT turbine FROM means EXCEPT SELECT 't1' ORDER BY 1;
+        {MEANS} SELECT turbine FROM means INTERSECT SELECT turbine FROM power ORDER BY 1;
+        {MEANS} SELECT turbine FROM means EXCEPT ALL SELECT turbine FROM health ORDER BY 1;
+        {MEANS} SELECT DISTINCT turbine, (SELECT count(*) FROM health h WHERE h.turbine > means.turbine)
+          FROM means ORDER BY 1;
+        SELECT DISTINCT turbine FROM (SELECT turbine, array_agg(kw) AS every FROM power GROUP BY 1) x,
+          unnest(every) kw ORDER BY 1""",
+    "a join of sorted sides is not sorted": f"""
+        SELECT g, r.i FROM (SELECT i, n FROM many ORDER BY i LIMIT 21) r JOIN generate_series(0, 30) g ON r.n = g
+          ORDER BY g, r.i;
+        SELECT y.k, y.site, x.i FROM {SORTED_SIDES} ORDER BY 1, 2, 3;
+        SELECT y.k, y.site, x.i, count(*) FROM {SORTED_SIDES} AND x.i + y.k >= 0 GROUP BY 1, 2, 3 ORDER BY 1, 2, 3;
+        SELECT a.i, b.i FROM (SELECT k AS i FROM many ORDER BY 1 LIMIT 30) a,
+          (SELECT k AS i FROM many ORDER BY 1 LIMIT 20) b WHERE a.i <> b.i ORDER BY 2, 1""",
+    "sort keys may turn out to be the same": f"""
+        SELECT DISTINCT ON (site) site, i FROM {GROUPS} ORDER BY site, {SAME_KEYS};
+        SELECT DISTINCT ON (site) site, place FROM
+          (SELECT site, ok, row_number() OVER (PARTITION BY site ORDER BY time) AS place FROM many) z
+          ORDER BY site, ok IS TRUE, ok IS NOT DISTINCT FROM true, place DESC""",
+    "set operations show values as they were given": f"""
+        SELECT date '2026-02-01' + x FROM (SELECT interval '1 month' x EXCEPT SELECT interval '1 day') q;
+        SELECT interval '36 hours' INTERSECT SELECT interval '36 hours';
+        SELECT * FROM {SPELT} EXCEPT ALL SELECT 1.5, '30 days' ORDER BY 1;
+        SELECT * FROM {SPELT} EXCEPT SELECT 2, '1 day 12 hours' ORDER BY 1;
+        SELECT * FROM {SPELT} INTERSECT ALL VALUES (1.50::numeric, interval '1 month'), (NULL, NULL) ORDER BY 1;
+        SELECT ARRAY[x] FROM {SPELT} EXCEPT ALL SELECT ARRAY[1.5::numeric] ORDER BY 1""",
+    "a recursive union drops equal rows": """
+        WITH RECURSIVE t(x) AS (SELECT 1.0::numeric UNION SELECT x * 1.0 FROM t WHERE scale(x) < 5) TABLE t;
+        WITH RECURSIVE t(x) AS (SELECT interval '1 month' UNION SELECT interval '30 days' FROM t) TABLE t;
+        WITH RECURSIVE t(x) AS (SELECT 0::float8 UNION SELECT -x FROM t) TABLE t;
+        WITH RECURSIVE t(x) AS (SELECT unit * 0.50::numeric FROM power UNION SELECT x + 1 FROM t WHERE x < 4)
+          SELECT a.x FROM t a JOIN t b USING (x) ORDER BY 1""",
+    "a range of integers never reaches the nulls": """
+        SELECT count(*) OVER (ORDER BY faults RANGE BETWEEN CURRENT ROW AND 9223372036854775807 FOLLOWING)
+          FROM health ORDER BY turbine;
+        SELECT count(*) OVER (ORDER BY total RANGE BETWEEN 2 PRECEDING AND 2 FOLLOWING),
+          count(*) OVER (ORDER BY total DESC RANGE 5 PRECEDING),
+          count(*) OVER (ORDER BY total NULLS FIRST RANGE BETWEEN 5 PRECEDING AND 2 PRECEDING),
+          count(*) OVER (ORDER BY total RANGE BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)
+          FROM health ORDER BY turbine""",
+    "a key of a subquery is its own output before an outer column": """
+        SELECT turbine FROM health WHERE faults IN (SELECT unit + 1 AS faults FROM power GROUP BY faults) ORDER BY 1;
+        SELECT (SELECT count(*) FROM (SELECT 1 FROM power GROUP BY faults) x) FROM health""",
+    "case protects a subquery": """
+        SELECT CASE WHEN (SELECT count(*) FROM health) = 1 THEN (SELECT faults FROM health) END;
+        SELECT coalesce(unit, (SELECT faults FROM health)) FROM power ORDER BY 1;
+        SELECT count(*) FROM power WHERE unit < CASE WHEN kw < 0 THEN (SELECT max(1 / (unit - 1)) FROM power) ELSE 3 END""",
+    "a filter protects the argument of its aggregate": """
+        SELECT turbine, sum(10 / (unit - 1)) FILTER (WHERE unit <> 1) FROM power GROUP BY 1 ORDER BY 1;
+        SELECT n, sum(10 / n) FILTER (WHERE n <> 0), array_agg(10 / n) FILTER (WHERE n <> 0)
+          FROM (SELECT n FROM many ORDER BY i LIMIT 20) x GROUP BY 1 ORDER BY 1;
+        SELECT ok, string_agg(DISTINCT (10 / n)::text, ',' ORDER BY (10 / n)::text) FILTER (WHERE n <> 0),
+          percentile_disc(0.5) WITHIN GROUP (ORDER BY 10 / n) FILTER (WHERE n <> 0) FROM many GROUP BY 1 ORDER BY 1""",
+    "keys and offsets may begin with brackets and quotes": """
+        SELECT (unit > 2)::int, (unit) + 1, count(*) FROM power GROUP BY ROLLUP ((unit > 2)::int, (unit) + 1) ORDER BY 1, 2;
+        SELECT (unit > 2)::int, count(*) FROM power GROUP BY GROUPING SETS ((unit > 2)::int, (), (kw, unit)) ORDER BY 1, 2;
+        SELECT count(*) OVER (ORDER BY kw RANGE BETWEEN '150'::float8 PRECEDING AND '1'::double precision FOLLOWING)
+          FROM power ORDER BY 1""",
+    "a column can be two keys of a join": """
+        SELECT count(y.turbine) FROM health x LEFT JOIN health y
+          ON x.faults IS NOT DISTINCT FROM y.faults AND x.total IS NOT DISTINCT FROM y.faults;
+        SELECT count(*) FROM (SELECT kw, kw::real AS r FROM power UNION ALL SELECT 1, 1) x
+          JOIN (SELECT kw::real AS r FROM power UNION ALL SELECT 1) y ON x.r = y.r AND x.kw = y.r""",
+}
+
+
+@pytest.fixture(scope="module")
+def both(shared_cluster, postgres):
+    """A connection to Trefoil and one to PostgreSQL, with the same rows in each."""
+    with shared_cluster.connect() as ours, postgres.connect() as theirs:
+        for definition, rows in TABLES.items():
+            ours.execute(f"CREATE TABLE {definition} WITH (shards = 3)")
+            theirs.execute(f"CREATE TEMPORARY TABLE {definition}")
+            for connection in (ours, theirs):
+                connection.execute(f"INSERT INTO {definition.split()[0]} {rows}")
+        yield ours, theirs
+
+
+def each_way(connection):
+    """A template is built by a worker the first time, and run by the node the second."""
+    for plan_cache, staged in WAYS:
+        connection.execute(f"SET trefoil.plan_cache = {plan_cache}; SET trefoil.distribute = {staged}")
+        yield f"with cached plans {plan_cache} and stages {staged}"
+
+
+def differences(both, sql, theirs=None):
+    theirs = reply(both[1], theirs or sql)
+    assert not isinstance(theirs, Failure), f"{sql}: {theirs}"
+    verdicts = [(way, judge(reply(both[0], sql), theirs)) for way in each_way(both[0])]
+    return [f"{sql.strip()}\n  {way}: {verdict.detail}" for way, verdict in verdicts if verdict.kind != EQUAL][:1]
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.replace(" ", "_"))
+def test_as_in_postgresql(both, case):
+    problems = [problem for sql in CASES[case].split(";") for problem in differences(both, sql)]
+    assert not problems, "\n\n".join(problems)
+
+
+def test_first_and_last_values_go_by_all_their_keys(both):
+    ours = f"SELECT first_value(i ORDER BY {SAME_KEYS}) AS a, last_value(i ORDER BY {SAME_KEYS}) AS b FROM {GROUPS}"
+    theirs = f"SELECT every[1] AS a, every[400] AS b FROM (SELECT array_agg(i ORDER BY {SAME_KEYS}) every FROM {GROUPS}) x"
+    assert not differences(both, ours, theirs)
+
+
+def test_a_subquery_that_a_row_needs_still_fails(both):
+    for _ in each_way(both[0]):
+        outcome = reply(both[0], "SELECT CASE WHEN unit = 3 THEN (SELECT faults FROM health) END FROM power")
+        assert outcome.sqlstate == "21000"
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        f"turbine IN ({BEST} OFFSET 2)",
+        "unit >= 3 AND CASE WHEN 3 IS NULL THEN unit ELSE 3 END < unit",
+        """turbine IN (SELECT turbine FROM (SELECT *, (SELECT max(time) FROM health WHERE turbine = 'none') AS since
+            FROM power) x WHERE time > since AND time > '2026-10-22' UNION ALL SELECT 'none' FROM generate_series(1, 1))""",
+        """unit IN (SELECT coalesce(a, 4) FROM (SELECT faults AS a, faults AS b FROM health) x
+            WHERE a NOT IN (1, 2, 3, 4) OR b NOT IN (5, 6, 7, 8) UNION ALL SELECT 0 FROM generate_series(1, 1))""",
+    ],
+    ids=["offset", "strict_bound", "null_bound", "null_in_lists"],
+)
+def test_a_delete_removes_the_rows_that_it_names(both, condition, request):
+    table = f"doomed_{request.node.callspec.id}"
+    definition = next(iter(TABLES)).replace("power", table)
+    for connection, kind in zip(both, ("", "TEMPORARY")):
+        connection.execute(f"CREATE {kind} TABLE {definition}")
+    for way in each_way(both[0]):
+        for connection in both:
+            connection.execute(f"INSERT INTO {table} SELECT * FROM power {'ON CONFLICT DO NOTHING' * (connection is both[1])}")
+            connection.execute(f"DELETE FROM {table} WHERE {condition}")
+        left = (reply(connection, f"SELECT * FROM {table} ORDER BY 1, 2") for connection in both)
+        assert judge(*left).kind == EQUAL, way
