@@ -12,6 +12,7 @@ use crate::{Column, ColumnType, ErrorKind, Result, Table};
 impl Table {
     /// Adds a value column, unless it has just that one already.
     pub(crate) fn add_column(&mut self, column: &Column) -> Result<()> {
+        crate::check_name(&column.name)?;
         let invalid = |message| Err(ErrorKind::InvalidTableDefinition.error(message));
         match self.column(&column.name) {
             Some(at) if self.columns[at] == *column => Ok(()),

@@ -36,10 +36,16 @@ pub use problem::{Problem, Severity};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };
-pub use rows::{EncodedRows, Rows, Tag, TagColumn};
+pub use rows::{
+    CUT_WRITE_BYTES, DISTINCT_TAG_BYTES, EncodedRows, MAX_TAG_BYTES, MAX_WRITE_BYTES, Rows, Tag,
+    TagColumn, row_too_large,
+};
 pub use sharding::{ShardKey, ShardMap};
 pub use stamp::Stamp;
-pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableChanges, TableDefinition};
+pub use table::{
+    Column, ColumnRole, ColumnType, Layout, MAX_NAME_BYTES, Table, TableChanges, TableDefinition,
+    check_name,
+};
 pub use tag_test::{Evaluator, TagTest};
 pub use untrusted::{decode_untrusted, is_decoding_untrusted};
 pub use user::{Client, FIRST_USER, Protocol, Role, Secret, UserId, Verifier};

@@ -10,6 +10,17 @@ use crate::stamp::micros;
 use crate::{Error, ErrorKind, Result, ShardKey, Tag, TimeRange};
 
 pub(crate) const MAX_COLUMNS: usize = 256;
+/// The longest name of a table, a column or anything else.
+pub const MAX_NAME_BYTES: usize = 255;
+
+/// Refuses a name that is too long. PostgreSQL would shorten it, so that two could become one.
+pub fn check_name(name: &str) -> Result<()> {
+    if name.len() <= MAX_NAME_BYTES {
+        return Ok(());
+    }
+    let message = format!("a name has at most {MAX_NAME_BYTES} bytes, and this has {}", name.len());
+    Err(ErrorKind::TooLarge.error(message))
+}
 const MAX_SHARDS: u32 = 1024;
 const MAX_LAYOUTS: usize = 3;
 const MIN_GRAIN: Duration = Duration::from_millis(1);
@@ -192,6 +203,9 @@ impl Table {
     /// Checks a definition, and fills in what it left out.
     pub fn new(definition: TableDefinition) -> Result<Self> {
         let TableDefinition { name, columns, .. } = &definition;
+        check_name(name)?;
+        columns.iter().try_for_each(|column| check_name(&column.name))?;
+        definition.layouts.iter().try_for_each(|layout| check_name(&layout.0))?;
         if columns.len() > MAX_COLUMNS {
             return Err(invalid(format!("a table has at most {MAX_COLUMNS} columns")));
         }

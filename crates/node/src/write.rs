@@ -14,7 +14,6 @@ use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expir
 use trefoil_model::{EncodedRows, ErrorKind, Result, Rows, Stamp, TableId, TimeRange, WriteId};
 
 use crate::catalog::client::CatalogClient;
-use crate::net::call::MAX_MESSAGE_BYTES;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
 use crate::replica::delete::LogDelete;
 use crate::replica::lead::Save;
@@ -150,9 +149,6 @@ fn encode(entry: &TableEntry, rows: Rows, now: i64) -> Result<Vec<Part>> {
     let partitions = |window: i64| &entry.windows[&window].partitions;
     let write = |((window, shard), rows): ((i64, u32), Rows)| {
         let encoded = rows.encode()?;
-        if encoded.size() > MAX_MESSAGE_BYTES / 2 {
-            return Err(ErrorKind::TooLarge.error("the statement's rows are too large for the log"));
-        }
         let partition = partitions(window)[shard as usize].clone();
         let may_be_repeats = may_be_repeats(&rows, now);
         Ok(Part { partition, count: rows.len(), rows: encoded, may_be_repeats })

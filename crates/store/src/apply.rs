@@ -17,6 +17,9 @@ use crate::rowset::{Life, RowSet};
 use crate::version::Version;
 use crate::writers::Writers;
 
+/// Joining copies both chunks, so those with more text than this are not small.
+const MAX_JOINED_TEXT: usize = 1 << 20;
+
 /// The rows of one statement that fall in one partition: one log entry, all or nothing.
 #[derive(Clone, Debug)]
 pub struct Write {
@@ -126,6 +129,7 @@ impl Applier {
     fn join_small(&self, version: &Version, change: &mut Change, block_rows: usize) -> Result<()> {
         if let ([chunk], [.., last]) = (&mut change.chunks[..], &version.buffer[self.frozen..])
             && last.data.len() + chunk.len() <= block_rows / 4
+            && last.data.text_bytes() + chunk.text_bytes() <= MAX_JOINED_TEXT
         {
             let mut last = last.clone();
             let at = version.buffer.len() - 1;
@@ -164,6 +168,13 @@ impl Change {
 }
 
 impl View {
+    /// About how much more memory the replica's series would take with those of `rows`.
+    pub fn growth_of_series(&self, rows: &Rows) -> Result<u64> {
+        let version = &self.0.awake()?;
+        check_shape(&version.table, rows)?;
+        Ok(version.dictionary.growth(rows))
+    }
+
     /// Whether writing `rows` now would change nothing. It takes as long as applying them would if
     /// so, and next to no time if their last is new.
     pub fn holds(&self, rows: &Rows) -> Result<bool> {

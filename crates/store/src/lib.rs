@@ -70,3 +70,4 @@ pub use replica::Replica;
 pub use salvage::Damage;
 pub use scan::{Morsel, View};
 pub use segment::{Price, Reads};
+pub use series::written_series_bytes;

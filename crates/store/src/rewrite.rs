@@ -31,6 +31,10 @@ use crate::version::Version;
 /// The share of the largest segment that a plot should be, and the blocks that it always may be.
 const PLOT_SHARE: usize = 128;
 const LEAST_PLOT_BLOCKS: usize = 4;
+/// Unless those blocks would take more than this.
+const LEAST_PLOT_BYTES: usize = 8 << 20;
+/// The share of the largest segment that the summaries of its series may take while they are added up.
+const CENSUS_SHARE: usize = 16;
 /// A plot of another order's rows has some in most of their blocks, so there must be fewer plots.
 const FOREIGN_PLOTS: usize = 8;
 
@@ -150,24 +154,33 @@ impl Rewriter<'_> {
         let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
         let tiers = (&types[..], &COHORT_PERIODS[..]);
         let muster = Muster::new((dictionary, &ranking), &ranks.series, (time, rows), tiers);
+        let room = self.options.segment_bytes / CENSUS_SHARE;
         let mut writer =
-            Writer::create(self.directory, outline, muster, dictionary, blank.clone())?;
+            Writer::create(self.directory, outline, muster, dictionary, blank.clone(), room)?;
 
         let is_foreign =
             inputs.segments.iter().any(|it| it.data.index.layout.order != layout.order);
         let plot_bytes = self.options.segment_bytes / PLOT_SHARE;
         let plot_bytes = if is_foreign { plot_bytes * FOREIGN_PLOTS } else { plot_bytes };
+        let least_rows = (LEAST_PLOT_BLOCKS * block_rows).min(LEAST_PLOT_BYTES / inputs.row_bytes);
         let mut plots = Plots {
             rewriter: self,
             inputs,
             ranks: &ranks,
             grain,
-            plot_rows: (plot_bytes / inputs.row_bytes).max(LEAST_PLOT_BLOCKS * block_rows),
+            plot_rows: (plot_bytes / inputs.row_bytes).max(least_rows).max(1),
+            plot_bytes: plot_bytes.max(LEAST_PLOT_BYTES),
             rows: blank,
         };
-        plots.write(Plot { ranks: 0..ranks.series.len() as u32, time }, &mut writer)?;
-        drop(plots);
-        writer.finish(self.directory)
+        let all = Plot { ranks: 0..ranks.series.len() as u32, time };
+        plots.visit(all, &mut |rows, ranks| writer.append(rows, ranks))?;
+        plots.rows = plots.rows.emptied();
+        writer.finish(self.directory, |ranks, add| {
+            plots.visit(Plot { ranks, time }, &mut |rows, _| {
+                add(rows);
+                Ok(())
+            })
+        })
     }
 }
 
@@ -225,16 +238,23 @@ struct Plots<'a> {
     ranks: &'a Ranks,
     grain: i64,
     plot_rows: usize,
+    /// Some rows may be far longer than the average.
+    plot_bytes: usize,
     rows: RowSet,
 }
 
 impl Plots<'_> {
-    fn write(&mut self, plot: Plot, writer: &mut Writer) -> Result<()> {
+    /// Gives `take` the rows of a plot and their ranks, in order, and in parts that are small enough.
+    fn visit(
+        &mut self,
+        plot: Plot,
+        take: &mut impl FnMut(&RowSet, Range<u32>) -> Result<()>,
+    ) -> Result<()> {
         let halves = self.halve(&plot);
         if self.read(&plot, halves.is_some())? {
-            return writer.append(&self.rows, plot.ranks);
+            return take(&self.rows, plot.ranks);
         }
-        halves.into_iter().flatten().try_for_each(|half| self.write(half, writer))
+        halves.into_iter().flatten().try_for_each(|half| self.visit(half, take))
     }
 
     /// Two plots, the rows of the first of which all belong before those of the second.
@@ -272,7 +292,9 @@ impl Plots<'_> {
         if may_refuse && expected > self.plot_rows {
             return Ok(false);
         }
-        let is_too_large = |rows: &RowSet| may_refuse && rows.len() > 2 * self.plot_rows;
+        let is_too_large = |rows: &RowSet| {
+            may_refuse && (rows.len() > 2 * self.plot_rows || rows.bytes() > 2 * self.plot_bytes)
+        };
         let ids = &self.ranks.series[plot.ranks.start as usize..plot.ranks.end as usize];
         let series = (ids.len() < self.ranks.series.len())
             .then(|| Selection::of(self.ranks.of.len(), ids.to_vec()));

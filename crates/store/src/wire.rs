@@ -136,14 +136,19 @@ impl<'a> Cursor<'a> {
         self.unsigned().map(unzigzag)
     }
 
-    /// A length or a position. None is anywhere near 2^32.
+    /// A count or a position. None is anywhere near 2^32.
     #[inline]
     pub fn size(&mut self) -> Option<usize> {
         u32::try_from(self.unsigned()?).ok().map(|size| size as usize)
     }
 
+    /// The length of some bytes, which may be any that was written.
+    fn length(&mut self) -> Option<usize> {
+        usize::try_from(self.unsigned()?).ok()
+    }
+
     pub fn section(&mut self) -> Option<&'a [u8]> {
-        let len = self.size()?;
+        let len = self.length()?;
         self.bytes(len)
     }
 
@@ -154,7 +159,7 @@ impl<'a> Cursor<'a> {
 
     /// Steps over what [`put_compressed`] wrote, leaving the choice to expand it for later.
     pub fn compressed(&mut self) -> Option<Compressed<'a>> {
-        Some(Compressed { len: self.size()?, stored: self.section()? })
+        Some(Compressed { len: self.length()?, stored: self.section()? })
     }
 }
 
@@ -178,7 +183,7 @@ impl<'a> Compressed<'a> {
         let framed = zstd::zstd_safe::get_frame_content_size(self.stored).ok()??;
         (framed == self.len as u64).then_some(())?;
         scratch.clear();
-        scratch.reserve(self.len);
+        scratch.try_reserve(self.len).ok()?;
         let len = DECOMPRESSOR.with_borrow_mut(|d| d.decompress_to_buffer(self.stored, scratch));
         (len.ok()? == self.len).then_some(Cursor(scratch))
     }

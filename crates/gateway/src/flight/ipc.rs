@@ -1,21 +1,30 @@
 //! Decodes the Arrow messages of one upload.
 //!
 //! Arrow checks the arrays that it reads, but trusts the header that says where their buffers are
-//! and how far they inflate. Those are checked here first.
+//! and how far they inflate, and how long the arrays are. An array of nulls has no buffers, so it can
+//! claim any length for nothing. All that is checked here first, and so is that the types are few and flat.
 
 use std::collections::HashMap;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::convert::fb_to_schema;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
+use arrow::ipc::{CompressionType, Message};
 use arrow_flight::FlightData;
+use flatbuffers::VerifierOptions;
 use trefoil_model::{Error, ErrorKind, Result, decode_untrusted};
 use trefoil_query::session::off_the_reactor;
 
 use crate::{MAX_MESSAGE_BYTES, message_too_large};
+
+/// The most that a header may come to. Its parts can be shared, so its own length is no bound.
+const MAX_HEADER_BYTES: usize = 8 << 20;
+/// An array may have so many values however short its message is, since nulls take no bytes.
+const FREE_VALUES: usize = 1 << 12;
 
 pub(super) enum Decoded {
     Schema(SchemaRef),
@@ -35,6 +44,16 @@ pub(super) struct Decoder {
 }
 
 impl Decoder {
+    /// About the memory that it will hold once it has decoded `data`.
+    pub fn bytes_with(&self, data: &FlightData) -> usize {
+        let inflated = |message: Message| {
+            let dictionary = message.header_as_dictionary_batch().and_then(|it| it.data());
+            size(dictionary.or(message.header_as_record_batch())?, &data.data_body).ok()
+        };
+        let dictionaries: usize = self.dictionary_bytes.values().sum();
+        dictionaries + header(&data.data_header).ok().and_then(inflated).unwrap_or(0)
+    }
+
     /// After an error, the decoder must not be used again.
     pub fn decode(&mut self, data: FlightData) -> Result<Decoded> {
         decode_untrusted(|| self.decode_trustingly(data))
@@ -46,22 +65,29 @@ impl Decoder {
         if data.data_header.is_empty() {
             return Ok(Decoded::Nothing);
         }
-        let message = arrow::ipc::root_as_message(&data.data_header).map_err(malformed)?;
+        let message = header(&data.data_header)?;
         let (body, version) = (Buffer::from(data.data_body), message.version());
         let Some(schema) = &self.schema else {
             let schema = message.header_as_schema().ok_or_else(|| malformed("it has no schema"))?;
-            return Ok(Decoded::Schema(self.schema.insert(Arc::new(fb_to_schema(schema))).clone()));
+            let schema = Arc::new(fb_to_schema(schema));
+            if let Some(field) = schema.fields().iter().find(|it| !is_supported(it.data_type())) {
+                let name = trefoil_query::session::literal::excerpt(field.name().as_bytes());
+                let message = format!("column \"{name}\" is of a type that SQL lacks");
+                return Err(ErrorKind::Unsupported.error(message));
+            }
+            return Ok(Decoded::Schema(self.schema.insert(schema).clone()));
         };
 
         if let Some(dictionary) = message.header_as_dictionary_batch() {
-            let bytes =
-                size(dictionary.data().ok_or_else(|| malformed("a dictionary is empty"))?, &body)?;
+            let values = dictionary.data().ok_or_else(|| malformed("a dictionary is empty"))?;
+            let bytes = checked_size(values, &body)?;
             let held = self.dictionary_bytes.entry(dictionary.id()).or_default();
             *held = if dictionary.isDelta() { *held + bytes } else { bytes };
+            // A delta makes a new copy of the whole, and earlier batches keep the old one.
+            self.unreported += *held;
             if self.dictionary_bytes.values().sum::<usize>() > MAX_MESSAGE_BYTES {
                 return Err(message_too_large().context("the dictionaries together"));
             }
-            self.unreported += bytes;
             let read =
                 || read_dictionary(&body, dictionary, schema, &mut self.dictionaries, &version);
             return off_the_reactor(bytes / 16, read).map(|()| Decoded::Nothing).map_err(malformed);
@@ -69,7 +95,7 @@ impl Decoder {
 
         let batch =
             message.header_as_record_batch().ok_or_else(|| malformed("expected a batch"))?;
-        let bytes = size(batch, &body)?;
+        let bytes = checked_size(batch, &body)?;
         // A row takes at least a byte, unless it is one of parameters that are all null.
         if !usize::try_from(batch.length()).is_ok_and(|rows| rows <= bytes.max(1)) {
             return Err(malformed("a batch has more rows than bytes"));
@@ -81,24 +107,77 @@ impl Decoder {
     }
 }
 
+fn header(bytes: &[u8]) -> Result<Message<'_>> {
+    let limits = VerifierOptions { max_apparent_size: MAX_HEADER_BYTES, ..Default::default() };
+    arrow::ipc::root_as_message_with_opts(&limits, bytes).map_err(malformed)
+}
+
+/// Whether it is that of a column or of a parameter: a plain value, or an array of them. In other nested
+/// types, a value may stand for any number of values.
+fn is_supported(ty: &DataType) -> bool {
+    let is_plain = |ty: &DataType| {
+        !ty.is_nested() && !matches!(ty, DataType::Dictionary(..) | DataType::RunEndEncoded(..))
+    };
+    match ty {
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            is_supported(item.data_type())
+        }
+        DataType::Dictionary(_, values) => is_plain(values),
+        other => is_plain(other),
+    }
+}
+
+/// A batch's [`size`], if its buffers and the lengths of its arrays bear that out.
+fn checked_size(batch: arrow::ipc::RecordBatch, body: &[u8]) -> Result<usize> {
+    let bytes = size(batch, body)?;
+    // A value takes at least a bit.
+    let fits = |length| usize::try_from(length).is_ok_and(|it| it <= FREE_VALUES.max(8 * bytes));
+    let mut lengths = batch.nodes().into_iter().flatten().map(|node| node.length());
+    if !fits(batch.length()) || !lengths.all(fits) {
+        return Err(malformed("an array has more values than its message has bits"));
+    }
+    // Arrow inflates LZ4 to its end, whatever length was announced.
+    if batch.compression().is_some_and(|it| it.codec() == CompressionType::LZ4_FRAME) {
+        for (length, packed) in buffers(batch, body).flatten() {
+            let Some(packed) = packed else { continue };
+            let mut inflated = lz4_flex::frame::FrameDecoder::new(packed).take(length as u64 + 1);
+            let found = off_the_reactor(length / 16, || io::copy(&mut inflated, &mut io::sink()));
+            if found.map_err(malformed)? != length as u64 {
+                return Err(malformed("a buffer does not inflate to its length"));
+            }
+        }
+    }
+    Ok(bytes)
+}
+
 /// The bytes of a batch's buffers once they are inflated, which must all lie within `body`.
 fn size(batch: arrow::ipc::RecordBatch, body: &[u8]) -> Result<usize> {
-    let inflated = |buffer: &arrow::ipc::Buffer| {
-        let from = body.get(usize::try_from(buffer.offset()).ok()?..)?;
-        let bytes = from.get(..usize::try_from(buffer.length()).ok()?)?;
-        if batch.compression().is_none() || bytes.is_empty() {
-            return Some(bytes.len());
-        }
-        // A compressed buffer begins with its full length, or -1 if it was left as it is.
-        Some(usize::try_from(i64::from_le_bytes(*bytes.first_chunk()?)).unwrap_or(bytes.len()))
-    };
     let mut total = 0usize;
-    for buffer in batch.buffers().into_iter().flatten() {
-        let bytes =
-            inflated(buffer).ok_or_else(|| malformed("a buffer lies outside its message"))?;
+    for buffer in buffers(batch, body) {
+        let (bytes, _) = buffer.ok_or_else(|| malformed("a buffer lies outside its message"))?;
         total = total.saturating_add(bytes);
     }
     if total > MAX_MESSAGE_BYTES { Err(message_too_large()) } else { Ok(total.max(body.len())) }
+}
+
+/// The full length of each buffer that lies within `body`, and its bytes if they are compressed.
+fn buffers<'a>(
+    batch: arrow::ipc::RecordBatch<'a>,
+    body: &'a [u8],
+) -> impl Iterator<Item = Option<(usize, Option<&'a [u8]>)>> {
+    batch.buffers().into_iter().flatten().map(move |buffer| {
+        let from = body.get(usize::try_from(buffer.offset()).ok()?..)?;
+        let bytes = from.get(..usize::try_from(buffer.length()).ok()?)?;
+        if batch.compression().is_none() || bytes.is_empty() {
+            return Some((bytes.len(), None));
+        }
+        // A compressed buffer begins with its full length, or -1 if it was left as it is.
+        let (length, packed) = bytes.split_first_chunk()?;
+        Some(match usize::try_from(i64::from_le_bytes(*length)) {
+            Ok(length) => (length, (length > 0).then_some(packed)),
+            Err(_) => (bytes.len(), None),
+        })
+    })
 }
 
 fn malformed(fault: impl std::fmt::Display) -> Error {
@@ -107,10 +186,60 @@ fn malformed(fault: impl std::fmt::Display) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::Int64Array;
+    use arrow::array::{DictionaryArray, Int64Array, LargeListArray, NullArray, RunArray};
+    use arrow::buffer::OffsetBuffer;
+    use arrow::datatypes::Field;
+    use arrow::ipc::writer::IpcWriteOptions;
+    use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
     use arrow_flight::utils::batches_to_flight_data;
+    use futures::TryStreamExt;
 
     use super::*;
+
+    fn messages(column: ArrayRef, compression: Option<CompressionType>) -> Vec<FlightData> {
+        let batch = RecordBatch::try_from_iter([("c", column)]).unwrap();
+        let messages = FlightDataEncoderBuilder::new()
+            .with_dictionary_handling(DictionaryHandling::Resend)
+            .with_options(IpcWriteOptions::default().try_with_compression(compression).unwrap())
+            .build(futures::stream::iter([Ok(batch)]));
+        futures::executor::block_on(messages.try_collect()).unwrap()
+    }
+
+    fn decode(messages: Vec<FlightData>) -> Result<()> {
+        let mut decoder = Decoder::default();
+        messages.into_iter().try_for_each(|message| decoder.decode(message).map(drop))
+    }
+
+    #[test]
+    fn no_array_is_longer_than_its_bytes_allow_however_deep_it_lies() {
+        let list = |values: ArrayRef| -> ArrayRef {
+            let item = Arc::new(Field::new_list_field(values.data_type().clone(), true));
+            let offsets = OffsetBuffer::from_lengths([values.len()]);
+            Arc::new(LargeListArray::new(item, offsets, values, None))
+        };
+        let coded = |values| Arc::new(DictionaryArray::new(Int64Array::from(vec![0]), values));
+        for (nulls, is_taken) in [(100, true), (1 << 40, false)] {
+            let nulls = || Arc::new(NullArray::new(nulls));
+            for column in [list(nulls()), list(list(nulls())), coded(nulls()), list(coded(nulls()))]
+            {
+                assert_eq!(decode(messages(column, None)).is_ok(), is_taken);
+            }
+        }
+        let runs = RunArray::try_new(&Int64Array::from(vec![1 << 40]), &NullArray::new(1)).unwrap();
+        assert!(decode(messages(list(Arc::new(runs)), None)).is_err());
+    }
+
+    #[test]
+    fn a_buffer_is_not_inflated_beyond_the_length_that_it_announces() {
+        let column = Arc::new(Int64Array::from(vec![0; 100_000]));
+        let mut sent = messages(column, Some(CompressionType::LZ4_FRAME));
+        assert_eq!(decode(sent.clone()), Ok(()));
+        let mut body = sent[1].data_body.to_vec();
+        let at = body.windows(8).position(|it| it == 800_000i64.to_le_bytes()).unwrap();
+        body[at..at + 8].copy_from_slice(&100_000i64.to_le_bytes());
+        sent[1].data_body = body.into();
+        assert!(decode(sent).unwrap_err().message.contains("does not inflate to its length"));
+    }
 
     #[test]
     fn a_batch_that_is_cut_short_is_an_error() {

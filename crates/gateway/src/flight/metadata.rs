@@ -95,6 +95,7 @@ pub(super) async fn answer(session: &Session, command: Command) -> Result<Record
             builder.build()
         }
         Command::CommandGetDbSchemas(command) => {
+            check_pattern(&command.db_schema_filter_pattern)?;
             let mut builder = command.into_builder();
             builder.append(CATALOG, SCHEMA);
             builder.build()
@@ -105,6 +106,8 @@ pub(super) async fn answer(session: &Session, command: Command) -> Result<Record
             builder.build()
         }
         Command::CommandGetTables(command) => {
+            check_pattern(&command.db_schema_filter_pattern)?;
+            check_pattern(&command.table_name_filter_pattern)?;
             let mut builder = command.into_builder();
             let mut append = |table: &Arc<Table>| {
                 builder.append(CATALOG, SCHEMA, &table.name, TABLE_TYPE, &described(table))
@@ -122,6 +125,16 @@ pub(super) async fn answer(session: &Session, command: Command) -> Result<Record
         }
     };
     batch.map_err(|error| ErrorKind::InvalidParameter.error(error.to_string()))
+}
+
+/// A pattern is compiled in the node, into hundreds of times its size.
+fn check_pattern(pattern: &Option<String>) -> Result<()> {
+    /// Room for the longest name with every character escaped.
+    const MAX_BYTES: usize = 2 * trefoil_model::MAX_NAME_BYTES;
+    if pattern.as_ref().is_some_and(|pattern| pattern.len() > MAX_BYTES) {
+        return Err(ErrorKind::TooLarge.error(format!("a pattern has at most {MAX_BYTES} bytes")));
+    }
+    Ok(())
 }
 
 /// Whether a catalog and a schema that a client has given, or left out, are ours.

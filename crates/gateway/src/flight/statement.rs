@@ -7,24 +7,27 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use arrow_flight::FlightData;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{Stream, TryStreamExt, stream};
 use prost::Message;
-use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::{Statement, number_placeholders};
+use prost::encoding::{DecodeContext, decode_key, skip_field};
+use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_query::session::{Statement, expanded_bytes, number_placeholders};
 use trefoil_query::{Answer, Session};
 
 use super::ipc::{Decoded, Decoder};
 use super::results::{answer_schema, portable_type};
 use crate::standalone::{self, Effect, Repeated};
-use crate::{supervise, unless_silent};
+use crate::{MAX_MESSAGE_BYTES, message_too_large, supervise, unless_silent};
 
 /// A handle comes back twice in one reply, and clients take 4 MiB by default.
 const MAX_BOUND_BYTES: usize = 1 << 20;
+/// The most values in the arrays of one row of parameters, which are cast in the node.
+const MAX_ARRAY_VALUES: usize = 1 << 20;
 
 #[derive(Message)]
 pub(super) struct Handle {
@@ -41,8 +44,18 @@ impl Handle {
     }
 
     pub fn from_bytes(bytes: Bytes) -> Result<Self> {
-        Self::decode(bytes)
-            .map_err(|_| ErrorKind::Protocol.error("the statement's handle is not one of ours"))
+        let foreign = |_| ErrorKind::Protocol.error("the statement's handle is not one of ours");
+        // An empty message takes two bytes here and a hundred in memory, so they are counted first.
+        let (mut rest, mut bound) = (bytes.clone(), 0);
+        while !rest.is_empty() {
+            let ((tag, kind), before) = (decode_key(&mut rest).map_err(foreign)?, rest.len());
+            skip_field(kind, tag, &mut rest, DecodeContext::default()).map_err(foreign)?;
+            bound += if tag == 1 { 0 } else { size_of::<FlightData>() + before - rest.len() };
+            if bound > 2 * MAX_BOUND_BYTES {
+                return Err(parameters_too_large());
+            }
+        }
+        Self::decode(bytes).map_err(foreign)
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -61,8 +74,7 @@ impl Handle {
             let message = FlightData { flight_descriptor: None, ..message };
             bytes += size_of::<FlightData>() + message.encoded_len();
             if bytes > MAX_BOUND_BYTES {
-                let error = ErrorKind::TooLarge.error("a query's parameters take over 1 MiB");
-                return Err(error.with_hint("Send many rows as an update, or by bulk ingest."));
+                return Err(parameters_too_large());
             }
             parameters.push(message);
         }
@@ -154,7 +166,49 @@ fn parameter_type(ty: &DataType) -> DataType {
     }
 }
 
+fn parameters_too_large() -> Error {
+    let error = ErrorKind::TooLarge.error("a query's parameters take over 1 MiB");
+    error.with_hint("Send many rows as an update, or by bulk ingest.")
+}
+
+/// The values in some arrays, at every depth.
+fn count_values(array: &ArrayRef) -> usize {
+    let between = |values: &ArrayRef, first, end| count_values(&values.slice(first, end - first));
+    let below = match array.data_type() {
+        DataType::List(_) => {
+            let (list, ends) = (array.as_list::<i32>(), array.as_list::<i32>().offsets());
+            between(list.values(), ends[0] as usize, ends[array.len()] as usize)
+        }
+        DataType::LargeList(_) => {
+            let (list, ends) = (array.as_list::<i64>(), array.as_list::<i64>().offsets());
+            between(list.values(), ends[0] as usize, ends[array.len()] as usize)
+        }
+        DataType::FixedSizeList(..) => count_values(array.as_fixed_size_list().values()),
+        _ => 0,
+    };
+    array.len() + below
+}
+
+/// Refuses a row of parameters that is small only as it was sent.
+fn check_size(batch: &RecordBatch, row: usize) -> Result<()> {
+    let (mut values, mut bytes) = (0, 0usize);
+    let arrays = batch.columns().iter().filter(|it| it.data_type().is_nested());
+    for array in arrays.map(|it| it.slice(row, 1)) {
+        values += count_values(&array);
+        if values > MAX_ARRAY_VALUES {
+            let message = format!("the parameters' arrays have over {MAX_ARRAY_VALUES} values");
+            return Err(ErrorKind::TooLarge.error(message));
+        }
+        bytes = bytes.saturating_add(expanded_bytes(&array));
+        if bytes > MAX_MESSAGE_BYTES {
+            return Err(message_too_large().context("with its arrays written out"));
+        }
+    }
+    Ok(())
+}
+
 fn values(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
+    check_size(batch, row)?;
     let value = |(at, array)| {
         let unsupported = |_| {
             ErrorKind::Unsupported

@@ -7,6 +7,7 @@ use futures::{Stream, TryStreamExt};
 use tonic::Status;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::Session;
+use trefoil_query::session::Ingest;
 
 use super::ipc::{Decoded, Decoder};
 use crate::unless_silent;
@@ -19,6 +20,9 @@ pub(super) async fn save(
 ) -> Result<usize> {
     let (mut messages, mut decoder, mut ingest) = (pin!(messages), Decoder::default(), None);
     while let Some(data) = unless_silent(messages.try_next()).await?.map_err(broken)? {
+        if let Some(ingest) = &mut ingest {
+            Ingest::make_room(ingest, decoder.bytes_with(&data)).await?;
+        }
         match (decoder.decode(data)?, &mut ingest) {
             (Decoded::Schema(schema), _) => ingest = Some(session.ingest(table, &schema).await?),
             (Decoded::Batch(batch, bytes), Some(ingest)) => ingest.append(&batch, bytes).await?,

@@ -23,12 +23,15 @@ use crate::{Error, ErrorKind, Result, decode_untrusted};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedRows {
     hash: u64,
+    decoded_bytes: usize,
     bytes: Bytes,
 }
 
 impl Rows {
-    /// Encodes the rows for the log.
+    /// Encodes the rows for the log. Every write passes here, so this refuses one that is more than a
+    /// replica can be asked to apply. That also keeps the plain form far below the 4 GiB that LZ4 can count.
     pub fn encode(&self) -> Result<EncodedRows> {
+        let decoded_bytes = self.checked_bytes()?;
         let narrow = |array: &ArrayRef| {
             let doubles = array.as_primitive_opt::<Float64Type>();
             narrow::put(doubles.filter(|_| array.null_count() == 0)?.values())
@@ -52,7 +55,7 @@ impl Rows {
         let mut bytes = Vec::with_capacity(parts.map(|part| part.len() + 16).sum());
         put(&mut bytes, &(packed, narrow));
         let bytes = Bytes::from(bytes);
-        Ok(EncodedRows { hash: xxh3_64(&bytes), bytes })
+        Ok(EncodedRows { hash: xxh3_64(&bytes), decoded_bytes, bytes })
     }
 }
 
@@ -60,6 +63,11 @@ impl EncodedRows {
     /// The encoded size in bytes.
     pub fn size(&self) -> usize {
         self.bytes.len()
+    }
+
+    /// What the rows [take in memory](Rows::bytes).
+    pub fn decoded_bytes(&self) -> usize {
+        self.decoded_bytes
     }
 
     /// Fails if the bytes are not the ones that were encoded.
@@ -114,12 +122,19 @@ fn encode_values(values: Vec<&ArrayRef>) -> arrow::error::Result<Vec<u8>> {
     if values.is_empty() {
         return Ok(Vec::new());
     }
-    let batch = RecordBatch::try_from_iter(values.into_iter().map(|array| ("", array.clone())))?;
+    let batch = RecordBatch::try_from_iter(values.into_iter().map(|array| ("", compacted(array))))?;
     // Else the stream's last few bytes would double its buffer.
     let room = Vec::with_capacity(batch.get_array_memory_size() + batch.num_rows() + 1024);
     let mut writer = StreamWriter::try_new(room, &batch.schema())?;
     writer.write(&batch)?;
     writer.into_inner()
+}
+
+/// Views may have come with buffers of any size, which the stream would carry whole.
+fn compacted(array: &ArrayRef) -> ArrayRef {
+    let Some(texts) = array.as_string_view_opt() else { return array.clone() };
+    let held: usize = texts.data_buffers().iter().map(|buffer| buffer.len()).sum();
+    if held > texts.total_buffer_bytes_used() { Arc::new(texts.gc()) } else { array.clone() }
 }
 
 fn decode_values(bytes: &[u8]) -> arrow::error::Result<Vec<ArrayRef>> {
@@ -146,7 +161,8 @@ mod tests {
             Rows { times: vec![5, 6, 9], tags: vec![tag.clone()], values }.encode().unwrap().bytes
         });
         trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {
-            EncodedRows { hash: xxh3_64(bytes), bytes: bytes.to_vec().into() }.decode()
+            EncodedRows { hash: xxh3_64(bytes), decoded_bytes: 0, bytes: bytes.to_vec().into() }
+                .decode()
         });
     }
 }

@@ -6,6 +6,7 @@
 mod encode;
 mod import;
 mod narrow;
+mod size;
 mod split;
 mod steps;
 
@@ -15,6 +16,9 @@ use arrow::array::ArrayRef;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use encode::EncodedRows;
+pub use size::{
+    CUT_WRITE_BYTES, DISTINCT_TAG_BYTES, MAX_TAG_BYTES, MAX_WRITE_BYTES, row_too_large,
+};
 
 /// The value of a tag. Text orders by its bytes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

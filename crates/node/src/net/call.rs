@@ -18,9 +18,6 @@ use trefoil_wire::{Broken, Caller, Service};
 
 use super::lane::Lane;
 
-/// The largest call or packet: a whole statement's rows in one partition, with room to spare.
-pub(crate) const MAX_MESSAGE_BYTES: usize = 256 << 20;
-
 /// A request that one node can make of another.
 pub(crate) trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;

@@ -19,9 +19,20 @@ use crate::net::leaders::why_stopped;
 use crate::threads::blocking;
 
 const READ_BYTES: usize = 4 << 20;
+/// So many bytes of rows are applied before the buffer is looked at again. A larger write waits for
+/// its [turn](super::buffers::Buffers::turn).
+const APPLY_BYTES: usize = 4 << 20;
+/// A replica that cannot flush must not keep the others from their turns.
+const LONGEST_TURN: Duration = Duration::from_secs(30);
 /// A marked view pins files, so one that nobody comes for is let go.
 const MARKS_KEPT: usize = 16;
 const MARKS_KEPT_FOR: Duration = Duration::from_secs(60);
+
+/// An entry that cannot simply be applied.
+enum Obstacle {
+    Installation(Installation),
+    LargeWrite,
+}
 
 impl Replica {
     /// Applies committed entries for as long as the store can take them. For a crew's thread.
@@ -31,6 +42,7 @@ impl Replica {
         let mut backoff = Backoff::default();
         let mut delay = Delay::default();
         let mut salvager = Salvager::default();
+        let mut turn = None;
         loop {
             let now = status.borrow_and_update().clone();
             flushes.mark_unchanged();
@@ -41,6 +53,7 @@ impl Replica {
             if self.awaits_flush.swap(is_full, Ordering::Relaxed) != is_full {
                 self.progress.send_modify(|_| {});
             }
+            turn.take_if(|_| !is_full || self.is_condemned() || self.store.poison().is_some());
             let outcome = if self.is_condemned() {
                 // What looks like damage may be a file of another version, which must be left alone.
                 let dir = self.store.dir().to_owned();
@@ -59,15 +72,27 @@ impl Replica {
                 self.copy_checkpoint(at_least, workshop).await
             } else if applied < now.committed && !is_full {
                 let last = delay.wait(workshop, applied, now.committed).await;
-                let replica = self.clone();
-                match in_place(move || replica.apply_some(last)).await {
-                    Ok(Some(installation)) => self.install_backup(installation, workshop).await,
+                let apply = |has_turn| {
+                    let replica = self.clone();
+                    in_place(move || replica.apply_some(last, has_turn))
+                };
+                let mut outcome = apply(false).await;
+                if let Ok(Some(Obstacle::LargeWrite)) = outcome {
+                    turn = Some(workshop.buffers.turn().await);
+                    outcome = if self.is_condemned() { Ok(None) } else { apply(true).await };
+                }
+                match outcome {
+                    Ok(Some(Obstacle::Installation(it))) => self.install_backup(it, workshop).await,
                     outcome => outcome.map(drop),
                 }
             } else {
                 tokio::select! {
                     changed = status.changed() => changed.map_err(|_| why_stopped(&self.group)),
                     _ = flushes.changed() => Ok(()),
+                    () = tokio::time::sleep(LONGEST_TURN), if turn.is_some() => {
+                        turn = None;
+                        Ok(())
+                    }
                     () = self.condemned.notified() => Ok(()),
                 }
             };
@@ -75,8 +100,9 @@ impl Replica {
         }
     }
 
-    /// Stops at an entry that takes too long for this thread, and returns it.
-    fn apply_some(&self, last: LogIndex) -> Result<Option<Installation>> {
+    /// Stops at an entry that takes too long for this thread, or too much memory without a turn.
+    fn apply_some(&self, last: LogIndex, has_turn: bool) -> Result<Option<Obstacle>> {
+        let mut bytes = 0;
         let next = LogIndex(self.store.applied().index.0 + 1);
         let entries = self.group.read(next, READ_BYTES)?;
         for entry in entries.into_iter().take_while(|entry| entry.position.index <= last) {
@@ -85,13 +111,22 @@ impl Replica {
             if let Some(Command::Install { stamp, content }) = command
                 && self.store.view().is_unwritten()
             {
-                return Ok(Some(Installation { position, stamp, content }));
+                return Ok(Some(Obstacle::Installation(Installation { position, stamp, content })));
+            }
+            if let Some(Command::Write { rows, .. }) = &command {
+                if rows.decoded_bytes() > APPLY_BYTES && !has_turn {
+                    return Ok((bytes == 0).then_some(Obstacle::LargeWrite));
+                }
+                bytes += rows.decoded_bytes();
             }
             let written = self.apply(position, command).map_err(at_entry)?;
             self.progress.send_modify(|progress| {
                 progress.applied = entry.position;
                 progress.last_write = written.unwrap_or(progress.last_write);
             });
+            if bytes > APPLY_BYTES {
+                break;
+            }
         }
         Ok(None)
     }

@@ -23,7 +23,7 @@ use trefoil_catalog::{Phase, table_was_dropped, window_has_expired};
 use trefoil_log::Failure;
 use trefoil_model::{EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Stamp, Term, WriteId};
 
-use super::host::Host;
+use super::host::{Host, Workshop};
 use super::{Command, Replica};
 use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
@@ -38,6 +38,8 @@ const UNAPPLIED_BYTES: usize = 8 << 20;
 /// pass those that wait, and have little to wait for once they are in the log.
 const LARGE_WRITE: usize = 256 << 10;
 const UNAPPLIED_LARGE_BYTES: usize = 2 << 20;
+/// A write counts as at least this share of its decoded size, however well it is compressed.
+const DECODED_SHARE: usize = 16;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// Once to find the partition sealed, once more after reopening it, and one to spare.
@@ -121,7 +123,7 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
             true => replica.unless_held(save.rows, &host.workshop).await,
             false => save.rows,
         };
-        replica.save(save.id, rows).await
+        replica.save(save.id, rows, &host.workshop).await
     });
     handlers.serve(host, |host, Mark(partition)| async move {
         let group = &host.member_of(partition)?.group;
@@ -190,19 +192,27 @@ impl Inbox {
 }
 
 impl Replica {
-    async fn save(self: Arc<Self>, id: WriteId, rows: EncodedRows) -> Result<(), Rebuff> {
+    async fn save(
+        self: Arc<Self>,
+        id: WriteId,
+        rows: EncodedRows,
+        workshop: &Workshop,
+    ) -> Result<(), Rebuff> {
         // Damaged rows would stop every replica that tried to apply them.
         rows.check().map_err(Rebuff::Refused)?;
-        let allowance = match rows.size() < LARGE_WRITE {
+        let size = rows.size().max(rows.decoded_bytes() / DECODED_SHARE);
+        let allowance = match size < LARGE_WRITE {
             true => &self.inbox.unapplied_bytes,
             false => &self.inbox.unapplied_large_bytes,
         };
-        let size = rows.size().min(UNAPPLIED_LARGE_BYTES) as u32;
+        let size = size.min(UNAPPLIED_LARGE_BYTES) as u32;
         let admission = allowance.clone().acquire_many_owned(size);
         let Ok(Ok(share)) = tokio::time::timeout(ADMISSION_TIMEOUT, admission).await else {
             let full = format!("partition {} cannot keep up with its writes", self.id);
             return Err(Rebuff::Refused(ErrorKind::Overloaded.error(full)));
         };
+        // Only now, when the large writes before it have been applied.
+        self.check_cardinality(&rows, workshop).await.map_err(Rebuff::Refused)?;
 
         let index = self.append(Payload::Rows(id, rows)).await?;
         self.inbox.shares.lock().push((index, share));

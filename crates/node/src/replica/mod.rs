@@ -24,6 +24,7 @@ mod apply;
 mod arrears;
 pub(crate) mod backup;
 mod buffers;
+mod cardinality;
 pub(crate) mod damage;
 mod delay;
 pub(crate) mod delete;

@@ -37,7 +37,8 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use trefoil_model::Filter;
 
 pub(crate) use self::expression::{Footprint, is_fixed};
-pub(crate) use self::text::{constant_bytes, expanded_bytes, widest_row};
+pub use self::text::expanded_bytes;
+pub(crate) use self::text::{constant_bytes, widest_row};
 use crate::leaf::ScanExec;
 
 /// Protobuf decodes at most a hundred nested messages. An operator takes two, an expression three.

@@ -10,7 +10,7 @@ const MAX_PATTERN_BYTES: usize = 1024;
 const MAX_POSITIONS: usize = 256;
 
 /// The bytes that a column's values would take if none shared its text with another.
-pub(crate) fn expanded_bytes(column: &ArrayRef) -> usize {
+pub fn expanded_bytes(column: &ArrayRef) -> usize {
     let rows = column.len();
     let between = |values: &ArrayRef, first: usize, end: usize| {
         expanded_bytes(&values.slice(first, end - first))

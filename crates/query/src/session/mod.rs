@@ -27,6 +27,7 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use trefoil_catalog::{Change, EventKind};
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Table};
 
+pub use crate::bounded::expanded_bytes;
 use rights::Access;
 pub(crate) use rights::require;
 use sql::{Command, Target, Values};

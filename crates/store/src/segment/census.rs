@@ -9,6 +9,7 @@ use trefoil_model::ColumnType;
 use super::page::{self, PAGE_RANKS};
 use super::{Periods, Summary};
 use crate::cells::Cells;
+use crate::rowset::RowSet;
 
 /// The values of a block, ready to be added up.
 pub struct Values<'a>(Vec<(&'a Cells, Option<Splitter>)>);
@@ -74,6 +75,19 @@ impl Census {
             (ty, vec![Summary::default(); if ty == ColumnType::Text { 0 } else { places }])
         };
         Self { periods, ranks, rows: vec![0; places], columns: types.iter().map(column).collect() }
+    }
+
+    /// The memory that each rank takes in one of these periods and so many columns.
+    pub fn bytes_of_a_rank(periods: Periods, columns: usize) -> usize {
+        periods.len() * (size_of::<u32>() + columns * size_of::<Summary>())
+    }
+
+    /// Takes in the live ones of some rows, in any order.
+    pub fn add_rows(&mut self, rows: &RowSet, rank_of: impl Fn(u32) -> u32) {
+        let values = Values::new(&rows.values);
+        for row in (0..rows.len()).filter(|&row| !rows.life_of(row).is_replaced()) {
+            values.add_run(row, &rows.times[row..=row], [(&mut *self, rank_of(rows.series[row]))]);
+        }
     }
 
     pub fn rosters(&self) -> usize {

@@ -5,8 +5,8 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
-use trefoil_model::Result;
 use trefoil_model::format::{HEADER_LEN, header};
+use trefoil_model::{ErrorKind, Result};
 
 use super::census::Census;
 use super::page::{self, PAGE_RANKS};
@@ -29,9 +29,10 @@ impl Output {
     }
 
     pub fn put_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {
+        let too_long = |_| ErrorKind::Internal.error("a piece of a segment is longer than 4 GiB");
+        let len = u32::try_from(bytes.len()).map_err(too_long)?;
         self.file.write_all(bytes).map_err(failed(&self.path))?;
-        let (len, checksum) = (bytes.len() as u32, crc32fast::hash(bytes));
-        let extent = Extent { offset: self.offset, len, checksum };
+        let extent = Extent { offset: self.offset, len, checksum: crc32fast::hash(bytes) };
         self.offset = extent.end();
         Ok(extent)
     }

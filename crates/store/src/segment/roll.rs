@@ -18,8 +18,9 @@ use crate::scan::Sieve;
 use crate::series::Selection;
 use crate::version::Version;
 
-/// The summaries of each column that are added up at once, unless one roster has more.
+/// The summaries that are added up at once, of each column and of all, unless one roster has more.
 const AT_ONCE: usize = 1 << 15;
+const ALL_AT_ONCE: usize = 1 << 19;
 /// Rows are read for the tiers of cohorts only from segments that have at most this share of them all.
 const STRAYS_SHARE: u64 = 16;
 
@@ -53,7 +54,8 @@ pub fn roll_up(
     let types: Vec<ColumnType> = columns.iter().map(|cells| cells.ty).collect();
     let numbers: Vec<Cells> =
         columns.iter().filter(|it| it.ty != ColumnType::Text).cloned().collect();
-    let (rosters, mut all_rows) = ((AT_ONCE / PAGE_RANKS / periods.len()).max(1), 0);
+    let at_once = AT_ONCE.min(ALL_AT_ONCE / numbers.len().max(1));
+    let (rosters, mut all_rows) = ((at_once / PAGE_RANKS / periods.len()).max(1), 0);
     for (first, ids) in (0..).step_by(rosters).zip(ranks.series.chunks(rosters * PAGE_RANKS)) {
         let mut census = Census::new(periods, ids.len(), &types);
         let series = Some(Selection::of(ranks.of.len(), ids.to_vec()));

@@ -4,6 +4,9 @@
 //! batch of rows after another, each of which belongs after those before it. A batch is
 //! [sorted](super::sort) into runs, the runs are given [time vectors](super::sharing), and then they
 //! are coded a block at a time.
+//!
+//! The series' summaries are added up on the way, unless so many series and columns would take too much
+//! memory. The writer then asks for the rows again, some rosters at a time.
 
 use std::ops::Range;
 use std::path::Path;
@@ -17,10 +20,11 @@ use super::census::{Census, Values};
 use super::column::Encoder;
 use super::keys::{Keys, Place, Run, VectorRef};
 use super::output::Output;
+use super::page::PAGE_RANKS;
 use super::rice::Packer;
 use super::sharing::{Fit, Sharing};
 use super::sort::{Order, Ranks, SortedRun, Sorter};
-use super::tiers::{Muster, Tier};
+use super::tiers::{Muster, Places, Tier};
 use super::vectors::{MAX_TIMES, MIN_PAGED, PageWriter};
 use super::{Bounds, Extent, Index, Periods, Reader, Segment};
 use crate::cells::Cells;
@@ -32,6 +36,8 @@ use crate::series::Dictionary;
 /// of one column then reads long stretches that it wants all of.
 const GROUP_BLOCKS: usize = 32;
 const GROUP_BYTES: usize = 8 << 20;
+/// A block is read whole, so one of long rows has only as many as take about this much memory.
+const BLOCK_BYTES: usize = 8 << 20;
 
 /// What must be known of a segment before its first row.
 pub struct Outline<'a> {
@@ -52,7 +58,9 @@ pub struct Writer<'a> {
     file: StoredFile,
     out: Output,
     index: Index,
-    census: Census,
+    /// Of all the series, if there is room for it.
+    census: Option<Census>,
+    census_bytes: usize,
     muster: Option<Muster>,
     sorter: Sorter,
     sharing: Sharing,
@@ -81,13 +89,17 @@ impl<'a> Writer<'a> {
         muster: Option<Muster>,
         dictionary: &'a Dictionary,
         blank: RowSet,
+        census_bytes: usize,
     ) -> Result<Self> {
         let file = directory.claim(Kind::Segment);
         let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
+        let (periods, series) = (outline.periods, outline.ranks.series.len());
+        let fits = series * Census::bytes_of_a_rank(periods, types.len()) <= census_bytes;
         Ok(Self {
             out: Output::create(&file.path)?,
             index: empty_index(&outline, types.len()),
-            census: Census::new(outline.periods, outline.ranks.series.len(), &types),
+            census: (fits || series <= PAGE_RANKS).then(|| Census::new(periods, series, &types)),
+            census_bytes,
             muster,
             sorter: Sorter::default(),
             sharing: Sharing::default(),
@@ -112,7 +124,8 @@ impl<'a> Writer<'a> {
     /// Sorts and writes rows of some ranks. They all belong after those written so far.
     pub fn append(&mut self, rows: &RowSet, some: Range<u32>) -> Result<()> {
         let Outline { ranks, grain, horizon, block_rows, .. } = self.outline;
-        let block_rows = block_rows.min(MAX_BLOCK_ROWS);
+        let fitting = BLOCK_BYTES * rows.len() / rows.bytes().max(1);
+        let block_rows = block_rows.min(MAX_BLOCK_ROWS).min(fitting.max(1));
         let order = Order { ranks, grain, horizon, max_run: block_rows.min(MAX_TIMES / 2) };
         let mut sorter = std::mem::take(&mut self.sorter);
         sorter.sort(rows, some, &order);
@@ -199,10 +212,11 @@ impl<'a> Writer<'a> {
         let values = Values::new(&self.values);
         for (sorted, run) in runs.iter().zip(&self.keys.runs).filter(|it| !it.0.is_replaced) {
             let (row, times) = (run.row as usize, &sorter.times[sorted.at.clone()]);
-            let of_series = (&mut self.census, sorted.rank);
-            match &mut self.muster {
-                Some(muster) => values.add_run(row, times, [of_series, muster.finest(run.series)]),
-                None => values.add_run(row, times, [of_series]),
+            let of_series = self.census.as_mut().map(|census| (census, sorted.rank));
+            match (of_series, self.muster.as_mut().map(|muster| muster.finest(run.series))) {
+                (Some(series), Some(cohort)) => values.add_run(row, times, [series, cohort]),
+                (Some(one), None) | (None, Some(one)) => values.add_run(row, times, [one]),
+                (None, None) => {}
             }
         }
 
@@ -281,22 +295,51 @@ impl<'a> Writer<'a> {
     /// Makes the segment durable, if it has any rows, and gives the digest of those that were left
     /// out. Its own digest is that of the rows as they read back from the file, so comparing the two
     /// with what went in checks the coding too.
-    pub fn finish(mut self, directory: &Directory) -> Result<(Option<Segment>, Digest)> {
+    ///
+    /// `read_again` gives the rows of some ranks, as they were appended, to a function.
+    pub fn finish(
+        mut self,
+        directory: &Directory,
+        read_again: impl FnMut(Range<u32>, &mut dyn FnMut(&RowSet)) -> Result<()>,
+    ) -> Result<(Option<Segment>, Digest)> {
         if self.blocks.is_empty() {
             return Ok((None, self.left_out));
         }
         self.write_group()?;
         self.pages.end_page(|bytes| self.out.put_bytes(bytes))?;
         self.write_lists()?;
-        self.index.tiers.push(self.out.put_tier(self.outline.ranks, &self.census)?);
+        let tier = match self.census.take() {
+            Some(census) => self.out.put_tier(self.outline.ranks, &census)?,
+            None => self.write_summaries(read_again)?,
+        };
+        self.index.tiers.push(tier);
         self.out.put_cohorts(self.muster.take(), &mut self.index)?;
         let Self { mut index, mut out, file, .. } = self;
-        drop((self.census, self.sorter, self.sharing));
+        drop((self.sorter, self.sharing));
         out.flush()?;
         index.digest = read_back(&index, &file.path, self.dictionary, RowSet::of(self.values))?;
         // Reading it back is no reason to keep its index in memory.
         index.cached = Default::default();
         Ok((Some(out.end(directory, file, index)?), self.left_out))
+    }
+
+    /// Appends the tier of the series, as many rosters at a time as there is room for.
+    fn write_summaries(
+        &mut self,
+        mut read_again: impl FnMut(Range<u32>, &mut dyn FnMut(&RowSet)) -> Result<()>,
+    ) -> Result<Extent> {
+        let Outline { ranks, periods, .. } = self.outline;
+        let types: Vec<_> = self.values.iter().map(|cells| cells.ty).collect();
+        let roster_bytes = PAGE_RANKS * Census::bytes_of_a_rank(periods, types.len());
+        let (rosters, mut places) = ((self.census_bytes / roster_bytes).max(1), Places::default());
+        for (first, ids) in (0..).step_by(rosters).zip(ranks.series.chunks(rosters * PAGE_RANKS)) {
+            let mut census = Census::new(periods, ids.len(), &types);
+            let start = (first * PAGE_RANKS) as u32;
+            let mut add = |rows: &RowSet| census.add_rows(rows, |id| ranks.of[id as usize] - start);
+            read_again(start..start + ids.len() as u32, &mut add)?;
+            self.out.put_pages((ranks, first), &census, &mut places)?;
+        }
+        self.out.put_plain(&places)
     }
 
     fn write_lists(&mut self) -> Result<()> {

@@ -85,6 +85,7 @@ impl Handle {
     /// Leaves the dictionary to the cache, if `file` has all of it.
     pub fn put_away(&mut self, file: &Arc<SeriesFile>) {
         if let Some(dictionary) = self.held.take_if(|held| held.len() == file.series) {
+            dictionary.set_written(false);
             let mut places = self.shared.places.lock();
             places.file = Some(Arc::clone(file));
             self.shared.keep(&mut places, dictionary);

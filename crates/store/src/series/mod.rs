@@ -13,6 +13,7 @@ mod selection;
 mod stems;
 mod verdicts;
 
+use std::hash::{BuildHasher, Hasher};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -20,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, DictionaryArray, Int64Array, StringViewArray, UInt32Array};
 use arrow::compute::{cast, take};
 use arrow::error::ArrowError;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
@@ -42,6 +43,15 @@ const TILE: usize = 1024;
 const SERIES_BYTES: usize = 56;
 const TAG_BYTES: usize = 4;
 const VALUE_BYTES: usize = 160;
+/// A tag's text is kept once for writes, and once for scans.
+const TEXT_COPIES: usize = 2;
+
+static WRITTEN_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// About the memory of the series of all this process's replicas that take writes.
+pub fn written_series_bytes() -> u64 {
+    WRITTEN_BYTES.load(Relaxed)
+}
 
 /// The series of one replica, shared between its writer and its readers.
 pub struct Dictionary {
@@ -51,6 +61,8 @@ pub struct Dictionary {
     series: RwLock<Series>,
     /// The latest ranking in each order that has been asked for.
     rankings: Mutex<Vec<Arc<Ranking>>>,
+    /// Its part of [`written_series_bytes`].
+    counted: AtomicU64,
 }
 
 /// The dictionary's contents.
@@ -66,6 +78,7 @@ pub struct Series {
 #[derive(Default)]
 struct TagValues {
     values: Vec<Tag>,
+    text_bytes: usize,
     codes: HashMap<Tag, u32>,
     /// The series that have each value.
     postings: Vec<Posting>,
@@ -88,7 +101,8 @@ impl Dictionary {
         let (stems, cohorts) = (Stems::new(table.tags.len()), Cohorts::new(&table));
         let series = RwLock::new(Series { tags, stems, cohorts, hashes: Vec::new() });
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        Self { id: NEXT_ID.fetch_add(1, Relaxed), table, series, rankings: Mutex::default() }
+        let (rankings, counted) = Default::default();
+        Self { id: NEXT_ID.fetch_add(1, Relaxed), table, series, rankings, counted }
     }
 
     /// Reads a series file.
@@ -137,10 +151,38 @@ impl Dictionary {
     }
 
     /// About the memory that it takes.
-    fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         let series = self.read();
-        let tag = |tag: &TagValues| TAG_BYTES * series.len() + VALUE_BYTES * tag.values.len();
+        let tag = |tag: &TagValues| {
+            TAG_BYTES * series.len() + VALUE_BYTES * tag.values.len() + TEXT_COPIES * tag.text_bytes
+        };
         (SERIES_BYTES * series.len() + series.tags.iter().map(tag).sum::<usize>()) as u64
+    }
+
+    /// About how much more memory it would take with the series of these rows.
+    pub fn growth(&self, rows: &Rows) -> u64 {
+        let series = self.read();
+        let unknown = series.find(rows).into_iter().enumerate().filter(|&(_, id)| id == UNKNOWN);
+        let mut bytes = 0;
+        for (known, column) in series.tags.iter().zip(&rows.tags) {
+            let new = column.dictionary.iter().filter(|value| known.code(value) == UNKNOWN);
+            bytes += new.map(|it| VALUE_BYTES + TEXT_COPIES * it.text_bytes()).sum::<usize>();
+        }
+        drop(series);
+        let state = foldhash::fast::RandomState::default();
+        let key_hash = |(row, _): (usize, u32)| {
+            let mut hasher = state.build_hasher();
+            rows.tags.iter().for_each(|tag| hasher.write_u32(tag.codes[row]));
+            hasher.finish()
+        };
+        let new = unknown.map(key_hash).collect::<HashSet<u64>>().len();
+        (bytes + new * (SERIES_BYTES + TAG_BYTES * rows.tags.len())) as u64
+    }
+
+    /// Says whether its replica takes writes, and so cannot let go of it.
+    fn set_written(&self, is_written: bool) {
+        let bytes = if is_written { self.bytes() } else { 0 };
+        WRITTEN_BYTES.fetch_add(bytes.wrapping_sub(self.counted.swap(bytes, Relaxed)), Relaxed);
     }
 
     /// The series of each row, adding those that are new.
@@ -151,6 +193,7 @@ impl Dictionary {
                 self.series.write().intern_unknown(rows, start, ids);
             }
         }
+        self.set_written(true);
         ids
     }
 
@@ -183,6 +226,12 @@ impl Dictionary {
             return Ok(Arc::new(DictionaryArray::try_new(UInt32Array::from(codes), values)?));
         }
         take(&values, &UInt32Array::from(codes), None)
+    }
+}
+
+impl Drop for Dictionary {
+    fn drop(&mut self) {
+        self.set_written(false);
     }
 }
 
@@ -309,6 +358,7 @@ impl TagValues {
             let code = self.values.len() as u32;
             self.codes.insert(value.clone(), code);
             self.values.push(value.clone());
+            self.text_bytes += value.text_bytes();
             self.postings.push(Posting::default());
             self.array.take();
             code

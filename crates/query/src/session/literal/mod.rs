@@ -90,7 +90,7 @@ pub(super) fn unescape(bytes: &[u8]) -> Option<(u8, &[u8])> {
 }
 
 /// As much of a client's bytes as an error message should repeat.
-pub(super) fn excerpt(bytes: &[u8]) -> String {
+pub fn excerpt(bytes: &[u8]) -> String {
     const MOST: usize = 60;
     let shown = String::from_utf8_lossy(&bytes[..bytes.len().min(MOST)]).replace('\0', "\\0");
     if bytes.len() > MOST { shown + "..." } else { shown }

@@ -140,11 +140,12 @@ impl<'a> Lexer<'a> {
     /// A name, in lower case unless it is quoted.
     pub fn name(&mut self) -> Result<String> {
         let before = *self;
-        match self.next()? {
-            Token::Word(word) => Ok(word.to_ascii_lowercase()),
-            Token::Quoted(name) if !name.is_empty() => Ok(name.into_owned()),
-            _ => Err(before.expected("a name")),
-        }
+        let name = match self.next()? {
+            Token::Word(word) => word.to_ascii_lowercase(),
+            Token::Quoted(name) if !name.is_empty() => name.into_owned(),
+            _ => return Err(before.expected("a name")),
+        };
+        trefoil_model::check_name(&name).map(|()| name)
     }
 
     /// The value of an option or a setting: a string, a name or a signed number.

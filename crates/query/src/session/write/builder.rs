@@ -13,7 +13,8 @@ use arrow::array::{
 };
 use foldhash::HashMap;
 use trefoil_model::{
-    ColumnRole, ColumnType, Error, ErrorKind, Result, Rows, Table, Tag, TagColumn,
+    ColumnRole, ColumnType, DISTINCT_TAG_BYTES, Error, ErrorKind, Result, Rows, Table, Tag,
+    TagColumn,
 };
 
 use crate::session::literal::{self, POSTGRES_EPOCH, fixed, out_of_range};
@@ -241,6 +242,7 @@ impl TagBuilder {
         if let Some(&code) = self.texts.get(text) {
             return Ok(code);
         }
+        Tag::check_length(text.len())?;
         let code = add(dictionary, literal::text(text)?.into());
         self.texts.insert(text.into(), code);
         Ok(code)
@@ -260,6 +262,7 @@ pub(super) struct RowsBuilder {
     zone: Tz,
     /// The table's column, and its role, for each position of the statement.
     targets: Vec<(usize, ColumnRole)>,
+    row_bytes: usize,
     times: Vec<i64>,
     /// The text of the last of `times`.
     time_above: Vec<u8>,
@@ -283,6 +286,7 @@ impl RowsBuilder {
         Self {
             zone,
             targets: columns.iter().map(|&column| (column, table.role(column))).collect(),
+            row_bytes: table.row_bytes(),
             times: Vec::new(),
             time_above: Vec::new(),
             tags: table.tags.iter().map(tag).collect(),
@@ -331,10 +335,14 @@ impl RowsBuilder {
 
     /// About the memory that the rows take, apart from the bytes of their text.
     pub fn fixed_bytes(&self) -> usize {
-        const DICTIONARY_ENTRY: usize = 80;
         let distinct: usize = self.tags.iter().map(|tag| tag.column.dictionary.len()).sum();
-        self.times.len() * (8 + 4 * self.tags.len() + 8 * self.values.len())
-            + distinct * DICTIONARY_ENTRY
+        self.times.len() * self.row_bytes + distinct * DISTINCT_TAG_BYTES
+    }
+
+    /// One for the same columns, with no rows.
+    pub fn emptied(&self) -> Self {
+        let columns: Vec<usize> = self.targets.iter().map(|&(column, _)| column).collect();
+        Self::new(self.table.clone(), &columns, self.zone)
     }
 
     /// Adds the field at `position` of a row. The caller says which row an error is in.
@@ -365,18 +373,37 @@ impl RowsBuilder {
 
     /// Takes the rows so far, and starts again.
     pub fn take(&mut self) -> Rows {
-        let columns: Vec<usize> = self.targets.iter().map(|&(column, _)| column).collect();
-        let empty = Self::new(self.table.clone(), &columns, self.zone);
+        let empty = self.emptied();
         let Self { table, times, tags, values, .. } = std::mem::replace(self, empty);
+        let mut nulls = Nulls::new(times.len());
         let array = |(builder, &column): (Option<ArrayBuilder>, &usize)| match builder {
             Some(builder) => builder.finish(),
-            None => arrow::array::new_null_array(&table.columns[column].ty.arrow(), times.len()),
+            None => nulls.of(table.columns[column].ty),
         };
         Rows {
             values: values.into_iter().zip(&table.values).map(array).collect(),
             tags: tags.into_iter().map(|tag| tag.column).collect(),
             times,
         }
+    }
+}
+
+/// The columns that a statement leaves out. Those of one type share an array, however many they are.
+pub(super) struct Nulls {
+    rows: usize,
+    made: Vec<(ColumnType, ArrayRef)>,
+}
+
+impl Nulls {
+    pub fn new(rows: usize) -> Self {
+        Self { rows, made: Vec::new() }
+    }
+
+    pub fn of(&mut self, ty: ColumnType) -> ArrayRef {
+        if let Some((_, array)) = self.made.iter().find(|(made, _)| *made == ty) {
+            return array.clone();
+        }
+        self.made.push_mut((ty, arrow::array::new_null_array(&ty.arrow(), self.rows))).1.clone()
     }
 }
 

@@ -1,6 +1,9 @@
 //! `COPY ... FROM STDIN`: bytes in pieces of any size, and rows out in batches.
+//!
+//! A short line may make a wide row. So once a batch's rows are too many for one write, the rest of it is
+//! kept as it was sent, and read twice: to check it as it comes, and then to save it a part at a time.
 
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{CUT_WRITE_BYTES, Error, ErrorKind, MAX_WRITE_BYTES, Result};
 
 use super::binary::BinaryReader;
 use super::builder::RowsBuilder;
@@ -12,6 +15,8 @@ use crate::session::sql::CopyFormat;
 /// Bytes are gathered until there are this many, so that clients may send a line at a time.
 const CHUNK_BYTES: usize = 256 << 10;
 const MAX_ROW_BYTES: usize = 16 << 20;
+/// The builder's size is looked at after so many rows.
+const ROWS_AT_ONCE: usize = 64;
 
 /// What a reader found at the start of its input.
 #[derive(Debug, PartialEq, Eq)]
@@ -28,6 +33,7 @@ pub(super) fn malformed(message: impl Into<String>) -> Error {
     ErrorKind::BadCopyFormat.error(message)
 }
 
+#[derive(Clone)]
 enum Reader {
     Delimited(DelimitedReader),
     Binary(BinaryReader),
@@ -55,14 +61,25 @@ impl Decoder {
         Ok(Self { reader, builder, numbering, pending: Vec::new(), rows: 0 })
     }
 
-    /// Reads every whole row that is pending. If no more will come, nothing may be left over.
-    fn read(&mut self, ended: bool) -> Result<()> {
-        self.read_rows(ended).map_err(|error| self.numbering.locate(error, self.rows))
+    /// One that will read the same rows as this, from the next on.
+    fn fork(&self) -> Self {
+        let (reader, builder) = (self.reader.clone(), self.builder.emptied());
+        Self { reader, builder, pending: self.pending.clone(), ..*self }
     }
 
-    fn read_rows(&mut self, ended: bool) -> Result<()> {
+    /// Reads every whole row that is pending, and says so, unless the builder passes `limit` bytes first.
+    /// If no more will come, nothing may be left over.
+    fn read(&mut self, ended: bool, limit: usize) -> Result<bool> {
+        self.read_rows(ended, limit).map_err(|error| self.numbering.locate(error, self.rows))
+    }
+
+    fn read_rows(&mut self, ended: bool, limit: usize) -> Result<bool> {
         let mut rest = self.pending.as_slice();
         while !rest.is_empty() {
+            if self.rows.is_multiple_of(ROWS_AT_ONCE) && self.builder.fixed_bytes() > limit {
+                self.pending.drain(..self.pending.len() - rest.len());
+                return Ok(false);
+            }
             let step = match &mut self.reader {
                 Reader::Delimited(reader) => reader.step(rest, ended, &mut self.builder)?,
                 Reader::Binary(reader) => reader.step(rest, &mut self.builder)?,
@@ -77,7 +94,7 @@ impl Decoder {
         }
         check_row_size(rest.len())?;
         self.pending.drain(..self.pending.len() - rest.len());
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -94,6 +111,8 @@ fn check_row_size(bytes: usize) -> Result<()> {
 pub struct CopyIn {
     load: Load,
     decoder: Decoder,
+    /// Goes ahead while the decoder is full, and keeps no rows.
+    checker: Option<Decoder>,
     /// Bytes received since the last batch was saved, and since the decoder last ran.
     batch_bytes: usize,
     chunk_bytes: usize,
@@ -109,7 +128,7 @@ impl CopyIn {
         let builder = RowsBuilder::new(load.table.clone(), &columns, load.zone);
         let decoder = Decoder::new(format, builder)?;
         load.numbering = decoder.numbering;
-        Ok(Self { load, decoder, batch_bytes: 0, chunk_bytes: 0 })
+        Ok(Self { load, decoder, checker: None, batch_bytes: 0, chunk_bytes: 0 })
     }
 
     /// The number of fields in a row.
@@ -127,17 +146,19 @@ impl CopyIn {
         for piece in bytes.chunks(CHUNK_BYTES) {
             self.batch_bytes += piece.len();
             self.chunk_bytes += piece.len();
-            let held = self.batch_bytes.max(self.decoder.builder.fixed_bytes());
+            let rows = self.decoder.builder.fixed_bytes();
+            let held = self.batch_bytes.max(rows + self.decoder.pending.len());
             self.load.memory.grow_to(held).await?;
-            self.decoder.pending.extend_from_slice(piece);
+            for decoder in [&mut self.decoder].into_iter().chain(&mut self.checker) {
+                decoder.pending.extend_from_slice(piece);
+            }
 
             let full = self.batch_bytes > BATCH_BYTES;
             if full || self.chunk_bytes >= CHUNK_BYTES {
-                off_the_reactor(std::mem::take(&mut self.chunk_bytes), || {
-                    self.decoder.read(false)
-                })?;
+                self.check(false).await?;
             }
             if full {
+                self.save_all_but_the_last_part(false).await?;
                 self.load.save(self.decoder.builder.take()).await?;
                 self.batch_bytes = self.decoder.pending.len();
             }
@@ -147,8 +168,45 @@ impl CopyIn {
 
     /// Saves what is left, and returns the number of rows in the whole `COPY`.
     pub async fn finish(mut self) -> Result<usize> {
-        off_the_reactor(self.decoder.pending.len(), || self.decoder.read(true))?;
+        self.check(true).await?;
+        self.save_all_but_the_last_part(true).await?;
         self.load.finish(self.decoder.builder.take()).await
+    }
+
+    /// Reads the rows that have come, and keeps those that there is room for.
+    async fn check(&mut self, ended: bool) -> Result<()> {
+        let Self { load, decoder, checker, chunk_bytes, .. } = self;
+        *chunk_bytes = 0;
+        if checker.is_none() {
+            if off_the_reactor(decoder.pending.len(), || decoder.read(ended, MAX_WRITE_BYTES))? {
+                return Ok(());
+            }
+            load.memory.grow_to(decoder.builder.fixed_bytes()).await?;
+        }
+        let checker = checker.get_or_insert_with(|| decoder.fork());
+        loop {
+            let first = checker.rows;
+            let is_done =
+                off_the_reactor(checker.pending.len(), || checker.read(ended, CUT_WRITE_BYTES))?;
+            load.keep_fresh().await?;
+            load.check_times(checker.builder.times(), first)?;
+            checker.builder = checker.builder.emptied();
+            if is_done {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Leaves the last rows of a batch in the builder. Those are all of them, unless it was full.
+    async fn save_all_but_the_last_part(&mut self, ended: bool) -> Result<()> {
+        let Self { load, decoder, checker, .. } = self;
+        let mut is_last = checker.take().is_none();
+        while !is_last {
+            load.save_part(decoder.builder.take()).await?;
+            is_last =
+                off_the_reactor(decoder.pending.len(), || decoder.read(ended, CUT_WRITE_BYTES))?;
+        }
+        Ok(())
     }
 }
 
@@ -179,9 +237,9 @@ mod tests {
         let mut decoder = Decoder::new(format, builder)?;
         for piece in data.chunks(piece) {
             decoder.pending.extend(piece);
-            decoder.read(false)?;
+            decoder.read(false, usize::MAX)?;
         }
-        decoder.read(true).map(|()| decoder.builder.take())
+        decoder.read(true, usize::MAX).map(|_| decoder.builder.take())
     }
 
     fn binary(rows: &[&[Option<&[u8]>]]) -> Vec<u8> {

@@ -1,13 +1,20 @@
 //! Writes Arrow batches: those of a bulk ingest, and those of `INSERT ... SELECT`.
+//!
+//! Batches are brought to the table's types a [slice](super::slices) at a time. Once they are too many for
+//! one write, further slices are only checked, and are kept as they were sent until their turn comes.
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
-use trefoil_model::{ErrorKind, Result, Rows};
+use trefoil_model::{CUT_WRITE_BYTES, ErrorKind, MAX_WRITE_BYTES, Result, Rows};
 
-use super::builder::in_column;
+use super::builder::{Nulls, in_column};
 use super::conform::conform;
+use super::slices::slices;
 use super::{BATCH_BYTES, Load, target_columns};
 use crate::session::off_the_reactor;
+
+/// What an array costs however short it is.
+const ARRAY_BYTES: usize = 256;
 
 /// A write that is waiting for its Arrow batches. Dropping it saves nothing that is not yet saved.
 pub struct Ingest {
@@ -16,7 +23,11 @@ pub struct Ingest {
     columns: Vec<usize>,
     /// Not saved yet, and already in the table's types.
     batches: Vec<RecordBatch>,
-    /// What they took as they were sent, and about what they take now.
+    /// About what those take.
+    batch_bytes: usize,
+    /// The slices that follow them, as they were sent, each with what it will take.
+    waiting: Vec<(RecordBatch, usize)>,
+    /// What both took as they were sent, and about what they take now.
     sent_bytes: usize,
     held_bytes: usize,
     /// Rows taken so far, saved or not.
@@ -26,22 +37,38 @@ pub struct Ingest {
 impl Ingest {
     pub(in crate::session) fn new(load: Load, names: &[String], width: usize) -> Result<Self> {
         let columns = target_columns(&load.table, names, width)?;
-        Ok(Self { load, columns, batches: Vec::new(), sent_bytes: 0, held_bytes: 0, rows: 0 })
+        let (batches, waiting, batch_bytes, sent_bytes, held_bytes, rows) = Default::default();
+        Ok(Self { load, columns, batches, batch_bytes, waiting, sent_bytes, held_bytes, rows })
+    }
+
+    /// Waits for room for so many more bytes, which are about to be inflated.
+    pub async fn make_room(&mut self, bytes: usize) -> Result<()> {
+        self.load.memory.grow_to(self.held_bytes + bytes).await
     }
 
     /// Takes the next batch, which was sent as this many bytes.
     pub async fn append(&mut self, batch: &RecordBatch, bytes: usize) -> Result<()> {
-        /// What an array costs however short it is.
-        const ARRAY_BYTES: usize = 256;
-
-        let width = self.load.table.columns.len();
+        let overhead = self.load.table.columns.len() * ARRAY_BYTES;
         self.sent_bytes += bytes;
-        self.held_bytes += bytes.max(batch.num_rows() * width * 4) + width * ARRAY_BYTES;
-        self.load.memory.grow_to(self.held_bytes).await?;
-        let batch = self.conform(batch)?;
-        self.batches.push(batch);
+        for (slice, will_take) in self.slices(batch)? {
+            let fits = self.waiting.is_empty() && self.batch_bytes + will_take <= MAX_WRITE_BYTES;
+            self.held_bytes += if fits { will_take + overhead } else { overhead };
+            self.held_bytes = self.held_bytes.max(self.sent_bytes);
+            self.make_room(if fits { 0 } else { will_take }).await?;
+            let conformed = self.conform(&slice, self.rows, will_take)?;
+            if fits {
+                self.batches.push(conformed);
+                self.batch_bytes += will_take;
+            } else {
+                self.load.keep_fresh().await?;
+                self.check_times(&conformed, self.rows)?;
+                self.waiting.push((slice.clone(), will_take));
+                tokio::task::yield_now().await;
+            }
+            self.rows += slice.num_rows();
+        }
         if self.sent_bytes > BATCH_BYTES {
-            let rows = self.take()?;
+            let rows = self.save_all_but_the_last_part().await?;
             self.load.save(rows).await?;
         }
         Ok(())
@@ -49,8 +76,23 @@ impl Ingest {
 
     /// Saves what is left, and returns the number of rows in all the batches.
     pub async fn finish(mut self) -> Result<usize> {
-        let rows = self.take()?;
+        let rows = self.save_all_but_the_last_part().await?;
         self.load.finish(rows).await
+    }
+
+    /// Returns the last rows that it holds. Those are all of them, unless some were waiting.
+    async fn save_all_but_the_last_part(&mut self) -> Result<Rows> {
+        for (slice, will_take) in std::mem::take(&mut self.waiting) {
+            if self.batch_bytes + will_take > CUT_WRITE_BYTES {
+                let rows = self.take()?;
+                self.load.save_part(rows).await?;
+            }
+            let first = self.load.saved + self.held_rows();
+            self.batches.push(self.conform(&slice, first, will_take)?);
+            self.batch_bytes += will_take;
+        }
+        (self.sent_bytes, self.held_bytes) = (0, 0);
+        self.take()
     }
 
     /// Whether appending this many bytes would save a batch.
@@ -60,9 +102,11 @@ impl Ingest {
 
     /// Checks a batch in every way, and keeps nothing of it.
     pub(super) fn check(&mut self, batch: &RecordBatch) -> Result<()> {
-        let first = self.rows;
-        let batch = self.conform(batch)?;
-        self.check_times(&batch, first)
+        for (slice, will_take) in self.slices(batch)? {
+            self.check_times(&self.conform(&slice, self.rows, will_take)?, self.rows)?;
+            self.rows += slice.num_rows();
+        }
+        Ok(())
     }
 
     /// Checks what has been appended, none of which may be saved yet, and forgets it.
@@ -72,7 +116,8 @@ impl Ingest {
             self.check_times(&batch, first)?;
             first += batch.num_rows();
         }
-        (self.sent_bytes, self.held_bytes) = (0, 0);
+        self.waiting.clear();
+        (self.batch_bytes, self.sent_bytes, self.held_bytes) = (0, 0, 0);
         self.load.memory.release();
         Ok(())
     }
@@ -87,31 +132,42 @@ impl Ingest {
         self.load.check_times(times.values(), first)
     }
 
-    /// The batch with the table's columns, in its order and of its types.
-    fn conform(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let Load { table, zone, numbering, .. } = &self.load;
+    /// The next batch in slices, each with what it will take.
+    fn slices(&self, batch: &RecordBatch) -> Result<Vec<(RecordBatch, usize)>> {
         assert_eq!(batch.num_columns(), self.columns.len(), "a batch has its stream's schema");
+        let Load { table, numbering, .. } = &self.load;
+        let slices = off_the_reactor(batch.num_rows(), || slices(batch, table, &self.columns))
+            .map_err(|(row, error)| numbering.locate(error, self.rows + row))?;
+        Ok(slices.into_iter().map(|(at, bytes)| (batch.slice(at.start, at.len()), bytes)).collect())
+    }
+
+    /// A slice that begins at row `first`, with the table's columns, in its order and of its types.
+    fn conform(&self, batch: &RecordBatch, first: usize, bytes: usize) -> Result<RecordBatch> {
+        let Load { table, zone, numbering, .. } = &self.load;
+        let mut nulls = Nulls::new(batch.num_rows());
         let array = |column: usize| -> Result<(&str, ArrayRef)> {
             let name = &table.columns[column].name;
             let array = match self.columns.iter().position(|&target| target == column) {
-                None => new_null_array(&table.columns[column].ty.arrow(), batch.num_rows()),
+                None => nulls.of(table.columns[column].ty),
                 Some(position) => conform(batch.column(position), table, column, *zone).map_err(
-                    |(row, error)| numbering.locate(in_column(error, name), self.rows + row),
+                    |(row, error)| numbering.locate(in_column(error, name), first + row),
                 )?,
             };
             Ok((name, array))
         };
         let arrays: Result<Vec<_>> =
-            off_the_reactor(batch.num_rows(), || (0..table.columns.len()).map(array).collect());
-        self.rows += batch.num_rows();
+            off_the_reactor(bytes / 32, || (0..table.columns.len()).map(array).collect());
         RecordBatch::try_from_iter(arrays?)
             .map_err(|error| ErrorKind::Internal.error(error.to_string()))
     }
 
+    fn held_rows(&self) -> usize {
+        self.batches.iter().map(RecordBatch::num_rows).sum()
+    }
+
     fn take(&mut self) -> Result<Rows> {
-        let batches = std::mem::take(&mut self.batches);
-        let rows = batches.iter().map(RecordBatch::num_rows).sum();
-        (self.sent_bytes, self.held_bytes) = (0, 0);
+        let (rows, batches) = (self.held_rows(), std::mem::take(&mut self.batches));
+        self.batch_bytes = 0;
         off_the_reactor(rows, || Rows::from_batches(&self.load.table, &batches))
     }
 }

@@ -177,7 +177,8 @@ pub(super) async fn build(
 
     let sizes: Vec<_> = results.iter().map(expanded_bytes).collect();
     let mut copied: usize = expressions.uses.iter().map(|&place| sizes[place]).sum();
-    if parameters.iter().any(|value| value.size() > SHORT_BYTES) {
+    let is_long = values.bytes() > BATCH_BYTES / SHORT_BYTES;
+    if parameters.iter().any(|value| is_long || value.size() > SHORT_BYTES) {
         let count = |cell: Cell| {
             if let Some(&Plain::Parameter(index)) =
                 cell.plain(table.columns[columns[cell.position]].ty)

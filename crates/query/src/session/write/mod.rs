@@ -3,7 +3,8 @@
 //! A [`Load`] finds the table in a snapshot. Its source (`INSERT`, `COPY` or Arrow)
 //! gathers rows and checks their types. The load then checks their times and saves them. Nothing is
 //! saved before the input ends or passes [`BATCH_BYTES`], so a statement of up to that size is
-//! refused whole or not at all.
+//! refused whole or not at all. Rows that take more memory than [one write may](MAX_WRITE_BYTES) are
+//! saved as several, in order, once all have been checked.
 //!
 //! A statement can fail at any moment, also by being dropped. So what it has saved is kept outside
 //! it, in a [`Progress`], which gives the error its final form.
@@ -19,6 +20,7 @@ pub(super) mod insert;
 mod line_protocol;
 mod memory;
 mod points;
+mod slices;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,7 +28,9 @@ use std::time::{Duration, Instant};
 use arrow::array::timezone::Tz;
 use chrono::DateTime;
 use parking_lot::Mutex;
-use trefoil_model::{Client, Error, ErrorKind, Result, Role, Rows, Table, TableId};
+use trefoil_model::{
+    Client, Error, ErrorKind, MAX_WRITE_BYTES, Result, Role, Rows, Table, TableId,
+};
 
 pub(super) use batch::Batch;
 pub use copy::CopyIn;
@@ -34,6 +38,7 @@ pub use ingest::Ingest;
 pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
 
+use super::off_the_reactor;
 use super::sql::Target;
 use super::{Session, require};
 use crate::{Cluster, Recency, Snapshot};
@@ -184,16 +189,46 @@ impl Load {
         Ok(())
     }
 
-    /// Saves one batch, and gives back its memory.
+    /// Saves the last rows of a batch, and gives back its memory.
     async fn save(&mut self, rows: Rows) -> Result<()> {
+        let saved = self.save_part(rows).await;
+        self.memory.release();
+        saved
+    }
+
+    /// Saves some rows of a batch, in as many writes as they need.
+    async fn save_part(&mut self, rows: Rows) -> Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
+        let bytes = off_the_reactor(rows.len() / 4, || rows.bytes());
+        self.memory.grow_to(bytes.min(MAX_WRITE_BYTES)).await?;
+        self.keep_fresh().await?;
+        self.check_times(&rows.times, self.saved)?;
+        if bytes <= MAX_WRITE_BYTES {
+            return self.write(rows).await;
+        }
+        for cut in off_the_reactor(bytes, || rows.cuts())? {
+            let first = cut.start;
+            let part = off_the_reactor(bytes, || rows.slice(cut));
+            if first > 0 {
+                self.keep_fresh().await?;
+                self.check_times(&part.times, self.saved)?;
+            }
+            self.write(part).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes a new snapshot, if the last is too old to judge times by.
+    async fn keep_fresh(&mut self) -> Result<()> {
         if self.snapshot_taken.elapsed() > FRESH_FOR {
             self.refresh().await?;
         }
-        self.check_times(&rows.times, self.saved)?;
+        Ok(())
+    }
 
+    async fn write(&mut self, rows: Rows) -> Result<()> {
         let count = rows.len();
         self.record(count);
         let written = self.cluster.write(&self.snapshot, self.id, rows).await;
@@ -204,7 +239,6 @@ impl Load {
             Err(_) => {}
         }
         self.record(0);
-        self.memory.release();
         written
     }
 

@@ -72,8 +72,10 @@ impl Session {
         let mut saved = 0;
         for Target { mut load, mut rows, .. } in targets {
             (load.saved, load.numbering) = (saved, Numbering::Rows);
-            load.save(off_the_reactor(text.len() / 8, || merge_fields(rows.take()))).await?;
-            saved = load.saved;
+            // Or else the load could wait for an overdraft that this request holds.
+            std::mem::swap(&mut load.memory, &mut memory);
+            load.save_part(off_the_reactor(text.len() / 8, || merge_fields(rows.take()))).await?;
+            (saved, memory) = (load.saved, load.memory);
         }
         self.progress.lock().unfinished = None;
         Ok(saved)
@@ -130,12 +132,17 @@ fn merge_fields(mut rows: Rows) -> Rows {
     let key =
         |row: usize| (rows.times[row], Vec::from_iter(rows.tags.iter().map(|tag| tag.codes[row])));
     let earlier = Vec::from_iter((0..rows.len()).map(|row| last.insert(key(row), row)));
+    drop(last);
+    // Only the last row of a key is given values, or one long text could be copied into millions.
+    let mut is_last = vec![true; earlier.len()];
+    earlier.iter().flatten().for_each(|&row| is_last[row] = false);
     for array in &mut rows.values {
         let mut sources = Vec::<u32>::with_capacity(earlier.len());
         for (row, earlier) in earlier.iter().enumerate() {
             sources
                 .push(earlier.filter(|_| array.is_null(row)).map_or(row as u32, |it| sources[it]));
         }
+        (0..sources.len()).filter(|&row| !is_last[row]).for_each(|row| sources[row] = row as u32);
         *array =
             take(array, &UInt32Array::from(sources), None).expect("the rows are the array's own");
     }

@@ -1,0 +1,192 @@
+//! What rows take in a replica's memory, and the limits on that.
+//!
+//! The bytes that a client sends say little about it: a column that is left out still has a cell in
+//! each row, and one text may stand in a million rows. So does the size of a log entry, which is
+//! compressed. Every replica must apply an entry, at every start until it is flushed, so this is
+//! the size that is limited.
+
+use std::ops::Range;
+
+use arrow::array::AsArray;
+use arrow::datatypes::DataType;
+
+use super::{Rows, Tag};
+use crate::{Error, ErrorKind, Result, Table};
+
+/// The most that one write may take in memory. Applying it takes about three times as much.
+pub const MAX_WRITE_BYTES: usize = 80 << 20;
+/// Rows that are too many for one write are cut into writes of this size.
+pub const CUT_WRITE_BYTES: usize = 16 << 20;
+/// The longest value of a tag.
+pub const MAX_TAG_BYTES: usize = 4096;
+/// What each distinct value of a tag takes, apart from its text.
+pub const DISTINCT_TAG_BYTES: usize = 80;
+/// A longer tag counts in every row that has it, since it is hashed for each new series.
+const SHORT_TAG_BYTES: usize = 128;
+
+impl Table {
+    /// What each of its rows takes in memory, apart from text.
+    pub fn row_bytes(&self) -> usize {
+        let values = self.values.iter().map(|&column| cell_bytes(&self.columns[column].ty.arrow()));
+        key_bytes(self.tags.len()) + values.sum::<usize>()
+    }
+}
+
+impl Tag {
+    /// The length of its text.
+    pub fn text_bytes(&self) -> usize {
+        match self {
+            Self::Integer(_) => 0,
+            Self::Text(text) => text.len(),
+        }
+    }
+
+    /// Refuses a tag of this length, if it is too long.
+    pub fn check_length(bytes: usize) -> Result<()> {
+        if bytes <= MAX_TAG_BYTES {
+            return Ok(());
+        }
+        Err(ErrorKind::TooLarge
+            .error(format!("a tag has at most {MAX_TAG_BYTES} bytes, and this has {bytes}"))
+            .with_hint("Keep long text in a column that is not part of the primary key."))
+    }
+
+    fn bytes_once(&self) -> usize {
+        DISTINCT_TAG_BYTES + self.text_bytes()
+    }
+
+    fn bytes_in_each_row(&self) -> usize {
+        self.text_bytes().saturating_sub(SHORT_TAG_BYTES)
+    }
+}
+
+impl Rows {
+    /// About the memory that they take in a replica, where no cell is shared or left out.
+    pub fn bytes(&self) -> usize {
+        let mut bytes = self.len() * self.row_bytes();
+        for texts in self.values.iter().filter_map(|array| array.as_string_view_opt()) {
+            bytes += texts.lengths().map(|length| length as usize).sum::<usize>();
+        }
+        for tag in &self.tags {
+            bytes += tag.dictionary.iter().map(Tag::bytes_once).sum::<usize>();
+            if tag.dictionary.iter().any(|value| value.bytes_in_each_row() > 0) {
+                let of_row = |&code: &u32| tag.dictionary[code as usize].bytes_in_each_row();
+                bytes += tag.codes.iter().map(of_row).sum::<usize>();
+            }
+        }
+        bytes
+    }
+
+    /// Consecutive ranges of about [`CUT_WRITE_BYTES`] each. Fails if one row is too large for any write.
+    pub fn cuts(&self) -> Result<Vec<Range<usize>>> {
+        let texts = Vec::from_iter(self.values.iter().filter_map(|it| it.as_string_view_opt()));
+        // For each distinct tag, where the last range that has it begins.
+        let mut seen = Vec::from_iter(self.tags.iter().map(|it| vec![None; it.dictionary.len()]));
+        let fixed = self.row_bytes();
+        let mut bytes_of = |row: usize, start: usize| {
+            let text = texts.iter().map(|it| it.views()[row] as u32 as usize).sum::<usize>();
+            let tags = self.tags.iter().zip(&mut seen).map(|(tag, seen)| {
+                let code = tag.codes[row] as usize;
+                let (value, is_new) = (&tag.dictionary[code], seen[code] != Some(start));
+                seen[code] = Some(start);
+                value.bytes_in_each_row() + if is_new { value.bytes_once() } else { 0 }
+            });
+            fixed + text + tags.sum::<usize>()
+        };
+
+        let (mut cuts, mut start, mut bytes) = (Vec::new(), 0, 0);
+        for row in 0..self.len() {
+            bytes += bytes_of(row, start);
+            if bytes > CUT_WRITE_BYTES && row > start {
+                cuts.push(start..row);
+                (start, bytes) = (row, bytes_of(row, row));
+            }
+            if bytes > MAX_WRITE_BYTES {
+                return Err(row_too_large());
+            }
+        }
+        cuts.push(start..self.len());
+        Ok(cuts)
+    }
+
+    /// Their [size](Self::bytes), if every replica can apply them as one write.
+    pub(super) fn checked_bytes(&self) -> Result<usize> {
+        let mut tags = self.tags.iter().flat_map(|tag| &tag.dictionary);
+        tags.try_for_each(|tag| Tag::check_length(tag.text_bytes()))?;
+        let (bytes, most) = (self.bytes(), MAX_WRITE_BYTES >> 20);
+        if bytes > MAX_WRITE_BYTES {
+            return Err(ErrorKind::TooLarge.error(format!("a write takes over {most} MiB")));
+        }
+        Ok(bytes)
+    }
+
+    fn row_bytes(&self) -> usize {
+        let values = self.values.iter().map(|array| cell_bytes(array.data_type()));
+        key_bytes(self.tags.len()) + values.sum::<usize>()
+    }
+}
+
+/// The error for a row that is larger than [`MAX_WRITE_BYTES`].
+pub fn row_too_large() -> Error {
+    ErrorKind::TooLarge.error(format!("a row takes over {} MiB", MAX_WRITE_BYTES >> 20))
+}
+
+/// A time, a series, and a code for each tag.
+fn key_bytes(tags: usize) -> usize {
+    12 + 4 * tags
+}
+
+fn cell_bytes(ty: &DataType) -> usize {
+    if ty.is_string() { 16 } else { 8 }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, StringViewArray, UInt32Array, new_null_array};
+
+    use super::*;
+    use crate::TagColumn;
+
+    fn rows(count: usize, tag: &str, values: Vec<ArrayRef>) -> Rows {
+        let tag = TagColumn { dictionary: vec![tag.into()], codes: vec![0; count] };
+        Rows { times: (0..count as i64).collect(), tags: vec![tag], values }
+    }
+
+    /// One text of so many bytes, which every row shares.
+    fn repeated(count: usize, bytes: usize) -> ArrayRef {
+        let one = StringViewArray::from_iter_values(["x".repeat(bytes)]);
+        arrow::compute::take(&one, &UInt32Array::from(vec![0; count]), None).unwrap()
+    }
+
+    #[test]
+    fn rows_that_are_small_only_as_they_are_sent_are_no_write_until_they_are_cut() {
+        for large in [
+            rows(50_000, "k", vec![new_null_array(&DataType::Float64, 50_000); 254]),
+            rows(100, "k", vec![repeated(100, 1 << 20)]),
+            rows(30_000, &"k".repeat(MAX_TAG_BYTES), Vec::new()),
+        ] {
+            assert_eq!(large.encode().err().map(|it| it.kind), Some(ErrorKind::TooLarge));
+            let cuts = large.cuts().unwrap();
+            assert!(cuts.iter().cloned().flatten().eq(0..large.len()));
+            for part in cuts.into_iter().map(|cut| large.slice(cut)) {
+                assert!(part.bytes() <= CUT_WRITE_BYTES);
+                assert_eq!(part.encode().unwrap().decode().unwrap(), part);
+            }
+        }
+    }
+
+    #[test]
+    fn what_cannot_be_cut_is_refused() {
+        assert!(rows(1, &"k".repeat(MAX_TAG_BYTES + 1), Vec::new()).encode().is_err());
+        assert_eq!(rows(2, "k", vec![repeated(2, 1 << 20); 81]).cuts(), Err(row_too_large()));
+    }
+
+    #[test]
+    fn text_that_no_row_has_stays_out_of_the_log() {
+        let texts = StringViewArray::from_iter_values(["x".repeat(20), "y".repeat(10 << 20)]);
+        let one = rows(1, "k", vec![Arc::new(texts.slice(0, 1))]);
+        assert!(one.encode().unwrap().size() < 1000);
+    }
+}

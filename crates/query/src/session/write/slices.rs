@@ -1,0 +1,97 @@
+//! Cuts an Arrow batch by what its rows will take, before anything is made of them.
+//!
+//! With a dictionary or with views, a text is sent once however many rows have it.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, downcast_dictionary_array};
+use arrow::datatypes::{ArrowNativeType, DataType};
+use trefoil_model::{CUT_WRITE_BYTES, Error, MAX_WRITE_BYTES, Table, Tag, row_too_large};
+
+use super::builder::in_column;
+
+/// Some consecutive rows, and about the memory that they will take.
+pub(super) type Slice = (Range<usize>, usize);
+
+/// The length of each row's text.
+type Lengths<'a> = Box<dyn Fn(usize) -> usize + 'a>;
+
+/// Slices of about [`CUT_WRITE_BYTES`], or the first row that is too large and why. `columns` has the
+/// table's column for each of the batch's.
+pub(super) fn slices(
+    batch: &RecordBatch,
+    table: &Table,
+    columns: &[usize],
+) -> Result<Vec<Slice>, (usize, Error)> {
+    let mut texts = Vec::new();
+    for (array, column) in batch.columns().iter().zip(columns) {
+        let tag = table.tags.contains(column).then(|| &table.columns[*column].name);
+        if tag.is_none() || !has_few_short_texts(array) {
+            texts.extend(lengths(array).map(|lengths| (lengths, tag)));
+        }
+    }
+    let (rows, fixed) = (batch.num_rows(), table.row_bytes());
+    if texts.is_empty() && rows * fixed <= CUT_WRITE_BYTES {
+        return Ok(vec![(0..rows, rows * fixed)]);
+    }
+
+    let (mut slices, mut start, mut bytes) = (Vec::new(), 0, 0);
+    for row in 0..rows {
+        let mut own = fixed;
+        for (lengths, tag) in &texts {
+            let length = lengths(row);
+            if let Some(name) = tag {
+                Tag::check_length(length).map_err(|error| (row, in_column(error, name)))?;
+            }
+            own += length;
+        }
+        if own > MAX_ROW_BYTES {
+            return Err((row, row_too_large()));
+        }
+        if bytes + own > CUT_WRITE_BYTES && row > start {
+            slices.push((start..row, bytes));
+            (start, bytes) = (row, 0);
+        }
+        bytes += own;
+    }
+    slices.push((start..rows, bytes));
+    Ok(slices)
+}
+
+/// Leaves room for what a row's tags take in a write's dictionaries.
+const MAX_ROW_BYTES: usize = MAX_WRITE_BYTES - (2 << 20);
+
+/// The usual form of a tag, which need not be looked at row by row.
+fn has_few_short_texts(array: &ArrayRef) -> bool {
+    const SHORT: usize = 128;
+    let Some(values) = array.as_any_dictionary_opt().map(|it| it.values()) else { return false };
+    let are_short = |lengths: Lengths| (0..values.len()).all(|at| lengths(at) <= SHORT);
+    values.len() <= array.len().min(1 << 14) && lengths(values).is_none_or(are_short)
+}
+
+/// Nothing for a type whose values have one small size.
+fn lengths(array: &dyn Array) -> Option<Lengths<'_>> {
+    fn between<O: ArrowNativeType>(offsets: &[O]) -> Lengths<'_> {
+        Box::new(|row| offsets[row + 1].as_usize() - offsets[row].as_usize())
+    }
+    fn of_views(views: &[u128]) -> Lengths<'_> {
+        Box::new(|row| views[row] as u32 as usize)
+    }
+
+    Some(match array.data_type() {
+        DataType::Utf8 => between(array.as_string::<i32>().offsets()),
+        DataType::LargeUtf8 => between(array.as_string::<i64>().offsets()),
+        DataType::Binary => between(array.as_binary::<i32>().offsets()),
+        DataType::LargeBinary => between(array.as_binary::<i64>().offsets()),
+        DataType::Utf8View => of_views(array.as_string_view().views()),
+        DataType::BinaryView => of_views(array.as_binary_view().views()),
+        &DataType::FixedSizeBinary(width) => Box::new(move |_| width as usize),
+        _ => downcast_dictionary_array!(
+            array => {
+                let of_value = lengths(array.values())?;
+                Box::new(move |row| array.key(row).map_or(0, &of_value))
+            }
+            _ => return None,
+        ),
+    })
+}
