@@ -1,0 +1,136 @@
+"""Writes that are small on the wire and large in a replica are saved in parts, or refused whole."""
+
+import contextlib
+
+import adbc_driver_manager
+import numpy as np
+import psycopg
+import pyarrow as pa
+import pytest
+
+from harness import eventually, flight
+from harness.container import MEMORY, contained
+
+START = 1_780_272_000_000_000
+KEY = "time timestamptz, k int, PRIMARY KEY (time, k)"
+NOTES = f"CREATE TABLE t ({KEY}, note text)"
+WIDE = f"CREATE TABLE t ({KEY}, {', '.join(f'v{n} float8' for n in range(254))})"
+
+
+@pytest.fixture
+def small(up):
+    """`small(nodes)` is a cluster with the least memory, whose nodes are killed at twice that."""
+    with contextlib.ExitStack() as stack:
+        yield lambda nodes=1: stack.enter_context(contained(up(nodes, memory=MEMORY)))
+
+
+def times(micros):
+    return pa.array(START + np.asarray(micros), pa.timestamp("us", "UTC"))
+
+
+def repeated(text, rows, type=pa.string()):
+    return pa.DictionaryArray.from_arrays(pa.array(np.zeros(rows, "int8")), pa.array([text], type))
+
+
+def shared_views(text, rows):
+    _, view, *data = pa.array([text], pa.string_view()).buffers()
+    return pa.Array.from_buffers(pa.string_view(), rows, [None, pa.py_buffer(view.to_pybytes()[:16] * rows), *data])
+
+
+def copy(node, target, text):
+    with node.connect() as connection, connection.cursor().copy(f"COPY {target} FROM STDIN") as sink:
+        sink.write(text)
+
+
+def lines(rows, rest="1"):
+    return "".join(f"2026-06-01 00:{n // 60 % 60:02}:{n % 60:02}\t{n // 3600}\t{rest}\n" for n in range(rows))
+
+
+def after_a_restart(cluster, query):
+    cluster.kill(cluster.nodes)
+    for node in cluster.nodes:
+        node.start()
+    return tuple(eventually(lambda: cluster.node(1).sql(query))[0])
+
+
+ROWS = 150_000
+BACKFILLS = {
+    "copy": lambda node: copy(node, "t (time, k, v0)", lines(ROWS)),
+    "copy of empty fields": lambda node: copy(node, "t", lines(ROWS, "1" + "\t\\N" * 253)),
+    "upload": lambda node: flight.ingest(node, "t", pa.table({"time": times(np.arange(ROWS)), "k": np.zeros(ROWS, "int32"), "v0": np.ones(ROWS)})),
+    "values": lambda node: node.sql("INSERT INTO t (time, k, v0) VALUES " + ",".join(f"('2026-06-01',{k},1)" for k in range(ROWS))),
+    "select": lambda node: node.sql(f"INSERT INTO t (time, k, v0) SELECT '2026-06-01', g, 1 FROM generate_series(1, {ROWS}) g"),
+}
+
+
+@pytest.mark.parametrize("way", BACKFILLS)
+def test_one_column_of_a_wide_table_is_filled_within_a_nodes_memory(small, way):
+    cluster = small()
+    cluster.sql(WIDE)
+    BACKFILLS[way](cluster.node(1))
+    cluster.sql("CHECKPOINT")
+    assert after_a_restart(cluster, "SELECT count(*), sum(v0), count(v253) FROM t") == (ROWS, ROWS, 0)
+
+
+@pytest.mark.parametrize("form", [repeated, lambda *it: repeated(*it, pa.string_view()), shared_views], ids=["dictionary", "dictionary of views", "views"])
+def test_a_text_that_is_sent_once_for_all_rows_is_saved_within_a_nodes_memory(small, form):
+    cluster, rows, length = small(), 6000, 100_000
+    cluster.sql(NOTES)
+    data = {"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "note": form("x" * length, rows)}
+    assert flight.ingest(cluster.node(1), "t", pa.table(data)) == rows
+    cluster.sql("CHECKPOINT")
+    assert after_a_restart(cluster, "SELECT count(*), count(note) FROM t") == (rows, rows)
+    assert cluster.value("SELECT length(note) FROM t WHERE time = '2026-06-01 00:00:00.005999Z'") == length
+
+
+def test_a_load_that_must_be_cut_is_still_checked_whole_and_its_last_row_wins(cluster):
+    node, rows = cluster.node(1), 60_000
+    node.sql(WIDE)
+    for last, sqlstate in [("2026-06-01\t1\twindy\n", "22P02"), ("2999-01-01\t1\t1\n", "22008"), ("2026-06-01\t1", "22P04")]:
+        with pytest.raises(psycopg.Error, match=f"line {rows + 1}.*0 rows were saved") as refusal:
+            copy(node, "t (time, k, v0)", lines(rows) + last)
+        assert refusal.value.sqlstate == sqlstate
+    for column, last in [("k", pa.array([0] * (rows - 1) + [None], pa.int32())), ("time", times([0] * (rows - 1) + [10**16]))]:
+        data = {"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), column: last}
+        with pytest.raises(adbc_driver_manager.Error, match=f"row {rows},.*0 rows were saved"):
+            flight.ingest(node, "t", pa.table(data))
+    assert node.value("SELECT count(*) FROM t") == 0
+
+    copy(node, "t (time, k, v0)", lines(rows) + "2026-06-01\t0\t7")
+    assert tuple(node.sql("SELECT count(*), sum(v0) FROM t")[0]) == (rows, rows + 6)
+
+
+def test_a_long_tag_or_name_is_refused_by_every_way_in(up):
+    node, longest = up(1).node(1), "x" * 4096
+    node.sql("CREATE TABLE t (time timestamptz, k text, PRIMARY KEY (time, k))")
+    upload = lambda tags: flight.ingest(node, "t", pa.table({"time": times([0]), "k": tags}))
+    for write in [
+        lambda tag: node.sql(f"INSERT INTO t VALUES ('2026-06-01Z', '{tag}')"),
+        lambda tag: node.sql("INSERT INTO t VALUES ('2026-06-01Z', %s)", [tag]),
+        lambda tag: node.sql(f"INSERT INTO t SELECT '2026-06-01Z', repeat('x', {len(tag)})"),
+        lambda tag: copy(node, "t", f"2026-06-01Z\t{tag}\n"),
+        lambda tag: upload([tag]),
+        lambda tag: upload(repeated(tag, 1)),
+    ]:
+        write(longest)
+        with pytest.raises((psycopg.Error, adbc_driver_manager.Error), match='1, column "k": a tag has at most 4096 bytes'):
+            write(longest + "x")
+    assert node.value("SELECT count(*) FROM t") == 1
+
+    for statement in [f"CREATE TABLE {{}} ({KEY})", f"CREATE TABLE u ({KEY}, {{}} int)", "ALTER TABLE t ADD {} int", "BEGIN; SAVEPOINT {}"]:
+        with pytest.raises(psycopg.Error, match="a name has at most 255 bytes"):
+            node.sql(statement.format("n" * 256))
+        node.sql(statement.format("n" * 255))
+
+
+def test_new_series_are_refused_before_they_take_a_nodes_memory(small):
+    cluster, rows = small(), 5_000_000
+    cluster.sql(f"CREATE TABLE t ({KEY})")
+    data = pa.table({"time": times(np.zeros(rows, "int64")), "k": np.arange(rows, dtype="int32")})
+    with pytest.raises(adbc_driver_manager.Error, match="no room for more series"):
+        flight.ingest(cluster.node(1), "t", data)
+    saved = cluster.value("SELECT count(*) FROM t")
+    known = data.slice(0, saved).set_column(0, "time", times(np.ones(saved, "int64")))
+    assert flight.ingest(cluster.node(1), "t", known) == saved > 100_000
+    cluster.sql("CHECKPOINT")
+    assert after_a_restart(cluster, "SELECT count(*) FROM t") == (2 * saved,)
