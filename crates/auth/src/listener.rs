@@ -13,7 +13,7 @@ use std::io;
 use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -26,12 +26,17 @@ use crate::throttle::source;
 const RESERVED_FOR_ADMINS: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_millis(5);
 
+/// The connections that have logged in, on all of this process's ports.
+static LOGGED_IN: AtomicUsize = AtomicUsize::new(0);
+
 /// The limits of one port.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Connections that have logged in.
     pub connections: usize,
-    /// Connections that have not.
+    /// The same, on all ports together.
+    pub all_connections: usize,
+    /// Connections that have not logged in.
     pub pending: usize,
     /// How long a connection has to log in.
     pub login_time: Duration,
@@ -43,8 +48,21 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         let (login_time, grace) = (Duration::from_secs(30), Duration::from_secs(2));
-        Self { connections: 5000, pending: 1000, login_time, grace }
+        let open_files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        let (pending, all_connections) = within(open_files.map_or(usize::MAX, |it| it as usize));
+        Self { connections: 5000, all_connections, pending, login_time, grace }
     }
+}
+
+/// How many connections may be pending on each port, and logged in on all, if the process may have so many
+/// descriptors. The log and the store must always find one, since a node cannot go on without its files.
+fn within(descriptors: usize) -> (usize, usize) {
+    /// A pending connection takes two, and a node has four ports.
+    const FOR_EACH_PENDING: usize = 2 * 4;
+    let for_files = (descriptors / 4).max(512).min(descriptors / 2);
+    let for_sockets = descriptors - for_files;
+    let pending = (for_sockets / 15).clamp(1, 1000);
+    (pending, for_sockets.saturating_sub(FOR_EACH_PENDING * pending))
 }
 
 /// A listening socket, and the count of its connections.
@@ -160,6 +178,11 @@ impl Pending {
 }
 
 impl Slot {
+    /// Whether the connection has logged in.
+    pub fn is_logged_in(&self) -> bool {
+        self.is_logged_in.load(Relaxed)
+    }
+
     /// Notes that the connection has logged in, unless the port is full. It may be called again.
     pub fn log_in(&self, is_admin: bool) -> Result<()> {
         if self.is_logged_in.load(Relaxed) {
@@ -170,7 +193,17 @@ impl Slot {
             let message = format!("this node already has {limit} connections on this port");
             return Err(ErrorKind::TooManyConnections.error(message));
         }
+        let all = self.port.limits.all_connections;
+        if LOGGED_IN.load(Relaxed)
+            >= all.saturating_add(usize::from(is_admin) * RESERVED_FOR_ADMINS)
+        {
+            let message =
+                format!("this node's limit on open files leaves room for {all} connections");
+            let error = ErrorKind::TooManyConnections.error(message);
+            return Err(error.with_hint("Close some, or raise the node's `ulimit -Hn`."));
+        }
         if !self.is_logged_in.swap(true, Relaxed) {
+            LOGGED_IN.fetch_add(1, Relaxed);
             state.pending.remove(&self.id);
             state.logged_in += 1;
         }
@@ -182,6 +215,7 @@ impl Drop for Slot {
     fn drop(&mut self) {
         let mut state = self.port.state.lock();
         state.pending.remove(&self.id);
+        LOGGED_IN.fetch_sub(usize::from(*self.is_logged_in.get_mut()), Relaxed);
         state.logged_in -= usize::from(*self.is_logged_in.get_mut());
     }
 }
@@ -211,7 +245,13 @@ mod tests {
 
     #[tokio::test]
     async fn the_address_with_most_pending_connections_loses_its_oldest() {
-        let limits = Limits { connections: 9, pending: 3, login_time: LONG, grace: Duration::ZERO };
+        let limits = Limits {
+            connections: 9,
+            pending: 3,
+            login_time: LONG,
+            grace: Duration::ZERO,
+            ..Limits::default()
+        };
         let listener = listen(limits);
         let mut user = connect(&listener).await;
         user.2.log_in(false).unwrap();
@@ -232,6 +272,11 @@ mod tests {
         user.2.log_in(false).unwrap();
         listener.port.make_room(Instant::now() + LONG);
         assert!(is_open(&mut user).await && !is_open(&mut stranger).await);
+    }
+
+    #[test]
+    fn connections_leave_descriptors_for_files() {
+        assert_eq!([1024, 20_000, 1 << 20].map(within), [(34, 240), (1000, 7000), (1000, 778_432)]);
     }
 
     #[tokio::test]

@@ -3,11 +3,13 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_auth::{Listener, Slot, Stream, Tls};
 use trefoil_model::Protocol;
@@ -19,13 +21,27 @@ const HANDSHAKE: u8 = 0x16;
 const USE_HTTPS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\
     content-length: 36\r\n\r\nThis port needs TLS: use https://.\r\n";
 
+/// HTTP/2 buffers whatever its windows allow, so no more than this is read before a Flight login.
+const STRANGERS_BYTES: usize = 64 << 10;
+/// How often a connection that has sent that much is looked at again, and for how long.
+const LOGIN_CHECK: Duration = Duration::from_millis(10);
+const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
+
 /// The connection that a request came on.
 #[derive(Clone)]
 pub(crate) struct Origin(pub Arc<Slot>);
 
+/// What a connection may yet send before it has logged in.
+struct Allowance {
+    bytes: usize,
+    until: Instant,
+    pause: Pin<Box<Sleep>>,
+}
+
 pub(crate) struct Connection {
     stream: Stream,
     pub origin: Origin,
+    allowance: Option<Allowance>,
 }
 
 pub(crate) struct Connections {
@@ -50,7 +66,9 @@ pub(crate) fn connections(
                     let _ = slot.log_in(false);
                 }
                 if let Ok(stream) = open(socket, logins.security.tls.as_ref(), protocol).await {
-                    let _ = sender.send(Connection { stream, origin: Origin(slot.into()) }).await;
+                    let allowance = (protocol == Protocol::Flight).then(Allowance::new);
+                    let origin = Origin(slot.into());
+                    let _ = sender.send(Connection { stream, origin, allowance }).await;
                 }
             });
         }
@@ -96,13 +114,40 @@ impl tonic::transport::server::Connected for Connection {
     }
 }
 
+impl Allowance {
+    fn new() -> Self {
+        let (until, pause) = (Instant::now() + LOGIN_PATIENCE, Box::pin(sleep(Duration::ZERO)));
+        Self { bytes: STRANGERS_BYTES, until, pause }
+    }
+}
+
 impl AsyncRead for Connection {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let Self { stream, origin, allowance, .. } = &mut *self;
+        loop {
+            allowance.take_if(|_| origin.0.is_logged_in());
+            let Some(Allowance { bytes, until, pause }) = allowance else {
+                return Pin::new(stream).poll_read(context, buffer);
+            };
+            if *bytes > 0 {
+                let room = buffer.remaining().min(*bytes);
+                let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
+                ready!(Pin::new(stream).poll_read(context, &mut part))?;
+                let read = part.filled().len();
+                buffer.advance(read);
+                *bytes -= read;
+                return Poll::Ready(Ok(()));
+            }
+            ready!(pause.as_mut().poll(context));
+            if Instant::now() > *until {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+            pause.as_mut().reset(Instant::now() + LOGIN_CHECK);
+        }
     }
 }
 

@@ -57,7 +57,7 @@ pub(crate) async fn run(
         execute(session, statement, parameters, &types).await
     };
     Ok(match supervise(work, time_out).await? {
-        Outcome::Rows(answer) => Effect::Rows(answer.until(for_rows)),
+        Outcome::Rows(answer) => Effect::Rows(answer.until_even_if_unread(for_rows)),
         Outcome::Deleted(rows) => Effect::Done { command: "DELETE", rows: rows as usize },
         Outcome::Inserted(rows) => Effect::Done { command: "INSERT", rows },
         Outcome::Done(command) => Effect::Done { command, rows: 0 },
@@ -144,6 +144,7 @@ async fn execute(
     mut parameters: Vec<ScalarValue>,
     types: &[DataType],
 ) -> Result<Outcome> {
+    let mut digits = parameter::LongDigits::default();
     for (at, (value, ty)) in parameters.iter_mut().zip(types).enumerate() {
         // An INSERT reads text as its column's type by itself.
         if let Some(Some(text)) = value.try_as_str().filter(|_| !statement.inserts_values()) {
@@ -156,6 +157,7 @@ async fn execute(
             *value =
                 parsed.map_err(|error| error.context(format_args!("parameter ${}", at + 1)))?;
         }
+        digits.count(value)?;
     }
     session.execute(statement, &parameters, types, Instant::now()).await
 }

@@ -21,9 +21,7 @@ impl Vitals {
     ) {
         let vitals = self.clone();
         tokio::spawn(async move {
-            let outcome = AssertUnwindSafe(task).catch_unwind().await;
-            if let Err(error) = outcome.unwrap_or_else(|_| Err(ErrorKind::Internal.error("panic")))
-            {
+            if let Err(error) = failing_on_panic(task).await {
                 vitals.fail(error.context(name));
             }
         });
@@ -38,5 +36,25 @@ impl Vitals {
         let mut failure = self.0.subscribe();
         let failure = failure.wait_for(Option::is_some).await.expect("the sender is held here");
         failure.clone().expect("it was waited for")
+    }
+}
+
+/// Runs a task, and gives an error in place of its panic.
+pub(crate) async fn failing_on_panic<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    AssertUnwindSafe(task).catch_unwind().await.unwrap_or_else(|panic| {
+        let said = panic.downcast_ref::<String>().map(String::as_str);
+        let said = said.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        Err(ErrorKind::Internal.error(format!("panic: {said}")))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_on_another_thread_becomes_an_error_that_says_why() {
+        let job = crate::threads::blocking(|| -> Result<()> { panic!("too long") });
+        assert_eq!(failing_on_panic(job).await.unwrap_err().message, "panic: too long");
     }
 }

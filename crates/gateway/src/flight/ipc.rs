@@ -8,9 +8,9 @@ use std::collections::HashMap;
 use std::io::{self, Read};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use arrow::ipc::convert::fb_to_schema;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{CompressionType, Message};
@@ -25,6 +25,9 @@ use crate::{MAX_MESSAGE_BYTES, message_too_large};
 const MAX_HEADER_BYTES: usize = 8 << 20;
 /// An array may have so many values however short its message is, since nulls take no bytes.
 const FREE_VALUES: usize = 1 << 12;
+
+/// The most text that the views of one message may name. Arrow checks each for UTF-8, in one step.
+const MAX_VIEWED_BYTES: usize = 8 << 30;
 
 pub(super) enum Decoded {
     Schema(SchemaRef),
@@ -41,6 +44,8 @@ pub(super) struct Decoder {
     dictionary_bytes: HashMap<i64, usize>,
     /// The bytes received since the last batch.
     unreported: usize,
+    /// If there are views of text, this reads each message first, as if they were views of bytes.
+    scout: Option<Box<Self>>,
 }
 
 impl Decoder {
@@ -66,7 +71,7 @@ impl Decoder {
             return Ok(Decoded::Nothing);
         }
         let message = header(&data.data_header)?;
-        let (body, version) = (Buffer::from(data.data_body), message.version());
+        let (body, version) = (Buffer::from(data.data_body.clone()), message.version());
         let Some(schema) = &self.schema else {
             let schema = message.header_as_schema().ok_or_else(|| malformed("it has no schema"))?;
             let schema = Arc::new(fb_to_schema(schema));
@@ -75,8 +80,21 @@ impl Decoder {
                 let message = format!("column \"{name}\" is of a type that SQL lacks");
                 return Err(ErrorKind::Unsupported.error(message));
             }
+            let unchecked = Schema::new(Fields::from_iter(schema.fields().iter().map(as_bytes)));
+            self.scout = (unchecked.fields() != schema.fields())
+                .then(|| Box::new(Self { schema: Some(unchecked.into()), ..Self::default() }));
             return Ok(Decoded::Schema(self.schema.insert(schema).clone()));
         };
+        if let Some(scout) = &mut self.scout {
+            let viewed = match scout.decode_trustingly(data.clone())? {
+                Decoded::Batch(batch, _) => batch.columns().iter().map(viewed_bytes).sum(),
+                _ => scout.dictionaries.values().map(viewed_bytes).sum::<usize>(),
+            };
+            if viewed > MAX_VIEWED_BYTES {
+                let message = format!("a batch has over {} GiB of text", MAX_VIEWED_BYTES >> 30);
+                return Err(ErrorKind::TooLarge.error(message).with_hint("Send smaller batches."));
+            }
+        }
 
         if let Some(dictionary) = message.header_as_dictionary_batch() {
             let values = dictionary.data().ok_or_else(|| malformed("a dictionary is empty"))?;
@@ -124,6 +142,32 @@ fn is_supported(ty: &DataType) -> bool {
         }
         DataType::Dictionary(_, values) => is_plain(values),
         other => is_plain(other),
+    }
+}
+
+/// The same field, with views of bytes in place of views of text.
+fn as_bytes(field: &FieldRef) -> FieldRef {
+    let ty = match field.data_type() {
+        DataType::Utf8View => DataType::BinaryView,
+        DataType::List(item) => DataType::List(as_bytes(item)),
+        DataType::LargeList(item) => DataType::LargeList(as_bytes(item)),
+        DataType::FixedSizeList(item, len) => DataType::FixedSizeList(as_bytes(item), *len),
+        DataType::Dictionary(keys, values) if **values == DataType::Utf8View => {
+            DataType::Dictionary(keys.clone(), DataType::BinaryView.into())
+        }
+        other => other.clone(),
+    };
+    Field::clone(field).with_data_type(ty).into()
+}
+
+/// The bytes that an array's views name, apart from those in its dictionaries.
+fn viewed_bytes(array: &ArrayRef) -> usize {
+    match array.data_type() {
+        DataType::BinaryView => array.as_binary_view().total_buffer_bytes_used(),
+        DataType::List(_) => viewed_bytes(array.as_list::<i32>().values()),
+        DataType::LargeList(_) => viewed_bytes(array.as_list::<i64>().values()),
+        DataType::FixedSizeList(..) => viewed_bytes(array.as_fixed_size_list().values()),
+        _ => 0,
     }
 }
 
@@ -188,7 +232,6 @@ fn malformed(fault: impl std::fmt::Display) -> Error {
 mod tests {
     use arrow::array::{DictionaryArray, Int64Array, LargeListArray, NullArray, RunArray};
     use arrow::buffer::OffsetBuffer;
-    use arrow::datatypes::Field;
     use arrow::ipc::writer::IpcWriteOptions;
     use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
     use arrow_flight::utils::batches_to_flight_data;
@@ -227,6 +270,17 @@ mod tests {
         }
         let runs = RunArray::try_new(&Int64Array::from(vec![1 << 40]), &NullArray::new(1)).unwrap();
         assert!(decode(messages(list(Arc::new(runs)), None)).is_err());
+    }
+
+    #[test]
+    fn views_that_name_one_text_too_often_are_refused_before_they_are_read() {
+        let text = arrow::array::StringViewArray::from_iter_values(["x".repeat(1 << 20)]);
+        for (rows, is_taken) in [(10, true), (10_000, false)] {
+            let views =
+                arrow::compute::take(&text, &Int64Array::from(vec![0; rows]), None).unwrap();
+            let coded = DictionaryArray::new(Int64Array::from(vec![0]), views);
+            assert_eq!(decode(messages(Arc::new(coded), None)).is_ok(), is_taken);
+        }
     }
 
     #[test]

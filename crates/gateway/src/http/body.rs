@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_query::session::{Reservation, off_the_reactor};
 
-use crate::{MAX_MESSAGE_BYTES, message_too_large, unless_silent};
+use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large, unless_silent};
 
 /// How much is inflated at a time, before memory is reserved for more.
 const INFLATE_BYTES: usize = 256 << 10;
@@ -28,12 +28,16 @@ pub(super) async fn read(
     };
     let (mut chunks, mut sent) = (body.into_data_stream(), Vec::new());
     let broken = |error| ErrorKind::Protocol.error(format!("the request broke off: {error}"));
-    while let Some(chunk) = unless_silent(chunks.try_next()).await?.map_err(broken)? {
+    while let Some(chunk) =
+        memory.unless_stalled(unless_silent(chunks.try_next())).await??.map_err(broken)?
+    {
         sent.extend_from_slice(&chunk);
         if sent.len() > MAX_MESSAGE_BYTES {
             return Err(message_too_large());
         }
-        memory.grow_to(sent.len()).await?;
+        if sent.len() > FREE_MESSAGE_BYTES {
+            memory.grow_to(sent.len()).await?;
+        }
     }
     // The server looks for the end of the connection between turns, and then drops the request. A
     // client that has hung up may have sent the same write elsewhere, and corrected it since.
@@ -51,7 +55,9 @@ pub(super) async fn read(
         if inflated.len() > MAX_MESSAGE_BYTES {
             return Err(message_too_large().context("once it is inflated"));
         }
-        memory.grow_to(sent.len() + inflated.len()).await?;
+        if sent.len() + inflated.len() > FREE_MESSAGE_BYTES {
+            memory.grow_to(sent.len() + inflated.len()).await?;
+        }
         if bytes == 0 {
             return Ok(inflated);
         }

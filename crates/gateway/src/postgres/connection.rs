@@ -143,18 +143,12 @@ impl<'a> Connection<'a> {
                 let prepared = Prepared::new(&self.session, sql, &oids);
                 let prepared = supervise(prepared, self.inbox.hung_up());
                 let prepared = supervise(prepared, self.session.time_out()).await?;
-                let statement = prepared.statement.as_ref();
-                let bytes = statement.map_or(0, |it| it.footprint(sql.len())).max(body.len());
-                self.statements.insert(name, Arc::new(prepared), bytes)?;
+                self.statements.insert(name, Arc::new(prepared))?;
                 self.outbox.send(ParseComplete::new());
             }
             Request::Bind(bind) => {
                 let (name, prepared) = (bind.portal, self.statements.get(bind.statement)?.clone());
-                self.portals.insert(
-                    name,
-                    Portal::new(prepared, bind, self.session.zone())?,
-                    body.len(),
-                )?;
+                self.portals.insert(name, Portal::new(prepared, bind, self.session.zone())?)?;
                 self.outbox.send(BindComplete::new());
             }
             Request::Describe(subject) => self.describe(subject)?,
@@ -309,7 +303,7 @@ impl<'a> Connection<'a> {
             }
             Outcome::Declared(declaration, answer) => {
                 let portal = Portal::declared(&declaration, answer, self.session.zone())?;
-                self.portals.insert(&declaration.name, portal, declaration.name.len())?;
+                self.portals.insert(&declaration.name, portal)?;
                 self.outbox.complete("DECLARE CURSOR");
             }
             Outcome::Named(named) => return Box::pin(self.carry_out(named)).await,

@@ -73,7 +73,9 @@ impl Inbox {
         let end = 1 + length;
         let mut room = if length > MAX_MESSAGE_BYTES { Err(message_too_large()) } else { Ok(()) };
         while room.is_ok() && self.buffer.len() < end {
-            unless_silent(self.read(end - self.buffer.len())).await??;
+            let Self { socket, buffer, last_arrival, memory, .. } = self;
+            let more = read(socket, buffer, end - buffer.len(), last_arrival);
+            memory.unless_stalled(unless_silent(more)).await???;
             if self.buffer.len() > FREE_MESSAGE_BYTES {
                 room = self.memory.grow_to(self.buffer.len()).await;
             }
@@ -141,14 +143,23 @@ impl Inbox {
     }
 
     async fn read(&mut self, wanted: usize) -> Result<()> {
-        self.buffer.reserve(wanted.clamp(MIN_READ, MAX_READ));
-        match self.socket.read_buf(&mut self.buffer).await {
-            Ok(1..) => {
-                self.last_arrival = Instant::now();
-                Ok(())
-            }
-            Ok(0) | Err(_) => Err(hung_up()),
+        read(&mut self.socket, &mut self.buffer, wanted, &mut self.last_arrival).await
+    }
+}
+
+async fn read(
+    socket: &mut ReadHalf,
+    buffer: &mut BytesMut,
+    wanted: usize,
+    last_arrival: &mut Instant,
+) -> Result<()> {
+    buffer.reserve(wanted.clamp(MIN_READ, MAX_READ));
+    match socket.read_buf(buffer).await {
+        Ok(1..) => {
+            *last_arrival = Instant::now();
+            Ok(())
         }
+        Ok(0) | Err(_) => Err(hung_up()),
     }
 }
 

@@ -26,16 +26,15 @@ impl Connection<'_> {
             Named::Fetch { name, direction, .. } => {
                 return self.fetch(&name, direction, None).await.map(|()| None);
             }
-            Named::Prepare { name, types, statement, bytes } => {
+            Named::Prepare { name, types, statement } => {
                 let mut given = Vec::new();
                 if let Some(types) = types {
                     let columns = self.session.prepare(&types, &[]).await?.schema;
                     let fields = columns.iter().flat_map(|columns| columns.fields());
                     given.extend(fields.map(|field| Some(types::postgres(field.data_type()))));
                 }
-                let bytes = statement.footprint(bytes) + name.len();
                 let prepared = Prepared::of(&self.session, statement, given).await?;
-                self.statements.insert(&name, Arc::new(prepared), bytes)?;
+                self.statements.insert(&name, Arc::new(prepared))?;
                 "PREPARE"
             }
             Named::Deallocate(Some(name)) => {

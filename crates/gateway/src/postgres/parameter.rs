@@ -1,5 +1,6 @@
 //! Reads a bound parameter, in PostgreSQL's text or binary format.
 
+use arrow::array::AsArray;
 use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -13,6 +14,36 @@ use super::request::Reader;
 use super::{numeric, types};
 
 const MAX_ELEMENTS: usize = 1 << 20;
+
+/// Counts the digits of long numerics. `9e16000` is short to send, but takes half a millisecond to read, in the node.
+#[derive(Default)]
+pub(crate) struct LongDigits(usize);
+
+impl LongDigits {
+    /// Every double has fewer.
+    const SHORT: usize = 400;
+    const MOST: usize = 1 << 20;
+
+    pub fn count(&mut self, value: &ScalarValue) -> Result<()> {
+        match value {
+            ScalarValue::LargeBinary(Some(bytes)) => self.add(bytes),
+            ScalarValue::List(list) => {
+                let numerics = list.values().as_binary_opt::<i64>();
+                numerics.into_iter().flatten().flatten().try_for_each(|bytes| self.add(bytes))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn add(&mut self, numeric: &[u8]) -> Result<()> {
+        self.0 += Numeric::digits_of(numeric).saturating_sub(Self::SHORT);
+        if self.0 > Self::MOST {
+            let message = format!("the parameters' numerics have over {} digits", Self::MOST);
+            return Err(ErrorKind::TooLarge.error(message));
+        }
+        Ok(())
+    }
+}
 
 /// A type that Arrow lacks stays text until it is known what it is needed as.
 pub(crate) fn decode(
@@ -31,14 +62,14 @@ pub(crate) fn decode(
             from_text(ty, literal::text(bytes)?, zone)
         };
     };
-    let mut values = Vec::new();
+    let (mut values, mut digits) = (Vec::new(), LongDigits::default());
     let push = |bytes: Option<&[u8]>| {
         if values.len() == MAX_ELEMENTS {
             return Err(
                 ErrorKind::TooLarge.error(format!("an array has over {MAX_ELEMENTS} elements"))
             );
         }
-        decode(element, bytes, binary, zone).map(|value| values.push(value))
+        digits.count(values.push_mut(decode(element, bytes, binary, zone)?))
     };
     if binary {
         binary_elements(bytes, push)?

@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
@@ -11,6 +12,7 @@ use pgwire::api::Type;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::session::{Declaration, Signature, Statement, off_the_reactor};
 use trefoil_query::{Answer, Session};
+use trefoil_resources::Budget;
 
 use super::inbox::protocol;
 use super::request::{Bind, Formats};
@@ -114,6 +116,7 @@ impl Portal {
             )));
         }
         bind.parameter_formats.check_count(given)?;
+        let mut digits = parameter::LongDigits::default();
         let decode = |at: usize| {
             let value = prepared.decode(
                 at,
@@ -121,6 +124,7 @@ impl Portal {
                 bind.parameter_formats.is_binary(at),
                 zone,
             );
+            let value = value.and_then(|value| digits.count(&value).map(|()| value));
             value.map_err(|error| error.context(format_args!("parameter ${}", at + 1)))
         };
         let bytes = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
@@ -139,6 +143,47 @@ impl Portal {
     }
 }
 
+/// About the memory of all the node's statements and portals.
+static KEPT_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// How much that may be for a connection that keeps `own` bytes. Those that keep least are refused last.
+fn most_kept(own: usize) -> usize {
+    let share = (Budget::current().total() as usize / 8).max(2 * crate::MAX_MESSAGE_BYTES);
+    match own {
+        ..0x4000 => usize::MAX,
+        0x4000..0x20_0000 => share + share / 2,
+        _ => share,
+    }
+}
+
+/// What [`ByName`] keeps.
+pub(super) trait Kept {
+    /// About the memory that it takes.
+    fn bytes(&self) -> usize;
+}
+
+impl Kept for Arc<Prepared> {
+    fn bytes(&self) -> usize {
+        const FIELD_BYTES: usize = 160;
+        let Signature { parameters, schema } = &self.signature;
+        let fields = schema.iter().flat_map(|schema| schema.fields());
+        size_of::<Prepared>()
+            + self.statement.as_ref().map_or(0, Statement::kept_bytes)
+            + size_of_val(&**parameters)
+            + size_of_val(&*self.parameters)
+            + size_of_val(&*self.given)
+            + fields.map(|field| FIELD_BYTES + field.name().len()).sum::<usize>()
+    }
+}
+
+impl Kept for Portal {
+    fn bytes(&self) -> usize {
+        let values = if let Stage::Bound(values) = &self.stage { &values[..] } else { &[] };
+        // It keeps its statement, even when that has been closed.
+        self.prepared.bytes() + values.iter().map(ScalarValue::size).sum::<usize>()
+    }
+}
+
 /// A connection's statements or portals, by name. The one with no name is simply replaced.
 pub(super) struct ByName<T> {
     noun: &'static str,
@@ -150,7 +195,13 @@ pub(super) struct ByName<T> {
     bytes: usize,
 }
 
-impl<T> ByName<T> {
+impl<T> Drop for ByName<T> {
+    fn drop(&mut self) {
+        KEPT_BYTES.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl<T: Kept> ByName<T> {
     const MAX_BYTES: usize = 2 * crate::MAX_MESSAGE_BYTES;
 
     /// `missing` and `taken` are the kinds of error for a name that is not there, and one that is.
@@ -158,8 +209,8 @@ impl<T> ByName<T> {
         Self { noun, missing, taken, capacity, entries: HashMap::new(), bytes: 0 }
     }
 
-    pub fn insert(&mut self, name: &str, entry: T, bytes: usize) -> Result<()> {
-        let noun = self.noun;
+    pub fn insert(&mut self, name: &str, entry: T) -> Result<()> {
+        let (noun, bytes) = (self.noun, name.len() + entry.bytes());
         if name.is_empty() {
             self.remove(name);
         } else if self.entries.contains_key(name) {
@@ -172,7 +223,12 @@ impl<T> ByName<T> {
                 .error(format!("this connection has too many {noun}s"))
                 .with_hint("Close those that you no longer need."));
         }
-        self.bytes += bytes;
+        if KEPT_BYTES.load(Relaxed) + bytes > most_kept(self.bytes + bytes) {
+            return Err(ErrorKind::OutOfMemory
+                .error("this node's connections keep too many prepared statements and portals")
+                .with_hint("Close those that are no longer needed, or the connections."));
+        }
+        self.set_bytes(self.bytes + bytes);
         self.entries.insert(name.to_owned(), (entry, bytes));
         Ok(())
     }
@@ -184,16 +240,22 @@ impl<T> ByName<T> {
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.bytes -= self.entries.remove(name).map_or(0, |(_, bytes)| bytes);
+        let freed = self.entries.remove(name).map_or(0, |(_, bytes)| bytes);
+        self.set_bytes(self.bytes - freed);
     }
 
     pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
         self.entries.retain(|_, (entry, _)| keep(entry));
-        self.bytes = self.entries.values().map(|(_, bytes)| bytes).sum();
+        self.set_bytes(self.entries.values().map(|(_, bytes)| bytes).sum());
     }
 
     pub fn clear(&mut self) {
         self.entries.clear();
-        self.bytes = 0;
+        self.set_bytes(0);
+    }
+
+    fn set_bytes(&mut self, bytes: usize) {
+        KEPT_BYTES
+            .fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes)), Relaxed);
     }
 }

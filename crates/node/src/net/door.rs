@@ -66,7 +66,9 @@ impl Door {
         if let Some(cluster) = cluster {
             door.belong_to(cluster);
         }
-        tokio::spawn(door.clone().keep_accepting(Listener::new(listener, Limits::default())?));
+        // Clients must not keep peers out.
+        let limits = Limits { all_connections: usize::MAX, ..Limits::default() };
+        tokio::spawn(door.clone().keep_accepting(Listener::new(listener, limits)?));
         Ok(door)
     }
 

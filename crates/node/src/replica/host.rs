@@ -29,7 +29,7 @@ use crate::net::call::Handlers;
 use crate::net::leaders::Rebuff;
 use crate::net::peers::Peers;
 use crate::threads::{Pool, Threads, blocking};
-use crate::vital::Vitals;
+use crate::vital::{Vitals, failing_on_panic};
 
 const STARTING_AT_ONCE: usize = 16;
 /// After starting so many replicas it looks at the catalog again, so that a new window does not wait for
@@ -465,10 +465,12 @@ impl Host {
     /// All that follows each entry is one task with applying it, so that it wakes no other thread.
     async fn keep_storing(self: Arc<Self>, replica: Arc<Replica>) {
         let store = async {
+            // Every replica meets the same entry, and again at each start. If a panic ended the node,
+            // one entry could take all the tables of three nodes with it.
             let outcome = tokio::try_join!(
-                replica.keep_applying(&self.workshop),
-                replica.keep_flushing(&self.workshop),
-                replica.keep_merging(&self.workshop),
+                failing_on_panic(replica.keep_applying(&self.workshop)),
+                failing_on_panic(replica.keep_flushing(&self.workshop)),
+                failing_on_panic(replica.keep_merging(&self.workshop)),
             );
             let Err(error) = outcome else { return };
             replica.fail(&error);

@@ -151,7 +151,8 @@ pub(super) fn result(
 fn growth(name: &str, arguments: &[Argument], result: &DataType) -> Option<usize> {
     let rest = arguments.get(1..).unwrap_or_default();
     if is_fixed(result) && arguments.iter().all(|argument| is_fixed(&argument.ty)) {
-        return Some(1);
+        // These two loop, up to ninety times for each row.
+        return (!is_among("gcd lcm", name)).then_some(1);
     }
     if *result == NUMERIC {
         let rounds = is_among(ROUNDING, name) && rest.iter().all(Argument::is_scale);

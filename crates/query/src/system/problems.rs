@@ -3,7 +3,7 @@
 //! `trefoil status`, `trefoil verify` and `GET /ready` only read this list, so they cannot disagree.
 
 use trefoil_catalog::{Catalog, risks};
-use trefoil_model::{NodeId, Problem, Result, Severity};
+use trefoil_model::{NodeId, Problem, ReplicaState, Result, Severity};
 
 use super::clocks;
 use super::computed::Columns;
@@ -26,6 +26,7 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
         }
     }
     problems.extend(answered().flat_map(|(_, report)| report.problems.iter().cloned()));
+    problems.extend(answered().filter_map(|(node, report)| failed_replicas(node, report)));
     let memberships = answered().map(|(node, report)| (node, &report.memberships));
     problems.extend(risks(catalog, &memberships.collect()));
     problems.extend(catalog.clock_problems(&clocks::leads(reports)));
@@ -37,6 +38,20 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
     problems.extend(catalog.usage().problem());
     problems.sort_by_key(|problem| problem.severity);
     problems
+}
+
+fn failed_replicas(node: NodeId, report: &NodeReport) -> Option<Problem> {
+    let mut failed = report.replicas.iter().filter_map(|replica| match &replica.state {
+        ReplicaState::Failed(why) => Some((replica.partition, why)),
+        _ => None,
+    });
+    let ((partition, why), count) = (failed.next()?, 1 + failed.count());
+    let message = format!(
+        "{count} of node {node}'s replicas have failed, such as that of partition {partition}: {why}. \
+         Restart the node to try again. If all of a partition's fail again, drop its table and restore \
+         it from a backup"
+    );
+    Some(Severity::Unhealthy.problem("replica_failed", message))
 }
 
 pub(super) fn columns(columns: &mut Columns<'_, Problem>) {

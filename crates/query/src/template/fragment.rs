@@ -26,6 +26,8 @@ use crate::plan::states::ZoneStates;
 use crate::plan::table::UserTable;
 
 const MAX_NODES: usize = 64;
+/// A short query can be folded into a constant of any length.
+const MAX_CONSTANT_BYTES: u64 = 1 << 20;
 /// About the memory of a plan's node, and of each part of its expressions and each of its columns.
 const NODE_BYTES: u64 = 400;
 const PART_BYTES: u64 = 150;
@@ -74,13 +76,15 @@ impl Fragment {
     /// The fragment for an optimised plan, unless that is large.
     pub fn of(plan: LogicalPlan) -> Option<Self> {
         let (mut scans, mut placeholders, mut nodes, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
+        let mut constants = 0;
         let plan = plan.transform_up(|node| {
             nodes += 1;
             bytes += NODE_BYTES + PART_BYTES * node.schema().fields().len() as u64;
             node.apply_expressions(|expr| {
                 note_placeholders(expr, &mut placeholders);
-                expr.apply(|_| {
+                expr.apply(|part| {
                     bytes += PART_BYTES;
+                    constants += part.as_literal().map_or(0, bounded::constant_bytes) as u64;
                     Ok(TreeNodeRecursion::Continue)
                 })
             })?;
@@ -92,7 +96,10 @@ impl Fragment {
             }
             Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
         });
-        let (plan, mut early) = (plan.ok().filter(|_| nodes <= MAX_NODES)?.data, Vec::new());
+        let is_small = nodes <= MAX_NODES && constants <= MAX_CONSTANT_BYTES;
+        let (plan, mut early) = (plan.ok().filter(|_| is_small)?.data, Vec::new());
+        // A constant is also written out in its column's name.
+        bytes += 2 * constants;
         let mut note = |node: LogicalPlan| {
             node.expressions().iter().for_each(|expr| note_placeholders(expr, &mut early));
             Ok(node)

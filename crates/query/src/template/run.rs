@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::StreamExt;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use trefoil_model::{Error, PartitionId, Stamp};
 use trefoil_resources::{Cache, Share};
 use trefoil_scalar::Zone;
@@ -16,6 +19,7 @@ use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
 use super::small_tables::SmallTables;
 use super::{Draft, Shape, Template, are_current, entry_of};
+use crate::bounded::widest_row;
 use crate::dialect::typing::blanks;
 use crate::execution::{Execution, needs_worker};
 use crate::failure::from_datafusion;
@@ -162,12 +166,38 @@ impl Run<'_> {
         let scans = self.scans(template, &template.query)?;
         let batches = match self.rows(&template.query, scans, false).await? {
             Rows::Streamed(answer) => answer.batches,
-            Rows::Whole(rows) => {
-                let rows = (rows.num_rows() > 0).then(|| names::unmarked_rows(rows));
-                futures::stream::iter(rows).boxed()
-            }
+            Rows::Whole(rows) if rows.num_rows() == 0 => futures::stream::empty().boxed(),
+            Rows::Whole(rows) => self.in_pieces(names::unmarked_rows(rows)?)?,
         };
         Ok(Answer { schema: template.schema.clone(), batches })
+    }
+
+    /// Gives out an answer that has been made whole. A client may be slow to take it, so a large one is
+    /// reserved meanwhile. Its rows may share their texts, and are printed a batch at a time, so it is cut too.
+    fn in_pieces(
+        &self,
+        rows: RecordBatch,
+    ) -> Result<BoxStream<'static, trefoil_model::Result<RecordBatch>>> {
+        const PIECE_BYTES: usize = 1 << 20;
+        /// A worker knows what to do with a longer row.
+        const MAX_ROW_BYTES: usize = 16 << 20;
+
+        let bytes = rows.columns().iter().map(bounded::expanded_bytes).sum::<usize>();
+        if bytes <= PIECE_BYTES || self.caches.is_none() {
+            return Ok(futures::stream::iter([Ok(rows)]).boxed());
+        }
+        let pool = self.execution.states.task.memory_pool();
+        let (memory, widest) = (MemoryConsumer::new("answer").register(pool), widest_row(&rows));
+        let held = bytes.min(rows.get_array_memory_size());
+        if widest > MAX_ROW_BYTES || memory.try_grow(held).is_err() {
+            return Err(Declined::Unsuited);
+        }
+        let (all, step) = (rows.num_rows(), (PIECE_BYTES / widest).max(1));
+        let piece = move |first: usize| {
+            let _reserved = &memory;
+            Ok(rows.slice(first, step.min(all - first)))
+        };
+        Ok(futures::stream::iter((0..all).step_by(step).map(piece)).boxed())
     }
 
     /// An input's outcome. That of an earlier run will do if nothing has been written since.

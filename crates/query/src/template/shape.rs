@@ -38,6 +38,13 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        const LITERAL_BYTES: usize = 32;
+        let literals = self.literals.iter().map(|literal| LITERAL_BYTES + literal.len());
+        self.text.len() + literals.sum::<usize>() + size_of_val(&*self.parameters)
+    }
+
     /// The shape of a `SELECT`.
     pub fn of(sql: &str) -> Option<Self> {
         let mut lexer = Lexer::new(sql);

@@ -324,6 +324,14 @@ impl Numeric {
         bytes
     }
 
+    /// About how many digits the number has that these bytes [stand for](Self::decode). They leave out its zeros.
+    pub fn digits_of(bytes: &[u8]) -> usize {
+        let [class @ (1 | 3), first, second, .., _, high, low] = *bytes else { return 1 };
+        let mask = if class == 1 { 0xff } else { 0 };
+        let whole = usize::from(u16::from_be_bytes([first ^ mask, second ^ mask]));
+        whole.saturating_sub(0x8000) + usize::from(u16::from_be_bytes([high, low]))
+    }
+
     /// The number that [`Self::encode`] made these bytes of. Any other bytes are NaN.
     pub fn decode(bytes: &[u8]) -> Self {
         match *bytes {

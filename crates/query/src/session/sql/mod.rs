@@ -36,10 +36,10 @@ use crate::Query;
 
 const MAX_STATEMENTS: usize = 10_000;
 
-/// One statement that has parsed, with its text for the audit log unless it reads or writes rows.
-/// Cheap to clone.
+/// One statement that has parsed, with its text for the audit log unless it reads or writes rows,
+/// and the length of that text. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Statement(pub(super) Arc<Command>, Option<Arc<str>>);
+pub struct Statement(pub(super) Arc<Command>, Option<Arc<str>>, usize);
 
 #[derive(Debug)]
 pub(super) enum Command {
@@ -140,7 +140,11 @@ impl Statement {
                 | CopyIn(..)
                 | Delete(_)
         );
-        Self(Arc::new(command), (!moves_rows).then(|| secrets::without_password(sql).into()))
+        Self(
+            Arc::new(command),
+            (!moves_rows).then(|| secrets::without_password(sql).into()),
+            sql.len(),
+        )
     }
 
     /// What the audit log says of it. That holds no password, and no rows.
@@ -172,11 +176,22 @@ impl Statement {
         matches!(*self.0, Command::InsertValues(..))
     }
 
-    /// About the memory that it takes, if its text had this many bytes.
-    pub fn footprint(&self, text_bytes: usize) -> usize {
-        // A shape holds the text again, and each of its literals apart.
-        let has_shape = self.query().is_some_and(|query| query.shape.is_some());
-        text_bytes * if has_shape || matches!(*self.0, Command::Named(_)) { 100 } else { 1 }
+    /// About the memory that it takes.
+    pub fn kept_bytes(&self) -> usize {
+        /// Lists of names take several times their text, but none is very long.
+        const LISTS_BYTES: usize = 64 << 10;
+
+        let of = |inner: &Option<Self>| inner.as_ref().map_or(0, Self::kept_bytes);
+        self.2
+            + match (&*self.0, self.query()) {
+                (Command::InsertValues(..), _) => 0,
+                (Command::Named(Named::Prepare { types, statement, .. }), _) => {
+                    of(types) + statement.kept_bytes()
+                }
+                (Command::Named(Named::Execute { arguments, .. }), _) => of(arguments),
+                (_, Some(query)) => query.shape.as_ref().map_or(0, |shape| shape.bytes()),
+                _ => self.2 + 8 * self.2.min(LISTS_BYTES),
+            }
     }
 
     /// The query that it is, or has in it.

@@ -21,8 +21,6 @@ pub enum Named {
         types: Option<Statement>,
         /// What is prepared.
         statement: Statement,
-        /// The length of its text.
-        bytes: usize,
     },
     /// `EXECUTE name (arguments)`.
     Execute {
@@ -136,7 +134,7 @@ pub(super) fn prepare(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Na
         return Err(lexer.expected("a query, an INSERT or a DELETE"));
     }
     let statement = Statement::new(command(lexer.rest(), allowance)?, lexer.rest());
-    Ok(Named::Prepare { name, types, statement, bytes: lexer.rest().len() })
+    Ok(Named::Prepare { name, types, statement })
 }
 
 pub(super) fn execute(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Named> {

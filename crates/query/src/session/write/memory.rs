@@ -10,11 +10,15 @@
 //!   always makes progress, and gives back what it holds.
 //!
 //! While the node is short of memory, the larger pool counts as empty.
+//!
+//! A message that has all but stopped arriving is [given up](Reservation::unless_stalled) once others wait.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 use trefoil_model::{ErrorKind, Result};
 
 const SMALL_LOAD: usize = 1 << 20;
@@ -22,12 +26,16 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 /// How often a large load looks whether the node is still short of memory.
 const SHORT_PAUSE: Duration = Duration::from_millis(20);
 
+/// A reservation has stalled if it has not grown by so much in so long, which is well within [`MAX_WAIT`].
+const LEAST_PROGRESS: (usize, Duration) = (32 << 10, Duration::from_secs(5));
+
 /// Memory that the connections of one node share. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Budget {
     small: Arc<Semaphore>,
     large: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
+    waiting: Arc<AtomicUsize>,
     bytes: usize,
 }
 
@@ -37,13 +45,32 @@ pub struct Reservation {
     budget: Budget,
     bytes: usize,
     permits: Vec<OwnedSemaphorePermit>,
+    /// What it was asked to cover when it last made progress, and when that was.
+    progress: Option<(usize, Instant)>,
+}
+
+/// Counts one reservation as waiting, until it is dropped.
+struct Waiting<'a>(&'a AtomicUsize);
+
+impl<'a> Waiting<'a> {
+    fn among(all: &'a AtomicUsize) -> Self {
+        all.fetch_add(1, Relaxed);
+        Self(all)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Budget {
     /// A budget of this many bytes, and one overdraft.
     pub fn new(bytes: usize) -> Self {
         let pool = |permits| Arc::new(Semaphore::new(permits));
-        Self { small: pool(bytes / 4), large: pool(bytes - bytes / 4), overdraft: pool(1), bytes }
+        let (small, large) = (pool(bytes / 4), pool(bytes - bytes / 4));
+        Self { small, large, overdraft: pool(1), waiting: Arc::default(), bytes }
     }
 
     /// The bytes that are reserved, apart from any overdraft.
@@ -54,19 +81,46 @@ impl Budget {
 
     /// A reservation of nothing yet.
     pub fn reservation(&self) -> Reservation {
-        Reservation { budget: self.clone(), bytes: 0, permits: Vec::new() }
+        Reservation { budget: self.clone(), bytes: 0, permits: Vec::new(), progress: None }
     }
 }
 
 impl Reservation {
     /// Waits until it covers `bytes`, and fails with `Overloaded` if that takes too long.
     pub async fn grow_to(&mut self, bytes: usize) -> Result<()> {
+        let waited = self.cover(bytes).await?;
+        if waited || self.progress.is_none_or(|(before, _)| bytes >= before + LEAST_PROGRESS.0) {
+            self.progress = Some((bytes, Instant::now()));
+        }
+        Ok(())
+    }
+
+    /// Waits for `more` of the message that it covers. Fails if that has stalled while others need the room.
+    pub async fn unless_stalled<T>(&self, more: impl Future<Output = T>) -> Result<T> {
+        let Some((_, since)) = self.progress else { return Ok(more.await) };
+        let stalled = async {
+            tokio::time::sleep_until(since + LEAST_PROGRESS.1).await;
+            while self.budget.waiting.load(Relaxed) == 0 {
+                tokio::time::sleep(LEAST_PROGRESS.1 / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            more = more => Ok(more),
+            () = stalled => Err(ErrorKind::Overloaded
+                .error("a long message has stopped arriving, and others need its memory")),
+        }
+    }
+
+    /// Says whether it had to wait, which is no fault of its client's.
+    async fn cover(&mut self, bytes: usize) -> Result<bool> {
         /// Growing in steps keeps the list of permits short.
         const STEP: usize = 16 << 10;
 
         if bytes <= self.bytes {
-            return Ok(());
+            return Ok(false);
         }
+        let began = Instant::now();
         let bytes = bytes.next_multiple_of(STEP);
         let pool = if bytes <= SMALL_LOAD { &self.budget.small } else { &self.budget.large };
         let more = u32::try_from(bytes - self.bytes).unwrap_or(u32::MAX);
@@ -80,20 +134,23 @@ impl Reservation {
             biased;
             Ok(permit) = from_pool => (permit, bytes),
             Ok(permit) = self.budget.overdraft.clone().acquire_owned() => (permit, usize::MAX),
-            () = tokio::time::sleep(MAX_WAIT) => {
+            () = async {
+                let _waiting = Waiting::among(&self.budget.waiting);
+                tokio::time::sleep(MAX_WAIT).await;
+            } => {
                 trefoil_resources::metrics::WRITES.with(["refused"]).inc();
                 return Err(ErrorKind::Overloaded.error("this node is receiving too much at once"));
             }
         };
         self.permits.push(permit);
         self.bytes = covered;
-        Ok(())
+        Ok(began.elapsed() > SHORT_PAUSE)
     }
 
     /// Gives everything back.
     pub fn release(&mut self) {
         self.permits.clear();
-        self.bytes = 0;
+        (self.bytes, self.progress) = (0, None);
     }
 }
 

@@ -82,7 +82,11 @@ fn lengths(array: &dyn Array) -> Option<Lengths<'_>> {
         DataType::Utf8 => between(array.as_string::<i32>().offsets()),
         DataType::LargeUtf8 => between(array.as_string::<i64>().offsets()),
         DataType::Binary => between(array.as_binary::<i32>().offsets()),
-        DataType::LargeBinary => between(array.as_binary::<i64>().offsets()),
+        DataType::LargeBinary => Box::new(|row| {
+            // A numeric is written out on its way into a column.
+            let bytes = array.as_binary::<i64>().value(row);
+            bytes.len().max(trefoil_scalar::Numeric::digits_of(bytes))
+        }),
         DataType::Utf8View => of_views(array.as_string_view().views()),
         DataType::BinaryView => of_views(array.as_binary_view().views()),
         &DataType::FixedSizeBinary(width) => Box::new(move |_| width as usize),
