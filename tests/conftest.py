@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from harness import Cluster, ports
+from harness import Cluster, container, ports
 from harness.command import BINARY
 from harness.postgres import shared
 
@@ -49,6 +49,13 @@ def up(unstarted):
 def cluster(up):
     """Three nodes with no tables, for this test alone."""
     return up()
+
+
+@pytest.fixture
+def small(up):
+    """One node with the least memory, which is killed at twice that."""
+    with container.contained(up(1, memory=container.MEMORY)) as cluster:
+        yield cluster
 
 
 @pytest.fixture(scope="module")

@@ -1,7 +1,5 @@
 """Writes that are small on the wire and large in a replica are saved in parts, or refused whole."""
 
-import contextlib
-
 import adbc_driver_manager
 import numpy as np
 import psycopg
@@ -9,19 +7,11 @@ import pyarrow as pa
 import pytest
 
 from harness import eventually, flight
-from harness.container import MEMORY, contained
 
 START = 1_780_272_000_000_000
 KEY = "time timestamptz, k int, PRIMARY KEY (time, k)"
 NOTES = f"CREATE TABLE t ({KEY}, note text)"
 WIDE = f"CREATE TABLE t ({KEY}, {', '.join(f'v{n} float8' for n in range(254))})"
-
-
-@pytest.fixture
-def small(up):
-    """`small(nodes)` is a cluster with the least memory, whose nodes are killed at twice that."""
-    with contextlib.ExitStack() as stack:
-        yield lambda nodes=1: stack.enter_context(contained(up(nodes, memory=MEMORY)))
 
 
 def times(micros):
@@ -58,29 +48,46 @@ BACKFILLS = {
     "copy": lambda node: copy(node, "t (time, k, v0)", lines(ROWS)),
     "copy of empty fields": lambda node: copy(node, "t", lines(ROWS, "1" + "\t\\N" * 253)),
     "upload": lambda node: flight.ingest(node, "t", pa.table({"time": times(np.arange(ROWS)), "k": np.zeros(ROWS, "int32"), "v0": np.ones(ROWS)})),
-    "values": lambda node: node.sql("INSERT INTO t (time, k, v0) VALUES " + ",".join(f"('2026-06-01',{k},1)" for k in range(ROWS))),
-    "select": lambda node: node.sql(f"INSERT INTO t (time, k, v0) SELECT '2026-06-01', g, 1 FROM generate_series(1, {ROWS}) g"),
+    "values": lambda node: node.sql("INSERT INTO t (time, k, v0) VALUES " + ",".join(f"('2026-06-01 00:00:00.{n:06}',0,1)" for n in range(ROWS))),
+    "select": lambda node: node.sql(f"INSERT INTO t (time, k, v0) SELECT timestamptz '2026-06-01' + g * interval '1 ms', 0, 1 FROM generate_series(1, {ROWS}) g"),
 }
 
 
 @pytest.mark.parametrize("way", BACKFILLS)
 def test_one_column_of_a_wide_table_is_filled_within_a_nodes_memory(small, way):
-    cluster = small()
-    cluster.sql(WIDE)
-    BACKFILLS[way](cluster.node(1))
-    cluster.sql("CHECKPOINT")
-    assert after_a_restart(cluster, "SELECT count(*), sum(v0), count(v253) FROM t") == (ROWS, ROWS, 0)
+    small.sql(WIDE)
+    BACKFILLS[way](small.node(1))
+    small.sql("CHECKPOINT")
+    assert after_a_restart(small, "SELECT count(*), sum(v0), count(v253) FROM t") == (ROWS, ROWS, 0)
+
+
+def test_many_series_of_a_wide_table_are_summarised_within_a_nodes_memory(small):
+    series = 70_000
+    small.sql(WIDE)
+    copy(small.node(1), "t (time, k, v0)", "".join(f"2026-06-01\t{k}\t{k}\n" for k in range(series)))
+    small.sql("CHECKPOINT")
+    query = "SELECT count(*), sum(v0), max(v0), count(v1) FROM t"
+    assert after_a_restart(small, query) == (series, sum(range(series)), series - 1, 0)
 
 
 @pytest.mark.parametrize("form", [repeated, lambda *it: repeated(*it, pa.string_view()), shared_views], ids=["dictionary", "dictionary of views", "views"])
 def test_a_text_that_is_sent_once_for_all_rows_is_saved_within_a_nodes_memory(small, form):
-    cluster, rows, length = small(), 6000, 100_000
-    cluster.sql(NOTES)
+    rows, length = 6000, 100_000
+    small.sql(NOTES)
     data = {"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "note": form("x" * length, rows)}
-    assert flight.ingest(cluster.node(1), "t", pa.table(data)) == rows
-    cluster.sql("CHECKPOINT")
-    assert after_a_restart(cluster, "SELECT count(*), count(note) FROM t") == (rows, rows)
-    assert cluster.value("SELECT length(note) FROM t WHERE time = '2026-06-01 00:00:00.005999Z'") == length
+    assert flight.ingest(small.node(1), "t", pa.table(data)) == rows
+    small.sql("CHECKPOINT")
+    assert after_a_restart(small, "SELECT count(*), count(note) FROM t") == (rows, rows)
+    assert small.value("SELECT length(note) FROM t WHERE time = '2026-06-01 00:00:00.005999Z'") == length
+
+
+def test_the_versions_of_one_long_row_are_merged_within_a_nodes_memory(small):
+    small.sql(NOTES)
+    with small.connect() as connection:
+        for version in range(130):
+            connection.execute("INSERT INTO t VALUES ('2026-06-01', 1, %s)", [f"{version:03}" + "x" * 10_000_000])
+    small.sql("CHECKPOINT")
+    assert after_a_restart(small, "SELECT count(*), max(left(note, 3)) FROM t") == (1, "129")
 
 
 def test_a_load_that_must_be_cut_is_still_checked_whole_and_its_last_row_wins(cluster):
@@ -124,13 +131,15 @@ def test_a_long_tag_or_name_is_refused_by_every_way_in(up):
 
 
 def test_new_series_are_refused_before_they_take_a_nodes_memory(small):
-    cluster, rows = small(), 5_000_000
-    cluster.sql(f"CREATE TABLE t ({KEY})")
+    rows = 5_000_000
+    small.sql(f"CREATE TABLE t ({KEY})")
     data = pa.table({"time": times(np.zeros(rows, "int64")), "k": np.arange(rows, dtype="int32")})
+    data = pa.Table.from_batches(data.to_batches(500_000))
     with pytest.raises(adbc_driver_manager.Error, match="no room for more series"):
-        flight.ingest(cluster.node(1), "t", data)
-    saved = cluster.value("SELECT count(*) FROM t")
+        flight.ingest(small.node(1), "t", data)
+    saved = small.value("SELECT count(*) FROM t")
     known = data.slice(0, saved).set_column(0, "time", times(np.ones(saved, "int64")))
-    assert flight.ingest(cluster.node(1), "t", known) == saved > 100_000
-    cluster.sql("CHECKPOINT")
-    assert after_a_restart(cluster, "SELECT count(*) FROM t") == (2 * saved,)
+    known = pa.Table.from_batches(known.to_batches(500_000))
+    assert flight.ingest(small.node(1), "t", known) == saved > 100_000
+    small.sql("CHECKPOINT")
+    assert after_a_restart(small, "SELECT count(*) FROM t") == (2 * saved,)

@@ -1,0 +1,14 @@
+# Queries from cached plans escaped the limits that workers keep
+
+**How it showed.** The second run of a query with an answer of 1.2 GB killed its node. So did 180 cursors over a small one, and 250 queries with a long constant. A query of `gcd` ignored its time-out, and so did one whose HTTP client had stopped reading.
+
+**The cause.** A template's answer was one batch, whose rows shared their texts until they were printed, and it was not reserved. A plan's constants were not counted. Any function of fixed widths passed for quick.
+A time-out was seen only when the answer was polled.
+
+**The fix.** An answer of over 1 MiB is reserved from the queries' share, or else left to a worker, and is given out in pieces. Constants are counted, and a plan with over 1 MiB of them is not cached.
+`gcd` and `lcm` are left to workers. For HTTP and Flight SQL, a task drops the query at its time-out. A step of a cached plan still cannot be interrupted, and is bounded only by its bytes.
+
+**The tests.** `test_a_cached_plans_answer_is_sent_in_pieces`, `test_cursors_over_a_cached_plan_are_counted`, `test_a_plan_with_a_long_constant_or_a_slow_function_is_not_cached` and
+`test_a_time_out_stops_a_query_whose_client_has_stopped_reading`.
+
+**The cost.** One more task for each answer by HTTP or Flight SQL.

@@ -1,0 +1,21 @@
+# An acknowledged write destroyed its partition, or ended its nodes
+
+**How it showed.** A `COPY` of 49 MB into one column of 254 was acknowledged, and no replica could ever decode it. An upload of 1 MB whose rows all named one
+long text ended every replica's node, again at each start. Smaller ones took several times a node's memory.
+
+**The cause.** Every limit counted the bytes that were sent, or the compressed log entry. A column that is left out has a cell in every row, and a dictionary or a view lets
+any number of rows share a text. The first write came to 4.3 GB, and LZ4 keeps a length in 32 bits.
+
+**The fix.** `Rows::bytes` is what rows take in a replica, and `Rows::encode`, which every write passes, refuses over 80 MiB. A load that is larger is checked whole and then
+saved in writes of 16 MiB. To check it without holding it, `COPY` keeps the rest of its batch as it was sent and reads it twice, and an upload does the same with slices of its
+Arrow batches. Columns that are left out share one array, and views are compacted before they are logged. An upload reserves its memory before it is inflated.
+A leader's allowance counts the decoded size, and a node applies one large write at a time for each GiB of its budget.
+
+A section of a store's file may now have any length, so that a series file of over 4 GiB can be read back. A piece of a segment that is that long is an error, where its length wrapped. Neither has a test, since each needs 4 GiB.
+
+As a second defence, a panic in applying, flushing or merging fails only that replica, and `status` says so. Only the catching has a test, in `vital.rs`, since no known entry panics any more.
+There is still no way to get a partition past an entry that no replica can apply, except to restore its table.
+
+**The tests.** `tests/test_large_writes.py`, which kills its node at twice its budget, restarts it and reads the rows back, and the tests in `model/src/rows/size.rs`.
+
+**The cost.** A statement whose rows take over 80 MiB in memory is no longer one write in each partition, although it was sent in under 64 MiB. It is parsed twice. Log entries have one more field.

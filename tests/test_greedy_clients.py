@@ -1,0 +1,261 @@
+"""No request, and no way of keeping a connection, takes a node's memory, descriptors or cores."""
+
+import contextlib
+import http.client
+import resource
+import select
+import socket
+import ssl
+import struct
+import subprocess
+
+import numpy as np
+import psycopg
+import pyarrow as pa
+import pyarrow.flight
+import pytest
+
+from harness import PATIENCE, eventually, flight, wait_until
+from harness.command import BINARY, environment
+from harness.container import MIB
+from harness.wire import Wire, message, query
+
+TABLE = "CREATE TABLE t (time timestamptz, k int, v float8, note text, PRIMARY KEY (time, k))"
+SYNC = message(b"S")
+
+
+def fill(cluster, rows):
+    cluster.sql(TABLE)
+    cluster.sql(f"INSERT INTO t (time, k, v) SELECT timestamptz '2026-06-01' + g * interval '1 ms', 1, g FROM generate_series(1, {rows}) g")
+
+
+def post(node, path, body):
+    """The status, and the length of the answer."""
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", node.http_port, timeout=PATIENCE)) as connection:
+        connection.request("POST", path, body)
+        response = connection.getresponse()
+        return response.status, sum(map(len, iter(lambda: response.read(MIB), b"")))
+
+
+def is_prepared(wire, name, sql):
+    wire.send(message(b"P", f"{name}\0{sql}\0\0\0".encode()), SYNC)
+    return b"E" not in wire.tags()
+
+
+def nulls(count):
+    return pa.Array.from_buffers(pa.null(), count, [None])
+
+
+def one_list(values):
+    return pa.LargeListArray.from_arrays([0, len(values)], values)
+
+
+def coded(rows, values):
+    return pa.DictionaryArray.from_arrays(pa.array(np.zeros(rows, "int64")), values, safe=False)
+
+
+def do_put(node, command, data, **options):
+    """The server's reply."""
+    options = pa.flight.FlightCallOptions(write_options=pa.ipc.IpcWriteOptions(allow_64bit=True, **options))
+    with pa.flight.connect(f"grpc://127.0.0.1:{node.flight_port}") as client:
+        writer, reader = client.do_put(pa.flight.FlightDescriptor.for_command(command), data.schema, options)
+        with writer:
+            writer.write_table(data)
+            writer.done_writing()
+            return reader.read()
+
+
+def do_get(node, ticket):
+    with pa.flight.connect(f"grpc://127.0.0.1:{node.flight_port}") as client:
+        return client.do_get(pa.flight.Ticket(ticket)).read_all()
+
+
+def prepared(body):
+    return flight._field(1, b"type.googleapis.com/arrow.flight.protocol.sql.CommandPreparedStatementQuery") + flight._field(2, body)
+
+
+def test_an_array_that_takes_no_bytes_is_refused(small):
+    node = small.node(1)
+    node.sql(TABLE)
+    data = pa.table({"time": ["2026-06-01"], "k": coded(1, nulls(1 << 56))})
+    with pytest.raises(pa.ArrowInvalid, match="22P03"):
+        do_put(node, flight.command("StatementIngest", "t", field=2), data)
+
+    statement = prepared(flight._field(1, flight._field(1, b"SELECT count(*) FROM t WHERE note = ANY ($1)")))
+    for values in [nulls(2**31 - 1), coded(1, nulls(1 << 50)), coded(50_000, pa.array(["x" * 100_000])), pa.array(np.ones(1 << 27, bool))]:
+        with pytest.raises(pa.ArrowInvalid, match="22P03|54000"):
+            do_get(node, prepared(do_put(node, statement, pa.table({"p": one_list(values)}), compression="zstd").to_pybytes()))
+    assert node.value("SELECT count(*) FROM t") == 0
+
+
+def test_a_long_handle_or_pattern_is_refused(small):
+    for ticket in [prepared(flight._field(1, b"\x12\0" * (8 * MIB))), flight.command("GetDbSchemas", "_%" * (2 * MIB), field=2)]:
+        with pytest.raises(pa.ArrowInvalid, match="54000"):
+            do_get(small.node(1), ticket)
+
+
+def test_little_is_read_from_a_stranger_by_flight(up):
+    node = up(1, secure=True).node(1)
+    context = ssl.create_default_context(cafile=node.authorities)
+    context.set_alpn_protocols(["h2"])
+    plain = socket.create_connection(("127.0.0.1", node.flight_port), PATIENCE)
+    with context.wrap_socket(plain, server_hostname="localhost") as stranger, pytest.raises(OSError):
+        stranger.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + flight._frame(4, 0, 0))
+        stranger.settimeout(3)
+        # Frames of an unknown kind, which a server reads and ignores. The kernel's buffers hold a few MiB.
+        for _ in range(4096):
+            stranger.sendall(flight._frame(0x7F, 0, 0, bytes(16 << 10)))
+
+
+def test_connections_leave_a_node_the_descriptors_that_it_needs(unstarted):
+    cluster, most = unstarted(1), 1024
+    node = cluster.node(1)
+    node.dir.mkdir()
+    arguments = ["node", "--id", 1, "--base-port", node.port, "--data-dir", node.data, "--pid-file", node.dir / "pid", "--threads", 2, "--memory", "1GiB"]
+    limit = lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    with open(node.dir / "log", "a") as log:
+        cluster.processes.append(subprocess.Popen([BINARY, *map(str, arguments)], env=environment(None), stdout=log, stderr=log, preexec_fn=limit))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    eventually(lambda: node.sql(TABLE.replace("TABLE", "TABLE IF NOT EXISTS")))
+
+    with node.connect() as writer, contextlib.ExitStack() as others:
+        with pytest.raises(psycopg.OperationalError, match="limit on open files"):
+            for _ in range(most):
+                others.enter_context(node.connect(connect_timeout=10))
+        for port in [node.port, node.http_port, node.flight_port, node.peer_port] * 100:
+            others.enter_context(socket.create_connection(("127.0.0.1", port), PATIENCE))
+        for day in range(1, 6):
+            writer.execute(f"INSERT INTO t VALUES ('2026-06-0{day}', 1); CHECKPOINT")
+        assert writer.execute("SELECT count(*) FROM t").fetchone() == (5,)
+
+
+def test_what_connections_keep_has_one_limit_for_the_node(small):
+    node = small.node(1)
+    node.sql(TABLE)
+    with Wire(node) as wire:
+        assert not all(is_prepared(wire, f"s{n}", "SELECT $65535::int") for n in range(500))
+
+    long = "INSERT INTO t (time, k) VALUES ('2026-06-01', 1 /*" + "x" * (30 * MIB) + "*/)"
+    with contextlib.ExitStack() as wires:
+        assert not all(is_prepared(wires.enter_context(Wire(node)), "", long) for _ in range(40))
+        assert node.value("SELECT %s::int", [7]) == 7
+    with Wire(node) as wire:
+        wait_until(lambda: is_prepared(wire, "", long), "the closed connections have given their memory back")
+
+
+def test_a_cached_plans_answer_is_sent_in_pieces(small):
+    node, rows = small.node(1), 19_000
+    node.sql("CREATE TABLE t (time timestamptz, k text, PRIMARY KEY (time, k))")
+    node.sql(f"INSERT INTO t SELECT timestamptz '2026-06-01' + g * interval '1 ms', repeat('x', 2000) FROM generate_series(1, {rows}) g")
+    sql = f"SELECT {', '.join(['k'] * 32)} FROM t"
+    for _ in range(3):
+        status, length = post(node, "/sql?format=csv", sql)
+        assert (status, length // (32 * 2001)) == (200, rows)
+
+
+def test_cursors_over_a_cached_plan_are_counted(small):
+    fill(small, 15_000)
+    sql = f"SELECT {', '.join(f'v + {n}' for n in range(100))} FROM t"
+    for _ in range(3):
+        small.sql(sql)
+    with contextlib.ExitStack() as connections, pytest.raises((psycopg.errors.InsufficientResources, psycopg.errors.OutOfMemory, psycopg.errors.QueryCanceled)):
+        for _ in range(3):
+            connection = connections.enter_context(small.connect(options="-c statement_timeout=5s"))
+            for n in range(60):
+                connection.execute(f"DECLARE c{n} CURSOR WITH HOLD FOR {sql}")
+    assert eventually(lambda: small.value("SELECT count(*) FROM t")) == 15_000
+
+
+def test_a_plan_with_a_long_constant_or_a_slow_function_is_not_cached(small):
+    fill(small, 10)
+    for column, is_cached in [("v + 1", True), ("repeat('x', 3000000)", False), ("gcd(k, 12345)", False)]:
+        sql = f"SELECT {column} FROM t WHERE k = -1"
+        ran = lambda: small.sql(sql) == [] and small.value("SELECT bool_or(plan = 'cached') FROM system.queries WHERE sql = %s", [sql])
+        if is_cached:
+            wait_until(ran, "a plan has been cached")
+        else:
+            assert not any(ran() for _ in range(8))
+
+
+def test_numerics_that_are_short_to_send_and_slow_to_read_are_refused(small):
+    array = b"{" + b",".join([b"9e16000"] * 1000) + b"}"
+    with Wire(small.node(1)) as wire:
+        assert is_prepared(wire, "", "SELECT cardinality($1::numeric[])")
+        wire.send(message(b"B", b"\0\0\0\0\0\1" + struct.pack("!I", len(array)) + array + b"\0\0"), SYNC)
+        assert wire.tags() == b"EZ"
+    assert small.value("SELECT length(%s::numeric::text)", ["9e16000"]) == 16001
+
+
+def test_a_time_out_stops_a_query_whose_client_has_stopped_reading(small):
+    sql = b"SELECT g, repeat('x', 200) FROM generate_series(1, 1000000000) g"
+    with socket.create_connection(("127.0.0.1", small.node(1).http_port), PATIENCE) as client:
+        client.sendall(b"POST /sql?statement_timeout=5000 HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s" % (len(sql), sql))
+        client.recv(20)
+        running = "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql NOT LIKE '%system.%'"
+        wait_until(lambda: small.value(running) == 0, "the query has ended", 45)
+
+
+def test_messages_that_have_stalled_keep_no_writer_out(small):
+    node = small.node(1)
+    node.sql(TABLE)
+    used = "SELECT used_bytes FROM system.memory WHERE share = 'messages'"
+    with contextlib.ExitStack() as stalled:
+        for _ in range(200):
+            client = stalled.enter_context(socket.create_connection(("127.0.0.1", node.http_port)))
+            client.sendall(b"POST /sql HTTP/1.1\r\nHost: localhost\r\nContent-Length: 8\r\n\r\nS")
+        for _ in range(3):
+            stalled.enter_context(Wire(node)).send(b"Q" + struct.pack("!I", 2 * MIB) + b" " * (MIB - 20_000))
+        wait_until(lambda: node.value(used) > MIB, "the messages have taken their share")
+        batch = "\n".join(f"t,k={k} v=1500" for k in range(60_000))
+        wait_until(lambda: post(node, "/api/v2/write", batch)[0] == 204, "a write is saved", 45)
+
+
+def test_a_load_that_has_stalled_keeps_no_writer_out_for_long(small):
+    node = small.node(1)
+    node.sql(TABLE)
+    rows = b"".join(b"2026-06-01\t1\t%d\t%s\n" % (n, b"x" * 1000) for n in range(1000))
+
+    def copy(wire):
+        wire.send(query("COPY t FROM STDIN"), *[message(b"d", rows)] * 40)
+
+    def is_saved():
+        with Wire(node) as wire:
+            copy(wire)
+            wire.send(message(b"c"))
+            return b"E" not in wire.tags()
+
+    with Wire(node) as stalled:
+        copy(stalled)
+        wait_until(is_saved, "another large load is saved", 75)
+
+
+def test_half_sent_calls_have_one_limit_for_the_node(small):
+    headers = flight.put_frames(b"")[0].split(flight._frame(4, 0, 0))[1][9:]
+    body = struct.pack("!BI", 0, MIB) + bytes(59_000)
+    calls = b"".join(flight._frame(1, 4, call, headers) + flight._frame(0, 0, call, body) for call in range(1, 500, 2))
+
+    def is_answered(peer):
+        """Whether a frame of headers has come, which for such a call can only be a refusal."""
+        with peer.makefile("rb") as frames:
+            while (head := frames.read(9))[3] != 1:
+                frames.read(int.from_bytes(head[:3], "big"))
+        return True
+
+    with contextlib.ExitStack() as peers:
+        for _ in range(40):
+            peer = peers.enter_context(socket.create_connection(("127.0.0.1", small.node(1).flight_port), 30))
+            peer.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + flight._frame(4, 0, 0))
+            peer.recv(9, socket.MSG_PEEK)
+            with contextlib.suppress(ConnectionError):
+                peer.sendall(flight._frame(4, 1, 0) + calls)
+        assert is_answered(peer)
+        with flight.connect(small.node(1)) as connection, connection.cursor() as cursor:
+            cursor.execute("SELECT 1")
+            assert cursor.fetchall() == [(1,)]
+
+
+def test_a_dropped_users_connection_is_closed(small):
+    small.sql("CREATE USER gone PASSWORD 'a secret of some length'")
+    with small.connect(user="gone", password="a secret of some length") as connection:
+        small.sql("DROP USER gone")
+        assert select.select([connection], [], [], 45)[0]
