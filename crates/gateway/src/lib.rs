@@ -35,6 +35,10 @@ const MAX_MESSAGE_BYTES: usize = BATCH_BYTES + (64 << 10);
 /// How long a client may be silent while the node holds part of a load or a message for it.
 const MAX_SILENCE: Duration = Duration::from_secs(10 * 60);
 
+/// How long it may all but stop in a message, and in a load, while it holds memory that others wait for.
+const MESSAGE_STALL: Duration = Duration::from_secs(5);
+const LOAD_STALL: Duration = Duration::from_secs(30);
+
 /// The sockets that clients connect to. They are bound before the node starts, so that a port which
 /// is taken fails early.
 #[derive(Debug)]

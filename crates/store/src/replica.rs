@@ -663,14 +663,15 @@ impl Replica {
         let candidate = |segment: &Marked<Segment>| {
             let index = &segment.data.index;
             let all_expired = index.last_replaced <= stamp.horizon();
+            let marks = segment.marks.as_of(stamp).count() as u64;
             Candidate {
                 stray: index.stray,
                 time: index.time,
-                bytes: index.row_bytes,
+                bytes: policy::weight(index.row_bytes, index.rows, index.replaced_rows + marks),
                 rows: index.rows,
                 foreign: self.is_foreign(&segment.data),
                 demand: segment.data.demand.load(Ordering::Relaxed),
-                marks: segment.marks.as_of(stamp).count() as u64,
+                marks,
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },
                 has_due_tombstones: policy::are_tombstones_due(
                     segment.marks.tombstones.as_of(stamp).count(),

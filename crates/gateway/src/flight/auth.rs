@@ -17,6 +17,7 @@ use tonic::codegen::http::{HeaderValue, Request, Response, header};
 use tower::{Service, ServiceExt};
 use trefoil_auth::Slot;
 use trefoil_model::{Client, ErrorKind, Protocol, Result};
+use trefoil_resources::Budget;
 
 use super::status;
 use crate::accept::Origin;
@@ -24,33 +25,40 @@ use crate::login::Logins;
 
 type Answer = BoxFuture<'static, Result<Response<Body>, Infallible>>;
 
-/// The most calls of strangers that wait for their logins, besides one of each connection.
+/// The most calls of strangers that wait for their logins. Each holds its headers, however few bytes
+/// those were sent as.
 const MAX_WAITING: usize = 1024;
+/// A call that has logged in may have its window buffered, and part of a message, which no share counts.
+const BUDGET_FOR_A_CALL: u64 = 1 << 20;
 
-/// The calls whose connections have yet to log in. Each holds its headers, however few bytes those were sent as.
-#[derive(Default)]
-struct Waiting(Mutex<(usize, HashMap<SocketAddr, usize>)>);
+/// Limits some calls of all connections. Each connection may always have one, so that none keeps the others out.
+struct Calls {
+    most: usize,
+    /// How many there are, and how many of each connection.
+    counts: Mutex<(usize, HashMap<SocketAddr, usize>)>,
+}
 
-struct Place<'a>(&'a Waiting, SocketAddr);
+struct Place<'a>(&'a Calls, SocketAddr);
 
-impl Waiting {
-    fn enter(&self, slot: &Slot) -> Result<Option<Place<'_>>> {
-        if slot.is_logged_in() {
-            return Ok(None);
-        }
-        let (all, by_connection) = &mut *self.0.lock();
-        if *all >= MAX_WAITING && by_connection.contains_key(&slot.address) {
-            return Err(ErrorKind::Overloaded.error("too many calls are waiting to log in"));
+impl Calls {
+    fn new(most: usize) -> Arc<Self> {
+        Arc::new(Self { most, counts: Mutex::default() })
+    }
+
+    fn enter(&self, slot: &Slot) -> Result<Place<'_>> {
+        let (all, by_connection) = &mut *self.counts.lock();
+        if *all >= self.most && by_connection.contains_key(&slot.address) {
+            return Err(ErrorKind::Overloaded.error("this node has too many calls at once"));
         }
         *all += 1;
         *by_connection.entry(slot.address).or_default() += 1;
-        Ok(Some(Place(self, slot.address)))
+        Ok(Place(self, slot.address))
     }
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let (all, by_connection) = &mut *self.0.0.lock();
+        let (all, by_connection) = &mut *self.0.counts.lock();
         *all -= 1;
         match by_connection.get_mut(&self.1) {
             Some(calls @ 2..) => *calls -= 1,
@@ -77,20 +85,25 @@ where
         + 'static,
     S::Future: Send,
 {
-    let waiting = Arc::new(Waiting::default());
+    let waiting = Calls::new(MAX_WAITING);
+    let unanswered = Calls::new((Budget::current().total() / BUDGET_FOR_A_CALL) as usize);
     tower::service_fn(move |mut request: Request<Body>| {
         let (service, logins, waiting) = (service.clone(), logins.clone(), waiting.clone());
+        let unanswered = unanswered.clone();
         let answer = async move {
             let origin: Origin =
                 request.extensions_mut().remove().expect("each connection has one");
             let authorization = request.headers_mut().remove(header::AUTHORIZATION);
             let is_handshake = request.uri().path().ends_with("/Handshake");
             let login = async {
-                let _place = waiting.enter(&origin.0)?;
-                logins.by_header(&origin.0, Protocol::Flight, authorization.as_ref()).await
+                let _place =
+                    (!origin.0.is_logged_in()).then(|| waiting.enter(&origin.0)).transpose()?;
+                let login =
+                    logins.by_header(&origin.0, Protocol::Flight, authorization.as_ref()).await?;
+                Ok((login, unanswered.enter(&origin.0)?))
             };
-            let login = match login.await {
-                Ok(login) => login,
+            let (login, _place) = match login.await {
+                Ok(admitted) => admitted,
                 Err(error) => return Ok(status(&error).into_http()),
             };
             let token = login.new_token(is_handshake);

@@ -21,7 +21,10 @@ pub(super) fn metered(request: Request<Body>, memory: Reservation) -> Request<Bo
     request.map(|body| {
         let state = (axum::body::Body::new(body).into_data_stream(), Framing::default(), memory);
         let chunks = stream::try_unfold(state, async |(mut chunks, mut framing, mut memory)| {
-            let Some(chunk) = memory.unless_stalled(chunks.next()).await? else { return Ok(None) };
+            let Some(chunk) = memory.unless_stalled(crate::MESSAGE_STALL, chunks.next()).await?
+            else {
+                return Ok(None);
+            };
             // tonic would pass a cancelled call off as a complete one, and its rows would be saved.
             let chunk = chunk.map_err(|error| {
                 ErrorKind::Protocol.error(format!("the call broke off: {error}"))

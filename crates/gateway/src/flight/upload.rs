@@ -19,7 +19,13 @@ pub(super) async fn save(
     messages: impl Stream<Item = Result<FlightData, Status>>,
 ) -> Result<usize> {
     let (mut messages, mut decoder, mut ingest) = (pin!(messages), Decoder::default(), None);
-    while let Some(data) = unless_silent(messages.try_next()).await?.map_err(broken)? {
+    loop {
+        let next = unless_silent(messages.try_next());
+        let next = match ingest.as_ref().map(Ingest::memory) {
+            Some(memory) => memory.unless_stalled(crate::LOAD_STALL, next).await?,
+            None => next.await,
+        };
+        let Some(data) = next?.map_err(broken)? else { break };
         if let Some(ingest) = &mut ingest {
             Ingest::make_room(ingest, decoder.bytes_with(&data)).await?;
         }

@@ -28,8 +28,10 @@ pub(super) async fn read(
     };
     let (mut chunks, mut sent) = (body.into_data_stream(), Vec::new());
     let broken = |error| ErrorKind::Protocol.error(format!("the request broke off: {error}"));
-    while let Some(chunk) =
-        memory.unless_stalled(unless_silent(chunks.try_next())).await??.map_err(broken)?
+    while let Some(chunk) = memory
+        .unless_stalled(crate::MESSAGE_STALL, unless_silent(chunks.try_next()))
+        .await??
+        .map_err(broken)?
     {
         sent.extend_from_slice(&chunk);
         if sent.len() > MAX_MESSAGE_BYTES {

@@ -337,7 +337,9 @@ impl<'a> Connection<'a> {
         ));
         self.outbox.flush().await?;
         loop {
-            let Frame { tag, body } = unless_silent(self.inbox.next()).await??;
+            let next = unless_silent(self.inbox.next());
+            let Frame { tag, body } =
+                copy.memory().unless_stalled(crate::LOAD_STALL, next).await???;
             match tag {
                 b'd' => supervise(copy.feed(&body?), self.inbox.hung_up()).await?,
                 b'c' => return supervise(copy.finish(), self.inbox.hung_up()).await,

@@ -75,7 +75,7 @@ impl Inbox {
         while room.is_ok() && self.buffer.len() < end {
             let Self { socket, buffer, last_arrival, memory, .. } = self;
             let more = read(socket, buffer, end - buffer.len(), last_arrival);
-            memory.unless_stalled(unless_silent(more)).await???;
+            memory.unless_stalled(crate::MESSAGE_STALL, unless_silent(more)).await???;
             if self.buffer.len() > FREE_MESSAGE_BYTES {
                 room = self.memory.grow_to(self.buffer.len()).await;
             }

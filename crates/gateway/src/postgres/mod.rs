@@ -31,7 +31,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use trefoil_auth::{Listener, Slot};
-use trefoil_model::Result;
+use trefoil_model::{Client, Result};
 
 use crate::Shared;
 use cancel::Registry;
@@ -61,6 +61,22 @@ pub(crate) async fn serve(shared: Shared, listener: Listener) -> Infallible {
     }
 }
 
+/// Resolves a while after a client's user has been dropped. Until then its statements are refused, and say why.
+async fn until_dropped(shared: &Shared, client: Arc<Client>) {
+    const PAUSE: Duration = Duration::from_secs(10);
+    let exists = || {
+        let catalog = shared.engine.cluster().catalog();
+        catalog.users.get(&client.user).is_some_and(|user| user.id == client.user_id)
+    };
+    let mut existed = true;
+    loop {
+        tokio::time::sleep(PAUSE).await;
+        if !std::mem::replace(&mut existed, exists()) && !existed {
+            return;
+        }
+    }
+}
+
 async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
     let tls = door.shared.logins.security.tls.as_ref();
     let Ok(Opened { stream, encryption, greeting }) = Box::pin(startup::open(socket, tls)).await
@@ -84,12 +100,18 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
         let (client, limit) = Box::pin(login).await?;
         logins.admit(&slot, &client)?;
         let registration = door.registry.register(&client, limit)?;
+        let dropped = until_dropped(&door.shared, client.clone());
         let mut session = door.shared.session(client);
         for (name, value) in startup.settings {
             session.configure(&name, &value).await?;
         }
         let mut inbox = Inbox::new(reader, descriptor, door.shared.messages.reservation());
-        Connection::new(session, &mut inbox, &mut outbox).run(&registration).await
+        tokio::select! {
+            biased;
+            outcome = Connection::new(session, &mut inbox, &mut outbox).run(&registration) => outcome,
+            // With no error, which could be taken for the refusal of a write that was under way.
+            () = dropped => Ok(()),
+        }
     };
     let outcome: Result<()> = converse.await;
     if let Err(error) = outcome {

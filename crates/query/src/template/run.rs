@@ -7,10 +7,10 @@ use datafusion::common::ScalarValue;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use trefoil_model::{Error, PartitionId, Stamp};
+use futures::{StreamExt, TryStreamExt, stream};
+use trefoil_model::{Error, ErrorKind, PartitionId, Stamp};
 use trefoil_resources::{Cache, Share};
 use trefoil_scalar::Zone;
 
@@ -19,7 +19,6 @@ use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
 use super::small_tables::SmallTables;
 use super::{Draft, Shape, Template, are_current, entry_of};
-use crate::bounded::widest_row;
 use crate::dialect::typing::blanks;
 use crate::execution::{Execution, needs_worker};
 use crate::failure::from_datafusion;
@@ -51,6 +50,11 @@ impl From<Error> for Declined {
 
 type Result<T> = std::result::Result<T, Declined>;
 type Outcome = Arc<[ScalarValue]>;
+type Batches = BoxStream<'static, trefoil_model::Result<RecordBatch>>;
+
+/// A door prints a batch whole, and rows may share their texts until then. So a larger one is cut.
+const PIECE_BYTES: usize = 1 << 20;
+const MAX_ROW_BYTES: usize = 64 << 20;
 
 /// What runs keep for later ones.
 pub(crate) struct RunCaches {
@@ -165,39 +169,30 @@ impl Run<'_> {
         }
         let scans = self.scans(template, &template.query)?;
         let batches = match self.rows(&template.query, scans, false).await? {
-            Rows::Streamed(answer) => answer.batches,
-            Rows::Whole(rows) if rows.num_rows() == 0 => futures::stream::empty().boxed(),
-            Rows::Whole(rows) => self.in_pieces(names::unmarked_rows(rows)?)?,
+            // A worker cuts its answer as it sends it.
+            Rows::Streamed(answer) if self.caches.is_none() => answer.batches,
+            Rows::Streamed(answer) => answer.batches.map_ok(in_pieces).try_flatten().boxed(),
+            Rows::Whole(rows) if rows.num_rows() == 0 => stream::empty().boxed(),
+            Rows::Whole(rows) => self.reserved(names::unmarked_rows(rows)?)?,
         };
         Ok(Answer { schema: template.schema.clone(), batches })
     }
 
     /// Gives out an answer that has been made whole. A client may be slow to take it, so a large one is
-    /// reserved meanwhile. Its rows may share their texts, and are printed a batch at a time, so it is cut too.
-    fn in_pieces(
-        &self,
-        rows: RecordBatch,
-    ) -> Result<BoxStream<'static, trefoil_model::Result<RecordBatch>>> {
-        const PIECE_BYTES: usize = 1 << 20;
-        /// A worker knows what to do with a longer row.
-        const MAX_ROW_BYTES: usize = 16 << 20;
-
-        let bytes = rows.columns().iter().map(bounded::expanded_bytes).sum::<usize>();
+    /// reserved meanwhile.
+    fn reserved(&self, rows: RecordBatch) -> Result<Batches> {
+        let bytes = expanded_bytes(&rows);
         if bytes <= PIECE_BYTES || self.caches.is_none() {
-            return Ok(futures::stream::iter([Ok(rows)]).boxed());
+            return Ok(stream::iter([Ok(rows)]).boxed());
         }
-        let pool = self.execution.states.task.memory_pool();
-        let (memory, widest) = (MemoryConsumer::new("answer").register(pool), widest_row(&rows));
-        let held = bytes.min(rows.get_array_memory_size());
-        if widest > MAX_ROW_BYTES || memory.try_grow(held).is_err() {
-            return Err(Declined::Unsuited);
-        }
-        let (all, step) = (rows.num_rows(), (PIECE_BYTES / widest).max(1));
-        let piece = move |first: usize| {
-            let _reserved = &memory;
-            Ok(rows.slice(first, step.min(all - first)))
-        };
-        Ok(futures::stream::iter((0..all).step_by(step).map(piece)).boxed())
+        let memory =
+            MemoryConsumer::new("answer").register(self.execution.states.task.memory_pool());
+        memory.try_grow(bytes.min(rows.get_array_memory_size())).map_err(|_| Declined::Unsuited)?;
+        Ok(in_pieces(rows)
+            .inspect(move |_| {
+                let _held = &memory;
+            })
+            .boxed())
     }
 
     /// An input's outcome. That of an earlier run will do if nothing has been written since.
@@ -325,4 +320,26 @@ impl Run<'_> {
         }
         compiled
     }
+}
+
+fn expanded_bytes(rows: &RecordBatch) -> usize {
+    rows.columns().iter().map(bounded::expanded_bytes).fold(0, usize::saturating_add)
+}
+
+/// The same rows, in batches of about [`PIECE_BYTES`].
+fn in_pieces(rows: RecordBatch) -> Batches {
+    let pieces = stream::unfold(vec![rows], async |mut rest| {
+        loop {
+            let rows = rest.pop()?;
+            let (count, bytes) = (rows.num_rows(), expanded_bytes(&rows));
+            if count == 1 && bytes > MAX_ROW_BYTES {
+                let message = format!("a row of the answer takes over {} MiB", MAX_ROW_BYTES >> 20);
+                return Some((Err(ErrorKind::OutOfMemory.error(message)), Vec::new()));
+            } else if count <= 1 || bytes <= PIECE_BYTES {
+                return Some((Ok(rows), rest));
+            }
+            rest.extend([rows.slice(count / 2, count - count / 2), rows.slice(0, count / 2)]);
+        }
+    });
+    pieces.boxed()
 }

@@ -141,6 +141,11 @@ impl CopyIn {
         matches!(self.decoder.reader, Reader::Binary(_))
     }
 
+    /// The memory that it holds.
+    pub fn memory(&self) -> &super::Reservation {
+        &self.load.memory
+    }
+
     /// Takes the next bytes, which need not end where a row does.
     pub async fn feed(&mut self, bytes: &[u8]) -> Result<()> {
         for piece in bytes.chunks(CHUNK_BYTES) {

@@ -41,6 +41,11 @@ impl Ingest {
         Ok(Self { load, columns, batches, batch_bytes, waiting, sent_bytes, held_bytes, rows })
     }
 
+    /// The memory that it holds.
+    pub fn memory(&self) -> &super::Reservation {
+        &self.load.memory
+    }
+
     /// Waits for room for so many more bytes, which are about to be inflated.
     pub async fn make_room(&mut self, bytes: usize) -> Result<()> {
         self.load.memory.grow_to(self.held_bytes + bytes).await

@@ -11,7 +11,7 @@
 //!
 //! While the node is short of memory, the larger pool counts as empty.
 //!
-//! A message that has all but stopped arriving is [given up](Reservation::unless_stalled) once others wait.
+//! The holder of the overdraft, if its client has all but stopped sending, is [given up](Reservation::unless_stalled) once others wait.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -26,8 +26,8 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 /// How often a large load looks whether the node is still short of memory.
 const SHORT_PAUSE: Duration = Duration::from_millis(20);
 
-/// A reservation has stalled if it has not grown by so much in so long, which is well within [`MAX_WAIT`].
-const LEAST_PROGRESS: (usize, Duration) = (32 << 10, Duration::from_secs(5));
+/// A reservation that grows by less makes no progress.
+const LEAST_PROGRESS: usize = 32 << 10;
 
 /// Memory that the connections of one node share. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -89,26 +89,33 @@ impl Reservation {
     /// Waits until it covers `bytes`, and fails with `Overloaded` if that takes too long.
     pub async fn grow_to(&mut self, bytes: usize) -> Result<()> {
         let waited = self.cover(bytes).await?;
-        if waited || self.progress.is_none_or(|(before, _)| bytes >= before + LEAST_PROGRESS.0) {
+        if waited || self.progress.is_none_or(|(before, _)| bytes >= before + LEAST_PROGRESS) {
             self.progress = Some((bytes, Instant::now()));
         }
         Ok(())
     }
 
-    /// Waits for `more` of the message that it covers. Fails if that has stalled while others need the room.
-    pub async fn unless_stalled<T>(&self, more: impl Future<Output = T>) -> Result<T> {
-        let Some((_, since)) = self.progress else { return Ok(more.await) };
+    /// Waits for `more` of what it covers. Fails if it has the overdraft, has made no progress for as long
+    /// as `patience`, and others are waiting.
+    pub async fn unless_stalled<T>(
+        &self,
+        patience: Duration,
+        more: impl Future<Output = T>,
+    ) -> Result<T> {
+        let (usize::MAX, Some((_, since))) = (self.bytes, self.progress) else {
+            return Ok(more.await);
+        };
         let stalled = async {
-            tokio::time::sleep_until(since + LEAST_PROGRESS.1).await;
+            tokio::time::sleep_until(since + patience).await;
             while self.budget.waiting.load(Relaxed) == 0 {
-                tokio::time::sleep(LEAST_PROGRESS.1 / 10).await;
+                tokio::time::sleep(MAX_WAIT / 20).await;
             }
         };
         tokio::select! {
             biased;
             more = more => Ok(more),
             () = stalled => Err(ErrorKind::Overloaded
-                .error("a long message has stopped arriving, and others need its memory")),
+                .error("the client has all but stopped sending, and others need its memory")),
         }
     }
 
