@@ -6,10 +6,12 @@
 //! manifest, so it is a [checkpoint](crate::checkpoint) like any other, of a replica that has no log.
 
 use std::fs;
+use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
 use trefoil_exact::Digest;
+use trefoil_model::format::HEADER_LEN;
 use trefoil_model::{Content, ErrorKind, LogPosition, Result, Stamp};
 
 use crate::View;
@@ -31,8 +33,8 @@ use crate::writers::Writers;
 pub struct ExportedFile {
     /// Its name in the folder.
     pub name: String,
-    /// The same for all files with these bytes, whatever their names. A segment's is found without
-    /// reading it.
+    /// The same for all files with these bytes, whatever their names. Of a segment only the header is
+    /// read to find it.
     pub key: u128,
     /// Its length.
     pub bytes: u64,
@@ -55,9 +57,13 @@ pub fn exported_files(dir: &Path) -> Result<Vec<ExportedFile>> {
         let bytes = fs::read(&path).map_err(unreadable(&path))?;
         Ok(ExportedFile { name, key: Digest::of(&bytes).0, bytes: bytes.len() as u64, index: None })
     };
-    // The index has the digest of the rows, and checksums that lead to every byte.
+    // The index has the digest of the rows, and checksums that lead to every byte but the header's.
     let indexed = |Segment { file, index_extent, index, .. }: &Segment| {
-        let identity = postcard::to_stdvec(&(index_extent, index)).expect("plain data serialises");
+        let mut header = [0; HEADER_LEN];
+        let read = fs::File::open(&file.path).and_then(|mut it| it.read_exact(&mut header));
+        read.map_err(unreadable(&file.path))?;
+        let identity =
+            postcard::to_stdvec(&(header, index_extent, index)).expect("plain data serialises");
         let (key, bytes) = (Digest::of(&identity).0, index_extent.end());
         Ok(ExportedFile { name: file.name(), key, bytes, index: Some(*index_extent) })
     };
@@ -108,8 +114,9 @@ impl Rewriter<'_> {
         let buffer = version.buffer.iter().map(Holder::Chunk);
         let written = self.write_live_rows(others.iter().map(Holder::Segment).chain(buffer))?;
         let mut series_file = version.series_file.clone();
-        if !written.is_empty() && version.series() > series_file.as_ref().map_or(0, |it| it.series)
-        {
+        // The tombstones of a segment that stays may name series that have no row left.
+        let is_empty = written.is_empty() && segments.is_empty();
+        if !is_empty && version.series() > series_file.as_ref().map_or(0, |it| it.series) {
             let ((bytes, series), file) =
                 (version.dictionary.to_file(), self.directory.claim(Kind::Series));
             fs::write(&file.path, &bytes).map_err(failed(&file.path))?;
