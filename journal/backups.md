@@ -84,7 +84,7 @@ So for each row, a backup costs about a two-hundredth of an export. Its effect o
 - One backup was slowed to over 17 minutes with `copy_rate = 16KiB`, while rows were deleted and then replaced in all its 48 partitions. One node was frozen
   for the last part of it, and two were killed and restarted after the fifteenth minute. By its end SQL refused its snapshot as too old. The restore had the
   count and sums of the start. That is too long for the test suite, and was run once.
-- object_store does not sync what it writes to a folder, so the repository does.
+- object_store does not sync what it writes to a folder, and follows links there. So [our own code](bug-backup-files-were-named-before-they-were-durable.md) writes folders.
 
 ## Two TLS providers
 

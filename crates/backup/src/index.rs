@@ -5,11 +5,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::User;
 use trefoil_model::{Content, ErrorKind, NodeId, Result, ShardMap, Stamp, Table, format};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Repository;
+use crate::names::{BackupName, leaf};
 
-const BACKUPS: &str = "backups";
+pub(crate) const BACKUPS: &str = "backups";
 pub(crate) const DATA: &str = "data";
 
 /// A cluster's tables and users at one snapshot.
@@ -95,6 +96,12 @@ impl Part {
         format!("{DATA}/{letters}-{hash:08x}/{second}-{shard}")
     }
 
+    /// Whether a folder in `data` is named like those that hold a table's. Others are not looked into.
+    pub(crate) fn is_tables_folder(folder: &str) -> bool {
+        let is_hash = |text: &str| text.len() == 8 && text.chars().all(|it| it.is_ascii_hexdigit());
+        leaf(folder).split_once('-').is_some_and(|(_, hash)| is_hash(hash))
+    }
+
     /// The folder that it is in.
     pub fn folder(&self) -> &str {
         self.list.rsplit_once('/').map_or("", |(folder, _)| folder)
@@ -102,12 +109,22 @@ impl Part {
 }
 
 impl Repository {
-    /// The names of the backups that were finished, oldest first.
+    /// The names of the backups that were finished and have not been retired, oldest snapshot first.
     pub async fn names(&self) -> Result<Vec<String>> {
-        let found = self.list(BACKUPS).await?;
-        let names = found.iter().filter_map(|it| it.location.filename().map(str::to_owned));
-        let mut names: Vec<String> = names.filter(|name| number_in(name).is_some()).collect();
-        names.sort_by_key(|name| (number_in(name), name.clone()));
+        let retired = self.prunes().await?.retired;
+        Ok(self.names_after(BACKUPS, &retired).await?.iter().map(ToString::to_string).collect())
+    }
+
+    /// The records in a folder that come after `retired`, in order.
+    pub(crate) async fn names_after(
+        &self,
+        folder: &str,
+        retired: &Option<BackupName>,
+    ) -> Result<Vec<BackupName>> {
+        let found = self.list(folder).await?.objects;
+        let names = found.iter().filter_map(|it| BackupName::parse(leaf(&it.name)));
+        let mut names = Vec::from_iter(names.filter(|name| Some(name) > retired.as_ref()));
+        names.sort();
         Ok(names)
     }
 
@@ -126,11 +143,15 @@ impl Repository {
 
     /// Reads the backup of this name.
     pub async fn read(&self, name: &str) -> Result<Backup> {
+        self.read_in(BACKUPS, name).await
+    }
+
+    pub(crate) async fn read_in(&self, folder: &str, name: &str) -> Result<Backup> {
         #[derive(Deserialize)]
         struct Versioned {
             format: u8,
         }
-        let object = format!("{BACKUPS}/{name}");
+        let object = format!("{folder}/{name}");
         let bytes = self.get_bytes(&object).await?;
         let damaged = |error: serde_json::Error| self.damaged(&object, &error.to_string());
         let Versioned { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
@@ -138,25 +159,6 @@ impl Repository {
             return Err(format::unknown_version(format_args!("backup {name}"), format));
         }
         serde_json::from_slice(&bytes).map_err(damaged)
-    }
-
-    /// Adds a backup whose parts are all there, and returns its name: a number, and then `label`.
-    pub async fn commit(&self, backup: &Backup, label: &str) -> Result<String> {
-        let last = self.names().await?.last().and_then(|name| number_in(name));
-        let name = format!("{:04}-{label}", last.unwrap_or(0) + 1);
-        self.put(&format!("{BACKUPS}/{name}"), backup).await.map(|()| name)
-    }
-
-    pub(crate) async fn forget(&self, name: &str) -> Result<()> {
-        self.delete(&format!("{BACKUPS}/{name}")).await?;
-        self.sync(BACKUPS).await
-    }
-
-    /// Writes the list of a part's files into their folder, and returns the object's name.
-    pub async fn put_list(&self, folder: &str, files: &[PartFile]) -> Result<String> {
-        let key = xxh3_128(&serde_json::to_vec(files).expect("plain data serialises"));
-        let name = format!("{folder}/{key:032x}.list");
-        self.put(&name, &files).await.map(|()| name)
     }
 
     /// The files of a part.
@@ -180,8 +182,4 @@ impl Repository {
             Some(_) => Ok(()),
         })
     }
-}
-
-fn number_in(name: &str) -> Option<u64> {
-    name.split_once('-')?.0.parse().ok()
 }

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, RetryConfig};
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, Result};
+
+use crate::folder::Folder;
+use crate::store::Store;
 
 /// How long one request to an object store is tried again. Its callers try again too.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -57,13 +59,13 @@ impl Location {
         Some(PathBuf::from(&self.place)).filter(|path| path.is_absolute())
     }
 
-    pub(crate) fn connect(&self) -> Result<Arc<dyn ObjectStore>> {
+    pub(crate) fn connect(&self) -> Result<Store> {
         let invalid = |why: &dyn fmt::Display| {
+            let why = self.without_secrets(&why.to_string());
             ErrorKind::InvalidParameter.error(format!("cannot use {}: {why}", self.place))
         };
         if let Some(folder) = self.folder() {
-            let store = LocalFileSystem::new_with_prefix(folder).map_err(|_| self.not_found())?;
-            return Ok(Arc::new(store));
+            return Ok(Store::Folder(Folder(folder)));
         }
         let rest = self.place.strip_prefix("s3://");
         let rest =
@@ -98,7 +100,33 @@ impl Location {
             ));
         }
         let store = builder.build().map_err(|error| invalid(&error))?;
-        Ok(Arc::new(PrefixStore::new(store, prefix)))
+        Ok(Store::Bucket(Arc::new(PrefixStore::new(store, prefix))))
+    }
+
+    /// What may be repeated of a store's error. Its answer may quote the request, with a token that only the
+    /// machine's role knows, and in any encoding. So of that only the status and the error's code are kept.
+    pub(crate) fn without_secrets(&self, error: &str) -> String {
+        const SECRETS: [&str; 3] =
+            ["aws_access_key_id", "aws_secret_access_key", "aws_session_token"];
+        let after = |sign: &str| error.find(sign).map(|at| at + sign.len());
+        let status = after("status code: ").and_then(|at| Some(at + error[at..].find(':')?));
+        let ends = [status, after("error response"), error.find('<')];
+        let (said, answer) =
+            error.split_at(ends.into_iter().flatten().min().unwrap_or(error.len()));
+        let code = answer.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+        let mut shown = match code {
+            Some((code, _)) if code.len() < 64 && code.chars().all(char::is_alphanumeric) => {
+                format!("{said}: {code}")
+            }
+            _ => said.to_owned(),
+        };
+        let given = self.options.iter().filter(|it| SECRETS.contains(&it.0.as_str()));
+        let own = SECRETS.iter().filter_map(|name| std::env::var(name.to_uppercase()).ok());
+        // A shorter text is no secret, and would be found inside ordinary words.
+        for secret in given.map(|it| it.1.clone()).chain(own).filter(|it| it.len() > 3) {
+            shown = shown.replace(&secret, "[hidden]");
+        }
+        shown
     }
 
     pub(crate) fn not_found(&self) -> trefoil_model::Error {

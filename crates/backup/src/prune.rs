@@ -1,114 +1,149 @@
-//! Deleting old backups, and the files that no other needs.
+//! Retiring old backups, and deleting the files that no other needs.
 //!
-//! A backup that is being taken relies on files that no finished one may name. So taking and pruning must not
-//! overlap. Each first writes a marker, and then looks for one of the other kind: of two that begin together,
-//! at least one sees the other, and gives way. A marker that has not been rewritten for a while is that of an
-//! activity which was interrupted. Ages are judged by the store's clock alone.
+//! A prune may be paused for any time before any request, and a request may reach a bucket long after it was
+//! given up. No lock or lease survives that. So a prune deletes only names that no backup can ever use again:
+//!
+//! 1. It chooses the backups to retire, and then begins a new *generation*, with a record that also retires them.
+//! 2. It reads the records in `finishing`, and then those in `backups`.
+//! 3. It deletes the files of earlier generations that none of those needs.
+//!
+//! A backup [that began](crate::take) after step 1 sends files under names of the new generation. Of older
+//! files it shares only those of the latest backup, which this prune has kept. A backup that began before step 1
+//! puts its record in `finishing`, and then looks at the generation. Either step 2 sees that record, or the
+//! backup sees the new generation and fails. The store need only list what it has confirmed.
 
 use std::collections::{BTreeMap, HashSet};
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trefoil_model::{ErrorKind, Result};
 
-use crate::index::DATA;
-use crate::{Part, Repository};
+use crate::index::{BACKUPS, DATA};
+use crate::names::{BackupName, FileName, leaf, without_draft};
+use crate::take::FINISHING;
+use crate::{Backup, Part, Repository};
 
-const RUNNING: &str = "running";
-/// How often an activity must [renew](Repository::renew) its marker.
-pub const MARKER_RENEWAL: Duration = Duration::from_secs(60);
-const MARKER_LAPSES_AFTER: Duration = Duration::from_secs(600);
+const PRUNED: &str = "pruned";
+/// In place of a backup's name, while none has been retired.
+const NONE: &str = "none";
 const FOLDERS_AT_ONCE: usize = 16;
 
-/// Something that changes a place, with a random number that tells it from others of its kind.
-#[derive(Clone, Copy)]
-pub enum Activity {
-    /// A backup is being taken.
-    Taking(u64),
-    /// Old backups are being deleted.
-    Pruning(u64),
+/// What the prunes so far have recorded. Neither the generation nor the retired backup ever goes back.
+#[derive(Default)]
+pub(crate) struct Prunes {
+    pub generation: u64,
+    /// No backup up to this one exists, even if its record is still there, or arrives late.
+    pub retired: Option<BackupName>,
+    records: Vec<String>,
 }
 
-impl Activity {
-    fn marker(self) -> String {
-        match self {
-            Self::Taking(id) => format!("{RUNNING}/taking-{id:016x}"),
-            Self::Pruning(id) => format!("{RUNNING}/pruning-{id:016x}"),
+/// The parts that must stay, by their folders and lists, each with whether a finished backup has it.
+#[derive(Default)]
+struct Needed(BTreeMap<String, BTreeMap<String, (Part, bool)>>);
+
+impl Needed {
+    fn add(&mut self, backup: &Backup, is_finished: bool) {
+        for part in backup.parts() {
+            let parts = self.0.entry(part.folder().into()).or_default();
+            parts.entry(part.list.clone()).or_insert_with(|| (part.clone(), false)).1 |=
+                is_finished;
         }
     }
 }
 
 impl Repository {
-    /// Says that an activity is under way. Fails if one of the other kind is.
-    pub async fn begin(&self, activity: Activity) -> Result<()> {
-        self.renew(activity).await?;
-        let (own, markers) = (activity.marker(), self.list(RUNNING).await?);
-        let rival = if matches!(activity, Activity::Taking(_)) { "pruning" } else { "taking" };
-        let now = markers.iter().find(|it| it.location.as_ref() == own).map(|it| it.last_modified);
-        for marker in markers {
-            let age = now.and_then(|now| (now - marker.last_modified).to_std().ok());
-            if age.is_some_and(|age| age > MARKER_LAPSES_AFTER) {
-                self.delete(marker.location.as_ref()).await?;
-            } else if marker.location.filename().is_some_and(|name| name.starts_with(rival)) {
-                self.end(activity).await?;
-                let place = &self.location.place;
-                return Err(ErrorKind::Overloaded
-                    .error(format!("another command is {rival} backups in {place}"))
-                    .with_hint(
-                        "Try again when it has ended, or ten minutes after it was interrupted.",
-                    ));
+    pub(crate) async fn prunes(&self) -> Result<Prunes> {
+        let parse = |name: &str| {
+            let (digits, retired) = leaf(name).split_once('-')?;
+            let generation =
+                digits.parse::<u64>().ok().filter(|it| format!("{it:020}") == digits)?;
+            Some((
+                generation,
+                if retired == NONE { None } else { Some(BackupName::parse(retired)?) },
+            ))
+        };
+        let mut prunes = Prunes::default();
+        for record in self.list(PRUNED).await?.objects {
+            if let Some((generation, retired)) = parse(&record.name) {
+                prunes.generation = prunes.generation.max(generation);
+                prunes.retired = prunes.retired.max(retired);
+                prunes.records.push(record.name);
             }
         }
-        Ok(())
+        Ok(prunes)
     }
 
-    /// Says that an activity goes on.
-    pub async fn renew(&self, activity: Activity) -> Result<()> {
-        self.put(&activity.marker(), &()).await
-    }
-
-    /// Says that an activity is over.
-    pub async fn end(&self, activity: Activity) -> Result<()> {
-        self.delete(&activity.marker()).await
-    }
-
-    /// Deletes all but the latest `keep` backups, and every file that those do not need. Returns how many
-    /// backups went. Nothing is deleted if one that is to be kept cannot be read.
-    pub async fn prune(&self, keep: usize) -> Result<usize> {
-        let names = self.names().await?;
-        let (old, kept) = names.split_at(names.len().saturating_sub(keep));
-        let mut parts: BTreeMap<String, BTreeMap<String, Part>> = BTreeMap::new();
+    /// Retires all but the latest `keep` backups, and deletes every file that those do not need. Returns the
+    /// names of those that went. Nothing is retired if one that is to be kept cannot be read.
+    pub async fn prune(&self, keep: usize) -> Result<Vec<String>> {
+        let names = self.names_after(BACKUPS, &self.prunes().await?.retired).await?;
+        let (old, kept) = names.split_at(names.len().saturating_sub(keep.max(1)));
+        let mut needed = Needed::default();
         for name in kept {
-            for part in self.read(name).await?.parts() {
-                parts
-                    .entry(part.folder().into())
-                    .or_default()
-                    .insert(part.list.clone(), part.clone());
+            let name = name.to_string();
+            needed.add(&self.read(&name).await?, true);
+            // Whoever wrote it may not have made it durable yet, and the others are about to go.
+            self.sync_name(&format!("{BACKUPS}/{name}")).await?;
+        }
+
+        // This is read after the choice, which is thus older than the generation even if another prune
+        // begins the same one.
+        let before = self.prunes().await?;
+        let (generation, retired) =
+            (before.generation + 1, before.retired.max(old.last().cloned()));
+        let last = retired.as_ref().map_or(NONE.into(), ToString::to_string);
+        self.put(&format!("{PRUNED}/{generation:020}-{last}"), &()).await?;
+
+        for name in self.names_after(FINISHING, &retired).await? {
+            match self.read_in(FINISHING, &name.to_string()).await {
+                Ok(backup) => needed.add(&backup, false),
+                // It has been finished or given up.
+                Err(_) if !self.has(&format!("{FINISHING}/{name}")).await? => {}
+                Err(error) => return Err(error),
             }
         }
-        for name in old {
-            self.forget(name).await?;
+        for name in self.names_after(BACKUPS, &retired).await? {
+            if !kept.contains(&name) {
+                needed.add(&self.read(&name.to_string()).await?, true);
+            }
+        }
+
+        for record in &before.records {
+            self.delete(record).await?;
+        }
+        for folder in [BACKUPS, FINISHING] {
+            for record in self.list(folder).await?.objects {
+                let name = BackupName::parse(without_draft(leaf(&record.name)));
+                if name.is_some() && name <= retired {
+                    self.delete(&record.name).await?;
+                }
+            }
         }
         let mut sweeps = Vec::new();
-        for table in self.folders(DATA).await? {
-            for folder in self.folders(&table).await? {
-                let parts = parts.remove(&folder).unwrap_or_default().into_values().collect();
-                sweeps.push(self.sweep(folder, parts));
+        for table in self.list(DATA).await?.folders.iter().filter(|it| Part::is_tables_folder(it)) {
+            for folder in self.list(table).await?.folders {
+                let parts = needed.0.remove(&folder).unwrap_or_default().into_values().collect();
+                sweeps.push(self.sweep(folder, parts, generation));
             }
         }
         stream::iter(sweeps).buffer_unordered(FOLDERS_AT_ONCE).try_collect::<()>().await?;
-        Ok(old.len())
+        Ok(old.iter().map(ToString::to_string).collect())
     }
 
-    async fn sweep(&self, folder: String, parts: Vec<Part>) -> Result<()> {
+    async fn sweep(&self, folder: String, parts: Vec<(Part, bool)>, generation: u64) -> Result<()> {
         let mut needed = HashSet::new();
-        for part in parts {
-            needed.extend(self.files_of(&part).await?.into_iter().map(|file| file.object));
+        for (part, is_finished) in parts {
+            match self.files_of(&part).await {
+                Ok(files) => needed.extend(files.into_iter().map(|file| file.object)),
+                // An earlier prune has overtaken that backup, which will never be finished.
+                Err(error) if error.kind == ErrorKind::Corrupt && !is_finished => {}
+                Err(error) => return Err(error),
+            }
             needed.insert(part.list);
         }
-        for object in self.list(&folder).await? {
-            if !needed.contains(object.location.as_ref()) {
-                self.delete(object.location.as_ref()).await?;
+        for object in self.list(&folder).await?.objects {
+            let name = FileName::parse(without_draft(&object.name));
+            if name.is_some_and(|it| it.generation < generation) && !needed.contains(&object.name) {
+                self.delete(&object.name).await?;
             }
         }
         Ok(())

@@ -2,36 +2,42 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::buffered::BufWriter;
-use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use trefoil_model::{Error, ErrorKind, Result};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::Location;
+use crate::names::without_draft;
+use crate::store::{Failure, Listing, PIECE_BYTES, Store, Writer, blocking};
 
-const IDENTITY: &str = "trefoil-backups";
+pub(crate) const IDENTITY: &str = "trefoil-backups";
+/// What a new volume may hold, and the name under which some tools show an empty prefix of a bucket.
+const AS_GOOD_AS_NOTHING: [&str; 4] = ["lost+found", ".snapshot", ".zfs", ""];
 /// The checksum at the end of each object is 32 hexadecimal digits, on a line of their own.
 const TRAILER_BYTES: u64 = 34;
-/// What is read from a file, or written to one, at a time.
-const PIECE_BYTES: u64 = 2 << 20;
-/// A larger file is sent in parts of this size. S3 allows none below 5 MiB.
-const UPLOAD_PART_BYTES: usize = 8 << 20;
 
 /// An open place that holds backups.
 pub struct Repository {
-    store: Arc<dyn ObjectStore>,
+    pub(crate) store: Store,
     pub(crate) location: Location,
     /// Tells it from another place with the same path, on another host.
     pub id: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Identity {
+    Current {
+        id: String,
+    },
+    /// Of a place from before format 12, whose names follow other rules.
+    Earlier(String),
 }
 
 impl Repository {
@@ -41,32 +47,65 @@ impl Repository {
         if !unnamed.has(IDENTITY).await? {
             return Err(location.not_found());
         }
-        Ok(Self { id: unnamed.get(IDENTITY).await?, ..unnamed })
+        match unnamed.get(IDENTITY).await? {
+            Identity::Current { id } => Ok(Self { id, ..unnamed }),
+            Identity::Earlier(_) => Err(ErrorKind::UnknownFormat
+                .error(format!(
+                    "{} holds backups of an earlier format version, which this version of Trefoil \
+                     cannot read or add to; it has been left as it is",
+                    location.place
+                ))
+                .with_hint(
+                    "Take new backups in another, empty place. To get at the old rows, restore them with \
+                     the version that wrote them, and move them with `trefoil export` and `trefoil import`.",
+                )),
+        }
     }
 
-    /// Opens a place, and first makes it one that holds backups if it is not.
+    /// Opens a place, and first makes it one that holds backups if it is empty.
     pub async fn prepare(location: &Location) -> Result<Self> {
-        if let Some(folder) = location.folder() {
-            // It will hold every row, and what is kept of each password.
-            let made =
-                tokio::fs::DirBuilder::new().recursive(true).mode(0o770).create(&folder).await;
-            made.map_err(|error| Error::from(error).context(folder.display()))?;
-        }
         let unnamed = Self::unnamed(location)?;
         if !unnamed.has(IDENTITY).await? {
-            unnamed.put(IDENTITY, &format!("{:032x}", rand::random::<u128>())).await?;
+            unnamed.claim().await?;
         }
         Self::open(location).await
+    }
+
+    async fn claim(&self) -> Result<()> {
+        if let Store::Folder(folder) = self.store.clone() {
+            let made = blocking(move || folder.make().and_then(|()| folder.sync_parents()));
+            made.await.map_err(self.failed(""))?;
+        }
+        let found = self.store.sample().await.map_err(self.failed(""))?;
+        // Another command may have claimed it meanwhile.
+        if self.has(IDENTITY).await? {
+            return Ok(());
+        }
+        let is_foreign = |name: &&String| {
+            !AS_GOOD_AS_NOTHING.contains(&name.as_str()) && without_draft(name) != IDENTITY
+        };
+        if let Some(other) = found.iter().find(is_foreign) {
+            let place = &self.location.place;
+            return Err(ErrorKind::InvalidParameter
+                .error(format!(
+                    "{place} is not empty, and is no place for backups: it holds {other:?}"
+                ))
+                .with_hint(
+                    "Backups need a folder or a prefix of their own. Name a new or an empty one.",
+                ));
+        }
+        let id = format!("{:032x}", rand::random::<u128>());
+        self.put(IDENTITY, &Identity::Current { id }).await
     }
 
     fn unnamed(location: &Location) -> Result<Self> {
         Ok(Self { store: location.connect()?, location: location.clone(), id: String::new() })
     }
 
-    async fn has(&self, name: &str) -> Result<bool> {
-        match self.store.get(&path(name)?).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
-            outcome => outcome.map(|_| true).map_err(self.failed(name)),
+    pub(crate) async fn has(&self, name: &str) -> Result<bool> {
+        match self.store.read(name).await {
+            Err(Failure::Missing) => Ok(false),
+            outcome => outcome.map(|_| true).map_err(self.unread(name)),
         }
     }
 
@@ -76,8 +115,12 @@ impl Repository {
         let mut checksum = Checksum::of(name);
         checksum.0.update(&bytes);
         bytes.extend(checksum.trailer());
-        self.store.put(&path(name)?, bytes.into()).await.map_err(self.failed(name))?;
-        self.sync(name).await
+        let writer = self.store.create(name).await.map_err(self.failed(name))?;
+        self.finish(name, writer, bytes).await
+    }
+
+    async fn finish(&self, name: &str, writer: Writer, last: Vec<u8>) -> Result<()> {
+        async { writer.write(last.into()).await?.finish().await }.await.map_err(self.failed(name))
     }
 
     pub(crate) async fn get<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
@@ -86,8 +129,8 @@ impl Repository {
     }
 
     pub(crate) async fn get_bytes(&self, name: &str) -> Result<Bytes> {
-        let found = self.store.get(&path(name)?).await.map_err(self.failed(name))?;
-        let mut bytes = found.bytes().await.map_err(self.failed(name))?;
+        let pieces = async { self.store.read(name).await?.try_collect::<Vec<_>>().await };
+        let mut bytes = Bytes::from(pieces.await.map_err(self.unread(name))?.concat());
         let trailer = bytes.split_off(bytes.len().saturating_sub(TRAILER_BYTES as usize));
         let mut checksum = Checksum::of(name);
         checksum.0.update(&bytes);
@@ -103,27 +146,21 @@ impl Repository {
     ) -> Result<()> {
         let at_source = |error| Error::from(error).context(source.display());
         let mut file = File::open(&source).await.map_err(at_source)?;
-        let writer = BufWriter::with_capacity(self.store.clone(), path(name)?, UPLOAD_PART_BYTES);
-        let (mut writer, mut checksum) = (writer.with_max_concurrency(2), Checksum::of(name));
-        let sent = async {
-            loop {
-                let mut piece = Vec::new();
-                (&mut file).take(PIECE_BYTES).read_to_end(&mut piece).await.map_err(at_source)?;
-                if piece.is_empty() {
-                    break writer.put(checksum.trailer().into()).await.map_err(self.failed(name));
-                }
-                pace(piece.len() as u64).await;
-                checksum.0.update(&piece);
-                writer.put(piece.into()).await.map_err(self.failed(name))?;
+        let mut writer = self.store.create(name).await.map_err(self.failed(name))?;
+        let mut checksum = Checksum::of(name);
+        loop {
+            let mut piece = Vec::new();
+            if let Err(error) = (&mut file).take(PIECE_BYTES).read_to_end(&mut piece).await {
+                writer.abort().await;
+                return Err(at_source(error));
             }
-        };
-        if let Err(error) = sent.await {
-            let _ = writer.abort().await;
-            return Err(error);
+            if piece.is_empty() {
+                return self.finish(name, writer, checksum.trailer()).await;
+            }
+            pace(piece.len() as u64).await;
+            checksum.0.update(&piece);
+            writer = writer.write(piece.into()).await.map_err(self.failed(name))?;
         }
-        let unfinished = |error| self.unreachable(name, error);
-        writer.shutdown().await.map_err(unfinished)?;
-        self.sync(name).await
     }
 
     /// Fetches and checks an object that holds `bytes`, durably into `target` if there is one.
@@ -143,12 +180,11 @@ impl Repository {
         // Not every server answers a request for a range as it should, so it is fetched whole. It waits
         // for its turn beforehand, so that no request is held open meanwhile.
         pace(bytes).await;
-        let mut pieces =
-            self.store.get(&path(name)?).await.map_err(self.failed(name))?.into_stream();
+        let mut pieces = self.store.read(name).await.map_err(self.unread(name))?;
         let (mut checksum, mut trailer, mut left) =
             (Checksum::of(name), Vec::new(), bytes as usize);
         while trailer.len() as u64 <= TRAILER_BYTES
-            && let Some(piece) = pieces.try_next().await.map_err(self.failed(name))?
+            && let Some(piece) = pieces.try_next().await.map_err(self.unread(name))?
         {
             let (data, rest) = piece.split_at(piece.len().min(left));
             checksum.0.update(data);
@@ -166,43 +202,25 @@ impl Repository {
         Ok(())
     }
 
-    /// The objects under a prefix, at any depth.
-    pub(crate) async fn list(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
-        self.store.list(Some(&path(prefix)?)).try_collect().await.map_err(self.failed(prefix))
+    pub(crate) async fn list(&self, folder: &str) -> Result<Listing> {
+        self.store.list(folder).await.map_err(self.failed(folder))
     }
 
-    /// The folders directly under a prefix.
-    pub(crate) async fn folders(&self, prefix: &str) -> Result<Vec<String>> {
-        let found = self.store.list_with_delimiter(Some(&path(prefix)?)).await;
-        Ok(found
-            .map_err(self.failed(prefix))?
-            .common_prefixes
-            .into_iter()
-            .map(Into::into)
-            .collect())
-    }
-
-    /// How many bytes each object under a prefix holds, by its whole name.
-    pub async fn sizes(&self, prefix: &str) -> Result<HashMap<String, u64>> {
-        let size = |it: ObjectMeta| (it.location.into(), it.size.saturating_sub(TRAILER_BYTES));
-        Ok(self.list(prefix).await?.into_iter().map(size).collect())
+    /// How many bytes each object in a folder holds, by its whole name.
+    pub(crate) async fn sizes(&self, folder: &str) -> Result<HashMap<String, u64>> {
+        let objects = self.list(folder).await?.objects.into_iter();
+        Ok(objects.map(|it| (it.name, it.bytes.saturating_sub(TRAILER_BYTES))).collect())
     }
 
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {
-        match self.store.delete(&path(name)?).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(()),
+        match self.store.delete(name).await {
+            Err(Failure::Missing) => Ok(()),
             outcome => outcome.map_err(self.failed(name)),
         }
     }
 
-    /// Makes a file in a folder durable, with its name. An object store has done that when it answers.
-    pub async fn sync(&self, name: &str) -> Result<()> {
-        let Some(folder) = self.location.folder() else { return Ok(()) };
-        for path in folder.join(name).ancestors().take_while(|it| it.starts_with(&folder)) {
-            let synced = async { File::open(path).await?.sync_all().await };
-            synced.await.map_err(|error| Error::from(error).context(path.display()))?;
-        }
-        Ok(())
+    pub(crate) async fn sync_name(&self, name: &str) -> Result<()> {
+        self.store.sync_name(name).await.map_err(self.failed(name))
     }
 
     fn check(&self, name: &str, checksum: &Checksum, trailer: &[u8]) -> Result<()> {
@@ -221,28 +239,34 @@ impl Repository {
         error.with_hint("Use an earlier backup. `trefoil backup --full` takes one that is whole.")
     }
 
-    fn unreachable(&self, name: &str, error: impl std::fmt::Display) -> Error {
-        let error = ErrorKind::Io.error(format!("{}: {error}", self.shown(name)));
-        error.with_hint(
-            "Check that every node can reach the place, and that it has room. Then try again.",
-        )
-    }
-
-    fn failed<'a>(&'a self, name: &'a str) -> impl Fn(object_store::Error) -> Error + 'a {
-        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
-        move |error| match error {
-            NotFound { .. } if name != IDENTITY => self.damaged(name, "it is missing"),
-            PermissionDenied { .. } | Unauthenticated { .. } => {
-                ErrorKind::Forbidden.error(format!("{}: {error}", self.shown(name)))
-            }
-            error => self.unreachable(name, error),
+    /// The error of reading an object.
+    fn unread<'a>(&'a self, name: &'a str) -> impl Fn(Failure) -> Error + 'a {
+        move |failure| match failure {
+            Failure::Missing if name != IDENTITY => self.damaged(name, "it is missing"),
+            Failure::Unfit(why) => self.damaged(name, &why),
+            failure => self.failed(name)(failure),
         }
     }
-}
 
-/// Names come from backups, and so from outside. None may lead out of the place.
-fn path(name: &str) -> Result<Path> {
-    Path::parse(name).map_err(|_| ErrorKind::Corrupt.error(format!("{name:?} names no object")))
+    /// The error of any other request.
+    fn failed<'a>(&'a self, name: &'a str) -> impl Fn(Failure) -> Error + 'a {
+        move |failure| {
+            let (kind, why) = match failure {
+                Failure::Missing => (ErrorKind::Io, "its folder or its bucket is missing".into()),
+                Failure::Denied(why) => (ErrorKind::Forbidden, why),
+                Failure::Unfit(why) => (ErrorKind::InvalidParameter, why),
+                Failure::Other(why) => (ErrorKind::Io, why),
+            };
+            let why = self.location.without_secrets(&why);
+            let error = kind.error(format!("{}: {why}", self.shown(name)));
+            match kind {
+                ErrorKind::Io => error.with_hint(
+                    "Check that every node can reach the place, and that it has room. Then try again.",
+                ),
+                _ => error,
+            }
+        }
+    }
 }
 
 struct Checksum(Xxh3);
@@ -262,6 +286,7 @@ impl Checksum {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::store::UPLOAD_PART_BYTES;
 
     #[tokio::test]
     async fn a_file_of_any_length_comes_back_and_no_other_does() {

@@ -54,6 +54,7 @@ pub use trefoil_query::run_worker;
 use trefoil_query::{Engine, EngineOptions, WorkerCommand};
 use trefoil_resources::Share;
 
+pub use crate::backup::check_place;
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
 use crate::catalog::oracle::Oracle;

@@ -86,6 +86,7 @@ pub async fn backup(options: BackupOptions) -> Result<()> {
         return run("VERIFY BACKUP FROM", &location, [("backup", name)], &client, outcome).await;
     }
     if location.folder().is_some() {
+        trefoil_node::check_place(&location, None)?;
         Repository::prepare(&location).await?;
     }
     let options = [("full", Some(full.to_string())), ("keep", keep.map(|it| it.to_string()))];

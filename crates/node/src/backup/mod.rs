@@ -6,6 +6,7 @@
 //! - [take] has every partition held at one stamp, and then sent;
 //! - [restore] has every partition of some unseen tables filled, and then makes them visible.
 
+mod place;
 mod restore;
 mod take;
 
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use trefoil_backup::{Action, JobProgress, Part, Report, Repository, Request, TableBackup};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
 
+pub use self::place::check_place;
 use crate::cluster::ClusterHandle;
 use crate::net::call::Call;
 use crate::replica::backup::Place;
@@ -59,6 +61,9 @@ pub(crate) async fn run(cluster: &ClusterHandle, request: Request) -> Result<Rep
         (Action::Backup { .. }, None) => Repository::prepare(&location).await?,
         _ => Repository::open(&location).await?,
     };
+    if let Action::Backup { .. } = action {
+        check_place(&location, Some(cluster.host.workshop.disk.root()))?;
+    }
     let place = Place { location, id: repository.id.clone() };
     let job = Job { cluster, repository, place, number, id: rand::random() };
     match action {

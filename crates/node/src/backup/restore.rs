@@ -14,7 +14,9 @@ use trefoil_backup::{Backup, Part, Report, TableBackup, WindowBackup};
 use trefoil_catalog::{
     Change, Partition, RESTORE_LEASE, RestoreStep, TableEntry, restore_was_dropped,
 };
-use trefoil_model::{Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId};
+use trefoil_model::{
+    Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId, format,
+};
 use trefoil_query::Cluster;
 
 use super::{Cleanup, Job, Retries, report, while_renewing};
@@ -55,6 +57,16 @@ impl Job<'_> {
         only: Option<(String, String)>,
     ) -> Result<Report> {
         let (name, mut backup) = self.repository.find(name).await?;
+        // A node that may still be put back on the old release must get no file that it could not read.
+        if backup.format > format::active() {
+            let message = format!(
+                "backup {name} has format version {}, and this cluster still writes version {}",
+                backup.format,
+                format::active()
+            );
+            let hint = "Run FINISH UPGRADE first, after which there is no way back. Or restore an earlier backup.";
+            return Err(ErrorKind::UnknownFormat.error(message).with_hint(hint));
+        }
         if let Some((table, new_name)) = only {
             narrow(&mut backup, &table, new_name)?;
         }
@@ -228,6 +240,11 @@ impl Job<'_> {
     async fn notes(&self, backup: &Backup) -> Result<Vec<String>> {
         let snapshot = self.cluster.snapshot(None).await?;
         let mut notes = Vec::new();
+        let missing = backup.users.iter().filter(|it| snapshot.catalog.users.get(&it.0).is_none());
+        // Some may have been dropped since, for a reason.
+        notes.extend(missing.map(|(name, _)| {
+            format!("user \"{name}\" is brought back, with the password and roles that it had")
+        }));
         for (name, user) in &backup.users {
             if snapshot.catalog.users.get(name).is_some_and(|own| own != user) {
                 let what =
@@ -252,6 +269,9 @@ impl Job<'_> {
 
 /// Leaves only one table in a backup, under a new name.
 fn narrow(backup: &mut Backup, table: &str, name: String) -> Result<()> {
+    if name.is_empty() {
+        return Err(ErrorKind::InvalidParameter.error("a table cannot have an empty name"));
+    }
     (backup.users, backup.decoys) = Default::default();
     backup.tables.retain(|it| it.table.name == table);
     let missing =

@@ -9,13 +9,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use trefoil_backup::{
-    Activity, Backup, MARKER_RENEWAL, Part, Report, Repository, TableBackup, WindowBackup,
+    Activity, Backup, Destination, MARKER_RENEWAL, Part, Report, Repository, Start, TableBackup,
+    WindowBackup,
 };
 use trefoil_catalog::{Partition, TableEntry};
 use trefoil_model::{Content, ErrorKind, NodeId, Result, Stamp, Table, Threshold, format};
@@ -26,16 +27,18 @@ use crate::net::peers::Peers;
 use crate::replica::backup::{Held, Hold, Release, RenewHolds, Upload};
 
 const HOLDS_PER_NODE: usize = 4;
+const PRUNE_RETRIES: usize = 2;
 
-/// The parts of the last backup that are still whole, by their folders, each with its table.
-type Earlier = HashMap<String, (Arc<Table>, Part)>;
+/// The parts of the last backup by their folders, each with its table if all its files are still there.
+type Earlier = HashMap<String, (Part, Option<Arc<Table>>)>;
 
 /// One partition that is to be in the backup.
 struct Wanted {
     partition: Arc<Partition>,
     table: Arc<Table>,
     threshold: Threshold,
-    folder: String,
+    to: Destination,
+    /// The last backup's part, if it can stand for the partition should it have the same rows.
     earlier: Option<Part>,
 }
 
@@ -54,7 +57,8 @@ enum Found {
 struct Taking<'a> {
     job: &'a Job<'a>,
     stamp: Stamp,
-    full: bool,
+    /// The latest version that any of its files has.
+    format: AtomicU8,
     /// How many partitions each node is sending.
     sending: Mutex<HashMap<NodeId, usize>>,
     sent_bytes: AtomicU64,
@@ -76,14 +80,37 @@ impl Job<'_> {
 
         let mut report = outcome?;
         if let Some(keep) = keep {
-            let pruned = self.during(Activity::Pruning(id), self.repository.prune(keep)).await;
-            report.notes.extend(match pruned {
-                Ok(0) => None,
-                Ok(count) => Some(format!("older backups that were deleted: {count}")),
-                Err(error) => Some(format!("older backups could not be deleted: {error}")),
-            });
+            let taken =
+                format!("backup {} was taken, but older ones could not be deleted", report.backup);
+            report.notes =
+                self.prune(keep, &report.backup).await.map_err(|it| it.context(taken))?;
         }
         Ok(report)
+    }
+
+    /// Returns notes for whoever has just taken the backup `own`.
+    async fn prune(&self, keep: usize, own: &str) -> Result<Vec<String>> {
+        let mut retries = 0..PRUNE_RETRIES;
+        let gone = loop {
+            match self.during(Activity::Pruning(self.id), self.repository.prune(keep)).await {
+                Ok(gone) => break gone,
+                // A backup is being taken, and it or the next will prune.
+                Err(error) if error.kind == ErrorKind::Overloaded => {
+                    return Ok(vec![format!("older backups could not be deleted: {error}")]);
+                }
+                // What is missing may have been deleted by another prune.
+                Err(error) if error.kind == ErrorKind::Corrupt && retries.next().is_some() => {}
+                Err(error) => return Err(error),
+            }
+        };
+        let mut notes = Vec::new();
+        if !gone.is_empty() {
+            notes.push(format!("older backups that were deleted: {}", gone.len()));
+        }
+        if gone.iter().any(|name| name == own) {
+            notes.push("later snapshots were backed up meanwhile, so this one is not kept".into());
+        }
+        Ok(notes)
     }
 
     /// Does `work` under the marker of an activity.
@@ -104,18 +131,28 @@ impl Job<'_> {
     }
 
     async fn take_and_commit(&self, full: bool) -> Result<Report> {
-        let earlier = if full { Earlier::new() } else { self.earlier_parts().await? };
-        let snapshot = self.cluster.snapshot(None).await?;
+        // A backup that is finished meanwhile may have an earlier snapshot, and must then have a lower number.
+        let (start, earlier, snapshot) = loop {
+            let start = self.repository.start().await?;
+            let earlier = self.earlier_parts(&start).await?;
+            let snapshot = self.cluster.snapshot(None).await?;
+            if self.repository.is_current(&start).await? {
+                break (start, earlier, snapshot);
+            }
+        };
         let Snapshot { stamp, catalog } = &snapshot;
         let entries: Vec<_> = catalog.tables_at(*stamp).map(|entry| entry.as_of(*stamp)).collect();
         entries.iter().try_for_each(|entry| entry.check_readable(*stamp))?;
         let mut wanted = Vec::new();
-        entries.iter().for_each(|entry| wanted.extend(self.wanted(entry, *stamp, &earlier)));
+        for entry in &entries {
+            wanted.extend(self.wanted(entry, *stamp, (&start, &earlier), full));
+        }
         // Those that take writes come first, since only their horizons move.
         wanted.sort_by_key(|it| it.partition.seal().is_some());
 
         let (sending, sent_bytes) = Default::default();
-        let taking = Taking { job: self, stamp: *stamp, full, sending, sent_bytes };
+        let format = format::active().into();
+        let taking = Taking { job: self, stamp: *stamp, format, sending, sent_bytes };
         let holds = Vec::from_iter(wanted.iter().map(|it| taking.hold_at_first(it)));
         let at_once = HOLDS_PER_NODE * catalog.nodes.len();
         let found: Vec<Found> = stream::iter(holds).buffered(at_once).try_collect().await?;
@@ -133,56 +170,59 @@ impl Job<'_> {
             TableBackup { table: entry.table.clone(), windows: windows.collect() }
         };
         let backup = Backup {
-            format: format::active(),
+            format: taking.format.load(Relaxed),
             stamp: *stamp,
             time: snapshot.now(),
             tables: entries.iter().map(table).collect(),
             users: catalog.users.iter().map(|(name, user)| (name.into(), user.clone())).collect(),
             decoys: catalog.secrets.map(|secrets| secrets.decoys),
         };
-        self.check_present(&backup.tables).await?;
+        let presence = self.check_present(&backup.tables).await;
+        // That would be why files are missing.
+        self.repository.check_not_pruned(&start).await.and(presence)?;
         let time = chrono::DateTime::from_timestamp_micros(backup.time).unwrap_or_default();
         let label = time.format("%Y%m%dT%H%M%S%.3fZ").to_string();
-        let name = self.repository.commit(&backup, &label).await?;
+        let name = self.repository.commit(&start, &backup, &label).await?;
         Ok(Report {
             moved_bytes: taking.sent_bytes.into_inner(),
             ..report(name, stamp.0, &backup.tables)
         })
     }
 
-    async fn earlier_parts(&self) -> Result<Earlier> {
-        let backup = match self.repository.find(None).await {
+    async fn earlier_parts(&self, start: &Start) -> Result<Earlier> {
+        let Some(name) = &start.latest else { return Ok(Earlier::new()) };
+        let backup = match self.repository.read(name).await {
             Err(error) if error.kind == ErrorKind::Io => return Err(error),
             // A part of an older format must not be carried on into releases that cannot read it.
-            Ok((_, backup)) if backup.format == format::active() => backup,
+            Ok(backup) if backup.format == format::active() => backup,
             _ => return Ok(Earlier::new()),
         };
         let mut checks = Vec::new();
         for table in &backup.tables {
             checks.extend(table.parts().map(|part| async {
                 let is_whole = self.repository.check_present(part).await.is_ok();
-                is_whole.then(|| (part.folder().to_owned(), (table.table.clone(), part.clone())))
+                (part.folder().to_owned(), (part.clone(), is_whole.then(|| table.table.clone())))
             }));
         }
-        let checked: Vec<_> =
-            stream::iter(checks).buffer_unordered(REQUESTS_AT_ONCE).collect().await;
-        Ok(checked.into_iter().flatten().collect())
+        Ok(stream::iter(checks).buffer_unordered(REQUESTS_AT_ONCE).collect().await)
     }
 
-    fn wanted(&self, entry: &TableEntry, stamp: Stamp, earlier: &Earlier) -> Vec<Wanted> {
+    fn wanted(
+        &self,
+        entry: &TableEntry,
+        stamp: Stamp,
+        (start, earlier): (&Start, &Earlier),
+        full: bool,
+    ) -> Vec<Wanted> {
         let partitions: Vec<_> = entry.partitions().cloned().collect();
         let thresholds = self.cluster.thresholds(&partitions, stamp);
         let wanted = |(partition, threshold): (Arc<Partition>, _)| {
             let folder = Part::folder_for(&entry.table.name, partition.time.first, partition.shard);
-            let earlier =
-                earlier.get(&folder).filter(|(table, _)| entry.table.reads_files_of(table));
-            Wanted {
-                partition,
-                table: entry.table.clone(),
-                threshold,
-                earlier: earlier.map(|it| it.1.clone()),
-                folder,
-            }
+            let (part, table) = earlier.get(&folder).cloned().unzip();
+            let to = start.destination(folder, part.clone(), full);
+            let fits = table.flatten().is_some_and(|table| entry.table.reads_files_of(&table));
+            let earlier = part.filter(|_| fits && !to.full);
+            Wanted { partition, table: entry.table.clone(), threshold, to, earlier }
         };
         partitions.into_iter().zip(thresholds).map(wanted).collect()
     }
@@ -200,7 +240,7 @@ impl Taking<'_> {
                     return Ok(found);
                 }
                 Err(errors) => {
-                    retries.after(errors).await.map_err(|it| it.context(&wanted.folder))?
+                    retries.after(errors).await.map_err(|it| it.context(wanted.to.folder()))?
                 }
             }
         }
@@ -247,18 +287,19 @@ impl Taking<'_> {
             Found::Settled(part) => return Ok(part),
             Found::Held { content, bytes, holders } => (content, bytes, holders),
         };
-        let mut retries = Retries::default();
+        let (mut retries, mut to) = (Retries::default(), wanted.to.clone());
         loop {
-            let mut errors = match self.send_from_any(wanted, content, holders.clone()).await {
-                Ok(part) => {
-                    let release =
-                        Release { job: self.job.id, partition: Some(wanted.partition.id) };
-                    tell(&self.job.cluster.leaders.peers, holders, release).await;
-                    self.job.note(bytes, 0);
-                    return Ok(Some(part));
-                }
-                Err(errors) => errors,
-            };
+            let mut errors =
+                match self.send_from_any(wanted, &mut to, content, holders.clone()).await {
+                    Ok(part) => {
+                        let release =
+                            Release { job: self.job.id, partition: Some(wanted.partition.id) };
+                        tell(&self.job.cluster.leaders.peers, holders, release).await;
+                        self.job.note(bytes, 0);
+                        return Ok(Some(part));
+                    }
+                    Err(errors) => errors,
+                };
             // That would not help if it is the store that fails.
             if errors.iter().all(|error| error.kind == ErrorKind::Unavailable) {
                 match self.hold(wanted).await {
@@ -270,33 +311,36 @@ impl Taking<'_> {
                     Err(more) => errors.extend(more),
                 }
             }
-            retries.after(errors).await.map_err(|it| it.context(&wanted.folder))?;
+            retries.after(errors).await.map_err(|it| it.context(wanted.to.folder()))?;
         }
     }
 
     async fn send_from_any(
         &self,
         wanted: &Wanted,
+        to: &mut Destination,
         content: Content,
         mut untried: Vec<NodeId>,
     ) -> Result<Part, Vec<trefoil_model::Error>> {
-        let call = Upload {
-            job: self.job.id,
-            partition: wanted.partition.id,
-            place: self.job.place.clone(),
-            folder: wanted.folder.clone(),
-            full: self.full,
-        };
         let mut errors = Vec::new();
         while let Some(source) = self.choose(wanted, &mut untried) {
+            let (job, place) = (self.job.id, self.job.place.clone());
+            let call = Upload { job, partition: wanted.partition.id, place, to: to.clone() };
             let outcome = self.job.call(source, &call).await;
             self.sending.lock().entry(source).and_modify(|count| *count -= 1);
             match outcome {
                 Ok(sent) => {
                     self.sent_bytes.fetch_add(sent.sent_bytes, Relaxed);
+                    self.format.fetch_max(sent.format, Relaxed);
                     return Ok(Part { content, bytes: sent.bytes, list: sent.list, source });
                 }
-                Err(error) => errors.push(error),
+                Err(error) => {
+                    // It may be an fsync of the folder that has failed. Another would prove nothing
+                    // about the names that it had, so they are made again.
+                    to.full |=
+                        error.kind == ErrorKind::Io && call.place.location.folder().is_some();
+                    errors.push(error)
+                }
             }
         }
         Err(errors)
@@ -304,8 +348,7 @@ impl Taking<'_> {
 
     /// Takes the node that sent the earlier part, or else the one that is sending least.
     fn choose(&self, wanted: &Wanted, untried: &mut Vec<NodeId>) -> Option<NodeId> {
-        let (mut sending, last) =
-            (self.sending.lock(), wanted.earlier.as_ref().map(|it| it.source));
+        let (mut sending, last) = (self.sending.lock(), wanted.to.earlier().map(|it| it.source));
         let drawbacks = |node| (Some(node) != last, sending.get(&node).copied().unwrap_or(0));
         let node = untried.remove((0..untried.len()).min_by_key(|&at| drawbacks(untried[at]))?);
         *sending.entry(node).or_default() += 1;

@@ -18,15 +18,16 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
-use trefoil_backup::{Location, Part, PartFile, Repository};
+use trefoil_backup::{Destination, Location, Part, PartFile, Repository};
 use trefoil_model::{
-    Content, ErrorKind, LogIndex, LogPosition, PartitionId, Result, Stamp, Threshold,
+    Content, ErrorKind, LogIndex, LogPosition, PartitionId, Result, Stamp, Threshold, format,
 };
 use trefoil_store::{ExportedFile, exported_files};
 
 use super::Replica;
 use super::host::{Host, Workshop};
 use super::lead::Payload;
+use crate::backup::check_place;
 use crate::disk::remove_dir_if_present;
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Leaders, Rebuff};
@@ -96,14 +97,13 @@ impl Call for Release {
     const NAME: &'static str = "backup-release";
 }
 
-/// Sends held files to a folder of the store: all if `full`, and otherwise those that it lacks.
+/// Sends held files to a folder of the store, but for those that can be shared.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Upload {
     pub job: u64,
     pub partition: PartitionId,
     pub place: Place,
-    pub folder: String,
-    pub full: bool,
+    pub to: Destination,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,6 +112,8 @@ pub(crate) struct Uploaded {
     pub list: String,
     pub bytes: u64,
     pub sent_bytes: u64,
+    /// No file is of a later version.
+    pub format: u8,
 }
 
 impl Call for Upload {
@@ -277,43 +279,43 @@ impl Service {
     }
 
     async fn upload(self: Arc<Self>, upload: Upload) -> Result<Uploaded> {
-        let Upload { job, partition, place, folder, full } = upload;
+        let Upload { job, partition, place, to } = upload;
+        check_place(&place.location, Some(self.host.workshop.disk.root()))?;
         let (repository, dir) =
             (place.open().await?, self.holds_of(job).join(partition.to_string()));
         let held = dir.clone();
         let files = blocking(move || exported_files(&held)).await.map_err(worth_holding_again)?;
-        let present = if full { HashMap::new() } else { repository.sizes(&folder).await? };
+        let shelf = repository.shelf(&to).await?;
         let listed = |file: &ExportedFile| PartFile {
             name: file.name.clone(),
-            object: format!("{folder}/{:032x}", file.key),
+            object: shelf.object_for(file.key),
             bytes: file.bytes,
         };
         let list: Vec<PartFile> = files.iter().map(listed).collect();
 
         let mut sends = Vec::new();
-        for (file, PartFile { object, bytes, .. }) in files.into_iter().zip(&list) {
-            let is_there = present.get(object) == Some(bytes);
-            let (this, repository, dir) = (&self, &repository, dir.clone());
+        for (file, listed) in files.into_iter().zip(&list) {
+            let (this, repository, shelf, dir) = (&self, &repository, &shelf, dir.clone());
             sends.push(async move {
-                // Whoever wrote it may have been stopped before it was durable.
-                if is_there {
-                    return repository.sync(object).await.map(|()| 0);
-                }
                 let (_turn, path) = (this.files.acquire().await, dir.join(&file.name));
+                if shelf.has(listed, |bytes| this.host.workshop.receiving.take(bytes)).await? {
+                    return Ok(0);
+                }
                 if let Err(error) = blocking(move || file.check(&dir)).await {
                     this.host.member_of(partition).iter().for_each(|it| it.suspicion.notify_one());
                     return Err(worth_holding_again(error));
                 }
                 let pace = |bytes| this.host.workshop.sending.take(bytes);
-                repository.upload(object, path, pace).await.map(|()| *bytes)
+                repository.upload(&listed.object, path, pace).await.map(|()| listed.bytes)
             });
         }
         let sent: Vec<u64> =
             stream::iter(sends).buffer_unordered(FILES_AT_ONCE).try_collect().await?;
         Ok(Uploaded {
-            list: repository.put_list(&folder, &list).await?,
+            list: shelf.put_list(&list).await?,
             bytes: list.iter().map(|file| file.bytes).sum(),
             sent_bytes: sent.into_iter().sum(),
+            format: format::active(),
         })
     }
 
@@ -341,7 +343,11 @@ impl Service {
             fetches.push(async {
                 let _turn = self.files.acquire().await;
                 let pace = |bytes| self.host.workshop.receiving.take(bytes);
-                repository.download((object, *bytes), target, pace).await
+                let outcome = repository.download((object, *bytes), target, pace).await;
+                if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
+                    repository.note_damage(object).await;
+                }
+                outcome
             });
         }
         stream::iter(fetches).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;

@@ -42,7 +42,7 @@ const START_PATIENCE: Duration = Duration::from_secs(1);
 /// What all the replicas of a node share.
 pub(crate) struct Workshop {
     pub(super) peers: Arc<Peers>,
-    pub(super) disk: Arc<Disk>,
+    pub disk: Arc<Disk>,
     pub(super) sizes: trefoil_store::Options,
     pub(super) buffers: Buffers,
     applying: Crew,

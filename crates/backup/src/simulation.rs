@@ -1,0 +1,227 @@
+//! Backups and prunes that overlap in one place, and are paused or killed before any request.
+//!
+//! None writes a marker, as if each had been silent for too long. One runs at a time, and a seed decides which.
+//! A request that reaches a bucket late is like one whose sender was paused before it and killed after it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+
+use object_store::memory::InMemory;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use trefoil_model::{
+    Column, ColumnType, Content, NodeId, Result, Stamp, Table, TableDefinition, format,
+};
+
+use crate::store::Store;
+use crate::{Backup, Location, Part, PartFile, Repository, TableBackup, WindowBackup};
+
+const FILES: u128 = 5;
+
+tokio::task_local! {
+    static REQUESTS: mpsc::UnboundedSender<oneshot::Sender<()>>;
+}
+
+/// Holds a request back until it is its turn.
+pub(crate) async fn delay() {
+    let (turn, wait) = oneshot::channel();
+    if REQUESTS.try_with(|requests| requests.send(turn)).is_ok() {
+        let _ = wait.await;
+    }
+}
+
+struct Actor {
+    task: JoinHandle<()>,
+    requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
+    paused_until: usize,
+}
+
+struct World {
+    repository: Repository,
+    sources: tempfile::TempDir,
+    clock: AtomicI64,
+    /// The stamp of each backup that was confirmed.
+    confirmed: Mutex<BTreeMap<String, Stamp>>,
+}
+
+/// The files that a snapshot has. They come and go, so that what was garbage is wanted again.
+fn keys_at(stamp: Stamp) -> BTreeSet<u128> {
+    let mut rng = StdRng::seed_from_u64(stamp.0 as u64);
+    (0..FILES).filter(|_| rng.random_bool(0.5)).collect()
+}
+
+fn bytes_of(key: u128) -> u64 {
+    key as u64 + 1
+}
+
+impl World {
+    async fn take(&self, full: bool) -> Result<()> {
+        let (repository, at_once) = (&self.repository, |_| std::future::ready(()));
+        let (start, earlier, stamp) = loop {
+            let start = repository.start().await?;
+            let earlier = match &start.latest {
+                Some(name) => repository.read(name).await?.parts().next().cloned(),
+                None => None,
+            };
+            let stamp = Stamp(self.clock.fetch_add(1, SeqCst));
+            if repository.is_current(&start).await? {
+                break (start, earlier, stamp);
+            }
+        };
+        let to = start.destination(Part::folder_for("t", 0, 0), earlier, full);
+        let (shelf, mut files) = (repository.shelf(&to).await?, Vec::new());
+        for key in keys_at(stamp) {
+            let (name, object) = (key.to_string(), shelf.object_for(key));
+            let file = PartFile { name, object, bytes: bytes_of(key) };
+            if !shelf.has(&file, at_once).await? {
+                repository
+                    .upload(&file.object, self.sources.path().join(&file.name), at_once)
+                    .await?;
+            }
+            files.push(file);
+        }
+        let list = shelf.put_list(&files).await?;
+        let part = Part { content: Content::default(), bytes: 0, list, source: NodeId(1) };
+        let windows =
+            vec![WindowBackup { first: 0, shards: vec![Some(part)], map: Arc::default() }];
+        let tables = vec![TableBackup { table: table(), windows }];
+        let backup = Backup {
+            format: format::active(),
+            stamp,
+            time: 0,
+            tables,
+            users: Vec::new(),
+            decoys: Default::default(),
+        };
+        let name = repository.commit(&start, &backup, "0Z").await?;
+        self.confirmed.lock().unwrap().insert(name, stamp);
+        Ok(())
+    }
+
+    /// Every backup that is listed is whole, and a confirmed one goes only once `keep` later ones are there.
+    async fn check(&self, keep: usize) -> Result<()> {
+        let (names, mut stamps) = (self.repository.names().await?, Vec::new());
+        for name in &names {
+            let backup = self.repository.read(name).await?;
+            let files = self.repository.files_of(backup.parts().next().unwrap()).await?;
+            assert_eq!(files.len(), keys_at(backup.stamp).len());
+            for (file, key) in files.iter().zip(keys_at(backup.stamp)) {
+                let at_once = |_| std::future::ready(());
+                self.repository.download((&file.object, bytes_of(key)), None, at_once).await?;
+            }
+            stamps.push(backup.stamp);
+        }
+        assert!(stamps.is_sorted(), "{names:?}");
+        for (name, stamp) in self.confirmed.lock().unwrap().iter() {
+            let later = stamps.iter().filter(|other| *other > stamp).count();
+            assert!(names.contains(name) || later >= keep, "{name} is not among {names:?}");
+        }
+        Ok(())
+    }
+}
+
+fn table() -> Arc<Table> {
+    let columns = vec![Column { name: "time".into(), ty: ColumnType::Timestamp }];
+    let (name, primary_key) = ("t".into(), vec!["time".into()]);
+    Table::new(TableDefinition { name, columns, primary_key, ..Default::default() }).unwrap().into()
+}
+
+/// Returns how many backups were confirmed.
+async fn simulate(seed: u64, repository: Repository) -> usize {
+    let (mut rng, sources) = (StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+    for key in 0..FILES {
+        std::fs::write(sources.path().join(key.to_string()), vec![7; bytes_of(key) as usize])
+            .unwrap();
+    }
+    let folder = Part::folder_for("t", 0, 0);
+    let foreign = [
+        "backups/0001-db.dump",
+        "finishing/x",
+        "pruned/1-none",
+        "data/a/b/c",
+        &format!("{folder}/{:032x}", 1),
+    ];
+    for name in foreign {
+        repository.put(name, &()).await.unwrap();
+    }
+    let (clock, confirmed) = (AtomicI64::new(seed as i64 * 1000), Mutex::default());
+    let world = Arc::new(World { repository, sources, clock, confirmed });
+    let (keep, mut actors) = (rng.random_range(1..=2), Vec::<Actor>::new());
+
+    for step in 0..1500 {
+        let awake = Vec::from_iter((0..actors.len()).filter(|&at| actors[at].paused_until <= step));
+        if awake.is_empty() || (awake.len() < 3 && rng.random_ratio(1, 30)) {
+            let (world, prunes, full) = (world.clone(), rng.random_bool(0.4), rng.random_bool(0.2));
+            let (sender, requests) = mpsc::unbounded_channel();
+            // Either may fail, since another may overtake it.
+            let task = tokio::spawn(REQUESTS.scope(sender, async move {
+                let _ = if prunes {
+                    world.repository.prune(keep).await.map(drop)
+                } else {
+                    world.take(full).await
+                };
+            }));
+            actors.push(Actor { task, requests, paused_until: 0 });
+            continue;
+        }
+        let at = awake[rng.random_range(0..awake.len())];
+        let actor = &mut actors[at];
+        let Some(turn) = actor.requests.recv().await else {
+            actors.swap_remove(at).task.await.unwrap();
+            continue;
+        };
+        turn.send(()).unwrap();
+        // It has been carried out when the next is made.
+        while actor.requests.is_empty() && !actor.task.is_finished() {
+            tokio::task::yield_now().await;
+        }
+        match rng.random_range(0..100) {
+            0 => actors.swap_remove(at).task.abort(),
+            1..5 => actor.paused_until = step + rng.random_range(10..300),
+            _ => {}
+        }
+        world.check(keep).await.unwrap_or_else(|error| panic!("seed {seed}, step {step}: {error}"));
+    }
+    actors.iter().for_each(|actor| actor.task.abort());
+
+    // In peace, a prune leaves nothing but the latest backup's files, and the strangers'. It takes two backups
+    // to retire the name of one that was killed as it finished.
+    world.take(false).await.unwrap();
+    world.take(false).await.unwrap();
+    world.repository.prune(1).await.unwrap();
+    world.check(1).await.unwrap();
+    let (_, latest) = world.repository.find(None).await.unwrap();
+    let left = world.repository.sizes(&folder).await.unwrap().len();
+    assert_eq!(left, keys_at(latest.stamp).len() + 2, "seed {seed}");
+    for name in foreign {
+        assert!(world.repository.has(name).await.unwrap(), "seed {seed}: {name}");
+    }
+    world.confirmed.lock().unwrap().len()
+}
+
+fn location(place: &Path) -> Location {
+    Location { place: place.display().to_string(), options: Vec::new() }
+}
+
+#[tokio::test]
+async fn every_listed_backup_in_a_bucket_stays_whole() {
+    let mut confirmed = 0;
+    for seed in 0..100 {
+        let store = Store::Bucket(Arc::new(InMemory::new()));
+        let location = location(Path::new("s3://bucket"));
+        confirmed += simulate(seed, Repository { store, location, id: String::new() }).await;
+    }
+    assert!(confirmed > 1000, "{confirmed}");
+}
+
+#[tokio::test]
+async fn every_listed_backup_in_a_folder_stays_whole() {
+    for seed in 0..2 {
+        let dir = tempfile::tempdir().unwrap();
+        simulate(seed, Repository::prepare(&location(dir.path())).await.unwrap()).await;
+    }
+}

@@ -1,0 +1,13 @@
+# A backup's files had their names before they were durable
+
+**How it showed.** After a power cut, an empty record hid the last good backup, or the next backup shared a torn file. After a failed fsync,
+the same file was synced again and the backup said "ok". `--full` replaced files that earlier backups shared, and synced them only afterwards.
+
+**The cause.** The library that wrote folders renames without syncing, and any file of the right length was trusted.
+
+**The fix.** A file is written as a draft, synced, renamed, and then its folders are synced. A draft whose fsync fails is removed. After any
+error of the folder, the partition's files are written again, since a second fsync proves nothing. A new place's own name is synced too.
+
+**The test.** `test_no_file_has_its_name_before_it_is_durable` in `tests/test_backup_safety.py`.
+
+**What it cost.** Nothing in the usual case. After an error, one partition is sent again.

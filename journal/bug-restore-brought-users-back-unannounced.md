@@ -1,0 +1,12 @@
+# A restore brought users back without a word
+
+**How it showed.** A whole restore into a live cluster brought back users who had been dropped since, with their passwords, and did not say so.
+Beside that, `--as ''` made a table that no statement could name.
+
+**The cause.** The notes named only users who exist already, and the new name was not checked.
+
+**The fix.** A note names each user who is brought back, and an empty name is refused.
+
+**The test.** `test_a_restore_names_the_users_that_it_brings_back` in `tests/test_backup_safety.py`.
+
+**What it cost.** Nothing.

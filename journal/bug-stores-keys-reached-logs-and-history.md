@@ -1,0 +1,14 @@
+# A store's keys reached the log, the disk and the shell's history
+
+**How it showed.** S3 quotes the signed request when it refuses it. That error, with the session token, went whole into `system.audit`, the
+log and the catalog's file. The shell kept statements with `aws_secret_access_key` in its history.
+
+**The cause.** The store's answer was repeated as it came, and the history looked only for the word "password".
+
+**The fix.** Of a store's answer only the status and the error's code are kept. Blanking the known values would not be enough, since the answer
+may encode them, and a machine's role supplies tokens that we never see. The history leaves out statements with a store's settings, and those that
+create or alter a user, however they are mistyped.
+
+**Tests.** `test_a_stores_error_is_repeated_without_the_request_that_it_quotes` in `tests/test_backup_safety.py`, and the test at a terminal in `tests/test_shell.py`.
+
+**What it cost.** A store's own explanation of an error is no longer shown.

@@ -1,0 +1,349 @@
+"""Backups destroy nothing, and one that was confirmed stays whole until `--keep` retires it."""
+
+import contextlib
+import http.server
+import json
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+
+import psycopg
+import pytest
+
+from harness import PATIENCE, eventually, trefoil, wait_until
+from harness.bucket import bucket
+from harness.command import spawn
+from harness.fsync import Fsyncs
+
+TABLE = "CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))"
+DIRECT = {"NO_PROXY": "*", "no_proxy": "*"}
+NEXT_RELEASE = {"TREFOIL_REHEARSE_NEXT_RELEASE": "true"}
+#: What marked a place before format 12.
+OLD_IDENTITY = b'"4548b3b67c2184450aad544512155a6d"\n959d1a177cccce53d5497e16dd2b49d9\n'
+
+
+def backup(cluster, place, *flags, **options):
+    return json.loads(trefoil("backup", place, "--url", cluster.url, "--json", *flags, **options).stdout)
+
+
+def refusal(cluster, *arguments):
+    done = trefoil(*arguments, "--url", cluster.url, check=False)
+    assert done.returncode != 0, done.stdout
+    return done.stderr
+
+
+def listed(place, **options):
+    return json.loads(trefoil("backup", place, "--list", "--json", **options).stdout)
+
+
+def restored(cluster, place, *flags, **options):
+    """The rows that a backup has of `t`."""
+    name = f"copy_{random.getrandbits(48)}"
+    trefoil("restore", place, "--url", cluster.url, "--table", "t", "--as", name, *flags, **options)
+    found = rows(cluster, name)
+    eventually(lambda: cluster.sql(f"DROP TABLE IF EXISTS {name}"))
+    return found
+
+
+def rows(cluster, table="t", **settings):
+    return eventually(lambda: cluster.sql(f"SELECT * FROM {table} ORDER BY time, k", **settings))
+
+
+def add(cluster, first, count=1, day=1):
+    series = f"generate_series({first}, {first + count - 1}) s(n)"
+    eventually(lambda: cluster.sql(f"INSERT INTO t SELECT '2020-01-{day:02}', n, md5(n::text) FROM {series}"))
+
+
+def with_table(cluster, count=100):
+    cluster.sql(TABLE + " WITH (shards = 1)")
+    add(cluster, 0, count)
+    cluster.sql("CHECKPOINT")
+    return cluster
+
+
+def plant(folder, *names):
+    """Somebody else's files, old enough for anything to have lapsed."""
+    for file in (folder / name for name in names):
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text("not part of any backup")
+        os.utime(file, (0, 0))
+    return [folder / name for name in names]
+
+
+def contents(folder):
+    return {file: file.is_file() and file.read_bytes() for file in folder.rglob("*")}
+
+
+def are_untouched(files):
+    return all(file.exists() and file.read_text() == "not part of any backup" for file in files)
+
+
+def lapse_markers(place):
+    """In place of waiting for ten minutes."""
+    for marker in place.glob("running/*"):
+        with contextlib.suppress(FileNotFoundError):
+            os.utime(marker, (0, 0))
+
+
+def damage_largest(place):
+    with open(max(place.glob("data/*/*/*"), key=lambda it: it.stat().st_size), "r+b") as file:
+        file.seek(200)
+        file.write(b"rot")
+
+
+FOREIGN = ["data/finance/2025/ledger.xlsx", "backups/0000-postgres.dump", "running/job.pid", "running/taking-notes"]
+
+
+def test_a_place_that_holds_other_things_is_refused_untouched(up, tmp_path):
+    cluster = with_table(up(nodes=1))
+    plant(share := tmp_path / "share", *FOREIGN)
+    before = contents(share)
+    assert "is not empty" in refusal(cluster, "backup", share, "--keep", 1)
+    assert contents(share) == before
+
+    data = cluster.node(1).data
+    (tmp_path / "link").symlink_to(data / "scratch")
+    for place in [data.parent, data, data / "backups", data / "replicas/new", tmp_path / "link/new", data / "x/../log/y"]:
+        assert any(why in refusal(cluster, "backup", place, "--keep", 1) for why in ["overlaps", "is not empty"])
+    assert not list(data.rglob("trefoil-backups")) and len(rows(cluster)) == 100
+
+    (tmp_path / "volume/lost+found").mkdir(parents=True)
+    (tmp_path / "empty").mkdir(0o755)
+    for place in [tmp_path / "volume", tmp_path / "empty", tmp_path / "new/deep"]:
+        backup(cluster, place, "--keep", 1)
+        own = [it for it in place.rglob("*") if it.name not in ["trefoil-backups", "lost+found"]]
+        assert [it for it in own if it.stat().st_mode & 0o007] == []
+
+
+def test_a_place_of_an_earlier_format_is_refused_untouched(shared_cluster, tmp_path):
+    (tmp_path / "trefoil-backups").write_bytes(OLD_IDENTITY)
+    plant(tmp_path, "backups/0001-20270105T010203.456Z", f"data/t-00000000/0-0/{0:032x}")
+    before = contents(tmp_path)
+    for command in [("backup", "--keep", 1), ("backup", "--list"), ("backup", "--verify"), ("restore",)]:
+        said = refusal(shared_cluster, command[0], tmp_path, *command[1:])
+        assert "earlier format" in said and "another, empty place" in said
+    assert contents(tmp_path) == before
+
+
+def test_a_prune_deletes_only_its_own_files_and_follows_no_link(up, tmp_path):
+    cluster, place, other = with_table(up(nodes=1)), tmp_path / "place", tmp_path / "other"
+    first = backup(cluster, place)["backup"]
+    backup(cluster, other)
+    file = next(place.glob("data/*/*/*")).relative_to(place)
+    lookalikes = [f"{file}.bak", file.with_name("0" * 32), file.parent.with_name("0-9") / file.name, f"backups/{first}.bak"]
+    foreign = plant(place, *FOREIGN, *lookalikes) + plant(tmp_path, "elsewhere/precious")
+    (place / file.parent.with_name("1-1")).symlink_to(tmp_path / "elsewhere")
+    cluster.sql("TRUNCATE t")
+    add(cluster, 0, day=20)
+    last = backup(cluster, place, "--keep", 1)
+    assert are_untouched(foreign) and not (place / file).exists()
+    assert [it["backup"] for it in listed(place)] == [last["backup"]]
+
+    # Another place has files of the very names that this one could have.
+    (place / "data").rename(tmp_path / "moved")
+    (place / "data").symlink_to(other / "data")
+    before = contents(other)
+    assert "no link is followed" in refusal(cluster, "backup", place, "--keep", 1)
+    assert contents(other) == before
+
+
+def test_the_latest_backup_is_that_of_the_latest_snapshot(unstarted, tmp_path):
+    fsyncs, place = Fsyncs(tmp_path), tmp_path / "place"
+    cluster = with_table(unstarted(nodes=1).start(env=fsyncs.env))
+    cluster.sql(TABLE.replace(" t ", " slow "))
+    cluster.sql("INSERT INTO slow VALUES ('2020-01-01', 1, 'a')")
+    backup(cluster, place)
+    with fsyncs.hanging("*/place/data/slow-*/*/*"):
+        slow = spawn("backup", place, "--url", cluster.url, "--full", "--keep", 1, output=tmp_path / "report")
+        wait_until(lambda: list(cluster.node(1).data.glob("backups/*/*/manifest")), "it has its snapshot")
+        cluster.sql("DROP TABLE slow")
+        backup(cluster, place)
+    assert slow.wait(PATIENCE) == 0
+    assert [it["tables"] for it in listed(place)] == [["t"]]
+    assert "this one is not kept" in (tmp_path / "report").read_text()
+
+
+def test_a_paused_prune_spares_a_later_backup(cluster, tmp_path):
+    place, days = tmp_path / "place", "generate_series(0, 59) i"
+    cluster.sql(TABLE + " WITH (shards = 1)")
+    cluster.sql(f"INSERT INTO t SELECT '2020-01-01'::timestamptz + i * interval '1 day', 0, '' FROM {days}")
+    first = place / "backups" / backup(cluster, place)["backup"]
+    pruning = spawn("backup", place, "--url", cluster.node(1).url, "--keep", 1, output=tmp_path / "report")
+    # Once the first backup has gone, the node has decided which files are needed.
+    while first.exists() and pruning.poll() is None:
+        pass
+    with cluster.node(1).paused():
+        lapse_markers(place)
+        change = f"INSERT INTO t SELECT '2020-01-01'::timestamptz + i * interval '1 day', 1, '' FROM {days}"
+        eventually(lambda: cluster.node(2).sql(change))
+        backup(cluster.node(2), place)
+    assert pruning.wait(PATIENCE) == 0
+    backup(cluster, place, "--verify")
+
+
+def test_no_file_has_its_name_before_it_is_durable(unstarted, tmp_path):
+    fsyncs, place = Fsyncs(tmp_path), tmp_path / "place"
+    cluster = with_table(unstarted(nodes=1).start(env=fsyncs.env))
+    backup(cluster, place)
+    named = lambda: {it: it.stat().st_ino for it in place.glob("data/*/*/*") if ".draft-" not in it.name}
+    before = named()
+    add(cluster, 100)
+    with fsyncs.failing("*/place/data/*/*/*"):
+        running = spawn("backup", place, "--url", cluster.url, "--full", output=tmp_path / "report")
+        wait_until(lambda: "failing the fsync" in "".join(cluster.logs().values()), "an fsync has failed")
+        assert named() == before
+    assert running.wait(PATIENCE) == 0
+
+    before, failures = listed(place), "".join(cluster.logs().values()).count("failing the fsync")
+    with fsyncs.failing("*/place/backups/*"):
+        refusal(cluster, "backup", place, "--keep", 1)
+    assert "".join(cluster.logs().values()).count("failing the fsync") > failures and listed(place) == before
+    assert restored(cluster, place) == rows(cluster)
+
+    with fsyncs.failing("*/place/pruned/*"):
+        assert "was taken, but older ones could not be deleted" in refusal(cluster, "backup", place, "--keep", 1)
+    assert listed(place)[:-1] == before
+
+
+def test_a_file_that_an_interrupted_backup_left_is_read_before_it_is_shared(up, tmp_path):
+    cluster, place = with_table(up(nodes=1), 1000), tmp_path / "place"
+    for harm in [None, damage_largest]:
+        (place / "backups" / backup(cluster, place)["backup"]).unlink()
+        if harm:
+            harm(place)
+        report = backup(cluster, place)
+        assert (report["moved_bytes"] > 10_000) == bool(harm)
+        assert restored(cluster, place) == rows(cluster)
+        for record in place.glob("backups/*"):
+            record.unlink()
+
+
+def test_a_file_that_was_found_damaged_is_not_shared_again(up, tmp_path):
+    cluster, place = with_table(up(nodes=1), 1000), tmp_path / "place"
+    first = backup(cluster, place)["backup"]
+    for finder in [("backup", place, "--verify"), ("restore", place, "--table", "t", "--as", "u")]:
+        damage_largest(place)
+        assert "is damaged" in refusal(cluster, *finder)
+        backup(cluster, place, "--keep", 9)
+        assert restored(cluster, place) == restored(cluster, place, "--backup", first) == rows(cluster)
+        assert backup(cluster, place)["moved_bytes"] == 0
+
+
+def test_backups_and_restores_keep_the_way_back_from_an_upgrade(up, tmp_path):
+    cluster, other, place = up(nodes=1), up(nodes=1), tmp_path / "place"
+    for node in [cluster.node(1), other.node(1)]:
+        node.kill(signal.SIGTERM)
+        node.start(env=NEXT_RELEASE)
+    eventually(lambda: cluster.sql(TABLE))
+    add(cluster, 0, 100)
+    before = backup(cluster, place)["backup"]
+    cluster.sql("FINISH UPGRADE")
+    wait_until(lambda: cluster.value("SELECT format = newest_format FROM system.nodes"), "it writes the new format")
+    backup(cluster, place, "--full")
+
+    eventually(lambda: other.sql("SELECT 1 FROM system.tables"))
+    assert "FINISH UPGRADE" in refusal(other, "restore", place)
+    other.node(1).kill(signal.SIGTERM)
+    other.node(1).start()
+    eventually(lambda: other.sql("SELECT 1 FROM system.tables"))
+    assert restored(other, place, "--backup", before) == rows(cluster)
+
+
+def test_a_table_whose_new_series_were_deleted_can_be_queried_when_restored(up, tmp_path):
+    cluster, place = up(nodes=1), tmp_path / "place"
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v float8, PRIMARY KEY (time, k))")
+    cluster.sql("""INSERT INTO t SELECT '2020-06-01'::timestamptz + s * interval '1 second', k, s
+                   FROM generate_series(0, 999) a(s), generate_series(1, 5) b(k)""")
+    cluster.sql("CHECKPOINT")
+    backup(cluster, place)
+    cluster.sql(f"""INSERT INTO t SELECT '2020-06-01 00:10', k, 1 FROM generate_series(1000, 1300) b(k);
+                    DELETE FROM t WHERE time BETWEEN '2020-06-01 00:10' AND '2020-06-01 00:11'""")
+    cluster.sql(f"BACKUP TO '{place}'")
+    cluster.sql(f"RESTORE FROM '{place}' WITH (table = 't', as = 'u')")
+    assert cluster.sql("SELECT count(*), sum(v) FROM u") == cluster.sql("SELECT count(*), sum(v) FROM t")
+    assert "empty name" in refusal(cluster, "restore", place, "--table", "t", "--as", "")
+
+
+def test_a_restore_names_the_users_that_it_brings_back(up, tmp_path):
+    cluster = up(nodes=1)
+    cluster.sql("CREATE USER gone; CREATE USER stays")
+    backup(cluster, tmp_path / "place")
+    cluster.sql("DROP USER gone")
+    said = trefoil("restore", tmp_path / "place", "--url", cluster.url).stdout
+    assert 'user "gone" is brought back' in said and "stays" not in said
+
+
+@pytest.mark.parametrize("status", [400, 403])
+def test_a_stores_error_is_repeated_without_the_request_that_it_quotes(unstarted, status):
+    class Store(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            token = self.headers["x-amz-security-token"]
+            body = f"<Error><Code>BadSignature</Code><Request>{token} {token.encode().hex(' ')}</Request></Error>"
+            self.send_response(status)
+            self.send_header("content-length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body.encode())
+
+    cluster = unstarted(nodes=1).start(env=DIRECT)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", cluster.base_port + 40), Store) as store:
+        threading.Thread(target=store.serve_forever, daemon=True).start()
+        with pytest.raises(psycopg.Error) as failure:
+            cluster.sql(f"""BACKUP TO 's3://bucket/prefix' WITH (aws_access_key_id = 'key', aws_secret_access_key = 's',
+                aws_session_token = 'THETOKEN', aws_endpoint = 'http://127.0.0.1:{store.server_port}')""")
+        store.shutdown()
+    shown = f"{failure.value} {cluster.sql('SELECT * FROM system.audit')} {cluster.logs()}"
+    assert "BadSignature" in str(failure.value) and "THETOKEN" not in shown and b"THETOKEN".hex(" ") not in shown
+
+
+@pytest.mark.parametrize("kind", ["folder", "bucket"])
+def test_overlapping_backups_prunes_pauses_and_kills_leave_every_listed_backup_whole(unstarted, tmp_path, kind):
+    """`crates/backup/src/simulation.rs` tries far more orders of the requests. This has the real nodes."""
+    chance, keep = random.Random(int(os.environ.get("BACKUP_SEED", 1))), 3
+    cluster, folder = with_table(unstarted().start(env=DIRECT)), tmp_path / "s3/bucket/place"
+    with contextlib.ExitStack() as stack:
+        place, env = folder, DIRECT
+        if kind == "bucket":
+            place, env = "s3://bucket/place", DIRECT | stack.enter_context(bucket(folder.parent, cluster.base_port + 40))
+            plant(folder.with_name("taken"), *FOREIGN)
+            assert "is not empty" in trefoil("backup", "s3://bucket/taken", "--url", cluster.url, env=env, check=False).stderr
+        confirmed = [backup(cluster, place, env=env)]
+        foreign, commands = plant(folder, *FOREIGN), []
+        stack.callback(lambda: [command.kill() for command, _ in commands])
+
+        def begin(node):
+            flags = ["--full"] * (chance.random() < 0.3) + ["--keep", keep] * (chance.random() < 0.7)
+            output = tmp_path / f"report-{len(commands)}"
+            commands.append((spawn("backup", place, "--url", node.url, "--json", *flags, output=output, env=env), output))
+            return commands[-1][0]
+
+        for turn in range(6):
+            victim, *others = chance.sample(cluster.nodes, 3)
+            add(victim, 1000 * turn, 200, day=chance.randint(1, 9))
+            lapse_markers(folder)
+            first = begin(victim)
+            begin(others[0])
+            time.sleep(chance.uniform(0, 0.3))
+            if turn % 3 == 2:
+                victim.kill()
+                victim.start(env=DIRECT)
+            elif turn % 3 == 1:
+                first.kill()
+            with victim.paused() if turn % 3 == 0 else contextlib.nullcontext():
+                eventually(lambda: others[1].sql(f"DELETE FROM t WHERE k = {turn}"))
+                lapse_markers(folder)
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    begin(others[1]).wait(5)
+        for command, output in commands:
+            if command.wait(3 * PATIENCE) == 0:
+                confirmed.append(json.loads(output.read_text()))
+
+        found = listed(place, env=env)
+        snapshots = [it["snapshot"] for it in found]
+        assert snapshots == sorted(snapshots) and are_untouched(foreign)
+        for it in confirmed:
+            assert it["snapshot"] in snapshots or sum(other >= it["snapshot"] for other in snapshots) >= keep
+        for it in found:
+            assert restored(cluster, place, "--backup", it["backup"], env=env) == rows(cluster, snapshot=it["snapshot"])
