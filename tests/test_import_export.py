@@ -3,7 +3,9 @@
 import gzip
 import itertools
 import math
+import os
 from datetime import datetime, timezone
+from decimal import Decimal
 
 import duckdb
 import pyarrow as pa
@@ -97,3 +99,74 @@ def test_an_export_that_fails_leaves_no_file(shared_cluster, tmp_path):
     for name in ["out.csv", "out.parquet"]:
         assert "division by zero" in run(shared_cluster, "export", query, tmp_path / name, check=False).stderr
     assert list(tmp_path.iterdir()) == []
+
+
+def test_parquet_values_are_saved_as_copy_would_save_them_or_refused(shared_cluster, table, tmp_path):
+    cluster, into, file = shared_cluster, table(), tmp_path / "in.parquet"
+    int96 = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+
+    def imported(column, values, **options):
+        pq.write_table(pa.table({"time": [TIME], "the key": ["k"], "n": [1], column: values}), file, **options)
+        return run(cluster, "import", into, file, check=False)
+
+    for column, values, options in [
+        ("i", pa.array([2.7]).dictionary_encode(), {}),
+        ("r", pa.array([1e60]).dictionary_encode(), {}),
+        ("r", ["1e50"], {}),
+        ("r", [1e-60], {}),
+        ("d", ["1e400"], {}),
+        ("big", [2.0**63], {}),
+        ("big", pa.array([2**63], pa.uint64()), {}),
+        ("i", pa.array([Decimal("2.5")]), {}),
+        ("big", [TIME], {}),
+        ("b", [5], {}),
+        ("note", [b"\xff"], {}),
+        ("time", pa.array([1767225600]).dictionary_encode(), {}),
+        ("time", [datetime(2600, 1, 1)], int96),
+        ("time", pa.array([2**62], pa.timestamp("ms")), {}),
+    ]:
+        done = imported(column, values, **options)
+        assert done.returncode != 0 and f'row 1, column "{column}"' in done.stderr, (values, done)
+    assert cluster.sql(f"SELECT * FROM {into}") == []
+
+    for column, values, options, saved in [
+        ("i", pa.array([2.0]).dictionary_encode(), {}, 2),
+        ("i", pa.array([Decimal("3.00")]), {}, 3),
+        ("i", [True], {}, 1),
+        ("i", [None], {}, None),
+        ("r", pa.array(["1.5"]).dictionary_encode(), {}, 1.5),
+        ("d", pa.array([Decimal("0.123456789012345678")]), {}, 0.123456789012345678),
+        ("b", [1.0], {}, True),
+        ("b", ["off"], {}, False),
+        ("note", ["é".encode()], {}, "é"),
+        ("note", [1.5], {}, "1.5"),
+        ("time", [TIME], int96, TIME),
+        ("time", [TIME.isoformat()], {}, TIME),
+        ("time", pa.array([int(TIME.timestamp()) * 10**9 + 89_999], pa.timestamp("ns", "Asia/Tokyo")), {}, TIME),
+    ]:
+        assert imported(column, values, **options).returncode == 0, values
+        assert cluster.value(f"SELECT {column} FROM {into}") == saved
+
+
+def test_no_line_of_csv_is_passed_over_unless_it_is_empty_or_a_header(shared_cluster, table, tmp_path):
+    into, file = table(), tmp_path / "in.csv"
+    for text, flags, problem in [
+        (b"time,the key,n\r2026-01-01,a,1\r2026-01-01,b,2\r", [], "line 1: a carriage return"),
+        (b"2026-01-01,a,1\n", [], 'column "2026-01-01"'),
+        (b"time\tthe key\tn\n\t\t\n", ["--delimiter", "\t"], "line 2"),
+    ]:
+        file.write_bytes(text)
+        done = run(shared_cluster, "import", into, file, *flags, check=False)
+        assert done.returncode != 0 and problem in done.stderr, done
+    for text, count in [(b"", 0), (b"time,the key,n\r\n", 0), (b'time,the key,n\r\n2026-01-01,"a\r\r\nb",1\r\n\r\n', 1)]:
+        file.write_bytes(text)
+        assert f"saved {count} rows" in run(shared_cluster, "import", into, file).stdout
+    assert shared_cluster.value(f'SELECT "the key" FROM {into}') == "a\r\r\nb"
+
+
+def test_an_export_replaces_only_a_plain_file_and_keeps_it_as_private(shared_cluster, tmp_path):
+    os.mkfifo(pipe := tmp_path / "pipe.csv")
+    assert run(shared_cluster, "export", "SELECT 1", pipe, check=False).returncode != 0 and pipe.is_fifo()
+    (file := tmp_path / "private.csv").touch(0o600)
+    run(shared_cluster, "export", "SELECT 1 AS n", file)
+    assert (file.read_text(), file.stat().st_mode & 0o777) == ("n\n1\n", 0o600)

@@ -48,6 +48,32 @@ def test_a_table_has_every_row_and_no_command_for_the_terminal(shared_cluster):
     assert text.count("[2J") == 2500 and "\x1b" not in text and text.endswith("(2,500 rows)\n")
 
 
+def test_an_error_that_quotes_stored_text_has_no_command_for_the_terminal(shared_cluster):
+    said = sql(shared_cluster, "-c", "SELECT (chr(27) || '[2J')::int", check=False).stderr
+    assert "[2J" in said and "\x1b" not in said
+
+
+def test_a_script_is_sent_with_its_carriage_returns(shared_cluster, tmp_path):
+    (script := tmp_path / "script.sql").write_bytes(
+        b"\\timing\r\n\r\nSELECT 'a\r\nb\r\r\n' AS t;\r\n-- a comment\rSELECT 'c' AS t;\r\n"
+    )
+    answers = sql(shared_cluster, "--json", "-f", script).stdout.splitlines()
+    assert [json.loads(line)["t"] for line in answers] == ["a\r\nb\r\r\n", "c"]
+
+
+def test_a_closed_output_is_forgiven_only_in_the_last_statement(shared_cluster):
+    def exit_code(*commands):
+        arguments = [BINARY, "sql", "--url", shared_cluster.url, *(f"--command={it}" for it in commands)]
+        with subprocess.Popen(arguments, stdout=subprocess.PIPE, env=environment({})) as shell:
+            shell.stdout.readline()
+            shell.stdout.close()
+            return shell.wait(PATIENCE)
+
+    long = "SELECT generate_series(1, 100000);"
+    assert [exit_code(f"{long}\nSELECT 1"), exit_code(f"{long} SELECT 1"), exit_code(long, "SELECT 1")] == [1, 1, 1]
+    assert [exit_code(f"{long}\n-- done\n"), exit_code(f"SELECT 1; {long}")] == [0, 0]
+
+
 def test_at_a_terminal_ctrl_c_cancels_a_statement_and_the_shell_goes_on(shared_cluster, tmp_path):
     terminal, other_end = pty.openpty()
     shell = subprocess.Popen(
@@ -76,6 +102,7 @@ def test_at_a_terminal_ctrl_c_cancels_a_statement_and_the_shell_goes_on(shared_c
         wait_until(lambda: shared_cluster.value(running), "it runs")
         type_and_see("\x03", "57014", "trefoil=> ")
         type_and_see("ALTER USER nobody PASSWORD 'secret';\r", "error", "trefoil=> ")
+        type_and_see("VERIFY BACKUP FROM '/nowhere' WITH (aws_session_token = 'secret');\r", "error", "trefoil=> ")
         type_and_see("\x04")
         assert shell.wait(PATIENCE) == 0
     finally:

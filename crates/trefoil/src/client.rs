@@ -64,7 +64,8 @@ impl Client {
             while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await
             {
                 if let AsyncMessage::Notice(notice) = message {
-                    eprintln!("{}: {}", notice.severity().to_lowercase(), notice.message());
+                    let message = crate::display::harmless(notice.message());
+                    eprintln!("{}: {message}", notice.severity().to_lowercase());
                 }
             }
         });

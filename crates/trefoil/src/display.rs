@@ -31,9 +31,17 @@ pub fn warn(text: impl fmt::Display) {
 pub fn failure(error: &anyhow::Error) -> String {
     let engine_error = error.downcast_ref::<trefoil_model::Error>();
     match engine_error.and_then(|error| error.hint.as_ref()) {
-        Some(hint) => format!("{error:#}. {hint}"),
-        None => format!("{error:#}"),
+        Some(hint) => harmless(&format!("{error:#}. {hint}")),
+        None => harmless(&format!("{error:#}")),
     }
+}
+
+/// A message that may quote stored text, which must not be able to send commands to the terminal.
+pub fn harmless(message: &str) -> String {
+    let is_command = |it: char| it.is_control() && it != '\n' && it != '\t';
+    let safe =
+        |it: char| if is_command(it) { it.escape_default().collect() } else { String::from(it) };
+    message.chars().map(safe).collect()
 }
 
 /// Rows under a heading, indented. Columns of quantities are aligned to the right.

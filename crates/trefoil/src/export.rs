@@ -58,8 +58,16 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
         return write(&client, &query, format, BufWriter::new(std::io::stdout())).await.map(drop);
     }
 
+    // Renaming over a device or a pipe would destroy it, and write nothing to it.
+    let replaced = file.metadata().ok();
+    ensure!(
+        replaced.as_ref().is_none_or(|it| it.is_file()),
+        "{} is not a plain file; - stands for the standard output",
+        file.display()
+    );
     let folder = file.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+    let permissions =
+        replaced.map_or(std::os::unix::fs::PermissionsExt::from_mode(0o666), |it| it.permissions());
     let draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder);
     let draft = draft.with_context(|| format!("cannot write {}", file.display()))?;
     let out = BufWriter::new(draft.as_file());
@@ -78,6 +86,11 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
     };
     draft.as_file().sync_all()?;
     let bytes = draft.persist(&file)?.metadata()?.len();
+    match std::fs::File::open(folder) {
+        // A folder may take files and not be readable.
+        Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {}
+        folder => folder?.sync_all()?,
+    }
     if options.json {
         say!("{:#}", json!({ "file": file, "rows": rows, "bytes": bytes }));
     } else {

@@ -2,31 +2,36 @@
 //!
 //! A file is sent in batches, each of which the cluster checks whole before it saves any of it. A row that
 //! is sent again replaces itself, so a batch is simply sent again if its node or its leader fails. The
-//! server reads CSV's fields itself, so that they mean just what they mean to `COPY`.
+//! server reads CSV's fields itself, so that they mean just what they mean to `COPY`. Parquet's values are
+//! converted here, by the server's own code.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::compute::kernels::cmp::distinct;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Int64Type, Schema, TimeUnit};
 use bytes::Bytes;
 use console::style;
 use futures::SinkExt;
 use indicatif::ProgressBar;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
 use serde_json::json;
 use tokio::sync::mpsc;
+use tokio_postgres::types::Type;
+use trefoil_model::ColumnType;
 
 use crate::client::{self, Client, explain, quoted_name, quoted_text};
 use crate::display::{self, count, counted};
 use crate::file_format::{
-    COPY_HEADER, COPY_TRAILER, Format, arrow_type, is_gzip, is_standard_stream, put_field,
+    COPY_HEADER, COPY_TRAILER, Format, is_gzip, is_standard_stream, put_field,
 };
 
 /// Well below the 64 MiB that a `COPY` checks whole, even with the longest row at its end.
@@ -81,7 +86,7 @@ struct Batch {
 }
 
 /// The names and types of a table's columns.
-type TableColumns = Vec<(String, DataType)>;
+type TableColumns = Vec<(String, ColumnType)>;
 
 pub async fn run(options: Options) -> Result<()> {
     let Options { table, files, format, csv, client: client::Options { url, json } } = options;
@@ -152,7 +157,11 @@ impl Sender {
     async fn columns(&self) -> Result<TableColumns> {
         let query = format!("SELECT * FROM {}", self.table);
         let described = self.client.driver().prepare(&query).await.map_err(explain)?;
-        described.columns().iter().map(|it| Ok((it.name().into(), arrow_type(it)?))).collect()
+        described
+            .columns()
+            .iter()
+            .map(|it| Ok((it.name().into(), column_type(it.type_())?)))
+            .collect()
     }
 
     /// Saves a batch, through elections and restarts, and returns the number of its rows.
@@ -188,6 +197,20 @@ impl Sender {
         }
         sink.finish().await
     }
+}
+
+fn column_type(ty: &Type) -> Result<ColumnType> {
+    Ok(match *ty {
+        Type::TIMESTAMPTZ => ColumnType::Timestamp,
+        Type::TEXT => ColumnType::Text,
+        Type::INT2 => ColumnType::Int16,
+        Type::INT4 => ColumnType::Int32,
+        Type::INT8 => ColumnType::Int64,
+        Type::FLOAT4 => ColumnType::Float32,
+        Type::FLOAT8 => ColumnType::Float64,
+        Type::BOOL => ColumnType::Boolean,
+        _ => bail!("rows cannot be imported into a column of type {ty}"),
+    })
 }
 
 fn column_list(names: impl Iterator<Item = impl AsRef<str>>) -> String {
@@ -228,10 +251,12 @@ fn read_csv(
         {
             places.push(line);
         }
-        if places.is_empty() {
+        // Even a batch without rows is sent, so that a first line which is no header is never passed over.
+        let is_last = data.len() < BATCH_BYTES;
+        send(Batch { clauses: clauses.clone(), data: data.into(), places })?;
+        if is_last {
             return Ok(());
         }
-        send(Batch { clauses: clauses.clone(), data: data.into(), places })?;
     }
 }
 
@@ -253,8 +278,15 @@ impl<R: BufRead> CsvRows<R> {
                 return Ok(None);
             }
             self.lines += 1;
-            is_quoted ^= out[before..].iter().filter(|&&byte| byte == b'"').count() % 2 == 1;
-            match out[start..].trim_ascii_end() {
+            for &byte in without_line_end(&out[before..]) {
+                is_quoted ^= byte == b'"';
+                ensure!(
+                    byte != b'\r' || is_quoted,
+                    "line {}: a carriage return is outside quotes; lines must end in LF or CR LF",
+                    self.lines
+                );
+            }
+            match without_line_end(&out[start..]) {
                 _ if out.len() - start > MAX_ROW_BYTES => {
                     bail!("line {line}: the row is too long; is a quotation never closed?")
                 }
@@ -269,6 +301,11 @@ impl<R: BufRead> CsvRows<R> {
             }
         }
     }
+}
+
+fn without_line_end(line: &[u8]) -> &[u8] {
+    let line = line.strip_suffix(b"\n").unwrap_or(line);
+    line.strip_suffix(b"\r").unwrap_or(line)
 }
 
 fn header_names(header: &str, delimiter: char) -> Vec<String> {
@@ -292,12 +329,12 @@ fn read_parquet(
 ) -> Result<()> {
     let file = File::open(file)?;
     let (bytes, start) = (file.metadata()?.len(), bar.position());
-    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?;
+    let reader = open_parquet(file)?;
     let total = reader.metadata().file_metadata().num_rows().max(1);
     let names = Vec::from_iter(reader.schema().fields().iter().map(|field| field.name().clone()));
     let type_of = |name: &String| {
         let column = table.iter().find(|(own, _)| own == name);
-        column.map(|(_, ty)| ty).with_context(|| format!("the table has no column \"{name}\""))
+        column.map(|(_, ty)| *ty).with_context(|| format!("the table has no column \"{name}\""))
     };
     let types = names.iter().map(type_of).collect::<Result<Vec<_>>>()?;
     let clauses = format!("{} FROM STDIN (FORMAT binary)", column_list(names.iter()));
@@ -326,38 +363,66 @@ fn read_parquet(
     flush(&mut data, &mut places)
 }
 
-/// Casts a column whose first row comes after `before` others. No value may turn into null or an infinity,
-/// and no integer may lose a fraction.
-fn convert(array: &ArrayRef, to: &DataType, name: &str, before: u64) -> Result<ArrayRef> {
-    let from = array.data_type();
-    if from == to {
-        return Ok(array.clone());
+/// Times in the old type INT96 are read as microseconds. As nanoseconds, those after 2262 would wrap around.
+fn open_parquet(file: File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
+    let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let mut fields = metadata.schema().fields().to_vec();
+    for (field, stored) in
+        fields.iter_mut().zip(metadata.parquet_schema().root_schema().get_fields())
+    {
+        if stored.is_primitive() && stored.get_physical_type() == parquet::basic::Type::INT96 {
+            Arc::make_mut(field).set_data_type(DataType::Timestamp(TimeUnit::Microsecond, None));
+        }
     }
-    let no_cast = || format!("column \"{name}\" is of type {from}, which the table's cannot take");
-    // A number does not say in which unit it counts time.
-    ensure!(!(from.is_numeric() && to.is_temporal()), no_cast());
-    let converted = cast(array, to).with_context(no_cast)?;
-    let nulls = array.logical_nulls();
-    let was_null = |row| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
-    let mut bad = (0..array.len()).find(|&row| converted.is_null(row) && !was_null(row));
-    if from.is_numeric() && to.is_integer() {
-        let changed = distinct(&cast(&converted, from)?, array)?;
-        bad = changed.values().set_indices().next().or(bad);
-    } else if (from, to) == (&DataType::Float64, &DataType::Float32) {
-        use arrow::array::AsArray;
-        let wide = array.as_primitive::<arrow::datatypes::Float64Type>();
-        bad = wide
-            .iter()
-            .position(|it| it.is_some_and(|it| it.is_finite() && (it as f32).is_infinite()));
+    if fields != metadata.schema().fields().as_ref() {
+        let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
+        metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?;
     }
-    match bad {
-        None => Ok(converted),
-        Some(row) => bail!(
-            "row {}, column \"{name}\": {} does not fit the table's column",
-            before + row as u64 + 1,
-            arrow::util::display::array_value_to_string(array, row)?
-        ),
+    Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata))
+}
+
+/// Converts a column whose first row comes after `before` others, by the rules of `COPY`.
+fn convert(array: &ArrayRef, to: ColumnType, name: &str, before: u64) -> Result<ArrayRef> {
+    let unfit = |row: usize, why: &dyn std::fmt::Display| {
+        let value = arrow::util::display::array_value_to_string(array, row).unwrap_or_default();
+        let row = before + row as u64 + 1;
+        anyhow!("row {row}, column \"{name}\": {value} does not fit the table's column: {why}")
+    };
+    let plain = simplified(array, to).with_context(|| {
+        format!("column \"{name}\" is of type {}, which the table's cannot take", array.data_type())
+    })?;
+    // Arrow's casts make a null of what they cannot convert.
+    if plain.logical_null_count() != array.logical_null_count() {
+        let nulls = array.logical_nulls();
+        let was_null = |row| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+        let row = (0..array.len()).position(|row| plain.is_null(row) && !was_null(row));
+        return Err(unfit(row.unwrap_or(0), &"it is not valid text"));
     }
+    trefoil_query::session::convert(&plain, to, "+00:00".parse()?)
+        .map_err(|(row, error)| unfit(row, &error.message))
+}
+
+/// Unpacks a dictionary, drops nanoseconds, and makes text of what `COPY` would take only as text.
+fn simplified(array: &ArrayRef, to: ColumnType) -> Result<ArrayRef> {
+    use DataType::*;
+    Ok(match (array.data_type(), to) {
+        (Dictionary(_, values), _) => simplified(&cast(array, values)?, to)?,
+        (Binary | LargeBinary | BinaryView, _) => cast(&cast(array, &LargeBinary)?, &LargeUtf8)?,
+        (_, ColumnType::Text) => cast(array, &Utf8View)?,
+        (from, ColumnType::Boolean) if from.is_numeric() => {
+            let digits =
+                trefoil_query::session::convert(array, ColumnType::Int64, "+00:00".parse()?);
+            cast(digits.as_ref().unwrap_or(array), &Utf8View)?
+        }
+        (Boolean, to) if to != ColumnType::Boolean => cast(array, &Int64)?,
+        (Timestamp(TimeUnit::Nanosecond, _), _) => {
+            let nanos = cast(array, &Int64)?;
+            let micros =
+                nanos.as_primitive::<Int64Type>().unary::<_, Int64Type>(|it| it.div_euclid(1000));
+            cast(&micros, &Timestamp(TimeUnit::Microsecond, None))?
+        }
+        _ => array.clone(),
+    })
 }
 
 #[cfg(test)]

@@ -38,7 +38,7 @@ pub(crate) use sql::{Lexer, Token, discreet, parse_query, redact};
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use variables::Variables;
-pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Reservation};
+pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Reservation, convert};
 use write::{Batch, Load, Progress, insert};
 
 use crate::{Answer, CutLease, Engine, Query, Snapshot};

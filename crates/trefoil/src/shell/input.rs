@@ -68,6 +68,26 @@ impl Pending {
     }
 }
 
+/// How many statements a text has, if that can be told.
+pub fn count_statements(sql: &str) -> Option<usize> {
+    Some(tokens(sql)?.split(|token| *token == Token::SemiColon).filter(|it| !it.is_empty()).count())
+}
+
+/// Whether a text may hold a password or a store's key, even if it is mistyped.
+pub fn may_hold_secret(text: &str) -> bool {
+    let words = Vec::from_iter(text.split_whitespace()).join(" ").to_lowercase();
+    let signs = [
+        "password",
+        "identified",
+        "aws_",
+        "create user",
+        "create role",
+        "alter user",
+        "alter role",
+    ];
+    signs.iter().any(|sign| words.contains(sign))
+}
+
 /// Without spaces and comments. None inside a quotation or a comment that is still open.
 fn tokens(sql: &str) -> Option<Vec<Token>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().ok()?;

@@ -22,7 +22,7 @@ use rustyline::error::ReadlineError;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_postgres::SimpleQueryMessage;
 
-use self::input::{HELP, Pending, Request};
+use self::input::{HELP, Pending, Request, count_statements, may_hold_secret};
 use self::output::{Format, Listing};
 use crate::client::{self, Client};
 use crate::display::{self, counted};
@@ -45,11 +45,16 @@ pub struct Options {
     client: client::Options,
 }
 
+const OUTPUT_CLOSED: &str =
+    "the output was closed, so the statements from here on may not have run";
+
 struct Shell {
     client: Client,
     format: Format,
     shows_times: bool,
     interrupts: Signal,
+    /// Whether a reader such as `head` has seen enough. That is no failure unless a statement is left to run.
+    is_output_closed: bool,
 }
 
 pub async fn run(Options { command, file, csv, client: options }: Options) -> Result<()> {
@@ -63,8 +68,9 @@ pub async fn run(Options { command, file, csv, client: options }: Options) -> Re
     // The editor comes first, since it replaces any handler of SIGINT that is there already.
     let editor = is_interactive.then(DefaultEditor::new).transpose()?;
     let interrupts = signal(SignalKind::interrupt())?;
-    let mut shell = Shell { client, format, shows_times: false, interrupts };
-    let outcome = match (editor, file) {
+    let mut shell =
+        Shell { client, format, shows_times: false, interrupts, is_output_closed: false };
+    match (editor, file) {
         (Some(editor), _) => shell.converse(editor, &options.url).await,
         (_, Some(path)) => {
             let name = path.display().to_string();
@@ -73,11 +79,7 @@ pub async fn run(Options { command, file, csv, client: options }: Options) -> Re
         }
         _ if !command.is_empty() => shell.run_each(&command).await,
         _ => shell.run_script(BufReader::new(io::stdin()), Some("standard input")).await,
-    };
-    // A reader such as `head` has seen enough.
-    let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
-    outcome
-        .or_else(|it| if it.downcast_ref().is_some_and(is_broken_pipe) { Ok(()) } else { Err(it) })
+    }
 }
 
 impl Shell {
@@ -90,12 +92,16 @@ impl Shell {
 
     async fn run_script(&mut self, script: impl BufRead, name: Option<&str>) -> Result<()> {
         let (mut pending, mut first_line) = (Pending::default(), 0);
-        for (line, number) in script.lines().map(Some).chain([None]).zip(1..) {
+        // A carriage return at the end of a line may be inside a literal, and so must stay.
+        for (line, number) in script.split(b'\n').map(Some).chain([None]).zip(1..) {
             if pending.is_empty() {
                 first_line = number;
             }
             let request = match line {
-                Some(line) => pending.push(&line?),
+                Some(line) => pending.push(
+                    str::from_utf8(&line?)
+                        .with_context(|| format!("line {number} is not UTF-8"))?,
+                ),
                 None => pending.finish(),
             };
             let Some(request) = request else { continue };
@@ -136,7 +142,7 @@ impl Shell {
                     Request::Sql(sql) if !is_alone => sql.trim_end(),
                     _ => line,
                 };
-                if !typed.to_lowercase().contains("password") {
+                if !may_hold_secret(typed) {
                     editor.add_history_entry(typed)?;
                     history.iter().for_each(|file| _ = editor.append_history(file));
                 }
@@ -182,18 +188,19 @@ impl Shell {
     /// ends even if Ctrl-C came between two statements, or too late to cancel one.
     async fn run_until_interrupted(&mut self, sql: &str) -> Result<()> {
         ensure!(self.interrupts.recv().now_or_never().is_none(), "interrupted");
+        ensure!(!self.is_output_closed, OUTPUT_CLOSED);
         let began = Instant::now();
         let mut printing = pin!(print_answers(&self.client, sql, self.format));
-        tokio::select! {
+        self.is_output_closed = tokio::select! {
             outcome = &mut printing => outcome?,
             _ = self.interrupts.recv() => {
                 tokio::select! {
-                    (outcome, _) = join(printing, self.client.cancel()) => outcome?,
+                    (outcome, _) = join(printing, self.client.cancel()) => outcome.map(drop)?,
                     _ = self.interrupts.recv() => bail!("interrupted; the statement may still be running"),
                 }
                 bail!("interrupted, but the statement had finished");
             }
-        }
+        };
         if self.shows_times {
             eprintln!("{}", style(display::duration(began.elapsed())).for_stderr().dim());
         }
@@ -201,7 +208,20 @@ impl Shell {
     }
 }
 
-async fn print_answers(client: &Client, sql: &str, format: Format) -> Result<()> {
+/// Returns whether the output was closed while the last statement was being answered.
+async fn print_answers(client: &Client, sql: &str, format: Format) -> Result<bool> {
+    let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    let mut printed = 0;
+    match print_each(client, sql, format, &mut printed).await {
+        Err(error) if error.downcast_ref().is_some_and(is_broken_pipe) => {
+            ensure!(count_statements(sql).is_some_and(|all| printed + 1 >= all), OUTPUT_CLOSED);
+            Ok(true)
+        }
+        outcome => outcome.map(|()| false),
+    }
+}
+
+async fn print_each(client: &Client, sql: &str, format: Format, printed: &mut usize) -> Result<()> {
     let (mut out, mut listing) = (BufWriter::new(io::stdout()), None);
     let mut messages = pin!(client.stream(sql).await?);
     while let Some(message) = messages.try_next().await? {
@@ -214,12 +234,15 @@ async fn print_answers(client: &Client, sql: &str, format: Format) -> Result<()>
                 let cells = Vec::from_iter((0..row.len()).map(|column| row.get(column)));
                 listing.as_mut().context("a row has no columns")?.row(&cells, &mut out)?;
             }
-            SimpleQueryMessage::CommandComplete(rows) => match listing.take() {
-                Some(listing) => listing.end(&mut out)?,
-                None if !format.is_for_people() => {}
-                None if rows == 0 => writeln!(out, "ok")?,
-                None => writeln!(out, "ok: {}", counted(rows as usize, "row"))?,
-            },
+            SimpleQueryMessage::CommandComplete(rows) => {
+                match listing.take() {
+                    Some(listing) => listing.end(&mut out)?,
+                    None if !format.is_for_people() => {}
+                    None if rows == 0 => writeln!(out, "ok")?,
+                    None => writeln!(out, "ok: {}", counted(rows as usize, "row"))?,
+                }
+                *printed += 1;
+            }
             _ => {}
         }
     }

@@ -117,6 +117,11 @@ pub(super) fn conform(
     if *array.data_type() == ty.arrow() || (is_key && is_text && ty == ColumnType::Text) {
         return Ok(array.clone());
     }
+    convert(array, ty, zone)
+}
+
+/// `array` in the Arrow type of a column, or the first row that such a column cannot hold and why.
+pub fn convert(array: &ArrayRef, ty: ColumnType, zone: Tz) -> Result<ArrayRef, (usize, Error)> {
     let fields = Fields::new(array, zone).map_err(|error| (0, error))?;
     if *fields.array.data_type() == ty.arrow() {
         return Ok(fields.array);

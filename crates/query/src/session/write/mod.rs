@@ -33,6 +33,7 @@ use trefoil_model::{
 };
 
 pub(super) use batch::Batch;
+pub use conform::convert;
 pub use copy::CopyIn;
 pub use ingest::Ingest;
 pub use line_protocol::Precision;
