@@ -126,7 +126,7 @@ impl Catalog {
         };
         let event = Event {
             id: stamp.0 as u64,
-            time: stamp.0,
+            time: self.time.at(stamp),
             node: entry.member.node,
             kind: EventKind::Node,
             user: None,

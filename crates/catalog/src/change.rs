@@ -177,10 +177,7 @@ impl Catalog {
             }
             Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
             Change::Expire => self.expire(stamp),
-            Change::Recover => {
-                self.recovered = stamp;
-                self.forget_former_disks();
-            }
+            Change::Recover => self.note_recovery(stamp),
             Change::Restore(request, step) => {
                 self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;
             }

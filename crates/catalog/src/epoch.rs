@@ -7,9 +7,10 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, Result, Stamp};
+use trefoil_model::{ErrorKind, Result, Stamp, Table, TableId};
 
 use crate::stamps::LEASE;
 use crate::{Catalog, Partition, Window};
@@ -17,6 +18,8 @@ use crate::{Catalog, Partition, Window};
 /// The first id of an epoch is a multiple of this, so ids that were given out and forgotten are not
 /// used again, and one can tell from an id whether it is older than a recovery.
 const ID_GAP: u64 = 1_000_000;
+/// A year. There is room for a hundred thousand leaps.
+const LEAP_MICROS: u64 = 365 * 86_400 * 1_000_000;
 
 /// An epoch, as the random ids of the recoveries that led to it. A new cluster has had none.
 ///
@@ -55,18 +58,81 @@ impl fmt::Display for Epoch {
 impl Catalog {
     /// Begins the next epoch, whose stamps all lie above [`Self::recovered`].
     ///
-    /// That is above the `highest` stamp that any disk remembers. Stamps follow the clocks, so if `now`
-    /// is right it is also above those that were issued and forgotten, and a snapshot that was pinned
-    /// at one of them is refused. If `now` is wrong, the cluster's time is none the worse for it.
+    /// No disk remembers how far beyond `highest` stamps were issued, and the clocks, which say `now`, may be
+    /// wrong. So stamps leap by one to two years, and the time does not. A snapshot that was pinned at a
+    /// forgotten stamp is then refused. The leap depends on `id`, so that two recoveries from one copy
+    /// do not issue the same stamps either.
     pub fn begin_epoch(&mut self, id: u64, highest: Stamp, now: i64) {
-        let highest = highest.max(self.changed);
-        let ceiling = highest.max(Stamp(now - self.time.offset()).plus(LEASE));
-        self.time.skip(highest, ceiling);
-        self.epoch = self.epoch.next(id);
+        // There is no "rest", so that whoever adds a field must decide what a recovery does to it.
+        let Self {
+            // The recovery's plan has made these true of the disks that take part.
+            nodes: _,
+            founder: _,
+            voters: _,
+            leaving_voters: _,
+            nodes_version: _,
+            // These hold as they are.
+            expected_nodes: _,
+            partitions_placed: _,
+            users: _,
+            audit: _,
+            capacities: _,
+            format: _,
+            recovered: _,
+            version,
+            tables,
+            last_id,
+            time,
+            epoch,
+            changed,
+        } = self;
+        let highest = highest.max(*changed);
+        let mut ceiling = highest.max(Stamp(now - time.offset()).plus(LEASE));
+        if highest != Stamp::default() {
+            ceiling = ceiling.plus(Duration::from_micros(LEAP_MICROS + id % LEAP_MICROS));
+            time.skip(highest, ceiling);
+            tables.values_mut().for_each(|entry| Arc::make_mut(entry).skip(highest, ceiling));
+        }
+        *epoch = epoch.next(id);
+        *last_id = (*last_id / ID_GAP + 2) * ID_GAP;
+        *changed = ceiling;
+        *version += 1;
+        self.note_recovery(ceiling);
+    }
+
+    /// Ends all that rests on what the partitions held before a forced recovery at `stamp`.
+    pub(crate) fn note_recovery(&mut self, stamp: Stamp) {
+        self.recovered = stamp;
         self.forget_former_disks();
-        self.last_id = (self.last_id / ID_GAP + 2) * ID_GAP;
-        (self.recovered, self.changed) = (ceiling, ceiling);
-        self.version += 1;
+        self.abandon_restores();
+    }
+
+    /// A restore from a backup must not go on to show a table whose partitions may have lost its rows.
+    pub fn abandon_restores(&mut self) {
+        self.tables.retain(|_, entry| entry.restoring.is_none());
+    }
+
+    /// Gives a table the columns of a `wider` definition, which the catalog has forgotten and a replica has
+    /// not. Otherwise the next column to be added would take the place of one, and with it its values.
+    pub fn recall_columns(&mut self, id: TableId, mut wider: Table, stamp: Stamp) {
+        let Some(entry) = self.tables.get_mut(&id).map(Arc::make_mut) else { return };
+        wider.name_unnamed_columns();
+        entry
+            .columns_added
+            .extend(wider.columns[entry.table.columns.len()..].iter().map(|_| stamp));
+        entry.table = wider.into();
+    }
+
+    /// Fails if a pinned snapshot is from before a forced recovery, given a `fresh` stamp. One from a
+    /// separate recovery of the same copies may be far above that.
+    pub fn check_pin_is_of_this_epoch(&self, pinned: Stamp, fresh: Stamp) -> Result<()> {
+        if self.epoch.number() > 0 && pinned.horizon() > fresh {
+            let other = format!(
+                "snapshot {pinned} is from before the cluster was recovered, or was never issued"
+            );
+            return Err(ErrorKind::SnapshotTooOld.error(other));
+        }
+        self.check_not_before_recovery(pinned)
     }
 
     /// Fails if a snapshot is from before a forced recovery, which may have changed its answer.
@@ -92,6 +158,58 @@ impl Catalog {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::example::{SECOND, TABLE, at, catalog_with_windows};
+    use crate::{Change, RestoreStep};
+
+    const DAY: i64 = 86_400;
+
+    #[test]
+    fn a_snapshot_from_before_a_recovery_is_refused_whatever_the_clocks_say() {
+        let recovered = |id, now| {
+            let mut catalog = catalog_with_windows(1);
+            catalog.begin_epoch(id, at(1000), now * SECOND);
+            catalog
+        };
+        let (one, other) = (0x1234_5678_9abc_def0, 0x0fed_cba9_8765_4321);
+        for now in [0, 1000, 1001, 1000 + DAY] {
+            let catalog = recovered(one, now);
+            let fresh = Stamp(catalog.recovered.0 + 600 * SECOND);
+            let of_a_rival = Stamp(recovered(other, now).recovered.0 + SECOND);
+            for pin in [at(1000), at(1060), at(30 * DAY), of_a_rival] {
+                let refusal = catalog.check_pin_is_of_this_epoch(pin, fresh).unwrap_err();
+                assert_eq!(refusal.kind, ErrorKind::SnapshotTooOld);
+            }
+            assert_eq!(catalog.check_pin_is_of_this_epoch(fresh, fresh), Ok(()));
+            assert_eq!(catalog.time.at(catalog.recovered), 1000 * SECOND);
+        }
+    }
+
+    #[test]
+    fn recoveries_use_up_none_of_the_time_in_the_trash() {
+        for change in [Change::DropTable(TABLE), Change::Expire] {
+            let mut catalog = catalog_with_windows(1);
+            catalog.apply(at(100), &change).unwrap();
+            let left = |it: &Catalog| it.trash()[0].kept_until.0 - it.changed.0;
+            let before = left(&catalog);
+            for days in [2, 9] {
+                catalog.begin_epoch(7, catalog.changed, days * DAY * SECOND);
+                catalog.apply(catalog.changed, &Change::Expire).unwrap();
+                assert_eq!(left(&catalog), before);
+            }
+            catalog.apply(Stamp(catalog.changed.0 + before + 1), &Change::Expire).unwrap();
+            assert!(catalog.trash().is_empty());
+        }
+    }
+
+    #[test]
+    fn a_restore_from_a_backup_that_spans_a_recovery_shows_no_table() {
+        let mut catalog = catalog_with_windows(1);
+        let table = Table { name: "other".into(), ..Table::clone(&catalog.tables[&TABLE].table) };
+        catalog.apply(at(1), &Change::Restore(99, RestoreStep::Begin(vec![table.into()]))).unwrap();
+        catalog.apply(at(2), &Change::Recover).unwrap();
+        let finish = Change::Restore(99, RestoreStep::Finish { tables: 1, users: Vec::new() });
+        assert!(catalog.apply(at(3), &finish).is_err());
+    }
 
     #[test]
     fn two_recoveries_from_one_copy_both_follow_it_and_neither_follows_the_other() {

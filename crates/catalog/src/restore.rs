@@ -93,6 +93,7 @@ impl Catalog {
 pub fn restore_was_dropped() -> trefoil_model::Error {
     ErrorKind::Cancelled
         .error("another restore of the same table has begun, or this one was silent for too long")
+        .with_hint("A forced recovery ends a restore too. Run it again.")
 }
 
 #[cfg(test)]

@@ -32,6 +32,8 @@ pub struct Trash {
     changed: Stamp,
     /// Snapshots below this would see something that has been purged.
     readable_from: Option<Stamp>,
+    /// The stamps that forced recoveries have leapt over. They are no running time.
+    skipped: Vec<std::ops::Range<Stamp>>,
 }
 
 /// A window that is in the trash.
@@ -80,9 +82,13 @@ impl TrashItem {
     }
 }
 
-/// Whatever the grace period, snapshots from before `trashed` must stay readable.
-fn kept_until(trashed: Stamp, grace: Duration) -> Stamp {
-    trashed.plus(grace.max(Stamp::HORIZON_LAG))
+impl Trash {
+    /// Whatever the grace period, snapshots from before `trashed` must stay readable.
+    fn kept_until(&self, trashed: Stamp, grace: Duration) -> Stamp {
+        let since = self.skipped.iter().filter(|leap| trashed <= leap.start);
+        let skipped: u64 = since.map(|leap| leap.end.0.abs_diff(leap.start.0)).sum();
+        trashed.plus(grace.max(Stamp::HORIZON_LAG)).plus(Duration::from_micros(skipped))
+    }
 }
 
 impl Catalog {
@@ -91,7 +97,7 @@ impl Catalog {
         let mut items = Vec::new();
         for entry in self.tables.values() {
             let item = |window, trashed, grace| {
-                let kept_until = kept_until(trashed, grace);
+                let kept_until = entry.trash.kept_until(trashed, grace);
                 TrashItem { entry: entry.clone(), window, trashed, kept_until }
             };
             items.extend(entry.trash.windows.values().map(|Expired { at, window }| {
@@ -141,7 +147,7 @@ impl Catalog {
     /// unless the table's retention has been raised by then.
     pub(crate) fn restore_windows(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
         let entry = Arc::make_mut(self.table_mut(id)?);
-        let until = kept_until(stamp, entry.table.table_grace());
+        let until = entry.trash.kept_until(stamp, entry.table.table_grace());
         for first in Vec::from_iter(entry.trash.windows.keys().copied()) {
             entry.restore_window(stamp, first);
             entry.trash.spared.insert(first, until);
@@ -153,7 +159,7 @@ impl Catalog {
     pub(crate) fn spare_expired_windows(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
         let now = self.time.for_retention(stamp);
         let TableEntry { table, windows, trash, .. } = Arc::make_mut(self.table_mut(id)?);
-        let until = kept_until(stamp, table.table_grace());
+        let until = trash.kept_until(stamp, table.table_grace());
         let expired = windows.iter().filter(|(_, window)| has_expired(table, window.time, now));
         trash.spared.extend(expired.map(|(&first, _)| (first, until)));
         Ok(())
@@ -254,19 +260,33 @@ impl TableEntry {
     /// a restore that has stopped.
     pub(crate) fn is_forgettable(&self, now: Stamp) -> bool {
         let grace = if self.is_purged() { Duration::ZERO } else { self.table.table_grace() };
-        self.dropped.is_some_and(|dropped| kept_until(dropped, grace) < now)
+        self.dropped.is_some_and(|dropped| self.trash.kept_until(dropped, grace) < now)
             || self.restoring.is_some_and(|lease| lease < now)
+    }
+
+    /// Notes that stamps leap ahead, and keeps that from using up any grace period.
+    pub(crate) fn skip(&mut self, from: Stamp, to: Stamp) {
+        self.trash
+            .spared
+            .values_mut()
+            .for_each(|until| until.0 = until.0.saturating_add(to.0 - from.0));
+        match self.dropped.is_some() || !self.trash.windows.is_empty() {
+            true => self.trash.skipped.push(from..to),
+            false => self.trash.skipped.clear(),
+        }
     }
 
     pub(crate) fn has_overdue_windows(&self, now: Stamp) -> bool {
         let grace = self.table.window_grace();
-        self.trash.windows.values().any(|expired| kept_until(expired.at, grace) < now)
+        self.trash.windows.values().any(|expired| self.trash.kept_until(expired.at, grace) < now)
     }
 
     /// Forgets the windows whose grace period is over, and records that no snapshot needs.
     pub(crate) fn forget_overdue(&mut self, now: Stamp) {
         let (trash, grace) = (&mut self.trash, self.table.window_grace());
-        trash.windows.retain(|_, expired| now <= kept_until(expired.at, grace));
+        let mut windows = std::mem::take(&mut trash.windows);
+        windows.retain(|_, expired| now <= trash.kept_until(expired.at, grace));
+        trash.windows = windows;
         trash.window_absences.retain(|(absence, _)| now.horizon() < absence.end);
         trash.table_absences.retain(|(absence, _)| now.horizon() < absence.end);
         trash.spared.retain(|_, until| now < *until);

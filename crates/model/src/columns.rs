@@ -9,6 +9,15 @@ use arrow::datatypes::DataType;
 use crate::table::MAX_COLUMNS;
 use crate::{Column, ColumnType, ErrorKind, Result, Table};
 
+impl Column {
+    /// A value column of which only the type is known. `None` if that is not a value's type.
+    pub fn unnamed(ty: &DataType) -> Option<Self> {
+        use ColumnType::{Boolean, Float32, Float64, Int16, Int32, Int64, Text};
+        let mut all = [Text, Int16, Int32, Int64, Float32, Float64, Boolean].into_iter();
+        Some(Self { name: String::new(), ty: all.find(|it| it.arrow() == *ty)? })
+    }
+}
+
 impl Table {
     /// Adds a value column, unless it has just that one already.
     pub(crate) fn add_column(&mut self, column: &Column) -> Result<()> {
@@ -55,16 +64,40 @@ impl Table {
         &self,
         types: impl Iterator<Item = &'a DataType>,
     ) -> Option<Self> {
-        use ColumnType::{Boolean, Float32, Float64, Int16, Int32, Int64, Text};
         let mut wider = self.clone();
-        for wanted in types {
-            let mut all = [Text, Int16, Int32, Int64, Float32, Float64, Boolean].into_iter();
-            wider.push_value(Column {
-                name: String::new(),
-                ty: all.find(|it| it.arrow() == *wanted)?,
-            });
+        for ty in types {
+            wider.push_value(Column::unnamed(ty)?);
         }
         Some(wider)
+    }
+
+    /// Its value columns, in order.
+    pub fn value_columns(&self) -> Vec<Column> {
+        self.values.iter().map(|&at| self.columns[at].clone()).collect()
+    }
+
+    /// This table, with whatever more a replica knows of its `values`. `None` if they cannot be this table's.
+    pub fn with_values(&self, values: &[Column]) -> Option<Self> {
+        let mut other = self.clone();
+        for (nth, column) in values.iter().enumerate() {
+            match self.values.get(nth) {
+                Some(&at) => other.columns[at] = column.clone(),
+                None if !column.name.is_empty() && self.column(&column.name).is_some() => {
+                    return None;
+                }
+                None => other.push_value(column.clone()),
+            }
+        }
+        self.with_columns_of(&other)
+    }
+
+    /// Gives each column whose name has been lost one that says so.
+    pub fn name_unnamed_columns(&mut self) {
+        while let Some(at) = self.columns.iter().position(|it| it.name.is_empty()) {
+            let mut names = (at + 1..).map(|number| format!("recovered_{number}"));
+            let free = names.find(|name| self.column(name).is_none());
+            self.columns[at].name = free.expect("there are more numbers than columns");
+        }
     }
 
     /// Whether it has a column at this position, and knows its name.

@@ -217,14 +217,16 @@ impl Timekeeping {
     }
 
     /// Notes that stamps jump ahead, and keeps the time from jumping with them. The next leader then
-    /// judges the difference like any outage. A small jump is what it would have done itself.
+    /// judges the difference like any outage.
     pub(crate) fn skip(&mut self, from: Stamp, to: Stamp) {
         let by = to.0 - from.0;
-        if by > SMALL && from != Stamp::default() {
-            let shifted = |it: Outage| Outage { least: it.least - by, most: it.most - by, ..it };
-            let (offset, outage) = (self.offset() - by, self.outage.map(shifted));
-            self.set(to, TimeSetting { offset, outage, ..self.setting() });
-        }
+        let shifted = |Outage { ended, least, most }| Outage {
+            ended: Stamp(ended.0 + by),
+            least: least - by,
+            most: most - by,
+        };
+        let (offset, outage) = (self.offset() - by, self.outage.map(shifted));
+        self.set(to, TimeSetting { offset, outage, ..self.setting() });
     }
 
     fn set(&mut self, stamp: Stamp, setting: TimeSetting) {
