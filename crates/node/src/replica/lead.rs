@@ -153,6 +153,20 @@ pub(super) enum Payload {
 }
 
 impl Payload {
+    /// Fails if it rests on rows that a forced recovery may have lost since. It must have its stamp, so
+    /// that the copy of the catalog has every recovery before that.
+    fn check(&self, catalog: &CatalogClient) -> Result<(), Rebuff> {
+        let counted = match self {
+            Self::Delete(delete) => delete.counted.0,
+            // A recovery drops the tables of a restore that is under way.
+            Self::Rows(..) | Self::Install(_) => return Ok(()),
+        };
+        catalog.copy.get().check_not_before_recovery(counted).map_err(|_| {
+            let stale = "the cluster was recovered after the rows to delete were counted";
+            Rebuff::Refused(ErrorKind::Unavailable.error(stale).with_hint("Run the DELETE again."))
+        })
+    }
+
     fn stamped(self, stamp: Stamp) -> Command {
         match self {
             Self::Rows(id, rows) => Command::Write { id, stamp, rows },
@@ -284,11 +298,12 @@ impl Replica {
             let count = writes.len() as u32;
             let stamped = async { self.stamp_while_open(term?, count, catalog, peers).await }.await;
             for (nth, PendingWrite { payload, ticket }) in (0..).zip(writes) {
+                let checked = stamped.clone().and_then(|it| payload.check(catalog).map(|()| it));
                 let append = |(term, first): (Term, Stamp)| {
                     let stamp = Stamp(first.0 + nth);
                     self.group.propose(term, payload.stamped(stamp).encode())
                 };
-                let _ = ticket.send(stamped.clone().map(append));
+                let _ = ticket.send(checked.map(append));
             }
         }
     }

@@ -1,0 +1,14 @@
+# A DELETE that spanned a recovery ruined its partition
+
+**How it showed.** A `DELETE` counted a partition's rows, the partition was recovered without some of them, and the deletion was
+then logged. The replica no longer matched its digest, and could never be rebuilt.
+
+**Cause.** Replicas subtract the count unseen, and nothing compared its stamp with the recovery's.
+
+**Fix.** A leader that has a stamp for a deletion refuses it if it was counted before the last recovery. A restore from a backup
+rests on earlier writes in the same way, so a recovery drops its unfinished tables.
+
+**Tests.** The simulation of recoveries sends such a deletion after each one.
+`a_restore_from_a_backup_that_spans_a_recovery_shows_no_table`.
+
+**Cost.** Both statements fail and must be run again, also where their own partitions lost nothing.
