@@ -68,9 +68,9 @@ impl Cluster for ClusterHandle {
 
     async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot> {
         let fresh = self.catalog.stamp().await?;
-        let (stamp, catalog) = (stamp_to_read_at(pinned, fresh)?, self.catalog());
-        pinned.map_or(Ok(()), |pinned| catalog.check_not_before_recovery(pinned))?;
-        Ok(Snapshot { stamp, catalog })
+        let catalog = self.catalog();
+        pinned.map_or(Ok(()), |pinned| catalog.check_pin_is_of_this_epoch(pinned, fresh))?;
+        Ok(Snapshot { stamp: stamp_to_read_at(pinned, fresh)?, catalog })
     }
 
     async fn snapshot_to_write(&self) -> Result<Snapshot> {
@@ -213,8 +213,8 @@ impl Cluster for ClusterHandle {
         self.catalog.change(Change::Drain { node, draining }).await
     }
 
-    async fn recover(&self, lost: &[NodeId]) -> Result<Vec<String>> {
-        self.recovery.without(lost).await
+    async fn recover(&self, lost: &[NodeId], emptied: &[PartitionId]) -> Result<Vec<String>> {
+        self.recovery.without(lost, emptied).await
     }
 
     async fn check_health(&self) -> Result<()> {

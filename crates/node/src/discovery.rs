@@ -7,10 +7,12 @@
 //! addresses are not mistaken for each other. The catalog is put right once it has a leader again.
 //!
 //! Introductions are the only thing that passes between epochs. They are how a node that has missed
-//! a forced recovery learns that its disk is out of date.
+//! a forced recovery learns that its disk is out of date. But a node whose own side has a majority, and has
+//! been serving, does not give way: the recovery was then made on a node that was only cut off, or on copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -19,12 +21,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use trefoil_catalog::{Applicant, Catalog, Epoch};
-use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Severity};
 
 use crate::catalog::client::CatalogClient;
 use crate::catalog::voter::Voter;
+use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
+use crate::report::Notices;
+use crate::threads::blocking;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
@@ -34,6 +39,8 @@ const PAUSE_PER_NODE: Duration = Duration::from_millis(5);
 /// How many silent nodes are looked for at a time. The catalog's voters come first.
 const MOST_SOUGHT: usize = 16;
 const MOST_HINTS: usize = 4096;
+/// The small file with an epoch of this node's, and a later one that it has refused to give way to.
+const APART: &str = "apart";
 
 /// Tells whoever is at an address who is calling, and asks the same.
 #[derive(Serialize, Deserialize)]
@@ -60,6 +67,8 @@ pub(crate) struct Introduction {
     pub leads_catalog: bool,
     /// Whether it is waiting for a [forced recovery](crate::recovery).
     pub is_suspended: bool,
+    /// Whether this process has looked for a later epoch, found none, and heard from a leader of its own.
+    has_served: bool,
     /// The nodes with unknown disks that have just asked it for admission.
     pub applicants: Vec<Applicant>,
     /// Where it has found other nodes, and where it expects the catalog's voters.
@@ -77,6 +86,11 @@ pub(crate) struct Discovery {
     /// Where nodes are said to be. Each hint is tried once.
     hints: Mutex<BTreeSet<(NodeId, String)>>,
     hinted: Notify,
+    has_looked: AtomicBool,
+    /// What the file [`APART`] says.
+    apart: Mutex<Option<(Epoch, Epoch)>>,
+    disk: Arc<Disk>,
+    notices: Arc<Notices>,
 }
 
 impl Discovery {
@@ -85,22 +99,39 @@ impl Discovery {
         peers: Arc<Peers>,
         client: Arc<CatalogClient>,
         voter: Arc<Voter>,
+        (disk, notices): (Arc<Disk>, Arc<Notices>),
         handlers: &mut Handlers,
-    ) -> Arc<Self> {
+    ) -> Result<Arc<Self>> {
         let (address, seeds) = (config.advertise.peer.clone(), config.join.clone());
-        let (found, hints, hinted) = Default::default();
-        let discovery =
-            Arc::new(Self { peers, client, voter, address, seeds, found, hints, hinted });
+        let (found, hints, hinted, has_looked) = Default::default();
+        let apart = Mutex::new(disk.load(APART)?);
+        let discovery = Arc::new(Self {
+            peers,
+            client,
+            voter,
+            address,
+            seeds,
+            found,
+            hints,
+            hinted,
+            has_looked,
+            apart,
+            disk,
+            notices,
+        });
         handlers.serve(&discovery, |discovery, Introduce { node, address }| async move {
             discovery.note_hint(node, address);
             discovery.introduction()
         });
-        discovery
+        Ok(discovery)
     }
 
     pub fn introduction(&self) -> Introduction {
         let catalog = self.client.copy.get();
         let voters = catalog.voters.iter().filter_map(|voter| catalog.nodes.get(&voter.node));
+        // The catalog of a restored node may be that of a running cluster, which other copies must not find.
+        let is_suspended = self.client.is_suspended();
+        let voters = voters.filter(|_| !is_suspended);
         let mut hints: BTreeMap<_, _> =
             voters.map(|entry| (entry.member.node, entry.addresses.peer.clone())).collect();
         hints.extend(self.found.lock().clone());
@@ -110,14 +141,17 @@ impl Discovery {
             epoch: catalog.epoch.clone(),
             version: catalog.version,
             leads_catalog: self.voter.role().1,
-            is_suspended: self.client.is_suspended(),
+            is_suspended,
+            has_served: self.has_looked.load(Relaxed)
+                && self.client.copy.settled().borrow().is_some(),
             applicants: self.client.applicants(),
             hints: hints.into_iter().collect(),
         }
     }
 
     fn note_hint(&self, node: NodeId, address: String) {
-        let is_news = self.peers.address_of(node).is_none_or(|known| known != address);
+        let is_news = self.client.is_suspended()
+            || self.peers.address_of(node).is_none_or(|known| known != address);
         let mut hints = self.hints.lock();
         if is_news && hints.len() < MOST_HINTS && hints.insert((node, address)) {
             self.hinted.notify_one();
@@ -172,6 +206,7 @@ impl Discovery {
             if let Err(superseded) = self.look_for(&silent, &catalog, &mut rivals).await {
                 return superseded;
             }
+            self.has_looked.store(true, Relaxed);
             let longest = if silent.is_empty() { IDLE_PAUSE } else { LONGEST_PAUSE };
             let is_as_before = sought.as_ref() == Some(&silent);
             pause = if is_as_before { (pause * 2).min(longest) } else { SHORTEST_PAUSE };
@@ -194,6 +229,7 @@ impl Discovery {
             expected.extend(self.seeds());
         }
         let mut answers = self.ask(expected.iter().cloned().chain(hinted));
+        let mut is_split = false;
         while let Some((address, answer)) = answers.next().await {
             let Introduction { member: MemberId { node, .. }, epoch, .. } = &answer;
             if *epoch == catalog.epoch {
@@ -207,12 +243,48 @@ impl Discovery {
             } else if epoch.follows(&catalog.epoch) {
                 // Nor may a cluster that was restored from such copies end the one that they are of.
                 if expected.contains(&address) {
-                    return Err(superseded_by(&answer));
+                    self.give_way_or_stay_apart(&answer, catalog).await?;
+                    is_split = true;
                 }
             } else if !catalog.epoch.follows(epoch) && rivals.insert(epoch.id()) {
                 tracing::error!("{}", describe_rival(&answer, &catalog.epoch));
             }
         }
+        if !is_split {
+            self.notices.withdraw(APART);
+        }
+        Ok(())
+    }
+
+    /// Whether this node has refused to give way to an epoch, or to one that led to it.
+    pub fn stays_apart_from(&self, other: &Epoch) -> bool {
+        self.apart.lock().as_ref().is_some_and(|(own, refused)| {
+            *own == self.client.copy.get().epoch && (other == refused || other.follows(refused))
+        })
+    }
+
+    /// Fails if this node must give way to one that is in a later epoch. A refusal is saved, so that it
+    /// outlasts an election or a restart.
+    async fn give_way_or_stay_apart(&self, other: &Introduction, catalog: &Catalog) -> Result<()> {
+        let message = describe_rival(other, &catalog.epoch);
+        if !self.stays_apart_from(&other.epoch) {
+            let voters = catalog.voters.iter().filter_map(|it| self.peers.address_of(it.node));
+            let mut side: Vec<_> = self.ask(voters).map(|(_, answer)| answer).collect().await;
+            side.push(self.introduction());
+            side.retain(|it| it.epoch == catalog.epoch && !it.is_suspended);
+            let voting =
+                catalog.voters.iter().filter(|&&voter| side.iter().any(|it| it.member == voter));
+            if voting.count() <= catalog.voters.len() / 2 || !side.iter().any(|it| it.has_served) {
+                return Err(superseded_by(other));
+            }
+            tracing::error!("{message}");
+            let (disk, apart) = (self.disk.clone(), (catalog.epoch.clone(), other.epoch.clone()));
+            *self.apart.lock() = Some(apart.clone());
+            if let Err(error) = blocking(move || disk.save(APART, &apart)).await {
+                tracing::warn!("cannot save that this node stays apart: {error}");
+            }
+        }
+        self.notices.post(APART, Severity::Unhealthy.problem("recovered_apart", message));
         Ok(())
     }
 }
@@ -235,8 +307,8 @@ pub(crate) fn superseded_by(Introduction { member, epoch, .. }: &Introduction) -
 /// Both sides may have acknowledged writes, so neither gives way to the other by itself.
 fn describe_rival(Introduction { member, epoch, .. }: &Introduction, own: &Epoch) -> String {
     format!(
-        "node {} is in {epoch} and this node in {own}, which come from separate recoveries and \
-         stay apart; empty the disks on the side that is to be given up",
+        "node {} is in {epoch} and this node in {own}, which come from separate recoveries or have both \
+         been serving, and stay apart; empty the disks on the side that is to be given up",
         member.node
     )
 }

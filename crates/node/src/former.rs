@@ -6,13 +6,13 @@
 //! until an operator takes it away.
 
 use std::collections::HashSet;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use trefoil_catalog::{Catalog, Partition};
-use trefoil_model::{MemberId, Result, Severity};
+use trefoil_model::{Error, MemberId, PartitionId, Result, Severity};
 
 use crate::catalog::copy::CatalogCopy;
 use crate::disk::{Disk, remove_dir_if_present};
@@ -49,6 +49,39 @@ impl Origin {
         let is_ahead = |then: &Catalog| then.epoch != now.epoch || then.version > now.version;
         self.catalog.as_ref().is_some_and(is_ahead).then_some("it is ahead of the cluster")
     }
+}
+
+/// Moves replicas that a forced recovery has no use for to a folder of their own, with copies of all else
+/// that is needed to read them. Nothing may be running, and it can be repeated.
+pub(crate) fn set_aside(disk: &Disk, epoch: u64, replicas: &[PartitionId]) -> Result<()> {
+    if replicas.is_empty() {
+        return Ok(());
+    }
+    let dir = disk.root().join(format!("{PREFIX}{epoch:016x}"));
+    let sync = |path: &Path| fs::File::open(path)?.sync_all();
+    let copy = |from: &Path, to: PathBuf| fs::copy(from, &to).and_then(|_| sync(&to));
+    let draft = dir.join("log.new");
+    let copy_the_rest = || {
+        for name in ["identity", "disk", "catalog"] {
+            copy(&disk.root().join(name), dir.join(name))?;
+        }
+        fs::create_dir_all(&draft)?;
+        for file in fs::read_dir(disk.log())? {
+            let file = file?;
+            if file.file_type()?.is_file() {
+                copy(&file.path(), draft.join(file.file_name()))?;
+            }
+        }
+        sync(&draft).and_then(|()| fs::rename(&draft, dir.join("log")))
+    };
+    fs::create_dir_all(dir.join("replicas"))?;
+    if !dir.join("log").try_exists()? {
+        copy_the_rest().map_err(|error| Error::from(error).context(dir.display()))?;
+    }
+    for name in replicas.iter().map(PartitionId::to_string) {
+        fs::rename(disk.replicas().join(&name), dir.join("replicas").join(&name))?;
+    }
+    Ok([&dir.join("replicas"), &dir, disk.root()].into_iter().try_for_each(sync)?)
 }
 
 /// Deletes what earlier incarnations left as the cluster ceases to need it, and reports what is kept.

@@ -280,8 +280,14 @@ async fn take_part(
     net::leaders::serve(peers.clone(), member_of, &mut handlers);
     let reporter =
         report::serve(peers.clone(), log.clone(), voter.clone(), host.clone(), &mut handlers);
-    let discovery =
-        Discovery::serve(config, peers.clone(), catalog.clone(), voter.clone(), &mut handlers);
+    let discovery = Discovery::serve(
+        config,
+        peers.clone(),
+        catalog.clone(),
+        voter.clone(),
+        (disk.clone(), reporter.notices.clone()),
+        &mut handlers,
+    )?;
     let parts = Parts {
         disk: disk.clone(),
         log: log.clone(),

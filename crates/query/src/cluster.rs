@@ -211,7 +211,7 @@ pub trait Cluster: Send + Sync + 'static {
     /// Writes off the disks of nodes that are gone for good, and has every group that was waiting
     /// for them carry on from its most advanced survivor. Writes that only they held are lost.
     /// Returns what it did, a line for each group.
-    async fn recover(&self, lost: &[NodeId]) -> Result<Vec<String>>;
+    async fn recover(&self, lost: &[NodeId], emptied: &[PartitionId]) -> Result<Vec<String>>;
 
     /// Fails, saying why, unless this node can take a snapshot and has all the votes that it should.
     async fn check_health(&self) -> Result<()> {

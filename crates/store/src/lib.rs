@@ -65,6 +65,7 @@ pub use delete::Delete;
 pub use export::{ExportedFile, exported_files};
 pub use format::check_format;
 pub use inspect::{BlockDescription, SegmentDescription, StoredRow, inspect};
+pub use manifest::Reach;
 pub use options::{Options, Owner};
 pub use replica::Replica;
 pub use salvage::Damage;

@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Result, Stamp, Table};
+use trefoil_model::{Column, LogPosition, Result, Stamp, Table};
 
 use crate::Owner;
-use crate::directory::{Kind, StoredFile, corrupt, unseal};
+use crate::directory::{Kind, MANIFEST, StoredFile, corrupt, failed, unseal};
 use crate::marks::{Marked, Marks};
 use crate::rollup::Rollup;
 use crate::segment::{Extent, Index, Segment};
@@ -49,6 +49,37 @@ struct Entry {
 impl Entry {
     fn of(Segment { file, index_extent, index, .. }: &Segment) -> Self {
         Self { number: file.number, index_extent: *index_extent, index: Arc::clone(index) }
+    }
+}
+
+/// How far a replica has got, and which values its rows can have.
+#[derive(Clone, Debug, Default)]
+pub struct Reach {
+    /// The last entry applied.
+    pub position: LogPosition,
+    /// The stamp of the last write, if there has been one.
+    pub last_write: Option<Stamp>,
+    /// Its value columns. The last of them may have no names yet.
+    pub values: Vec<Column>,
+}
+
+impl Reach {
+    /// That of the replica in `dir` as of its last flush, without opening it.
+    pub fn read(dir: &Path, owner: Owner) -> Result<Self> {
+        let path = dir.join(MANIFEST);
+        if !path.try_exists().map_err(failed(&path))? {
+            return Ok(Self::default());
+        }
+        let manifest = Manifest::read(&path)?;
+        match manifest.owner == owner {
+            true => Ok(Self::of(manifest.progress, &manifest.table)),
+            false => Err(corrupt(&path, "belongs to another partition")),
+        }
+    }
+
+    pub(crate) fn of(Progress { position, stamp, .. }: Progress, table: &Table) -> Self {
+        let last_write = (stamp != Progress::default().stamp).then_some(stamp);
+        Self { position, last_write, values: table.value_columns() }
     }
 }
 

@@ -287,6 +287,12 @@ impl Replica {
         Ok(())
     }
 
+    /// How far it has got, flushed or not.
+    pub fn reach(&self) -> crate::Reach {
+        let version = self.version();
+        crate::Reach::of(version.applied, &version.table)
+    }
+
     /// The last entry applied.
     pub fn applied(&self) -> LogPosition {
         self.current.read().applied.position

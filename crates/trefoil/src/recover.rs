@@ -13,7 +13,7 @@ use crate::settings::Settings;
 const RESTART_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("what").required(true))]
+#[command(group = clap::ArgGroup::new("what").required(true).multiple(true))]
 pub struct Options {
     /// Nodes that are gone for good. Every partition that is waiting for them carries on from its
     /// most advanced survivor, and writes that only they held are lost. One that returns after all
@@ -21,9 +21,14 @@ pub struct Options {
     #[arg(long, group = "what", value_name = "NODE", value_delimiter = ',')]
     lost: Vec<u32>,
 
+    /// Partitions of which no disk has a whole replica, as a waiting recovery names them. They carry on
+    /// with what there is, which is usually nothing.
+    #[arg(long, group = "what", value_name = "PARTITION", value_delimiter = ',')]
+    lost_partitions: Vec<u64>,
+
     /// The config file of a stopped node whose disk is known to be old, and is to be used all the
     /// same. For restoring a cluster from copies; writes that no copy holds are lost.
-    #[arg(long, group = "what", value_name = "FILE")]
+    #[arg(long, group = "what", value_name = "FILE", conflicts_with_all = ["lost", "lost_partitions"])]
     trust_disk: Option<PathBuf>,
 
     #[command(flatten)]
@@ -45,7 +50,14 @@ async fn until_serving(url: &str) -> Result<()> {
     }
 }
 
-pub async fn run(Options { lost, trust_disk, client: options }: Options) -> Result<()> {
+fn clause(keyword: &str, numbers: &[impl ToString]) -> String {
+    let numbers: Vec<String> = numbers.iter().map(ToString::to_string).collect();
+    if numbers.is_empty() { String::new() } else { format!(" {keyword} {}", numbers.join(", ")) }
+}
+
+pub async fn run(
+    Options { lost, lost_partitions, trust_disk, client: options }: Options,
+) -> Result<()> {
     let done: Vec<String> = match trust_disk {
         Some(file) => {
             let config = Settings::read(&file)?.config()?;
@@ -53,8 +65,9 @@ pub async fn run(Options { lost, trust_disk, client: options }: Options) -> Resu
             vec![format!("the node will start from {} as it is", config.data_dir.display())]
         }
         None => {
-            let nodes: Vec<String> = lost.iter().map(u32::to_string).collect();
-            let statement = format!("RECOVER WITHOUT NODE {}", nodes.join(", "));
+            let (nodes, partitions) =
+                (clause("NODE", &lost), clause("PARTITION", &lost_partitions));
+            let statement = format!("RECOVER WITHOUT{nodes}{partitions}");
             let answer = Client::connect(&options.url).await?.run(&statement).await?;
             until_serving(&options.url).await?;
             answer.rows.into_iter().flatten().flatten().collect()

@@ -11,9 +11,9 @@ use trefoil_model::{LogPosition, MemberId, PartitionId, Result};
 
 use super::plan::Plan;
 use super::{PLAN, SUSPENSION, Suspension};
-use crate::Footing;
 use crate::catalog::voter::State;
 use crate::disk::remove_dir_if_present;
+use crate::{Footing, former};
 
 /// Adopts a plan if there is one for this disk. Otherwise suspends the log if the disk is to wait for
 /// one, and says so. Must come before any group is started.
@@ -34,6 +34,9 @@ async fn adopt(plan: &Plan, Footing { disk, copy, peers, log }: &Footing) -> Res
     let mut others: BTreeSet<_> = stored.iter().chain(plan.partitions.keys()).copied().collect();
     others.insert(PartitionId::CATALOG);
     groups.iter().for_each(|it| _ = others.remove(&it.group));
+    let is_left_out = |id: &&PartitionId| plan.left_out.contains(&(peers.me.node, **id));
+    let left_out = stored.iter().filter(|id| !kept.contains(id)).filter(is_left_out);
+    former::set_aside(disk, plan.catalog.epoch.id(), &Vec::from_iter(left_out.copied()))?;
     log.refound(&groups, &Vec::from_iter(others)).await?;
 
     for id in stored.iter().filter(|id| !kept.contains(id)) {

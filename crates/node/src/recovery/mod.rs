@@ -5,7 +5,7 @@
 //! only some [partitions] are stuck, those are revived while the cluster runs. In every other case the
 //! catalog itself may have gone back, and the cluster enters a new [`Epoch`](trefoil_catalog::Epoch):
 //!
-//! 1. The nodes that answer form a [party]. It must have every node that holds anything, except
+//! 1. The nodes that answer form a [party]. It must have every node that has not been removed, except
 //!    those that the operator has named and a minority whose disks are empty.
 //! 2. Its coordinator has each node suspend its log and [survey] what it holds.
 //! 3. From these it makes one [plan], and saves it. That is the moment at which the recovery happens.
@@ -30,10 +30,10 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 use trefoil_catalog::{Applicant, Catalog};
 use trefoil_log::Log;
-use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result};
 
 pub(crate) use self::adopt::prepare;
-use self::party::Party;
+use self::party::{Losses, Party};
 use self::plan::Plan;
 use self::survey::Holdings;
 use crate::catalog::client::CatalogClient;
@@ -61,6 +61,8 @@ pub(crate) struct Suspension {
     ticket: u64,
     /// Whether some plan may be counting on this disk.
     is_surveyed: bool,
+    /// Whether an operator has trusted it, so that it may be a copy of a disk that is still in use.
+    is_restored: bool,
 }
 
 impl Suspension {
@@ -72,7 +74,10 @@ impl Suspension {
 
 /// Has the node wait for a recovery when it next starts.
 pub(crate) fn suspend(disk: &Disk) -> Result<()> {
-    disk.save(SUSPENSION, &Suspension { ticket: rand::random(), is_surveyed: false })
+    disk.save(
+        SUSPENSION,
+        &Suspension { ticket: rand::random(), is_surveyed: false, is_restored: true },
+    )
 }
 
 /// Whether [`suspend`] was the last thing to happen to the disk.
@@ -85,11 +90,13 @@ pub(crate) fn is_restored(disk: &Disk) -> Result<bool> {
 struct Addressee {
     member: MemberId,
     epoch: u64,
+    /// A copy may advertise the address of its original, which must not be stopped in its place.
+    is_suspended: bool,
 }
 
 impl From<&Introduction> for Addressee {
     fn from(node: &Introduction) -> Self {
-        Self { member: node.member, epoch: node.epoch.id() }
+        Self { member: node.member, epoch: node.epoch.id(), is_suspended: node.is_suspended }
     }
 }
 
@@ -216,20 +223,33 @@ impl Recovery {
     }
 
     /// `trefoil recover --lost`. Returns what it did, in words.
-    pub async fn without(self: &Arc<Self>, lost: &[NodeId]) -> Result<Vec<String>> {
+    pub async fn without(
+        self: &Arc<Self>,
+        lost: &[NodeId],
+        emptied: &[PartitionId],
+    ) -> Result<Vec<String>> {
         let Parts { client, discovery, .. } = &self.parts;
         let mut search = waiting::Search::new(client.copy.get());
-        // The first round may only tell of more nodes, or of their new addresses.
-        self.gather(&mut search).await?;
-        let party = self.gather(&mut search).await?.without(lost, &search.catalog)?;
+        // The first rounds may only tell of more nodes, or of their new addresses.
+        for _ in 0..1 + usize::from(self.is_confined(&search)) {
+            self.gather(&mut search).await?;
+        }
+        let losses = Losses { nodes: lost.to_vec(), partitions: emptied.to_vec() };
+        let party = self.gather(&mut search).await?.without(losses, &search.catalog)?;
+        let is_enough = party.check_is_enough_for(&search.catalog);
         let has_leader =
             async || timeout(ELECTION_PATIENCE, client.stamp()).await.is_ok_and(|it| it.is_ok());
         if !party.nodes.iter().any(|node| node.is_suspended) && has_leader().await {
-            let silent: Vec<_> = lost.iter().copied().filter(|&node| !party.has(node)).collect();
-            let done = partitions::recover(client, &discovery.peers, &silent).await?;
-            if let Some(done) = done {
-                return Ok(done);
+            let (done, stuck) =
+                partitions::recover(client, &discovery.peers, &party, is_enough.is_ok()).await?;
+            let Some(stuck) = stuck.first() else { return Ok(done) };
+            if let Err(error) = is_enough {
+                let (stuck, done) = (stuck.describe(), done.len());
+                return Err(error
+                    .context(format!("{done} partitions carry on, but {stuck} needs all nodes")));
             }
+        } else {
+            is_enough.map_err(|error| self.explain(error, &search))?;
         }
         self.carry_out(party, &search.catalog).await
     }
@@ -250,7 +270,10 @@ impl Recovery {
 
     fn check_is_for_me(&self, to: Addressee) -> Result<()> {
         let member = self.parts.discovery.peers.me;
-        if to == (Addressee { member, epoch: self.parts.client.copy.get().epoch.id() }) {
+        let (client, is_suspended) = (&self.parts.client, to.is_suspended);
+        if to == (Addressee { member, epoch: client.copy.get().epoch.id(), is_suspended })
+            && (!is_suspended || client.is_suspended())
+        {
             return Ok(());
         }
         Err(ErrorKind::Unavailable.error(format!("node {} has changed meanwhile", to.member.node)))
@@ -266,7 +289,8 @@ impl Recovery {
         let holdings = try_join_all(party.nodes.iter().map(survey)).await?;
         party.check_is_enough_for(plan::latest_catalog(&holdings))?;
         let id = rand::random();
-        let plan = Arc::new(blocking(move || Plan::make(&holdings, id)).await);
+        let losses = party.losses.clone();
+        let plan = Arc::new(blocking(move || Plan::make(&holdings, &losses, id)).await?);
         self.clone().accept(plan.clone()).await?;
         plan.summary.iter().for_each(|line| tracing::warn!("forced recovery: {line}"));
 
@@ -282,16 +306,16 @@ impl Recovery {
         self.check_is_for_me(to)?;
         let _turn = self.changing.lock().await;
         let stage = self.stage.borrow().clone();
-        let ticket = match stage {
-            Stage::Running => rand::random(),
-            Stage::Suspended(suspension) => suspension.ticket,
+        let (ticket, is_restored) = match stage {
+            Stage::Running => (rand::random(), false),
+            Stage::Suspended(suspension) => (suspension.ticket, suspension.is_restored),
             Stage::Restarting(_) => {
                 let restarting = format!("node {} is about to restart", to.member.node);
                 return Err(ErrorKind::Unavailable.error(restarting));
             }
         };
         let (disk, suspension) =
-            (self.parts.disk.clone(), Suspension { ticket, is_surveyed: true });
+            (self.parts.disk.clone(), Suspension { ticket, is_surveyed: true, is_restored });
         blocking(move || disk.save(SUSPENSION, &suspension)).await?;
         self.parts.client.suspend(waiting::refusal("it is under way"));
         self.stage.send_replace(Stage::Suspended(suspension));

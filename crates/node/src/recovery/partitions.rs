@@ -16,10 +16,13 @@ use trefoil_catalog::{Action, Catalog, Change, Partition, Step};
 use trefoil_log::Group;
 use trefoil_model::{ErrorKind, LogPosition, MemberId, NodeId, PartitionId, Result};
 
+use super::party::{Losses, Party};
 use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
+use crate::replica::holding::Fitness;
 use crate::replica::host::Host;
+use crate::threads::blocking;
 
 /// Time for a majority to replace its leader, if the group was asleep or the nodes were only just lost.
 const SETTLING: Duration = Duration::from_secs(3);
@@ -36,6 +39,7 @@ struct Standing {
     /// Whether a majority has just confirmed that it leads.
     leading: bool,
     last: LogPosition,
+    fitness: Fitness,
 }
 
 impl Call for Survey {
@@ -62,9 +66,12 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         let standing = async |(id, group): (PartitionId, Group)| {
             let term = group.status().borrow().term;
             let leading = group.fence(term).await.is_ok();
-            (id, Standing { leading, last: group.status().borrow().last })
+            (id, leading, group.status().borrow().last)
         };
-        join_all(host.groups().into_iter().map(standing)).await.into_iter().collect()
+        let all = join_all(host.groups().into_iter().map(standing)).await;
+        let judge =
+            move |(id, leading, last)| (id, Standing { leading, last, fitness: host.fitness(id) });
+        blocking(move || all.into_iter().map(judge).collect()).await
     });
     handlers.serve(host, |host, Force { group, revision }| async move {
         let stopped = || ErrorKind::Unavailable.error(format!("group {group} is not running"));
@@ -73,37 +80,52 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
     });
 }
 
-/// Returns what it did, a line for each group. It does nothing if some partition has no replica left,
-/// or is stuck in the middle of a move, since only a new epoch can begin a group anew.
+/// Returns what it did, a line for each group, and the partitions that are still stuck.
+///
+/// Only a new epoch can begin a group anew that has no replica left to carry on from, or is stuck in the
+/// middle of a move. If there is one and an epoch `can_follow`, everything is left to that.
 pub(super) async fn recover(
     client: &CatalogClient,
     peers: &Arc<Peers>,
-    lost: &[NodeId],
-) -> Result<Option<Vec<String>>> {
+    party: &Party,
+    can_follow: bool,
+) -> Result<(Vec<String>, Vec<PartitionId>)> {
     let catalog = client.copy.get();
+    let lost = Vec::from_iter(party.losses.nodes.iter().copied().filter(|&it| !party.has(it)));
     let ask = async |&node: &NodeId| Some((node, peers.call(node, &Survey).await.ok()?));
     let standings = join_all(catalog.nodes.keys().map(ask)).await.into_iter().flatten().collect();
-    let survivors = Survivors { catalog: &catalog, lost, standings };
+    let (losses, stuck) = (&party.losses, Vec::new());
+    let mut survivors = Survivors { catalog: &catalog, lost: &lost, losses, standings, stuck };
 
     let mut forced = Vec::new();
     for partition in catalog.partitions() {
         match survivors.verdict(partition)? {
             Verdict::Unharmed => {}
             Verdict::Force(node, last) => forced.push((partition, node, last)),
-            Verdict::NeedsEpoch => return Ok(None),
+            Verdict::NeedsEpoch => survivors.stuck.push(partition.id),
         }
+    }
+    if !survivors.stuck.is_empty() && (can_follow || forced.is_empty()) {
+        return Ok((Vec::new(), survivors.stuck));
     }
     if !forced.is_empty() {
         client.change(Change::Recover).await?;
     }
+    // That has ended any restore from a backup, and its partitions.
+    forced.retain(|(partition, ..)| client.copy.get().partition(partition.key()).is_some());
     let mut done = Vec::new();
     for (partition, node, last) in forced {
         let (group, revision) = (partition.id, partition.revision);
-        peers.call(node, &Force { group, revision }).await??;
-        done.push(format!(
-            "partition {group} carries on from node {node}, at entry {}",
-            last.index
-        ));
+        match peers.call(node, &Force { group, revision }).await? {
+            Ok(()) => done.push(format!(
+                "partition {group} carries on from node {node}, at entry {}",
+                last.index
+            )),
+            Err(error) => {
+                tracing::warn!("partition {group} cannot carry on from node {node}: {error}");
+                survivors.stuck.push(group);
+            }
+        }
     }
     let mut steps = survivors.write_offs(&catalog);
     steps.extend(lost.iter().map(|node| Step::WriteOff(catalog.nodes[node].member)));
@@ -113,7 +135,7 @@ pub(super) async fn recover(
         client.change(Change::Repair(steps)).await?;
         steps = survivors.write_offs(&client.copy.get());
         if steps.is_empty() {
-            return Ok(Some(done));
+            return Ok((done, survivors.stuck));
         }
     }
     Err(ErrorKind::Unavailable
@@ -123,7 +145,11 @@ pub(super) async fn recover(
 
 struct Survivors<'a> {
     catalog: &'a Catalog,
+    /// The nodes that were named, and do not answer.
     lost: &'a [NodeId],
+    losses: &'a Losses,
+    /// The partitions that are left as they are.
+    stuck: Vec<PartitionId>,
     /// What each node that answered said.
     standings: HashMap<NodeId, HashMap<PartitionId, Standing>>,
 }
@@ -155,7 +181,7 @@ impl Survivors<'_> {
             let partly = !gone.is_empty() && gone.len() < partition.replicas.len();
             partly.then(|| partition.step(Action::WriteOff(gone)))
         };
-        catalog.partitions().filter_map(step).collect()
+        catalog.partitions().filter(|it| !self.stuck.contains(&it.id)).filter_map(step).collect()
     }
 
     fn verdict(&self, partition: &Partition) -> Result<Verdict> {
@@ -175,8 +201,21 @@ impl Survivors<'_> {
         if partition.incoming.is_some() || partition.unsettled {
             return Ok(Verdict::NeedsEpoch);
         }
-        let logs = left.into_iter().filter_map(|(node, it)| Some((node, it.flatten()?.last)));
-        let longest = logs.max_by_key(|(_, last)| (last.term, last.index));
-        Ok(longest.map_or(Verdict::NeedsEpoch, |(node, last)| Verdict::Force(node, last)))
+        let standings = left.into_iter().filter_map(|(node, it)| Some((node, it.flatten()?)));
+        let usable = standings.filter(|(_, it)| it.fitness > Fitness::Hollow);
+        let Some((node, best)) = usable.max_by_key(|(_, it)| (it.last.term, it.last.index)) else {
+            return Ok(Verdict::NeedsEpoch);
+        };
+        // The real disk of a node that is back with an empty one may only be unmounted.
+        let mut unnamed = gone.iter().map(|member| member.node);
+        if let Some(emptied) = unnamed.find(|&it| !self.losses.has_disk_of(it, self.catalog)) {
+            let name = partition.id.describe();
+            return Err(ErrorKind::Unavailable
+                .error(format!(
+                    "node {emptied} has an empty disk, and its real one may have the most of {name}"
+                ))
+                .with_hint(self.losses.advice([emptied].into_iter())));
+        }
+        Ok(Verdict::Force(node, best.last))
     }
 }

@@ -1,9 +1,10 @@
 //! Which nodes take part in a recovery, and whether they are enough. These are pure decisions.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Applicant, Catalog};
+use trefoil_catalog::{Applicant, Catalog, MemberReport, Partition};
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result};
 
 use crate::discovery::Introduction;
@@ -13,8 +14,52 @@ use crate::discovery::Introduction;
 pub(super) struct Party {
     /// In the order of their numbers.
     pub nodes: Vec<Introduction>,
-    /// The nodes that an operator has declared gone for good.
-    lost: Vec<NodeId>,
+    pub losses: Losses,
+}
+
+/// What an operator has declared gone for good.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Losses {
+    pub nodes: Vec<NodeId>,
+    pub partitions: Vec<PartitionId>,
+}
+
+impl Losses {
+    /// Whether a node's disk has been given up, now or earlier.
+    pub fn has_disk_of(&self, node: NodeId, catalog: &Catalog) -> bool {
+        self.nodes.contains(&node) || catalog.nodes.get(&node).is_none_or(|entry| entry.disk == 0)
+    }
+
+    /// Fails unless all these partitions have been given up.
+    pub fn check_has<'a>(
+        &self,
+        catalog: &Catalog,
+        partitions: impl Iterator<Item = &'a Arc<Partition>>,
+    ) -> Result<()> {
+        let partitions = Vec::from_iter(partitions);
+        if partitions.iter().all(|it| self.partitions.contains(&it.id)) {
+            return Ok(());
+        }
+        let tables =
+            BTreeSet::from_iter(partitions.iter().map(|it| &catalog.tables[&it.table].table.name));
+        let (ids, tables) = (list(partitions.iter().map(|it| it.id)), list(tables.into_iter()));
+        let lost = match self.nodes.is_empty() {
+            true => String::new(),
+            false => format!(" --lost {}", list(self.nodes.iter())),
+        };
+        Err(ErrorKind::Unavailable
+            .error(format!("no disk has a whole replica of partitions {ids}, of tables {tables}"))
+            .with_hint(format!(
+                "Start a node on a disk or a copy that has them, or else give up their rows with \
+                 `trefoil recover{lost} --lost-partitions {ids}`."
+            )))
+    }
+
+    /// What to tell an operator who has to start these nodes, or name them too.
+    pub fn advice(&self, more: impl Iterator<Item = NodeId>) -> String {
+        let all = list(BTreeSet::from_iter(self.nodes.iter().copied().chain(more)).into_iter());
+        format!("Start what can be started, or else run `trefoil recover --lost {all}`.")
+    }
 }
 
 /// The members of the catalog's group and of each partition's.
@@ -32,8 +77,8 @@ fn holders(catalog: &Catalog) -> BTreeSet<NodeId> {
     current.filter(|node| catalog.nodes[node].disk != 0).collect()
 }
 
-fn list(nodes: impl Iterator<Item = NodeId>) -> String {
-    nodes.map(|node| node.to_string()).collect::<Vec<_>>().join(",")
+fn list(items: impl Iterator<Item = impl ToString>) -> String {
+    items.map(|item| item.to_string()).collect::<Vec<_>>().join(",")
 }
 
 impl Party {
@@ -54,17 +99,17 @@ impl Party {
             (it.member.node, std::cmp::Reverse((it.is_suspended, it.epoch.number(), it.version)))
         });
         answers.dedup_by_key(|node| node.member.node);
-        Self { nodes: answers, lost: Vec::new() }
+        Self { nodes: answers, losses: Losses::default() }
     }
 
     /// Takes an operator's word that these nodes will never return, unless it is plainly wrong.
     ///
     /// A node that is back with another disk may be named too. Only its earlier disk is meant then.
-    pub fn without(self, lost: &[NodeId], catalog: &Catalog) -> Result<Self> {
+    pub fn without(self, losses: Losses, catalog: &Catalog) -> Result<Self> {
         let members = groups(catalog).flat_map(|(_, members)| members);
         let former = members.filter(|&member| !catalog.is_current(member));
         let renewed: BTreeSet<NodeId> = former.map(|member| member.node).collect();
-        for &node in lost {
+        for &node in &losses.nodes {
             if !catalog.nodes.contains_key(&node) {
                 return Err(ErrorKind::UndefinedObject.error(format!("there is no node {node}")));
             }
@@ -74,7 +119,7 @@ impl Party {
                     .with_hint("Name only nodes that are gone for good."));
             }
         }
-        Ok(Self { lost: lost.to_vec(), ..self })
+        Ok(Self { losses, ..self })
     }
 
     fn get(&self, node: NodeId) -> Option<&Introduction> {
@@ -97,54 +142,83 @@ impl Party {
         holders(catalog).into_iter().find_map(|node| self.get(node)).unwrap_or(&self.nodes[0])
     }
 
-    /// Whether the catalog has a leader, and each of `node`'s groups a majority without it, of running
-    /// nodes that `can_vote` there. Whatever its disk has forgotten is then on theirs, and no recovery is needed.
-    pub fn can_spare(
+    /// Whether the catalog has a leader, and each of `node`'s groups a majority of running nodes that can vote
+    /// without it. Whatever its disk has forgotten is then on theirs, and no recovery is needed.
+    ///
+    /// During a move, a group's voters are not the catalog's replicas. So each member's `report` counts too.
+    pub fn can_spare<'a>(
         &self,
         node: NodeId,
         catalog: &Catalog,
-        can_vote: impl Fn(NodeId, PartitionId) -> bool,
+        report: impl Fn(NodeId, PartitionId) -> Option<&'a MemberReport>,
     ) -> bool {
         let has_majority = |(group, members): (PartitionId, Vec<MemberId>)| {
-            let counts = |other: &&MemberId| {
-                self.get(other.node).is_some_and(|it| it.member == **other && !it.is_suspended)
-                    && can_vote(other.node, group)
+            let running = |member: &MemberId| {
+                self.get(member.node).filter(|it| it.member == *member && !it.is_suspended)?;
+                report(member.node, group)
             };
-            members.iter().filter(counts).count() > members.len() / 2
+            let can_vote =
+                |member: &&MemberId| running(member).is_some_and(|it| it.doubt.is_none());
+            let is_enough =
+                |all: &Vec<MemberId>| all.iter().filter(can_vote).count() > all.len() / 2;
+            let reports = members.iter().filter_map(running).filter(|it| !it.voters.is_empty());
+            let mut voters = reports.flat_map(|it| [&it.voters].into_iter().chain(&it.next_voters));
+            is_enough(&members) && voters.all(is_enough)
         };
-        let mut own =
-            groups(catalog).filter(|(_, members)| members.iter().any(|it| it.node == node));
-        self.nodes.iter().any(|node| node.leads_catalog) && own.all(has_majority)
+        let placed =
+            catalog.partitions().filter(|it| it.placements().any(|it| it.member.node == node));
+        let mut own = BTreeSet::from_iter(placed.map(|partition| partition.id));
+        if catalog.voters.iter().chain(&catalog.leaving_voters).any(|it| it.node == node) {
+            own.insert(PartitionId::CATALOG);
+        }
+        self.has_leader() && groups(catalog).filter(|(id, _)| own.contains(id)).all(has_majority)
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.nodes.iter().any(|node| node.leads_catalog)
     }
 
     /// Fails if a node is missing that may have more than those that are here.
     ///
-    /// A node that has come back with an empty disk has nothing. But its folder may only be
-    /// unmounted, so it takes an operator to give up on a group's majority.
+    /// That is any node that has not been removed: its copy may be from another time than this catalog, and
+    /// hold what the catalog has elsewhere. A node that has come back with an empty disk has nothing. But its
+    /// folder may only be unmounted, so it takes an operator to give it up where a majority depends on it.
     pub fn check_is_enough_for(&self, catalog: &Catalog) -> Result<()> {
         let applicants = self.nodes.iter().flat_map(|node| &node.applicants);
         let predecessor = |applicant: &Applicant| catalog.predecessor_of(applicant);
         let emptied: BTreeSet<_> = applicants.filter_map(predecessor).map(|it| it.node).collect();
-        let mut absent = holders(catalog);
-        absent.retain(|node| !self.has(*node) && !self.lost.contains(node));
-        let advice = || {
-            let all = list(self.lost.iter().chain(&absent).copied());
-            format!("Start what can be started, or else run `trefoil recover --lost {all}`.")
-        };
-        if let Some(silent) = absent.iter().find(|node| !emptied.contains(node)) {
+        let is_named = |node: NodeId| self.losses.has_disk_of(node, catalog);
+        let mut absent = BTreeSet::from_iter(catalog.nodes.keys().copied());
+        absent.retain(|&node| !self.has(node) && !is_named(node) && !catalog.is_removed(node));
+        if let Some(silent) = absent.difference(&emptied).next() {
             let silent =
                 format!("node {silent} does not answer, and may have more than the others");
-            return Err(ErrorKind::Unavailable.error(silent).with_hint(advice()));
+            let advice = self.losses.advice(absent.into_iter());
+            return Err(ErrorKind::Unavailable.error(silent).with_hint(advice));
         }
-        let is_short = |(_, members): &(PartitionId, Vec<MemberId>)| {
-            let empty = members.iter().filter(|member| absent.contains(&member.node));
-            empty.count() * 2 >= members.len().max(1)
+
+        let is_empty = |member: &&MemberId| match self.get(member.node) {
+            _ if is_named(member.node) => false,
+            Some(present) => present.member != **member && !catalog.is_current(**member),
+            None => true,
         };
-        match groups(catalog).find(is_short).filter(|_| self.lost.is_empty()) {
-            None => Ok(()),
-            Some((group, _)) => Err(ErrorKind::Unavailable
-                .error(format!("too many nodes of {} have empty disks", group.describe()))
-                .with_hint(advice())),
-        }
+        let mut short = groups(catalog).filter_map(|(group, members)| {
+            let named = members.iter().filter(|member| is_named(member.node)).count();
+            let empty = Vec::from_iter(members.iter().filter(is_empty).map(|it| it.node));
+            // A new disk that was admitted may be all that is left, and the plan judges what it has.
+            let is_judged_later =
+                named * 2 >= members.len() && empty.iter().all(|&it| self.has(it));
+            let is_short = !empty.is_empty() && (named + empty.len()) * 2 >= members.len();
+            (is_short && !is_judged_later).then_some((group, empty))
+        });
+        let Some((group, empty)) = short.next() else { return Ok(()) };
+        let (nodes, group) = (list(empty.iter()), group.describe());
+        let all = empty.into_iter().chain(short.flat_map(|(_, empty)| empty));
+        Err(ErrorKind::Unavailable
+            .error(format!(
+                "too many nodes of {group} are lost or have empty disks: the real disk of node \
+                 {nodes} may have more than the others"
+            ))
+            .with_hint(self.losses.advice(all)))
     }
 }

@@ -3,7 +3,8 @@
 //! Disks may have been copied at different times, so the catalog and each partition may be furthest on
 //! a different node. All of them are parts of one history, so the plan takes the latest catalog and,
 //! for each of its partitions, the longest log. Whatever the catalog said about a log is then made
-//! true again: who its voters are, where it is sealed, and that later stamps are higher than its own.
+//! true again: who its voters are, where it is sealed, which columns it has, and that later stamps are
+//! higher than its own.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,9 +13,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, Change, NodeEntry, Partition, Phase, Placement, REPLICAS, Step};
 use trefoil_log::FORCED_TERMS;
-use trefoil_model::{Fence, LogIndex, LogPosition, NodeId, PartitionId, Stamp, Term};
+use trefoil_model::{
+    Column, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Stamp, Table,
+    TableId, Term,
+};
 
+use super::party::Losses;
 use super::survey::{Holding, Holdings};
+use crate::replica::holding::Fitness;
 
 /// The beginning of an epoch.
 #[derive(Debug, Serialize, Deserialize)]
@@ -24,6 +30,8 @@ pub(super) struct Plan {
     /// The term in which every group begins.
     pub term: Term,
     pub partitions: BTreeMap<PartitionId, Beginning>,
+    /// The replicas that may have something which the epoch begins without. They are not deleted.
+    pub left_out: BTreeSet<(NodeId, PartitionId)>,
     /// Those of the disks that it was made for.
     pub tickets: BTreeSet<u64>,
     /// What it does, for an operator.
@@ -51,9 +59,10 @@ pub(super) fn latest_catalog(all: &[Holdings]) -> &Arc<Catalog> {
 }
 
 impl Plan {
-    /// `id` is drawn at random, and names the new epoch.
-    pub fn make(all: &[Holdings], id: u64) -> Self {
+    /// `id` is drawn at random, and names the new epoch. Fails if that would give up more than these `losses`.
+    pub fn make(all: &[Holdings], losses: &Losses, id: u64) -> Result<Self> {
         let mut catalog = Catalog::clone(latest_catalog(all));
+        catalog.abandon_restores();
         let ceiling = all.iter().map(|it| it.ceiling).fold(catalog.changed, Stamp::max);
         let mut clocks: Vec<i64> = all.iter().map(|it| it.clock).collect();
         clocks.sort_unstable();
@@ -61,8 +70,21 @@ impl Plan {
         let highest = logs.chain(all.iter().map(|it| it.catalog_term)).max().unwrap_or_default();
         let term = Term(highest.0 + FORCED_TERMS);
 
+        let (holders, widened) = holders(&catalog, all);
+        let lacking =
+            catalog.partitions().filter(|it| is_lacking(it, &catalog, (all, &holders), losses));
+        losses.check_has(&catalog, lacking)?;
+        let left_out = left_out(&catalog, all, &holders);
         let written_off = seat(&mut catalog, all, ceiling);
-        let holders = holders(&catalog, all);
+        let mut recalled = Vec::new();
+        for (id, wider) in widened {
+            let known = catalog.tables[&id].table.columns.len();
+            catalog.recall_columns(id, wider, ceiling);
+            let table = &catalog.tables[&id].table;
+            recalled.extend(table.columns[known..].iter().map(|Column { name, .. }| {
+                format!("table {} has a column that only replicas remember, as {name}", table.name)
+            }));
+        }
         let mut partitions = BTreeMap::new();
         for partition in catalog.partitions_mut() {
             let holders = holders.get(&partition.id).map_or(&[][..], Vec::as_slice);
@@ -73,11 +95,12 @@ impl Plan {
         let mut summary = vec![format!("the catalog carries on in {}", catalog.epoch)];
         summary.extend(written_off.iter().map(|node| format!("node {node}'s disk is written off")));
         summary.extend(partitions.iter().map(|(id, it)| match it.first.0 - 1 {
-            0 => format!("partition {id} has no entry left, and begins empty"),
+            0 => format!("partition {id} has no replica left, and begins empty"),
             last => format!("partition {id} carries on from node {}, at entry {last}", it.source),
         }));
+        summary.extend(recalled);
         let tickets = all.iter().map(|it| it.ticket).collect();
-        Self { catalog: catalog.into(), term, partitions, tickets, summary }
+        Ok(Self { catalog: catalog.into(), term, partitions, left_out, tickets, summary })
     }
 
     /// Where the catalog's log begins. All before it is in the catalog itself.
@@ -94,6 +117,15 @@ fn seat(catalog: &mut Catalog, all: &[Holdings], stamp: Stamp) -> Vec<NodeId> {
     let absent: Vec<_> = catalog.nodes.values().filter(is_absent).map(|it| it.member).collect();
     let write_off = Change::Repair(absent.iter().copied().map(Step::WriteOff).collect());
     catalog.apply(stamp, &write_off).expect("repairs never fail");
+    // The copies of a rehearsal must not go on to call on the nodes that they were started without.
+    let has_moved = |it: &Holdings| {
+        let entry = catalog.nodes.get(&it.member.node);
+        entry.is_none_or(|entry| entry.addresses.peer != it.applicant.addresses.peer)
+    };
+    if all.iter().all(has_moved) {
+        let entries = catalog.nodes.values_mut().map(Arc::make_mut);
+        entries.for_each(|entry| entry.addresses = Default::default());
+    }
     for Holdings { member, applicant, .. } in all {
         catalog.reseat(*member, applicant);
     }
@@ -109,29 +141,115 @@ fn seat(catalog: &mut Catalog, all: &[Holdings], stamp: Stamp) -> Vec<NodeId> {
 
 type Holder<'a> = (NodeId, &'a Holding);
 
-/// Who holds each of the catalog's partitions, the most advanced first.
-fn holders<'a>(catalog: &Catalog, all: &'a [Holdings]) -> BTreeMap<PartitionId, Vec<Holder<'a>>> {
+type Holders<'a> = BTreeMap<PartitionId, Vec<Holder<'a>>>;
+
+/// Who holds each of the catalog's partitions, the most advanced first, and the tables that have more
+/// columns there than the catalog knows of.
+fn holders<'a>(catalog: &Catalog, all: &'a [Holdings]) -> (Holders<'a>, BTreeMap<TableId, Table>) {
     let place = |it: &Arc<Partition>| (it.id, (it.table, it.time, it.shard));
     let wanted: BTreeMap<_, _> = catalog.partitions().map(place).collect();
     let committed = all.iter().map(|it| it.catalog.last_id).max().unwrap_or(0);
-    let mut holders: BTreeMap<_, Vec<Holder>> = BTreeMap::new();
+    let (mut holders, mut widened) = (Holders::new(), BTreeMap::new());
+    // A disk from an earlier epoch may have a column where a later one has another.
+    let mut all = Vec::from_iter(all);
+    all.sort_by_key(|node| Reverse(node.catalog.epoch.number()));
     for node in all {
         let own = node.tentative.as_ref().unwrap_or(&node.catalog);
         let own: BTreeMap<_, _> = own.partitions().map(place).collect();
-        // A change that was never committed may have given the same ids to another window.
-        let is_same = |id: &PartitionId| match own.get(id) {
-            Some(place) => wanted.get(id) == Some(place),
-            None => id.0 <= committed,
-        };
-        for (id, holding) in node.replicas.iter().filter(|(id, _)| is_same(id)) {
-            holders.entry(*id).or_default().push((node.member.node, holding));
+        for (id, holding) in &node.replicas {
+            let Some(place @ (table, ..)) = wanted.get(id) else { continue };
+            // A change that was never committed may have given the same ids to another window.
+            let is_same = own.get(id).map_or(id.0 <= committed, |own| own == place);
+            let known: &Table = widened.get(table).unwrap_or(&catalog.tables[table].table);
+            let Some(wider) = known.with_values(&holding.values).filter(|_| is_same) else {
+                continue;
+            };
+            if wider != *known {
+                widened.insert(*table, wider);
+            }
+            if holding.fitness > Fitness::Hollow {
+                holders.entry(*id).or_default().push((node.member.node, holding));
+            }
         }
     }
     for holders in holders.values_mut() {
-        holders
-            .sort_by_key(|(_, it)| Reverse((it.is_whole, it.log.last().term, it.log.last().index)));
+        holders.sort_by_key(|(_, it)| Reverse((it.fitness, it.end())));
     }
-    holders
+    (holders, widened)
+}
+
+impl Holding {
+    /// The end of its log, in the order in which logs are more advanced.
+    fn end(&self) -> (Term, LogIndex) {
+        (self.log.last().term, self.log.last().index)
+    }
+
+    fn has_entries(&self) -> bool {
+        self.log.last().index > LogIndex::default()
+    }
+}
+
+/// Whether no disk has a whole replica of a partition, though it had rows that nobody has given up.
+///
+/// A partition that is younger than its founders' copies had none when those were made.
+fn is_lacking(
+    partition: &Partition,
+    catalog: &Catalog,
+    (all, holders): (&[Holdings], &Holders),
+    losses: &Losses,
+) -> bool {
+    let disk_of = |node| all.iter().find(|it| it.member.node == node);
+    let as_known_to = |disk: &Holdings| disk.catalog.partition(partition.key()).cloned();
+    let is_whole = |(node, holding): &Holder| {
+        let incoming = disk_of(*node).and_then(as_known_to).and_then(|it| it.incoming);
+        holding.has_entries() && incoming.is_none_or(|it| it.placement.member.node != *node)
+    };
+    if holders.get(&partition.id).is_some_and(|holders| holders.iter().any(is_whole)) {
+        return false;
+    }
+
+    let has_entries =
+        |disk: &Holdings| disk.replicas.get(&partition.id).is_some_and(Holding::has_entries);
+    let is_named = |member: &MemberId| losses.has_disk_of(member.node, catalog);
+    let is_from_before = |founder: &MemberId| {
+        let disk = disk_of(founder.node).filter(|disk| disk.member == *founder);
+        disk.is_some_and(|disk| match as_known_to(disk) {
+            None => disk.catalog.last_id < partition.id.0,
+            Some(then) => then.nodes().any(|it| it == founder.node) && !has_entries(disk),
+        })
+    };
+    // Its real disk may only be unmounted, unless the new one has taken over from that.
+    let may_return = |member: &MemberId| {
+        let is_here = |disk: &Holdings| disk.member == *member || has_entries(disk);
+        !is_named(member) && !disk_of(member.node).is_some_and(is_here)
+    };
+    let replicas = Vec::from_iter(partition.replicas.iter().map(|replica| replica.member));
+    let most = |members: &[MemberId], are: &dyn Fn(&MemberId) -> bool| {
+        members.iter().filter(|it| are(it)).count() * 2 >= members.len()
+    };
+    let is_given_up = most(&replicas, &is_named)
+        || most(&partition.founders, &|it| is_named(it) || is_from_before(it));
+    !most(&partition.founders, &is_from_before) && (!is_given_up || replicas.iter().any(may_return))
+}
+
+/// The replicas that may have entries which no partition carries on with.
+fn left_out(
+    catalog: &Catalog,
+    all: &[Holdings],
+    holders: &Holders,
+) -> BTreeSet<(NodeId, PartitionId)> {
+    let known = BTreeSet::from_iter(catalog.partitions().map(|it| it.id));
+    let is_covered = |node: &Holdings, id: &PartitionId, own: &Holding| match holders.get(id) {
+        Some(holders) => own.log.can_follow(&holders[0].1.log) && own.end() <= holders[0].1.end(),
+        // It has expired, or been dropped.
+        None => {
+            !known.contains(id) && id.0 <= catalog.last_id && node.catalog.epoch == catalog.epoch
+        }
+    };
+    let replicas = all.iter().flat_map(|node| node.replicas.iter().map(move |it| (node, it)));
+    let left_out =
+        replicas.filter(|(node, (id, it))| it.has_entries() && !is_covered(node, id, it));
+    left_out.map(|(node, (id, _))| (node.member.node, *id)).collect()
 }
 
 /// Places a partition on the nodes that take part, and says what each starts from.
@@ -147,7 +265,8 @@ fn refound(
     let member = |node| all.iter().map(|it| it.member).find(|member| member.node == node);
     let placed = |node| partition.replicas.iter().find(|replica| replica.member.node == node);
     let last = holders.first().map(|(_, it)| it.log.last()).unwrap_or_default();
-    let longest = holders.iter().filter(|(_, it)| it.log.last() == last && it.is_whole);
+    let longest =
+        holders.iter().filter(|(_, it)| it.log.last() == last && it.fitness == Fitness::Whole);
     let source = longest.clone().find(|(node, _)| placed(*node).is_some()).or(holders.first());
 
     let (old, others): (Vec<_>, Vec<_>) =

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Applicant, Catalog};
 use trefoil_log::{Log, Outline};
-use trefoil_model::{LogIndex, MemberId, PartitionId, Result, Stamp, Term};
+use trefoil_model::{Column, LogIndex, MemberId, PartitionId, Result, Stamp, Term};
 
 use super::Parts;
 use crate::catalog::voter::State;
-use crate::replica::holding::{Stored, stamp_of};
+use crate::replica::holding::{Fitness, Stored};
 use crate::threads::blocking;
 
 /// All that a node could contribute to a recovery.
@@ -36,8 +36,9 @@ pub(super) struct Holdings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Holding {
     pub log: Outline,
-    /// Whether its store is undamaged and reaches its log, so that the others could copy it.
-    pub is_whole: bool,
+    pub fitness: Fitness,
+    /// The value columns that its store and its log have, some perhaps without names.
+    pub values: Vec<Column>,
 }
 
 pub(super) async fn take(parts: &Parts, ticket: u64) -> Result<Holdings> {
@@ -89,28 +90,17 @@ impl Holdings {
         Ok(())
     }
 
-    /// A replica has no `store` here if the node's copy of the catalog does not name it.
-    fn add_replica(&mut self, log: &Log, id: PartitionId, store: Option<Stored>) -> Result<()> {
+    fn add_replica(&mut self, log: &Log, id: PartitionId, mut store: Stored) -> Result<()> {
         let Some(mut outline) = log.outline(id)? else { return Ok(()) };
-        let (base, last) = (outline.base.index, outline.last().index);
-        let is_whole = match store {
-            Some(Stored { applied, committed, stamp, is_sound }) => {
-                outline.committed = outline.committed.max(committed).max(applied);
-                self.ceiling = self.ceiling.max(stamp);
-                is_sound && applied >= base
-            }
-            None => {
-                outline.committed = last;
-                base == LogIndex::default()
-            }
-        };
-        for index in (base.0 + 1..=last.0).rev().map(LogIndex) {
-            if let Some(stamp) = stamp_of(&log.saved_entry(id, index)?) {
-                self.ceiling = self.ceiling.max(stamp);
-                break;
-            }
+        let last = outline.last().index;
+        let applied = store.committed.unwrap_or(last).max(store.reach.position.index);
+        outline.committed = outline.committed.max(applied);
+        for index in (store.meet_log(outline.base.index).0..=last.0).map(LogIndex) {
+            store.foresee(&log.saved_entry(id, index)?);
         }
-        self.replicas.insert(id, Holding { log: outline, is_whole });
+        let Stored { reach, fitness, .. } = store;
+        self.ceiling = self.ceiling.max(reach.last_write.unwrap_or_default());
+        self.replicas.insert(id, Holding { log: outline, fitness, values: reach.values });
         Ok(())
     }
 }

@@ -4,9 +4,10 @@
 //! majority of every group without it, and it catches up, or else starts afresh because the cluster is
 //! in a later epoch. Or enough nodes answer, and it has them recover.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -17,6 +18,10 @@ use super::party::Party;
 use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Recovery, Stage, Suspension};
 use crate::discovery::{Introduction, least_pause, superseded_by};
 use crate::report::Report;
+use crate::threads::blocking;
+
+/// A survey reads every log, so one that led to no plan is not made again at once.
+const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 
 /// What a node has learnt while looking for the others.
 pub(super) struct Search {
@@ -25,11 +30,16 @@ pub(super) struct Search {
     /// Whether the node that this disk is a copy of is still running. The cluster around that one is
     /// then left alone, and only the join list says where to look.
     has_original: bool,
+    /// Whether a restored node knows that it is meant for the cluster which its catalog describes.
+    ///
+    /// Until then it may be part of a rehearsal beside that cluster. So it calls only on its join list and
+    /// on other suspended nodes, and takes a running node into account only if the list names it.
+    pub is_at_home: bool,
 }
 
 impl Search {
     pub fn new(catalog: Arc<Catalog>) -> Self {
-        Self { catalog, has_original: false }
+        Self { catalog, has_original: false, is_at_home: false }
     }
 }
 
@@ -78,50 +88,98 @@ impl Recovery {
                 return self.clone().accept(plan).await.map(|()| None);
             }
         }
-        if party.can_spare(self.parts.discovery.peers.me.node, &search.catalog, |_, _| true) {
-            match later().next() {
-                Some(successor) => return Ok(Some(superseded_by(successor))),
-                None if !own.is_surveyed
-                    && self.others_can_elect(&party, &search.catalog).await =>
-                {
-                    return self.resume().await.map(|()| None);
-                }
-                None => {}
-            }
+        let successor = later().next();
+        if (successor.is_some() || !own.is_surveyed) && self.is_spare(&party, &search.catalog).await
+        {
+            return match successor {
+                Some(successor) => Ok(Some(superseded_by(successor))),
+                None => self.resume().await.map(|()| None),
+            };
         }
 
-        party.check_is_enough_for(&search.catalog)?;
+        party.check_is_enough_for(&search.catalog).map_err(|error| self.explain(error, search))?;
         let since = *complete_since.insert(was_complete_since.unwrap_or_else(Instant::now));
-        if party.nodes.iter().all(|node| node.is_suspended) || since.elapsed() > ELECTION_PATIENCE {
-            self.carry_out(party, &search.catalog).await?;
+        let is_due =
+            party.nodes.iter().all(|node| node.is_suspended) || since.elapsed() > ELECTION_PATIENCE;
+        if is_due && let Err(obstacle) = self.carry_out(party, &search.catalog).await {
+            tokio::time::sleep(SURVEY_PAUSE).await;
+            return Err(obstacle);
         }
         Ok(None)
     }
 
     /// Whether each of this node's groups can elect a leader without it. A running node may not be enough: after a
     /// reboot it waits to hear from this one, which cannot answer for a group that its copy is too old to know.
-    async fn others_can_elect(&self, party: &Party, catalog: &Catalog) -> bool {
+    async fn is_spare(&self, party: &Party, catalog: &Catalog) -> bool {
+        if !party.has_leader() {
+            return false;
+        }
         let report = async |node: &Introduction| {
             Some((node.member.node, self.ask(node, &Report).await.ok()?.memberships))
         };
         let reports: HashMap<_, _> =
             join_all(party.nodes.iter().map(report)).await.into_iter().flatten().collect();
         party.can_spare(self.parts.discovery.peers.me.node, catalog, |node, group| {
-            let member = reports.get(&node).and_then(|report| report.groups.get(&group));
-            member.is_some_and(|member| member.doubt.is_none())
+            reports.get(&node)?.groups.get(&group)
         })
+    }
+
+    /// Whether this is a restored node that keeps to its join list.
+    pub(super) fn is_confined(&self, search: &Search) -> bool {
+        matches!(*self.stage.borrow(), Stage::Suspended(own) if own.is_restored)
+            && !search.is_at_home
+    }
+
+    /// Adds to the advice about a missing node, if that may only not have been looked for.
+    pub(super) fn explain(&self, mut error: Error, search: &Search) -> Error {
+        if self.is_confined(search) {
+            let advice = error.hint.take().unwrap_or_default();
+            let more = "A restored node calls on a running one only if its join list leads there.";
+            return error.with_hint(format!("{advice} {more}"));
+        }
+        error
+    }
+
+    /// Whether this node is where its catalog has it, and its join list names only nodes of that catalog.
+    async fn is_in_place(&self) -> bool {
+        let (catalog, discovery) = (self.parts.client.copy.get(), &self.parts.discovery);
+        let own = catalog.nodes.get(&discovery.peers.me.node);
+        if own.is_none_or(|own| own.addresses.peer != self.parts.applicant.addresses.peer) {
+            return false;
+        }
+        let listed =
+            BTreeSet::from_iter(catalog.nodes.values().map(|it| it.addresses.peer.clone()));
+        let aliases = Vec::from_iter(discovery.seeds().filter(|seed| !listed.contains(seed)));
+        let resolve = |name: &String| name.to_socket_addrs().into_iter().flatten();
+        aliases.is_empty()
+            || blocking(move || {
+                let listed: BTreeSet<SocketAddr> = listed.iter().flat_map(resolve).collect();
+                aliases.iter().all(|alias| resolve(alias).any(|it| listed.contains(&it)))
+            })
+            .await
     }
 
     /// Finds the nodes that could take part in a recovery, and the latest catalog among them.
     pub(super) async fn gather(&self, search: &mut Search) -> Result<Party> {
         let discovery = &self.parts.discovery;
+        if self.is_confined(search) {
+            search.is_at_home = self.is_in_place().await;
+        }
+        let is_confined = self.is_confined(search);
         let listed = search.catalog.nodes.values().map(|entry| entry.addresses.peer.clone());
-        let mut addresses: Vec<String> = listed.filter(|_| !search.has_original).collect();
+        let mut addresses = Vec::from_iter(listed.filter(|_| !search.has_original && !is_confined));
         addresses.extend(discovery.seeds().chain(discovery.take_hints(|_| true)));
-        let answers = discovery.ask(addresses.into_iter()).map(|(_, answer)| answer);
-        let mut answers: Vec<Introduction> = answers.collect().await;
+        let answers: Vec<_> = discovery.ask(addresses.into_iter()).collect().await;
 
         let me = discovery.introduction();
+        let is_surveyed = matches!(*self.stage.borrow(), Stage::Suspended(own) if own.is_surveyed);
+        let counts = |(address, other): &(String, Introduction)| {
+            let may_have_plan = is_surveyed && other.epoch.follows(&me.epoch);
+            let is_seed = || discovery.seeds().any(|seed| seed == *address);
+            (!is_confined || other.is_suspended || may_have_plan || is_seed())
+                && !discovery.stays_apart_from(&other.epoch)
+        };
+        let mut answers = Vec::from_iter(answers.into_iter().filter(counts).map(|(_, it)| it));
         let is_me = |other: &Introduction| other.member.node == me.member.node;
         let original = answers.iter().find(|other| is_me(other) && !other.is_suspended);
         if let Some(Introduction { address, epoch, .. }) = original.cloned() {
@@ -137,6 +195,7 @@ impl Recovery {
         if (&foremost.epoch, foremost.version) != (&search.catalog.epoch, search.catalog.version) {
             search.catalog = self.ask(foremost, &FetchCatalog).await?;
         }
+        search.is_at_home |= party.nodes.iter().any(|node| !node.is_suspended);
         Ok(party)
     }
 }

@@ -36,7 +36,7 @@ use crate::vital::Vitals;
 
 const HOLDS: &str = "backups";
 /// In a replica's folder: the files that have been fetched, and those that are being fetched.
-const STAGED: &str = "from-backup";
+pub(super) const STAGED: &str = "from-backup";
 const ARRIVING: &str = "from-backup.part";
 const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(600);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);

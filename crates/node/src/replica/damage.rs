@@ -29,7 +29,7 @@ const REPAIR_PATIENCE: Duration = Duration::from_secs(5);
 pub(super) struct Finding {
     error: Error,
     /// Whether the store has been replaced since, or is trusted again for another reason.
-    is_mended: bool,
+    pub(super) is_mended: bool,
     is_reported: bool,
 }
 

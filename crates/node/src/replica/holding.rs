@@ -1,39 +1,119 @@
 //! What a node's stores hold, for a [forced recovery](crate::recovery).
 
 use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use trefoil_log::Entry;
-use trefoil_model::{LogIndex, PartitionId, Result, Stamp};
+use trefoil_model::{Column, LogIndex, PartitionId, Result};
+use trefoil_store::{Owner, Reach};
 
+use super::backup::STAGED;
+use super::damage::Finding;
 use super::host::Host;
 use super::{Command, Replica};
+use crate::threads::blocking;
 
-/// How far a running replica has got.
-#[derive(Clone, Copy)]
-pub(crate) struct Stored {
-    pub applied: LogIndex,
-    /// It will go on applying up to here.
-    pub committed: LogIndex,
-    /// The stamp of the last write that it has applied.
-    pub stamp: Stamp,
-    pub is_sound: bool,
+/// Whether a group could carry on from a replica, from the worst to the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Fitness {
+    /// Its log needs rows that only a peer could give it. Alone, it would take writes and never answer.
+    Hollow,
+    /// Some of its files are damaged, and may yet be salvaged.
+    Damaged,
+    Whole,
 }
 
-/// The stamp of a log's entry, if it is a write.
-pub(crate) fn stamp_of(entry: &Entry) -> Option<Stamp> {
-    match postcard::from_bytes(&entry.data).ok()? {
-        Command::Write { stamp, .. } => Some(stamp),
-        _ => None,
+/// A replica's store, as it will be once it has applied the entries that it has been shown.
+pub(crate) struct Stored {
+    pub reach: Reach,
+    /// If it runs, it will go on applying up to here.
+    pub committed: Option<LogIndex>,
+    pub fitness: Fitness,
+    /// Whether it has fetched the files of a backup.
+    has_staged: bool,
+}
+
+impl Stored {
+    fn new(dir: &Path, is_sound: bool, reach: impl FnOnce() -> Result<Reach>) -> Self {
+        // These files go only once the store has taken them in, so they are looked for first.
+        let has_staged = dir.join(STAGED).try_exists().unwrap_or(true);
+        let (is_sound, reach) = reach().map_or((false, Reach::default()), |it| (is_sound, it));
+        let fitness = match (is_sound, reach.last_write) {
+            (true, _) => Fitness::Whole,
+            (false, Some(_)) => Fitness::Damaged,
+            (false, None) => Fitness::Hollow,
+        };
+        Self { reach, committed: None, fitness, has_staged }
+    }
+
+    /// Notes that its log begins after `base`, and returns the first entry that it has yet to be shown.
+    pub fn meet_log(&mut self, base: LogIndex) -> LogIndex {
+        if self.reach.position.index < base {
+            self.fitness = Fitness::Hollow;
+        }
+        LogIndex(self.reach.position.index.max(base).0 + 1)
+    }
+
+    /// There is no arm for "the rest", so that whoever adds a kind of entry must decide.
+    pub fn foresee(&mut self, entry: &Entry) {
+        let Ok(command) = postcard::from_bytes(&entry.data) else { return };
+        let stamp = match command {
+            Command::Verify => return,
+            Command::Write { id: _, stamp, rows } => {
+                let values = rows.decode().map(|rows| rows.values).unwrap_or_default();
+                let added = values.iter().skip(self.reach.values.len());
+                self.reach.values.extend(added.map_while(|it| Column::unnamed(it.data_type())));
+                stamp
+            }
+            Command::Delete { stamp, delete: _ } => stamp,
+            Command::Install { stamp, content: _ } => {
+                if self.reach.last_write.is_none() && !self.has_staged {
+                    self.fitness = Fitness::Hollow;
+                }
+                stamp
+            }
+        };
+        self.reach.last_write = self.reach.last_write.max(Some(stamp));
     }
 }
 
 impl Host {
-    /// Every replica that has a folder here, with its state if it runs. Waits for those that should.
-    pub async fn stores(&self) -> Result<BTreeMap<PartitionId, Option<Stored>>> {
+    /// Every replica that has a folder here, whether or not it runs. Waits for those that should.
+    pub async fn stores(self: &Arc<Self>) -> Result<BTreeMap<PartitionId, Stored>> {
         self.until_all_started().await;
-        let folders = self.workshop.disk.stored_partitions()?.into_iter().map(|id| (id, None));
-        let running = self.running().into_iter().map(|it| (it.id, Some(it.stored())));
-        Ok(folders.chain(running).collect())
+        let host = self.clone();
+        blocking(move || {
+            let mut stores =
+                BTreeMap::from_iter(host.running().iter().map(|it| (it.id, it.stored())));
+            // The node's copy of the catalog may have moved a replica away that is still here.
+            for id in host.workshop.disk.stored_partitions()? {
+                let dir = host.workshop.disk.replicas().join(id.to_string());
+                let owner = Owner { cluster: host.workshop.peers.cluster.0, partition: id };
+                let is_sound = || Finding::load(&dir).is_none_or(|finding| finding.is_mended);
+                stores
+                    .entry(id)
+                    .or_insert_with(|| Stored::new(&dir, is_sound(), || Reach::read(&dir, owner)));
+            }
+            Ok(stores)
+        })
+        .await
+    }
+
+    /// The fitness of a replica whose log is not suspended. Blocks.
+    pub fn fitness(&self, partition: PartitionId) -> Fitness {
+        let Ok(replica) = self.member_of(partition) else { return Fitness::Hollow };
+        let status = replica.group.status().borrow().clone();
+        let mut stored = replica.stored();
+        let next = stored.meet_log(LogIndex(status.first_index.0.saturating_sub(1)));
+        for index in (next.0..=status.last.index.0).map(LogIndex) {
+            if stored.reach.last_write.is_some() {
+                break;
+            }
+            self.log.saved_entry(partition, index).iter().for_each(|entry| stored.foresee(entry));
+        }
+        stored.fitness
     }
 
     /// What a replica has applied, whether or not it may answer queries.
@@ -45,12 +125,7 @@ impl Host {
 
 impl Replica {
     fn stored(&self) -> Stored {
-        let view = self.store.view();
-        Stored {
-            applied: view.position().index,
-            committed: self.group.status().borrow().committed,
-            stamp: view.last_write(),
-            is_sound: !self.is_condemned(),
-        }
+        let stored = Stored::new(self.store.dir(), !self.is_condemned(), || Ok(self.store.reach()));
+        Stored { committed: Some(self.group.status().borrow().committed), ..stored }
     }
 }

@@ -137,7 +137,7 @@ struct Posting {
 
 pub(crate) struct Host {
     pub workshop: Workshop,
-    log: Arc<Log>,
+    pub(super) log: Arc<Log>,
     catalog: Arc<CatalogClient>,
     vitals: Vitals,
     slots: watch::Sender<HashMap<PartitionId, Slot>>,

@@ -12,6 +12,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
+use trefoil_catalog::Epoch;
 use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
 
 /// How often each kind of thing happened, to show that a run tested something.
@@ -58,8 +59,8 @@ impl Write {
 struct History {
     writes: Vec<Write>,
     answers: Vec<Answer>,
-    /// Each fresh stamp, and when it was given.
-    stamps: Vec<(Stamp, Instant)>,
+    /// Each fresh stamp, and when and in which epoch it was given.
+    stamps: Vec<(Stamp, Instant, Epoch)>,
     tally: Tally,
 }
 
@@ -96,20 +97,25 @@ impl Checker {
         outcome.ok()
     }
 
-    pub fn stamped(&self, asked: Instant, stamp: Stamp) {
+    /// Separate recoveries from the same copies give two clusters, whose stamps differ and have no order.
+    pub fn stamped(&self, asked: Instant, stamp: Stamp, epoch: &Epoch) {
         let stamps = &mut self.0.lock().stamps;
-        for &(other, given) in &*stamps {
+        for &(other, given, ref then) in &*stamps {
             assert!(other != stamp, "a stamp was issued twice: {stamp}");
-            assert!(other < stamp || asked < given, "stamps went back: {stamp} after {other}");
+            let is_separate = then != epoch && !epoch.follows(then) && !then.follows(epoch);
+            assert!(
+                other < stamp || asked < given || is_separate,
+                "stamps went back: {stamp} after {other}"
+            );
         }
-        stamps.push((stamp, Instant::now()));
+        stamps.push((stamp, Instant::now(), epoch.clone()));
     }
 
     /// A stamp that has been given out, and often the last.
     pub fn any_stamp(&self) -> Option<Stamp> {
         let stamps = &self.0.lock().stamps;
         let chosen = if rand::random() { stamps.last() } else { stamps.choose(&mut rand::rng()) };
-        chosen.map(|&(stamp, _)| stamp)
+        chosen.map(|&(stamp, ..)| stamp)
     }
 
     pub fn stamps_read(&self, cell: Cell) -> BTreeSet<Stamp> {

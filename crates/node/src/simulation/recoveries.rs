@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_catalog::{Catalog, Epoch, Partition, REPLICAS};
 use trefoil_log::SimulatedDisk;
-use trefoil_model::{Error, ErrorKind, NodeId, Stamp};
+use trefoil_model::{Deletion, Error, ErrorKind, NodeId, PartitionId, Stamp};
 use trefoil_query::Cluster;
 
 use super::checker::{Answer, Cell};
@@ -39,8 +39,7 @@ use crate::disk::Disk;
 
 /// Set in a process whose seed is to be such a story.
 const WANTED: &str = "TREFOIL_SIMULATED_RECOVERIES";
-/// Fewer than for the storms, since a story is several times as long.
-const SEEDS: std::ops::Range<u64> = 0..30;
+const SEEDS: std::ops::Range<u64> = 0..60;
 /// A few more stories are aimed at a recovery within an epoch. By chance it comes once in 30 stories or so,
 /// and any change of timing could leave the others without one.
 const AIMED: &str = "aimed";
@@ -340,16 +339,28 @@ impl Story {
     /// Ends when every machine that is present has taken a write to every partition.
     async fn recover(&'static self, absent: &[NodeId]) {
         let present = Vec::from_iter(self.present(absent));
+        let give_up = async |emptied: Vec<PartitionId>| {
+            let lost = absent.to_vec();
+            let recover = |node: Arc<RunningNode>| async move {
+                let done = node.cluster.recover(&lost, &emptied).await;
+                Some(done.inspect_err(|error| tracing::info!("recover: {error}")))
+            };
+            self.clients.on(any(&present).id, recover).await
+        };
+        // The operator gives up the partitions that a refusal names. What they were owed is still checked.
+        let answer = async |refusal: Error| {
+            let (_, ids) = refusal.hint.as_deref()?.split_once("--lost-partitions ")?;
+            let ids = ids.trim_end_matches(['`', '.']).split(',');
+            self.world.checker.count("partitions given up by name", 1);
+            give_up(ids.map(|id| PartitionId(id.parse().unwrap())).collect()).await?.ok().map(drop)
+        };
         let operator = async {
-            let name_the_lost = || {
-                let lost = absent.to_vec();
-                self.clients.on(any(&present).id, |node| async move {
-                    let done = node.cluster.recover(&lost).await;
-                    done.inspect_err(|error| tracing::info!("recover: {error}")).ok()
-                })
+            let name_the_lost = async || match give_up(Vec::new()).await? {
+                Ok(_) => Some(()),
+                Err(refusal) => answer(refusal).await,
             };
             if !absent.is_empty() {
-                self.until("`recover --lost`", async || name_the_lost().await.map(drop)).await;
+                self.until("`recover --lost`", name_the_lost).await;
             }
         };
         let crashes = async {
@@ -365,7 +376,14 @@ impl Story {
         tokio::join!(operator, crashes);
         for _ in 0..2 {
             for machine in &present {
-                self.until("a stamp", || self.catalog_on(machine)).await;
+                let stamp = |node: Arc<RunningNode>| async move {
+                    Some(node.cluster.snapshot(None).await.err())
+                };
+                let has_stamp = async || match self.clients.on(machine.id, stamp).await? {
+                    None => Some(()),
+                    Some(refusal) => answer(refusal).await.and(None),
+                };
+                self.until("a stamp", has_stamp).await;
             }
             self.until("a write to every partition", || self.clients.write_everywhere()).await;
         }
@@ -417,6 +435,20 @@ impl Story {
             let refusal = self.clients.on(machine.id, read).await.map(|error| error.kind);
             let too_old = Some(ErrorKind::SnapshotTooOld);
             assert_eq!(refusal, too_old, "a snapshot from before a recovery: {pin:?}");
+        }
+        if let Some(pin) = pin {
+            let delete = |node: Arc<RunningNode>| async move {
+                let catalog = node.cluster.catalog();
+                let (partition, counted) =
+                    (catalog.partitions().next()?, (pin, Default::default()));
+                let logged =
+                    node.cluster.writer.log_delete(partition, Deletion::of_nothing(), counted);
+                Some(logged.await.is_ok())
+            };
+            let asked = self.present(absent).next().expect("some machine is present");
+            let is_logged = self.clients.on(asked.id, delete).await == Some(true);
+            let is_from_before = pin <= self.latest_catalog_without(absent).recovered;
+            assert!(!(is_logged && is_from_before), "a count from before a recovery was deleted");
         }
         Baseline { receipts, first_write: checker.next_write(), stamp }
     }

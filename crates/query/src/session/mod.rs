@@ -430,9 +430,10 @@ impl Session {
                 self.define(self.remove_node(*node), None).await?;
                 Outcome::Done("REMOVE NODE")
             }
-            Command::Recover { lost } => {
+            Command::Recover { lost, emptied } => {
                 self.check_writable()?;
-                Outcome::Rows(recovered(&engine.cluster().recover(lost).await?))
+                self.check_may_recover().await?;
+                Outcome::Rows(recovered(&engine.cluster().recover(lost, emptied).await?))
             }
             Command::Delete(delete) => self.delete(delete, coerce(parameters, types)?).await?,
             Command::Backup(request) => Outcome::Rows(self.run_backup(request).await?),

@@ -4,7 +4,7 @@
 //! node's copy of the catalog each time, so a `REVOKE` or a `DROP USER` reaches open connections.
 
 use trefoil_catalog::Catalog;
-use trefoil_model::{Client, ErrorKind, Result, Role};
+use trefoil_model::{Client, ErrorKind, FIRST_USER, Result, Role};
 
 use super::Session;
 use super::sql::{Command, Statement};
@@ -84,6 +84,21 @@ impl Session {
     pub fn check_fetch(&self) -> Result<()> {
         self.check_not_aborted()?;
         self.require(Access::Read, || "fetch from a cursor".into())
+    }
+
+    /// A node without a majority cannot know who has been dropped meanwhile, and a recovery would make its
+    /// own list of users the cluster's. So there it is left to the one user who is an admin for ever.
+    pub(super) async fn check_may_recover(&self) -> Result<()> {
+        if self.client.user != FIRST_USER && self.engine.cluster().snapshot(None).await.is_err() {
+            let refusal = ErrorKind::Forbidden
+                .error(format!(
+                    "permission denied: without the catalog's majority, only user \"{FIRST_USER}\" may recover"
+                ))
+                .with_hint(format!("Log in as {FIRST_USER}."));
+            self.engine.audit().denied(&self.client, "RECOVER", &refusal);
+            return Err(refusal);
+        }
+        self.require(Access::Rescue, || "RECOVER".into())
     }
 
     /// Fails unless the user may run this statement now.

@@ -254,7 +254,7 @@ impl Cluster for Node {
         Err(ErrorKind::Unsupported.error("these nodes keep their replicas"))
     }
 
-    async fn recover(&self, _: &[NodeId]) -> Result<Vec<String>> {
+    async fn recover(&self, _: &[NodeId], _: &[PartitionId]) -> Result<Vec<String>> {
         Err(ErrorKind::Unsupported.error("these nodes have no logs"))
     }
 

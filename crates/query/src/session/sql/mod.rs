@@ -94,6 +94,7 @@ pub(super) enum Command {
     RemoveNode(NodeId),
     Recover {
         lost: Vec<NodeId>,
+        emptied: Vec<trefoil_model::PartitionId>,
     },
     Users(users::UserStatement),
     AcceptClocks,
@@ -246,6 +247,21 @@ fn node(lexer: &mut Lexer) -> Result<NodeId> {
     lexer.value()?.parse().map(NodeId).map_err(|_| start.expected("a node's number"))
 }
 
+/// What follows `RECOVER WITHOUT`: nodes, partitions or both.
+fn recover(lexer: &mut Lexer) -> Result<Command> {
+    let partition = |lexer: &mut Lexer| {
+        let start = *lexer;
+        let id = lexer.value()?.parse().map(trefoil_model::PartitionId);
+        id.map_err(|_| start.expected("a partition's number"))
+    };
+    let lost = if lexer.keywords("node") { lexer.list(node)? } else { Vec::new() };
+    let emptied = if lexer.keywords("partition") { lexer.list(partition)? } else { Vec::new() };
+    if lost.is_empty() && emptied.is_empty() {
+        return Err(lexer.expected("NODE or PARTITION"));
+    }
+    Ok(Command::Recover { lost, emptied })
+}
+
 fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
     let lexer = &mut Lexer::new(sql);
     let Token::Word(verb) = lexer.next()? else {
@@ -328,7 +344,7 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "undrain" if lexer.keywords("node") => {
             Command::Drain { node: node(lexer)?, draining: false }
         }
-        "recover" if lexer.keywords("without node") => Command::Recover { lost: lexer.list(node)? },
+        "recover" if lexer.keywords("without") => recover(lexer)?,
         _ => return allowance.parse(sql).map(Command::Query),
     };
     lexer.expect_end()?;

@@ -1,0 +1,18 @@
+# A restore came back without rows that its copies held
+
+**How it showed.** A node that was drained in the latest catalog, and started a few seconds late, was written off with the only
+copy of some rows. A partition that had moved between two copies began empty, in a cluster that called itself healthy. Seeds 735,
+1127, 1476 and 2203 of the simulation failed.
+
+**Cause.** A recovery waited only for the nodes that held something in the latest catalog, though each copy is from its own time.
+The logs of seeds 1476 and 2203 show a present node being written off in this way. A replica that its own node's catalog had just
+moved away was not opened, and counted as incomplete. And a partition without a holder began empty with only a line in a log.
+
+**Fix.** A recovery waits for every node that has been neither removed nor named. The survey reads the manifest of a replica that
+does not run. A partition without a whole replica begins empty only if most of its nodes were named, if most of its founders'
+copies are from before its first entry, or if it is named in `--lost-partitions`.
+
+**Tests.** `test_a_restore_waits_for_a_node_that_was_drained_when_the_others_were_copied`,
+`test_a_partition_that_no_copy_holds_begins_empty_only_when_it_is_named`, and the simulation, which has sixty seeds again.
+
+**Cost.** A drained node that is stopped and has not been removed must be named. A restore may wait for one more command.

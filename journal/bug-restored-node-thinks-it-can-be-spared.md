@@ -1,0 +1,14 @@
+# Restored nodes took themselves for spare during a move
+
+**How it showed.** In seeds 626 and 1222 of the simulation, two nodes were restored while a replica moved. One or both went on
+without a recovery, and a partition never had a majority again.
+
+**Cause.** A node counted the running nodes among the catalog's replicas. During a move the group's real voters still include the
+one that is leaving. Before giving way to a later epoch it did not ask the members at all.
+
+**Fix.** It needs a running majority of the catalog's replicas, and of every set of voters that a running member reports, in each
+group where it has any place.
+
+**Tests.** `a_restored_node_is_spare_only_if_the_real_voters_have_a_majority_without_it`.
+
+**Cost.** Restoring one node during a move may lead to a new epoch that was not needed.

@@ -1,0 +1,312 @@
+"""A recovery gives up only what its operator has named, deletes no only copy, and touches no other cluster."""
+
+import json
+import os
+import shutil
+import signal
+
+import psycopg
+import pytest
+
+from harness import eventually, faketime, readings, trefoil, wait_until
+from test_recovery import (
+    assert_everywhere,
+    assert_pin_is_refused,
+    assert_refused,
+    back_up,
+    day,
+    recover,
+    restore,
+    restore_all,
+    start_with_rows,
+    trust,
+    until_whole,
+    voters_first,
+    write,
+)
+
+
+def start_with_one_partition(up, nodes, **options):
+    """Returns the cluster, its rows and the nodes that hold them."""
+    cluster = up(nodes=nodes, **options)
+    cluster.sql(readings.create(shards=1))
+    rows = write(cluster, day(0))
+    until_whole(cluster)
+    return cluster, rows, [cluster.node(replica.node) for replica in cluster.replicas()]
+
+
+def problems(node, kind):
+    return [row.message for row in node.sql("SELECT * FROM system.problems") if row.kind == kind]
+
+
+def until_listening(node):
+    eventually(lambda: node.connect().close())
+
+
+def start_copy(copy, data, seeds):
+    """Trusts a disk and starts it, from a config file that has nothing of its original's."""
+    copy.dir.mkdir(exist_ok=True)
+    shutil.move(data, copy.data)
+    (copy.dir / "config.toml").write_text(f'data_dir = "{copy.data}"\n')
+    trust(copy)
+    join = ["--join", ",".join(f"127.0.0.1:{port}" for port in seeds)] if seeds else []
+    copy.start(
+        *("--data-dir", copy.data, "--base-port", copy.port, "--pid-file", copy.dir / "pid"),
+        *("--threads", 4, "--keep-free", 0, *join),
+    )
+
+
+@pytest.mark.parametrize("absence", ["down", "removed", "its machine is used"])
+def test_a_rehearsal_leaves_the_running_cluster_alone_also_where_an_original_is_absent(up, unstarted, absence):
+    original, rows = start_with_rows(up, 4)
+    until_whole(original)
+    for node in original.nodes:
+        back_up(node)
+    away = original.node(4)
+    if absence != "down":
+        trefoil("drain", 4, "--url", original.url)
+    away.kill(signal.SIGTERM)
+    if absence == "removed":
+        trefoil("remove", 4, "--url", original.url)
+    later = write(original, day(1))
+
+    rehearsal = unstarted(4)
+    if absence == "its machine is used":
+        rehearsal.node(4).port, rehearsal.node(4).peer_port = away.port, away.peer_port
+    seeds = [copy.peer_port for copy in rehearsal.nodes]
+    for node, copy in reversed(list(zip(original.nodes, rehearsal.nodes))):
+        start_copy(copy, node.dir / "copy", seeds)
+        if node.number > 1:
+            assert_refused(copy, "node 1 does not answer")
+
+    assert_everywhere(rehearsal, rows + write(rehearsal, day(2)))
+    if absence == "its machine is used":
+        wait_until(lambda: problems(original, "recovered_apart"), "the running cluster has met the copy")
+    later += write(original, day(3))
+    for node in original.nodes[:3]:
+        assert eventually(lambda: readings.read(node)) == sorted(rows + later)
+    assert original.value("SELECT max(incarnation) FROM system.nodes") == 0
+
+
+def test_a_node_that_is_recovered_while_cut_off_takes_neither_rows_nor_users_from_the_majority(cluster):
+    cluster.sql(readings.create())
+    cluster.sql("CREATE USER eve PASSWORD 'secret' IN ROLE admin")
+    rows = write(cluster, day(0))
+    until_whole(cluster)
+    first, second, alone = cluster.nodes
+    wait_until(lambda: b"eve" in (alone.data / "catalog").read_bytes(), "node 3 has saved the user")
+    alone.kill()
+    eventually(lambda: first.sql("DROP USER IF EXISTS eve"))
+    rows += write(first, day(0, second=1))
+
+    with first.paused(), second.paused():
+        alone.start()
+        with eventually(lambda: alone.connect(user="eve", password="secret")) as connection:
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute("RECOVER WITHOUT NODE 1, 2")
+        recover(alone, first, second)
+
+    for node in (first, second):
+        wait_until(lambda: (node.data / "apart").exists(), f"{node} has met node 3")
+    assert problems(first, "recovered_apart")
+    cluster.kill([first, second])
+    for node in (first, second):
+        node.start()
+    assert eventually(lambda: readings.read(first)) == sorted(rows)
+
+    alone.kill()
+    shutil.rmtree(alone.data)
+    alone.start()
+    assert_everywhere(cluster, rows)
+
+
+@pytest.mark.parametrize("nodes", [3, 5])
+def test_a_disk_that_is_only_unmounted_is_not_given_up_unless_it_is_named(up, nodes):
+    cluster, rows, (behind, lost, unmounted) = start_with_one_partition(up, nodes)
+    behind.kill()
+    rows += write(lost, day(0, second=1))
+    cluster.kill([lost, unmounted])
+    unmounted.data.rename(unmounted.dir / "volume")
+    behind.start()
+    unmounted.start()
+    until_listening(behind)
+    if nodes == 5:
+        eventually(lambda: unmounted.value("SELECT trefoil_snapshot()"))
+
+    def is_refused():
+        done = recover(behind, lost, check=False)
+        assert done.returncode != 0, done.stdout
+        return "empty disk" in done.stderr
+
+    wait_until(is_refused, "the empty disk is given as the reason")
+    unmounted.kill()
+    shutil.rmtree(unmounted.data)
+    (unmounted.dir / "volume").rename(unmounted.data)
+    unmounted.start()
+    assert eventually(lambda: readings.read(behind)) == sorted(rows)
+
+
+@pytest.mark.parametrize("nodes", [3, 5])
+def test_a_disk_that_was_named_as_lost_is_kept_and_its_rows_can_be_read(up, unstarted, nodes):
+    cluster, rows, (survivor, *lost) = start_with_one_partition(up, nodes)
+    survivor.kill()
+    late = write(lost[0], day(0, second=1))
+    cluster.kill(lost)
+    survivor.start()
+    until_listening(survivor)
+    recover(survivor, *lost)
+    for node in lost:
+        node.start()
+    assert_everywhere(cluster, rows)
+
+    [kept] = lost[0].data.glob("former-*")
+    wait_until(lambda: len(problems(survivor, "kept_disk")) == 2, "both folders are named")
+    status = json.loads(trefoil("status", "--json", "--url", survivor.url).stdout)
+    assert any(str(kept) in warning for warning in status["warnings"])
+
+    [rescue] = unstarted(1).nodes
+    start_copy(rescue, kept, [])
+    until_listening(rescue)
+    recover(rescue, *(node for node in cluster.nodes if node is not lost[0]))
+    assert eventually(lambda: readings.read(rescue)) == sorted(rows + late)
+
+    shutil.rmtree(next(lost[1].data.glob("former-*")))
+    wait_until(lambda: not problems(survivor, "kept_disk"), "the warnings have gone")
+    assert_everywhere(cluster, rows)
+
+
+def test_a_restore_waits_for_a_node_that_was_drained_when_the_others_were_copied(up):
+    cluster, _ = start_with_rows(up, 4)
+    *early, drained = cluster.nodes
+    trefoil("drain", drained.number, "--url", cluster.url)
+    for node in early:
+        back_up(node)
+    eventually(lambda: cluster.sql(f"UNDRAIN NODE {drained.number}"))
+    back_up(drained)
+
+    restore_all(cluster, early)
+    assert_refused(early[0], f"node {drained.number} does not answer")
+    restore(drained)
+    drained.start()
+    until_whole(cluster)
+    assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
+
+
+def test_a_partition_that_no_copy_holds_begins_empty_only_when_it_is_named(up):
+    cluster, _, holders = start_with_one_partition(up, 6)
+    partition = cluster.replicas()[0].partition
+    for node in cluster.nodes:
+        if node not in holders:
+            back_up(node)
+    for node in holders:
+        trefoil("drain", node.number, "--url", cluster.url)
+    for node in holders:
+        wait_until(lambda: not os.listdir(node.data / "replicas"), f"{node} has removed its replica")
+        back_up(node)
+
+    restore_all(cluster)
+    assert_refused(cluster.node(1), f"no disk has a whole replica of partitions {partition}")
+    done = trefoil("recover", "--lost-partitions", partition, "--url", cluster.url)
+    assert f"partition {partition} has no replica left" in done.stdout
+    rows = write(cluster, day(0, second=1))
+    assert eventually(lambda: readings.read(cluster)) == sorted(rows)
+
+
+@pytest.mark.parametrize("flushed", [False, True])
+def test_a_column_that_only_a_replica_remembers_keeps_its_place(up, flushed):
+    cluster = up(nodes=4)
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, PRIMARY KEY (time, k)) WITH (shards = 4)")
+    cluster.sql("INSERT INTO t SELECT '2026-01-01', k FROM generate_series(1, 40) k")
+    until_whole(cluster)
+    *lost, survivor = voters_first(cluster)
+    back_up(survivor)
+    eventually(lambda: cluster.sql("ALTER TABLE t ADD COLUMN IF NOT EXISTS quality int"))
+    eventually(lambda: cluster.sql("INSERT INTO t SELECT '2026-01-01', k, 777 FROM generate_series(1, 40) k"))
+    cluster.settle()
+    if flushed:
+        cluster.sql("CHECKPOINT")
+    cluster.kill(cluster.nodes)
+    # A node saves its copy of the catalog a little after its log.
+    shutil.copy(survivor.dir / "copy" / "catalog", survivor.data)
+    survivor.start()
+    until_listening(survivor)
+    assert "only replicas remember" in recover(survivor, *lost).stdout
+
+    survivor.sql("ALTER TABLE t ADD COLUMN alarm int")
+    survivor.sql("ALTER TABLE t ADD COLUMN note text")
+    before = eventually(lambda: survivor.sql("SELECT * FROM t"))
+    assert before and {tuple(row[2:]) for row in before} == {(777, None, None)}
+    survivor.sql("INSERT INTO t (time, k, note) SELECT '2026-01-01', k, 'x' FROM generate_series(41, 80) k")
+    assert eventually(lambda: survivor.value("SELECT count(note) FROM t")) == 40
+
+
+def test_a_survivor_that_is_still_fetching_a_restored_partition_is_not_taken_for_its_holder(up, tmp_path):
+    cluster = up(copy_rate="16KiB")
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v float8, PRIMARY KEY (time, k)) WITH (shards = 1)")
+    cluster.sql("INSERT INTO t SELECT '2026-01-01', k, sqrt(k::float8) FROM generate_series(1, 9000) k")
+    trefoil("backup", tmp_path / "place", "--url", cluster.url)
+    cluster.sql("DROP TABLE t")
+    cluster.sql("PURGE TRASH")
+    trefoil("restore", tmp_path / "place", "--url", cluster.url)
+    *lost, survivor = cluster.nodes
+    survivor.kill()
+    shutil.rmtree(survivor.data)
+    survivor.start("--config", survivor.dir / "config.toml", "--copy-rate", "1KiB")
+    copying = "SELECT count(*) FROM system.replicas WHERE node = 3 AND task LIKE 'copying%'"
+    wait_until(lambda: cluster.value(copying), "it copies")
+    cluster.kill(lost)
+
+    assert "begins empty" in recover(survivor, *lost).stdout
+    eventually(lambda: survivor.sql("INSERT INTO t VALUES ('2026-01-01', 1, 1)"))
+    assert eventually(lambda: survivor.value("SELECT count(*) FROM t")) == 1
+
+
+def test_a_survivor_whose_manifest_is_damaged_holds_up_no_other_partition_and_is_kept(up):
+    cluster = up(nodes=5, log_tail="1KiB")
+    cluster.sql(readings.create(shards=1))
+    rows = {ago: write(cluster, readings.grid([-ago * 86_400])) for ago in range(8)}
+    cluster.sql("CHECKPOINT")
+    until_whole(cluster)
+    holders = {}
+    for replica in sorted(cluster.replicas(), key=lambda replica: replica.partition):
+        holders.setdefault(replica.partition, set()).add(cluster.node(replica.node))
+    pairs = [{one, other} for one in cluster.nodes for other in cluster.nodes if one is not other]
+    lost = max(pairs, key=lambda pair: sum(pair <= nodes for nodes in holders.values()))
+    ago, damaged = next((ago, it) for ago, it in enumerate(holders) if lost <= holders[it])
+    [survivor] = holders[damaged] - lost
+    cluster.kill([survivor, *lost])
+    with open(survivor.data / "replicas" / str(damaged) / "manifest", "r+b") as file:
+        file.seek(40)
+        file.write(b"rot")
+    survivor.start()
+    eventually(lambda: survivor.value("SELECT trefoil_snapshot()"))
+
+    assert f"partition {damaged} has no replica left" in recover(survivor, *lost).stdout
+    del rows[ago]
+    assert eventually(lambda: readings.read(survivor)) == sorted(sum(rows.values(), []))
+    assert list(survivor.data.glob(f"former-*/replicas/{damaged}/*.segment"))
+    wait_until(lambda: problems(survivor, "kept_disk"), "the folder is named")
+
+
+@pytest.mark.parametrize("error", ["-120", "+2d"])
+def test_a_restore_with_wrong_clocks_refuses_earlier_snapshots_and_keeps_the_trash(cluster, error):
+    cluster.sql(readings.create())
+    rows = write(cluster, day(0))
+    cluster.sql("DROP TABLE readings")
+    cluster.sql(readings.create("other"))
+    for node in cluster.nodes:
+        back_up(node)
+    stamp = lambda: eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+    # Beyond all that any copy knows may have been issued.
+    forgotten = stamp() + 3_000_000
+    pin = wait_until(lambda: (now := stamp()) > forgotten and now, "stamps advance")
+
+    cluster.kill(cluster.nodes)
+    for node in cluster.nodes:
+        restore(node)
+        node.start(env={"LD_PRELOAD": faketime.library(), "FAKETIME": error, "FAKETIME_DONT_FAKE_MONOTONIC": 1})
+    later = stamp() + 3_000_000
+    wait_until(lambda: stamp() > later, "the trash has been looked at")
+    eventually(lambda: cluster.sql("RESTORE TABLE readings"))
+    assert eventually(lambda: readings.read(cluster)) == sorted(rows)
+    assert_pin_is_refused(cluster, pin)
