@@ -68,11 +68,11 @@ pub(crate) struct Introduction {
     /// Whether it is waiting for a [forced recovery](crate::recovery).
     pub is_suspended: bool,
     /// Whether this process has looked for a later epoch, found none, and heard from a leader of its own.
-    has_served: bool,
+    pub has_served: bool,
     /// The nodes with unknown disks that have just asked it for admission.
     pub applicants: Vec<Applicant>,
     /// Where it has found other nodes, and where it expects the catalog's voters.
-    hints: Vec<(NodeId, String)>,
+    pub hints: Vec<(NodeId, String)>,
 }
 
 pub(crate) struct Discovery {

@@ -222,3 +222,50 @@ impl Party {
             .with_hint(self.losses.advice(all)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_catalog::Epoch;
+
+    use super::*;
+
+    fn members(nodes: &[u32]) -> Vec<MemberId> {
+        nodes.iter().map(|&node| MemberId { node: NodeId(node), incarnation: 0 }).collect()
+    }
+
+    #[test]
+    fn a_restored_node_is_spare_only_if_the_real_voters_have_a_majority_without_it() {
+        // Node 4 is taking over from node 2. Nodes 1 and 2 have been restored.
+        let (voters, leaving_voters) = (members(&[1, 3, 4]), members(&[2]));
+        let catalog = Catalog { voters, leaving_voters, ..Catalog::default() };
+        let introduce = |member: MemberId| Introduction {
+            member,
+            address: String::new(),
+            epoch: Epoch::default(),
+            version: 0,
+            leads_catalog: member.node == NodeId(3),
+            is_suspended: member.node <= NodeId(2),
+            has_served: false,
+            applicants: Vec::new(),
+            hints: Vec::new(),
+        };
+        let nodes = members(&[1, 2, 3, 4]).into_iter().map(introduce).collect();
+        let party = Party { nodes, losses: Losses::default() };
+        for (voters, next_voters, is_spare) in [
+            (&[1, 3, 4][..], None, true),
+            (&[1, 2, 3], None, false),
+            (&[1, 2, 3, 4], None, false),
+            (&[1, 3, 4], Some(members(&[1, 2, 3, 4])), false),
+        ] {
+            let report =
+                MemberReport { voters: members(voters), next_voters, ..Default::default() };
+            for node in [1, 2].map(NodeId) {
+                assert_eq!(
+                    party.can_spare(node, &catalog, |_, _| Some(&report)),
+                    is_spare,
+                    "{voters:?}"
+                );
+            }
+        }
+    }
+}

@@ -129,3 +129,29 @@ impl Replica {
         Stored { committed: Some(self.group.status().borrow().committed), ..stored }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::{Content, Deletion, Stamp, WriteId};
+
+    use super::*;
+
+    #[test]
+    fn a_survey_takes_in_every_kind_of_entry() {
+        let (stamp, content) = (Stamp(7), Content::default());
+        let id = WriteId { writer: 1, sequence: 0, settled_below: 0 };
+        let delete =
+            trefoil_store::Delete { id, rows: Deletion::of_nothing(), counted: (stamp, content) };
+        for (command, has_staged, expected) in [
+            (Command::Verify, false, (None, Fitness::Whole)),
+            (Command::Delete { stamp, delete }, false, (Some(stamp), Fitness::Whole)),
+            (Command::Install { stamp, content }, true, (Some(stamp), Fitness::Whole)),
+            (Command::Install { stamp, content }, false, (Some(stamp), Fitness::Hollow)),
+        ] {
+            let (reach, fitness) = (Reach::default(), Fitness::Whole);
+            let mut stored = Stored { reach, committed: None, fitness, has_staged };
+            stored.foresee(&Entry { position: Default::default(), data: command.encode() });
+            assert_eq!((stored.reach.last_write, stored.fitness), expected);
+        }
+    }
+}

@@ -29,7 +29,7 @@ use super::machine::RunningNode;
 use super::weather::{any, ms, up_to};
 use super::world::World;
 
-const TABLE: &str = "readings";
+pub const TABLE: &str = "readings";
 const WINDOW: Duration = Duration::from_secs(3600);
 const WINDOWS: i64 = 3;
 const SHARDS: u32 = 2;

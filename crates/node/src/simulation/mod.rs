@@ -23,6 +23,7 @@
 //! TREFOIL_SEEDS=17..18 RUST_LOG=debug cargo test --release -p trefoil-node promises -- --nocapture
 //! ```
 
+mod alterations;
 mod ambient;
 mod checker;
 mod clients;

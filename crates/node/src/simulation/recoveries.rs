@@ -4,7 +4,7 @@
 //! windows open and replicas move. Then comes a disaster, in which each machine meets a [`Fate`]. More
 //! crashes interrupt the recovery, and the absent machines return while the clients are at work again.
 //!
-//! The usual [checker](super::checker) judges the time between two recoveries. Across one:
+//! Meanwhile other tables undergo [alterations]. The usual [checker](super::checker) judges the time between two recoveries. Across one:
 //!
 //! - The cluster serves again with no more help than [the documents](crate::recovery) ask for.
 //! - If it has not declared a forced recovery, it has lost nothing, and the same checker goes on.
@@ -34,7 +34,7 @@ use super::machine::{Machine, RunningNode};
 use super::network::Traffic;
 use super::weather::{Weather, any, ms, up_to};
 use super::world::{World, world};
-use super::{endure_all, seeds_to_run};
+use super::{alterations, endure_all, seeds_to_run};
 use crate::disk::Disk;
 
 /// Set in a process whose seed is to be such a story.
@@ -49,7 +49,9 @@ const STORM: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Long enough for every request that was under way to have landed or been given up.
 const QUIET: Duration = Duration::from_secs(20);
-const COVERAGE: [&str; 9] = [
+const COVERAGE: [&str; 11] = [
+    "columns added",
+    "rows deleted",
     "new epochs",
     "recoveries within an epoch",
     "disasters without loss",
@@ -121,6 +123,7 @@ struct Baseline {
 
 pub async fn tell(world: &'static World, clients: Clients, weather: Weather) {
     let story: &Story = Box::leak(Box::new(Story { world, clients, backups: Mutex::default() }));
+    alterations::prepare(clients).await;
     let mut baseline: Option<Baseline> = None;
     for round in 0..ROUNDS {
         story.storm(round, weather).await;
@@ -177,6 +180,7 @@ impl Story {
         self.world.set_weather(weather);
         let mut tasks = JoinSet::new();
         self.clients.start(&mut tasks);
+        tasks.spawn(alterations::keep_altering(self.clients));
         for machine in &self.world.machines {
             tasks.spawn(async move {
                 sleep(up_to(STORM).mul_f32(any(&[0.05, 0.9, 0.9]))).await;
@@ -228,7 +232,8 @@ impl Story {
             let catalog = node.cluster.catalog.copy.settled().borrow().clone()?;
             let tables = catalog.tables.values().filter_map(|it| it.table.name.parse().ok());
             let mut receipts = Receipts::from([(Cell::Catalog, tables.collect())]);
-            for partition in catalog.partitions() {
+            let readings = catalog.tables.values().filter(|it| it.table.name == clients::TABLE);
+            for partition in readings.flat_map(|entry| entry.partitions()) {
                 let Some(view) = node.cluster.host.view_now(partition.id) else { continue };
                 let cell = Cell::Partition((partition.time.first, partition.shard));
                 receipts.insert(cell, clients::scan(&view, Stamp(i64::MAX - 1))?.receipts);
@@ -483,6 +488,7 @@ impl Story {
         EXPENDABLE.lock().clear();
         self.until("a write to every partition", || self.clients.write_everywhere()).await;
         self.until("every earlier snapshot", || self.clients.read_all_again()).await;
+        self.until("the altered table", || alterations::check(self.clients)).await;
         self.until("equal digests", || self.world.digests_agree()).await;
     }
 
