@@ -78,6 +78,8 @@ impl Catalog {
             audit: _,
             capacities: _,
             format: _,
+            secrets: _,
+            requests: _,
             recovered: _,
             version,
             tables,
@@ -207,7 +209,10 @@ mod tests {
         let table = Table { name: "other".into(), ..Table::clone(&catalog.tables[&TABLE].table) };
         catalog.apply(at(1), &Change::Restore(99, RestoreStep::Begin(vec![table.into()]))).unwrap();
         catalog.apply(at(2), &Change::Recover).unwrap();
-        let finish = Change::Restore(99, RestoreStep::Finish { tables: 1, users: Vec::new() });
+        let finish = Change::Restore(
+            99,
+            RestoreStep::Finish { tables: 1, users: Vec::new(), decoys: Default::default() },
+        );
         assert!(catalog.apply(at(3), &finish).is_err());
     }
 
