@@ -317,7 +317,10 @@ impl Recovery {
         let (disk, suspension) =
             (self.parts.disk.clone(), Suspension { ticket, is_surveyed: true, is_restored });
         blocking(move || disk.save(SUSPENSION, &suspension)).await?;
-        self.parts.client.suspend(waiting::refusal("it is under way"));
+        // One that was waiting already goes on telling its clients for what.
+        if !self.parts.client.is_suspended() {
+            self.parts.client.suspend(waiting::refusal("it is under way"));
+        }
         self.stage.send_replace(Stage::Suspended(suspension));
         survey::take(&self.parts, ticket).await
     }
