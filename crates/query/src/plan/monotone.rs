@@ -93,13 +93,13 @@ impl Rising<'_> {
     /// anywhere near, and then it cannot.
     fn slack(&self, turn: i64) -> i64 {
         let is_steady = |zone: &String| {
-            let Ok(zone @ Zone::Place(_)) =
+            let Ok(zone @ Zone::Place(place)) =
                 Zone::of_connection(zone).or_else(|_| Zone::named(zone))
             else {
                 return true;
             };
             let offset = |days: i64| zone.offset_at(turn + days * CLOCK_CHANGE);
-            let is_fixed = zone == Zone::Place(chrono_tz::UTC);
+            let is_fixed = place.name() == "UTC";
             is_fixed || (!self.shifts && (-2..=2).all(|days| offset(days) == offset(0)))
         };
         if self.zones.iter().all(is_steady) { 0 } else { CLOCK_CHANGE }

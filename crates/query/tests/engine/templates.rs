@@ -76,7 +76,7 @@ fn conditions() -> Vec<[String; 2]> {
     let of = |n: i64| {
         let (early, late) = (at(-45 + n), at(-12 - n));
         let (local, epoch) =
-            (early.with_timezone(&chrono_tz::Asia::Kathmandu).naive_local(), late.timestamp());
+            (early.naive_utc() + chrono::TimeDelta::minutes(345), late.timestamp());
         [
             format!("turbine IN ({n}, 2, 9) AND sensor <> 's{n}'"),
             format!("time > now() - interval '3{n} seconds' AND turbine BETWEEN -4 AND 1{n}"),

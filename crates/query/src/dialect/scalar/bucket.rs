@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalUnit, TimeUnit};
-use chrono::{DateTime, Datelike, Months, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono::{DateTime, Datelike, Months, NaiveDateTime};
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::sort_properties::{ExprProperties, SortProperties};
 use datafusion::logical_expr::{
@@ -110,8 +110,8 @@ impl Bucket {
                 (micros(offset).and_then(|offset| origin.checked_add(offset)), None)
             }
             Some(null) if null.is_null() => return Ok(None),
-            Some(other) => match other.try_as_str().flatten().map(str::parse) {
-                Some(Ok(zone)) => (Some(origin), Some(zone)),
+            Some(other) => match other.try_as_str().flatten().map(str::parse::<Tz>) {
+                Some(Ok(zone)) => (Some(origin), Some(Zone::of_arrow(zone))),
                 _ => (origin_of(other, times)?, None),
             },
         };
@@ -211,7 +211,7 @@ enum Width {
 struct Grid {
     width: Width,
     origin: i64,
-    zone: Option<Tz>,
+    zone: Option<Zone>,
 }
 
 impl Grid {
@@ -223,18 +223,13 @@ impl Grid {
             let (start, end) = self.bounds(time)?;
             return Some(Span { start, length: end.abs_diff(start), value: start });
         };
-        let offset = zone.offset_from_utc_datetime(&calendar(time)?).fix();
-        let local = time + i64::from(offset.local_minus_utc()) * 1_000_000;
-        let start = calendar(self.bounds(local)?.0)?;
+        let (start, _) = self.bounds(zone.to_local(time))?;
         // If the clocks show the start twice, take the later one that has come. If they skip it,
         // take it by the clocks of the day before.
-        let starts = zone.from_local_datetime(&start).map(|start| start.timestamp_micros());
-        let value =
-            starts.latest().filter(|&start| start <= time).or(starts.earliest()).or_else(|| {
-                let before =
-                    zone.offset_from_utc_datetime(&start.checked_sub_signed(TimeDelta::days(1))?);
-                Some(start.checked_sub_offset(before.fix())?.and_utc().timestamp_micros())
-            })?;
+        let value = match zone.to_instant(start).ok()? {
+            later if later <= time => later,
+            _ => start.checked_sub(zone.offset_at(start.checked_sub(DAY)?))?,
+        };
         Some(Span { start: time, length: 1, value })
     }
 

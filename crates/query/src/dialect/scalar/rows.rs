@@ -114,11 +114,24 @@ fn raise(nulls: &ArrayRef, errors: &ArrayRef) -> Result<ArrayRef> {
     }
 }
 
+/// A frame's ends are found by Arrow, which has other rules for some zones, and none for an hour that
+/// is skipped or repeated.
 fn shiftable(times: &ArrayRef, by: &ArrayRef) -> Result<ArrayRef> {
-    if arrow::compute::kernels::numeric::add(times, by).is_ok() {
-        return Ok(Arc::clone(times));
+    if let (Ok(ends), DataType::Timestamp(_, Some(zone))) =
+        (arrow::compute::kernels::numeric::add(times, by), times.data_type())
+    {
+        let zone = Zone::of_connection(zone).map_err(into_datafusion)?;
+        let [starts, ends] = [times, &ends].map(|it| it.as_primitive::<TimestampMicrosecondType>());
+        let steps = by.as_primitive::<IntervalMonthDayNanoType>();
+        let agrees = |((start, step), end): ((Option<i64>, Option<IntervalMonthDayNano>), _)| {
+            start.zip(step).and_then(|(start, step)| time::shift(start, step.into(), zone).ok())
+                == end
+        };
+        if starts.iter().zip(steps).zip(ends).all(agrees) {
+            return Ok(Arc::clone(times));
+        }
     }
-    let message = "a frame that ends in an hour which the clocks skip or repeat is not supported";
+    let message = "a frame of days or months is not supported at this change of the clocks";
     let hint = "Give its offset in hours, as in interval '24 hours', or SET TimeZone = 'UTC'.";
     Err(into_datafusion(ErrorKind::Unsupported.error(message).with_hint(hint)))
 }
