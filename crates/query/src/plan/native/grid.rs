@@ -4,12 +4,11 @@
 //! by the bucket makes the same groups, and the key's own expression, applied to the bucket's start,
 //! gives its value. Both hold only for [`TIMES`], beyond which floats round and nanoseconds overflow.
 
-use arrow::array::timezone::Tz;
 use arrow::datatypes::{DataType, TimeUnit};
-use chrono::{DateTime, Offset, TimeZone};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Cast, Expr};
 use trefoil_model::{Grid, TimeRange};
+use trefoil_scalar::Zone;
 
 use crate::dialect::epoch::{EXACT, MAX_SECONDS};
 use crate::dialect::{Bucket, called};
@@ -109,17 +108,20 @@ fn unconverted(expr: &Expr) -> &Expr {
     }
 }
 
-/// The grid of `date_trunc`. Hours and days are even only in a zone whose clocks never change.
+/// The grid of `date_trunc`. Only seconds are even in a zone whose clocks have ever changed, since
+/// many once had seconds in their offsets.
 fn truncation(unit: &str, zone: &str) -> Option<Grid> {
     let seconds = match unit.to_ascii_lowercase().as_str() {
         "second" => return Some(Grid { width: SECOND, origin: 0 }),
-        "minute" => return Some(Grid { width: 60 * SECOND, origin: 0 }),
+        "minute" => 60,
         "hour" => 3600,
         "day" => 86_400,
         _ => return None,
     };
     let is_fixed = zone.starts_with(['+', '-']) || ["UTC", "Etc/UTC", "GMT"].contains(&zone);
-    let zone = zone.parse::<Tz>().ok().filter(|_| is_fixed)?;
-    let offset = zone.offset_from_utc_datetime(&DateTime::UNIX_EPOCH.naive_utc()).fix();
-    Some(Grid { width: seconds * SECOND, origin: -i64::from(offset.local_minus_utc()) * SECOND })
+    let zone = Zone::of_connection(zone).ok().filter(|_| is_fixed)?;
+    Some(Grid {
+        width: seconds * SECOND,
+        origin: if seconds == 60 { 0 } else { -zone.offset_at(0) },
+    })
 }

@@ -1,0 +1,11 @@
+# Minutes were cut in UTC
+
+**How it showed.** In `Africa/Monrovia`, rows of 1971 were grouped into minutes that began at half past, with other counts than PostgreSQL's.
+
+**Cause.** The store's grid for `date_trunc('minute', time)` was taken to be even in every zone. Old offsets have seconds.
+
+**Fix.** Minutes are even only where hours are: in a zone whose clocks never changed. Elsewhere the grid is a guess, which the store checks.
+
+**Tests.** `test_minutes_begin_on_the_zones_clocks_where_its_offset_has_seconds` in `tests/test_values.py`.
+
+**Cost.** In a named zone, a panel by `date_trunc('minute')` takes the path of hours and days. It was not timed.
