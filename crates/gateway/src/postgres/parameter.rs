@@ -63,7 +63,7 @@ pub(crate) fn decode(
         };
     };
     let (mut values, mut digits) = (Vec::new(), LongDigits::default());
-    let push = |bytes: Option<&[u8]>| {
+    let mut push = |bytes: Option<&[u8]>| {
         if values.len() == MAX_ELEMENTS {
             return Err(
                 ErrorKind::TooLarge.error(format!("an array has over {MAX_ELEMENTS} elements"))
@@ -74,7 +74,7 @@ pub(crate) fn decode(
     if binary {
         binary_elements(bytes, push)?
     } else {
-        text_elements(bytes, push)?
+        text::for_each_element(literal::text(bytes)?, |item| push(item.map(str::as_bytes)))?
     }
     Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values, &decoded_type(element))))
 }
@@ -145,44 +145,6 @@ fn binary_elements(bytes: &[u8], mut push: impl FnMut(Option<&[u8]>) -> Result<(
         _ => return Err(malformed_array()),
     };
     (0..count).try_for_each(|_| push(reader.value()?))
-}
-
-/// `{a,"b c",NULL}`.
-fn text_elements(bytes: &[u8], mut push: impl FnMut(Option<&[u8]>) -> Result<()>) -> Result<()> {
-    let [b'{', inside @ .., b'}'] = bytes.trim_ascii() else { return Err(malformed_array()) };
-    if inside.trim_ascii().is_empty() {
-        return Ok(());
-    }
-    let mut rest = inside.iter().copied();
-    // Bare spaces are dropped from both ends of an element, so `end` follows all that is not one.
-    let (mut element, mut end, mut in_quotes, mut bare) = (Vec::new(), 0, false, true);
-    loop {
-        match rest.next() {
-            Some(b'"') => (in_quotes, bare) = (!in_quotes, false),
-            Some(b'\\') => {
-                element.push(rest.next().ok_or_else(malformed_array)?);
-                (end, bare) = (element.len(), false);
-            }
-            Some(b'{' | b'}') if !in_quotes => return Err(malformed_array()),
-            Some(b' ') if !in_quotes => element.extend((end > 0).then_some(b' ')),
-            Some(byte) if in_quotes || byte != b',' => {
-                element.push(byte);
-                end = element.len();
-            }
-            None if in_quotes => return Err(malformed_array()),
-            comma => {
-                push(
-                    Some(&element[..end])
-                        .filter(|text| !(bare && text.eq_ignore_ascii_case(b"null"))),
-                )?;
-                if comma.is_none() {
-                    return Ok(());
-                }
-                element.clear();
-                (end, bare) = (0, true);
-            }
-        }
-    }
 }
 
 fn malformed_array() -> Error {

@@ -8,6 +8,7 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
+use crate::dialect::typing::as_double;
 use crate::dialect::typing::blanks::Blank;
 use crate::session::{Lexer, Token};
 
@@ -136,7 +137,7 @@ fn blank_for(digits: &str) -> Option<Blank> {
     match digits.parse::<i64>() {
         Ok(integer) if i32::try_from(integer).is_ok() => Some(Blank::Integer),
         Ok(_) => Some(Blank::Bigint),
-        Err(_) => is_decimal.then_some(Blank::Decimal),
+        Err(_) => (is_decimal && as_double(digits).is_some()).then_some(Blank::Decimal),
     }
 }
 

@@ -9,6 +9,20 @@ use crate::function::check_size;
 use crate::{Type, Value, Zone};
 
 pub(super) fn parse(text: &str, element: Type, zone: Zone) -> Result<Vec<Value<'static>>> {
+    let mut values = Vec::new();
+    for_each_element(text, |item| {
+        check_size(values.len() * size_of::<Value>())?;
+        values.push(item.map_or(Ok(Value::Null), |item| super::parse(item, element, zone))?);
+        Ok(())
+    })?;
+    Ok(values)
+}
+
+/// Visits the text of each element of an array, or `None` for a null.
+pub fn for_each_element(
+    text: &str,
+    mut visit: impl FnMut(Option<&str>) -> Result<()>,
+) -> Result<()> {
     let malformed =
         || ErrorKind::InvalidText.error(format!("malformed array literal: \"{}\"", excerpt(text)));
     let inside = trim_space(text).strip_prefix('{').and_then(|it| it.strip_suffix('}'));
@@ -18,7 +32,7 @@ pub(super) fn parse(text: &str, element: Type, zone: Zone) -> Result<Vec<Value<'
         return Err(error.with_hint("Write it like '{1,2,3}'."));
     }
     let inside = inside.ok_or_else(malformed)?;
-    let (mut rest, mut values) = (inside.chars().peekable(), Vec::new());
+    let mut rest = inside.chars().peekable();
     while !inside.is_empty() {
         while rest.next_if(|&it| is_space(it)).is_some() {}
         let is_quoted = rest.next_if_eq(&'"').is_some();
@@ -36,18 +50,14 @@ pub(super) fn parse(text: &str, element: Type, zone: Zone) -> Result<Vec<Value<'
         if (is_quoted && rest.next().is_none()) || (!is_quoted && kept == 0) {
             return Err(malformed());
         }
-        check_size(values.len() * size_of::<Value>())?;
-        values.push(match &item[..kept] {
-            item if is_bare && item.eq_ignore_ascii_case("null") => Value::Null,
-            item => super::parse(item, element, zone)?,
-        });
+        visit(Some(&item[..kept]).filter(|item| !(is_bare && item.eq_ignore_ascii_case("null"))))?;
         match rest.find(|&it| !is_space(it)) {
             None => break,
             Some(',') => {}
             Some(_) => return Err(malformed()),
         }
     }
-    Ok(values)
+    Ok(())
 }
 
 pub(super) fn write(items: &[Value], ty: Type, zone: Zone, out: &mut impl Write) -> fmt::Result {

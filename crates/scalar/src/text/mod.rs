@@ -5,6 +5,7 @@ mod pattern;
 
 use std::fmt::{self, Write};
 
+pub use array::for_each_element;
 pub(crate) use pattern::{Pattern, Patterns, like, like_pattern, similar_to_regex};
 use trefoil_model::{Error, ErrorKind, Result};
 

@@ -114,7 +114,7 @@ impl Interval {
 
 impl From<IntervalMonthDayNano> for Interval {
     fn from(it: IntervalMonthDayNano) -> Self {
-        Self { months: it.months, days: it.days, micros: it.nanoseconds / 1000 }
+        Self { months: it.months, days: it.days, micros: super::micros_of_nanos(it.nanoseconds) }
     }
 }
 

@@ -54,6 +54,16 @@ pub fn is_finite(time: i64) -> bool {
     time != EARLIEST && time != LATEST
 }
 
+/// Nanoseconds to the nearest microsecond. A half goes where it does in a time that is written out.
+pub fn micros_of_nanos(nanos: i64) -> i64 {
+    let (seconds, fraction) = (nanos.div_euclid(1000 * SECOND), nanos.rem_euclid(1000 * SECOND));
+    let micros = match fraction % 1000 {
+        500 => tokens::micros_in(Some(fraction as f64 / 1e9)),
+        _ => (fraction + 500) / 1000,
+    };
+    seconds * SECOND + micros
+}
+
 pub(crate) fn out_of_range(what: &str) -> Error {
     ErrorKind::TimeOutOfRange.error(format!("{what} out of range"))
 }

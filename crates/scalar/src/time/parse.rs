@@ -26,6 +26,54 @@ pub enum Moment {
 impl Moment {
     /// Reads a text that is wanted as `ty`.
     pub fn parse(text: &str, ty: Type) -> Result<Self> {
+        Self::of_iso(text).map_or_else(|| Self::of_any_form(text, ty), Ok)
+    }
+
+    /// Nearly all times that are saved are like `2027-01-04T10:00:00.5Z`, so that form is read quickly.
+    fn of_iso(text: &str) -> Option<Self> {
+        let number = |digits: &[u8]| {
+            let add = |sum, digit: &u8| {
+                digit.is_ascii_digit().then(|| sum * 10 + i64::from(digit - b'0'))
+            };
+            digits.iter().try_fold(0, add)
+        };
+        let (head, rest) = text.as_bytes().split_first_chunk::<19>()?;
+        let [_, _, _, _, b'-', _, _, b'-', _, _, b' ' | b'T', _, _, b':', _, _, b':', _, _] = head
+        else {
+            return None;
+        };
+        let within = |at: usize, least, most| {
+            number(&head[at..at + 2]).filter(|it| (least..=most).contains(it))
+        };
+        let (year, month) = (number(&head[..4]).filter(|&year| year > 0)?, within(5, 1, 12)?);
+        let date = days_from_civil(year, month, within(8, 1, days_in_month(year, month))?);
+        let seconds = (within(11, 0, 23)? * 60 + within(14, 0, 59)?) * 60 + within(17, 0, 59)?;
+        let (micros, rest) = match rest {
+            [b'.', rest @ ..] => {
+                let count = rest.iter().take_while(|it| it.is_ascii_digit()).count();
+                let scale = 10i64.pow(9usize.checked_sub(count).filter(|_| count > 0)? as u32);
+                (micros_of_nanos(number(&rest[..count])? * scale), &rest[count..])
+            }
+            _ => (0, rest),
+        };
+        let east = |sign, hours: [u8; 2], minutes: [u8; 2]| {
+            let minutes = number(&hours).filter(|&it| it < 16)? * 60
+                + number(&minutes).filter(|&it| it < 60)?;
+            Some(Zone::Fixed(minutes as i32 * if sign == b'-' { -60 } else { 60 }))
+        };
+        let zone = match *rest {
+            [] => None,
+            [b'Z'] => Some(Zone::UTC),
+            [sign @ (b'+' | b'-'), a, b] => Some(east(sign, [a, b], *b"00")?),
+            [sign @ (b'+' | b'-'), a, b, b':', c, d] | [sign @ (b'+' | b'-'), a, b, c, d] => {
+                Some(east(sign, [a, b], [c, d])?)
+            }
+            _ => return None,
+        };
+        Some(Self::At(date, seconds * SECOND + micros, zone))
+    }
+
+    fn of_any_form(text: &str, ty: Type) -> Result<Self> {
         let fields = Fields::read(text, false);
         fields.and_then(|fields| fields.moment()).map_err(|flaw| flaw.explain(text, ty))
     }
@@ -310,5 +358,44 @@ impl Zone {
     pub(crate) fn of_offset(text: &str) -> Result<Self> {
         let invalid = |_| ErrorKind::InvalidParameter.error("a numeric time zone is out of range");
         offset(text).map_err(invalid)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn the_quick_reader_agrees_with_the_general_one() {
+        let (mut random, mut quick) = (rand::rngs::StdRng::seed_from_u64(1), 0);
+        for _ in 0..200_000 {
+            let fraction = match random.random_range(0..4) {
+                0 => String::new(),
+                1 => format!(".{:06}5", random.random_range(0..1_000_000)),
+                2 => format!(".{}", random.random::<u32>()),
+                _ => [".", ".9999995", ".5", ".000000500"].choose(&mut random).unwrap().to_string(),
+            };
+            let mut pick = |choices: &'static str| {
+                *Vec::from_iter(choices.split('|')).choose(&mut random).unwrap()
+            };
+            let text = [
+                pick("0000|0001|0069|1969|2024|2027|9999"),
+                pick("-00|-01|-02|-12|-13"),
+                pick("-00|-01|-29|-31"),
+                pick(" |T"),
+                pick("00:00:00|23:59:59|12:30:60|24:00:00|10:60:00"),
+                &fraction,
+                pick("|Z|+00|-05|+15:59|-0530|+100|+16|+01:60|+1:30|-1:3"),
+            ]
+            .concat();
+            if let Some(moment) = Moment::of_iso(&text) {
+                assert_eq!(Moment::of_any_form(&text, Type::Timestamptz), Ok(moment), "{text}");
+                quick += 1;
+            }
+        }
+        assert!(quick > 5000, "{quick}");
     }
 }

@@ -26,6 +26,9 @@ use trefoil_model::ErrorKind;
 use trefoil_scalar::time::Moment;
 use trefoil_scalar::{Call, Function, Interval, Type, Value, Zone, text};
 
+pub(crate) use calls::{ASSIGN, ASSIGN_TO_COLUMN};
+use labels::Label;
+pub(crate) use syntax::as_double;
 pub(crate) use type_names::short_name;
 
 use super::scalar::builtin;

@@ -13,6 +13,7 @@ use trefoil_scalar::text::excerpt;
 
 use super::type_names::Target;
 use super::{Names, Typed, Typer, error, folded, refusal};
+use crate::session::literal;
 
 fn unsupported(syntax: &str) -> datafusion::common::DataFusionError {
     refusal(syntax, "docs/sql.md lists the types, operators and functions that there are.")
@@ -35,6 +36,17 @@ fn negated_number(syntax: &ast::Expr) -> Option<String> {
         _ => return None,
     };
     Some(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), String::from))
+}
+
+/// The double that a decimal literal is held as. It has none, and stays exact, if the double would
+/// compare otherwise with some `bigint`.
+pub(crate) fn as_double(digits: &str) -> Option<f64> {
+    let float = trefoil_scalar::number::parse_float::<f64>(digits).ok()?;
+    let is_safe = match float.abs() {
+        magnitude if magnitude > 2f64.powi(63) || float.fract() != 0.0 => true,
+        magnitude => magnitude < 2f64.powi(53) && literal::whole(digits).is_ok(),
+    };
+    is_safe.then_some(float)
 }
 
 /// The name of an operator, also if it is written as `OPERATOR(pg_catalog.~)`.
@@ -306,12 +318,12 @@ impl Typer<'_> {
             let read = |ty| self.read(digits, ty);
             return read(Type::Int4).or_else(|_| read(Type::Int8)).or_else(|_| read(Type::Numeric));
         }
-        match trefoil_scalar::number::parse_float::<f64>(&digits.replace('_', "")) {
-            Ok(float) => Ok(Typed {
+        match as_double(&digits.replace('_', "")) {
+            Some(float) => Ok(Typed {
                 digits: Some(digits.into()),
                 ..Typed::new(lit(float + 0.0), Type::Decimal)
             }),
-            Err(_) => self.read(digits, Type::Numeric),
+            None => self.read(digits, Type::Numeric),
         }
     }
 

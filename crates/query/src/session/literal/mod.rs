@@ -1,13 +1,17 @@
 //! Values as PostgreSQL's clients write them.
+//!
+//! What a text means is left to [`trefoil_scalar`], as it is in a query, so that a value which was saved
+//! is found by the same text. Here are only the errors of a write, and quicker ways for the usual forms.
 
 mod time;
 
-use std::num::IntErrorKind;
 use std::str::FromStr;
 
+pub(super) use time::zone;
 pub use time::{POSTGRES_EPOCH, duration, timestamp};
-pub(super) use time::{local_to_utc, zone};
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_scalar::Type;
+use trefoil_scalar::number::{parse_float, parse_integer};
 
 /// Checks that bytes can be a text value.
 pub fn text(bytes: &[u8]) -> Result<&str> {
@@ -19,36 +23,58 @@ pub fn text(bytes: &[u8]) -> Result<&str> {
 
 /// Parses a whole number.
 pub fn integer(text: &str) -> Result<i64> {
-    text.trim_ascii().parse().map_err(|error: std::num::ParseIntError| match error.kind() {
-        IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => out_of_range(text, "bigint"),
+    text.parse().or_else(|_| parse_integer(text, Type::Int8)).map_err(|error| match error.kind {
+        ErrorKind::NumberOutOfRange => out_of_range(text, "bigint"),
         _ => invalid(text, "an integer"),
     })
 }
 
+/// Parses a decimal number that must be whole, such as `12.0` or `1.2e1`, without rounding it.
+pub fn whole(number: &str) -> Result<i64> {
+    if let Ok(integer) = number.parse() {
+        return Ok(integer);
+    }
+    let (not_whole, too_large) =
+        (|| invalid(number, "an integer"), || out_of_range(number, "bigint"));
+    let unsigned = number.strip_prefix(['+', '-']).unwrap_or(number);
+    let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
+    let (before, after) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let padded = [before, after].concat();
+    if padded.is_empty() || !padded.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Err(not_whole());
+    }
+    let digits = padded.trim_end_matches('0');
+    let exponent = i64::from(exponent.parse::<i32>().map_err(|_| too_large())?);
+    if digits.is_empty() {
+        return Ok(0);
+    }
+    let zeros = u32::try_from(exponent + before.len() as i64 - digits.len() as i64)
+        .map_err(|_| not_whole())?;
+    let sign = if number.starts_with('-') { -1 } else { 1 };
+    let scaled = |digits: i128| digits.checked_mul(10i128.checked_pow(zeros)?);
+    digits
+        .parse()
+        .ok()
+        .and_then(scaled)
+        .and_then(|it| i64::try_from(sign * it).ok())
+        .ok_or_else(too_large)
+}
+
 /// Parses a float, correctly rounded. A number that would round to zero or infinity is an error.
 pub fn float<F: FromStr + Into<f64> + Copy>(text: &str) -> Result<F> {
-    let value: F = text.trim_ascii().parse().map_err(|_| invalid(text, "a number"))?;
-    let wide: f64 = value.into();
-    if wide == 0.0 || wide.is_infinite() {
-        let mut mantissa = text.bytes().take_while(|byte| !matches!(byte, b'e' | b'E'));
-        if mantissa.any(|byte| matches!(byte, b'1'..=b'9')) {
-            let ty = if size_of::<F>() == 4 { "real" } else { "double precision" };
-            return Err(out_of_range(text, ty));
-        }
-    }
-    Ok(value)
+    parse_float(text).map_err(|error| match error.kind {
+        ErrorKind::NumberOutOfRange if size_of::<F>() == 4 => out_of_range(text, "real"),
+        ErrorKind::NumberOutOfRange => out_of_range(text, "double precision"),
+        _ => invalid(text, "a number"),
+    })
 }
 
 /// Parses a boolean.
 pub fn boolean(text: &str) -> Result<bool> {
-    let among =
-        |words: [&str; 6]| words.iter().any(|it| it.eq_ignore_ascii_case(text.trim_ascii()));
-    if among(["t", "true", "y", "yes", "on", "1"]) {
-        Ok(true)
-    } else if among(["f", "false", "n", "no", "off", "0"]) {
-        Ok(false)
-    } else {
-        Err(invalid(text, "a boolean"))
+    match text {
+        "t" | "true" => Ok(true),
+        "f" | "false" => Ok(false),
+        _ => trefoil_scalar::text::parse_bool(text).map_err(|_| invalid(text, "a boolean")),
     }
 }
 
@@ -123,6 +149,26 @@ mod tests {
         }
         // Just above a tie, which rounding to a double first would turn into a tie.
         assert_eq!(float::<f32>("16777217.0000000001"), Ok(16_777_218.0));
+    }
+
+    #[test]
+    fn a_whole_number_is_read_exactly_however_it_is_written() {
+        use ErrorKind::{InvalidText, NumberOutOfRange};
+        for (text, expected) in [
+            ("1.234567890123456789e18", Ok(1_234_567_890_123_456_789)),
+            ("-9.223372036854775808E+18", Ok(i64::MIN)),
+            ("9007199254740993.000", Ok(9_007_199_254_740_993)),
+            ("1200e-2", Ok(12)),
+            (".0", Ok(0)),
+            ("0e-999", Ok(0)),
+            ("9.223372036854775808e18", Err(NumberOutOfRange)),
+            ("1e999999", Err(NumberOutOfRange)),
+            ("1.00000000000000000001e0", Err(InvalidText)),
+            ("1e-999", Err(InvalidText)),
+            ("NaN", Err(InvalidText)),
+        ] {
+            assert_eq!(whole(text).map_err(|error| error.kind), expected, "{text}");
+        }
     }
 
     #[test]

@@ -44,8 +44,27 @@ impl<'a> Cell<'a> {
     /// Its value for a column of this type, or `None` if it has to be evaluated. A cast to the
     /// column's own type changes nothing, and drivers add one to most literals.
     pub fn plain(&self, ty: ColumnType) -> Option<&Plain<'a>> {
-        self.plain.as_ref().filter(|_| self.cast.is_none_or(|cast| cast == ty))
+        use ColumnType::{Boolean, Int16, Int32, Int64, Text};
+        let needs_converting = |plain: &Plain| match (plain, ty) {
+            (Plain::Number(number), Text) => !is_written_as_shown(number),
+            (Plain::Number(number), Int16 | Int32 | Int64) => {
+                self.cast.is_some() && number.contains(['.', 'e', 'E'])
+            }
+            (Plain::Boolean(_), _) => self.cast.is_some() && ty != Boolean,
+            _ => false,
+        };
+        self.plain
+            .as_ref()
+            .filter(|plain| self.cast.is_none_or(|cast| cast == ty) && !needs_converting(plain))
     }
+}
+
+/// Whether a number's literal is also its text, as `1.50` is, and `007`, `.5`, `-0` and `1e3` are not.
+fn is_written_as_shown(number: &str) -> bool {
+    let digits = number.trim_start_matches('-');
+    let is_padded = matches!(digits.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'.', ..] | [.., b'.']);
+    let is_minus_zero = digits != number && digits.bytes().all(|byte| matches!(byte, b'0' | b'.'));
+    !is_padded && !is_minus_zero && !digits.contains(['e', 'E'])
 }
 
 impl Values {

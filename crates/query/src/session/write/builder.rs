@@ -16,6 +16,7 @@ use trefoil_model::{
     ColumnRole, ColumnType, DISTINCT_TAG_BYTES, Error, ErrorKind, Result, Rows, Table, Tag,
     TagColumn,
 };
+use trefoil_scalar::Zone;
 
 use crate::session::literal::{self, POSTGRES_EPOCH, fixed, out_of_range};
 
@@ -47,7 +48,7 @@ impl<'a> Field<'a> {
         ErrorKind::BadData.error(format!("its type is {}, and this is {found}", ty.sql_name()))
     }
 
-    fn time(self, zone: Tz) -> Result<i64> {
+    fn time(self, zone: Zone) -> Result<i64> {
         match self {
             Self::Time(time) => Ok(time),
             Self::Text(text) => literal::timestamp(literal::text(text)?, zone),
@@ -63,15 +64,7 @@ impl<'a> Field<'a> {
         let value = match (self, ty) {
             (Self::Integer(value), _) => value,
             (Self::Text(text), _) => literal::integer(literal::text(text)?)?,
-            (Self::Number(number), _) => match number.split_once('.') {
-                Some((whole, zeros)) if zeros.bytes().all(|it| it == b'0') => {
-                    literal::integer(whole)?
-                }
-                _ if number.contains(['e', 'E']) => {
-                    Self::Float(literal::float(number)?).integer(ty)?
-                }
-                _ => literal::integer(number)?,
-            },
+            (Self::Number(number), _) => literal::whole(number)?,
             (Self::Float(value), _) if value.fract() == 0.0 => i64::try_from(value as i128)
                 .map_err(|_| out_of_range(&value.to_string(), ty.sql_name()))?,
             (Self::Float(value), _) => {
@@ -149,7 +142,7 @@ pub(super) fn null_key() -> Error {
 
 /// Builds an Arrow array of one column's type.
 pub(super) enum ArrayBuilder {
-    Timestamp(TimestampMicrosecondBuilder, Tz),
+    Timestamp(TimestampMicrosecondBuilder, Zone),
     Text(StringViewBuilder),
     Int16(Int16Builder),
     Int32(Int32Builder),
@@ -162,9 +155,10 @@ pub(super) enum ArrayBuilder {
 impl ArrayBuilder {
     pub fn new(ty: ColumnType, zone: Tz) -> Self {
         match ty {
-            ColumnType::Timestamp => {
-                Self::Timestamp(TimestampMicrosecondBuilder::new().with_data_type(ty.arrow()), zone)
-            }
+            ColumnType::Timestamp => Self::Timestamp(
+                TimestampMicrosecondBuilder::new().with_data_type(ty.arrow()),
+                Zone::of_arrow(zone),
+            ),
             ColumnType::Text => Self::Text(StringViewBuilder::new()),
             ColumnType::Int16 => Self::Int16(Int16Builder::new()),
             ColumnType::Int32 => Self::Int32(Int32Builder::new()),
@@ -260,6 +254,8 @@ fn add(dictionary: &mut Vec<Tag>, tag: Tag) -> u32 {
 pub(super) struct RowsBuilder {
     table: Arc<Table>,
     zone: Tz,
+    /// The same zone, as times are read in it.
+    clocks: Zone,
     /// The table's column, and its role, for each position of the statement.
     targets: Vec<(usize, ColumnRole)>,
     row_bytes: usize,
@@ -285,6 +281,7 @@ impl RowsBuilder {
         };
         Self {
             zone,
+            clocks: Zone::of_arrow(zone),
             targets: columns.iter().map(|&column| (column, table.role(column))).collect(),
             row_bytes: table.row_bytes(),
             times: Vec::new(),
@@ -364,7 +361,7 @@ impl RowsBuilder {
             Some(&above) if !text.is_empty() && text == self.time_above => above,
             _ => {
                 text.clone_into(&mut self.time_above);
-                field.time(self.zone)?
+                field.time(self.clocks)?
             }
         };
         self.times.push(time);

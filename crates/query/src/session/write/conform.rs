@@ -13,9 +13,11 @@ use arrow::array::{
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use trefoil_model::{ColumnType, Error, ErrorKind, Result, Table};
+use trefoil_scalar::Zone;
+use trefoil_scalar::time::micros_of_nanos;
 
 use super::builder::{ArrayBuilder, Field, null_key};
-use crate::session::literal::local_to_utc;
+use crate::session::literal;
 
 /// An array of any supported type, read as fields.
 pub(super) struct Fields {
@@ -37,7 +39,7 @@ impl Fields {
                 return Self::new(&convert(&Timestamp(TimeUnit::Second, None))?, zone);
             }
             Timestamp(unit, own_zone) => {
-                let zone = own_zone.is_none().then_some(zone);
+                let zone = own_zone.is_none().then(|| Zone::of_arrow(zone));
                 (micros(convert(&Int64)?.as_primitive(), *unit, zone), false)
             }
             Boolean => (array.clone(), false),
@@ -80,15 +82,15 @@ fn digits_of(array: &LargeBinaryArray) -> Option<ArrayRef> {
 }
 
 /// Rounds to the nearest microsecond. A time that overflows saturates, and no table accepts that.
-fn micros(ticks: &Int64Array, unit: TimeUnit, zone: Option<Tz>) -> ArrayRef {
+fn micros(ticks: &Int64Array, unit: TimeUnit, zone: Option<Zone>) -> ArrayRef {
     let micros: TimestampMicrosecondArray = ticks.unary(|ticks| {
         let micros = match unit {
             TimeUnit::Second => ticks.saturating_mul(1_000_000),
             TimeUnit::Millisecond => ticks.saturating_mul(1000),
             TimeUnit::Microsecond => ticks,
-            TimeUnit::Nanosecond => ticks.saturating_add(500).div_euclid(1000),
+            TimeUnit::Nanosecond => micros_of_nanos(ticks),
         };
-        zone.and_then(|zone| local_to_utc(micros, zone)).unwrap_or(micros)
+        zone.and_then(|zone| zone.to_instant(micros).ok()).unwrap_or(micros)
     });
     Arc::new(micros.with_data_type(ColumnType::Timestamp.arrow()))
 }
@@ -114,6 +116,9 @@ pub(super) fn conform(
         DataType::Dictionary(_, values) => values.is_string(),
         other => other.is_string(),
     };
+    if is_text && let Some(row) = row_with_zero_byte(array) {
+        return Err((row, literal::text(b"\0").expect_err("it is a zero byte")));
+    }
     if *array.data_type() == ty.arrow() || (is_key && is_text && ty == ColumnType::Text) {
         return Ok(array.clone());
     }
@@ -131,6 +136,24 @@ pub fn convert(array: &ArrayRef, ty: ColumnType, zone: Tz) -> Result<ArrayRef, (
         builder.push(fields.get(row)).map_err(|error| (row, error))?;
     }
     Ok(builder.finish())
+}
+
+/// The first row of an array of texts that PostgreSQL's clients could not read back.
+fn row_with_zero_byte(array: &ArrayRef) -> Option<usize> {
+    let has_zero = |text: Option<&str>| text.is_some_and(|it| it.as_bytes().contains(&0));
+    let each = |array: &ArrayRef| -> Vec<bool> {
+        match array.data_type() {
+            DataType::Utf8 => array.as_string::<i32>().iter().map(has_zero).collect(),
+            DataType::LargeUtf8 => array.as_string::<i64>().iter().map(has_zero).collect(),
+            _ => array.as_string_view().iter().map(has_zero).collect(),
+        }
+    };
+    let Some(dictionary) = array.as_any_dictionary_opt() else {
+        return each(array).into_iter().position(|is_bad| is_bad);
+    };
+    let is_bad = Some(each(dictionary.values())).filter(|it| it.contains(&true))?;
+    let mut keys = dictionary.normalized_keys().into_iter().enumerate();
+    keys.position(|(row, key)| array.is_valid(row) && is_bad[key])
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ impl Precision {
     /// A time that overflows saturates, and no table accepts that.
     pub(super) fn micros(self, ticks: i64) -> i64 {
         match self {
-            Self::Nanoseconds => ticks.saturating_add(500).div_euclid(1000),
+            Self::Nanoseconds => trefoil_scalar::time::micros_of_nanos(ticks),
             Self::Microseconds => ticks,
             Self::Milliseconds => ticks.saturating_mul(1000),
             Self::Seconds => ticks.saturating_mul(1_000_000),
