@@ -40,9 +40,23 @@ pub(crate) fn declared(parameters: &[ScalarValue]) -> Vec<Option<DataType>> {
     parameters
         .iter()
         .map(|value| {
-            types::arrow(&types::postgres(&value.data_type())).filter(|ty| !ty.is_string())
+            types::arrow(&types::postgres(&as_meant(value.data_type())))
+                .filter(|ty| !ty.is_string())
         })
         .collect()
+}
+
+/// The engine holds an `oid` and a `numeric` in two of Arrow's types by which a client means something else.
+fn as_meant(ty: DataType) -> DataType {
+    match ty {
+        DataType::UInt32 => DataType::Int64,
+        DataType::LargeBinary => DataType::Binary,
+        DataType::Dictionary(_, values) => as_meant(*values),
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            DataType::new_list(as_meant(item.data_type().clone()), true)
+        }
+        other => other,
+    }
 }
 
 /// Runs a statement once.
@@ -146,6 +160,12 @@ async fn execute(
 ) -> Result<Outcome> {
     let mut digits = parameter::LongDigits::default();
     for (at, (value, ty)) in parameters.iter_mut().zip(types).enumerate() {
+        let meant = as_meant(value.data_type());
+        if meant != value.data_type() {
+            let invalid =
+                |error| ErrorKind::BadData.error(format!("parameter ${}: {error}", at + 1));
+            *value = value.cast_to(&meant).map_err(invalid)?;
+        }
         // An INSERT reads text as its column's type by itself.
         if let Some(Some(text)) = value.try_as_str().filter(|_| !statement.inserts_values()) {
             let parsed = parameter::decode(

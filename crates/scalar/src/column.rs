@@ -9,7 +9,7 @@ use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use trefoil_model::{Error, ErrorKind, Result};
 
-use crate::time::{DAY, EARLIEST, LATEST};
+use crate::time::{DAY, EARLIEST, LATEST, micros_of_nanos};
 use crate::{Interval, Numeric, Type, Value};
 
 /// An argument of a function, for a batch of rows.
@@ -38,9 +38,28 @@ pub(crate) fn conform(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         let out_of_range = |_| ErrorKind::NumberOutOfRange.error("a value is out of range");
         cast_with_options(array, to, &options).map_err(out_of_range)
     };
+    let rounded = |nanos: &ArrayRef| {
+        let nanos = cast(nanos, &DataType::Int64)?;
+        let micros: Int64Array = nanos.as_primitive::<Int64Type>().unary(micros_of_nanos);
+        Result::<ArrayRef>::Ok(Arc::new(micros))
+    };
     match (array.data_type(), to) {
         (from, to) if from == to => Ok(array.clone()),
         (DataType::Null, _) => Ok(new_null_array(to, array.len())),
+        (DataType::Dictionary(_, values), _) if !values.is_string() => {
+            conform(&cast(array, values)?, to)
+        }
+        (DataType::LargeList(item) | DataType::FixedSizeList(item, _), _) => {
+            conform(&cast(array, &DataType::List(item.clone()))?, to)
+        }
+        // Arrow would cut the nanoseconds off, and a write rounds them.
+        (
+            DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Time64(TimeUnit::Nanosecond),
+            _,
+        ) => cast(&rounded(array)?, to),
+        (DataType::Duration(TimeUnit::Nanosecond), _) => {
+            conform(&cast(&rounded(array)?, &DurationMicrosecondType::DATA_TYPE)?, to)
+        }
         (from, DataType::LargeBinary) if from.is_decimal() => {
             let texts = cast(array, &DataType::Utf8)?;
             let read = |text: Option<&str>| text.map(Numeric::parse).transpose().map(Value::from);
@@ -61,6 +80,24 @@ pub(crate) fn conform(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         }
         _ => cast(array, to),
     }
+}
+
+/// Values of any Arrow type as the Arrow type `to`, by PostgreSQL's casts for a connection in `zone`.
+pub fn convert(array: &ArrayRef, to: &DataType, zone: &Arc<str>) -> Result<ArrayRef> {
+    let type_of = |arrow| {
+        let unsupported =
+            || ErrorKind::Unsupported.error(format!("SQL lacks Arrow's type {arrow}"));
+        Type::of(arrow).ok_or_else(unsupported)
+    };
+    let (from, ty) = (type_of(array.data_type())?, type_of(to)?);
+    if from.coercion(ty).is_none() {
+        return Err(ErrorKind::CannotCoerce.error(format!("cannot cast type {from} to {ty}")));
+    }
+    if from == ty || from.element().unwrap_or(from) == Type::Unknown {
+        return conform(array, to);
+    }
+    let argument = Argument { values: array.clone(), is_constant: false };
+    conform(&crate::cast(from, ty).call(vec![argument], vec![from], array.len(), zone)?, to)
 }
 
 /// Gives the value in a row of one array.

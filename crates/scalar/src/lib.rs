@@ -16,7 +16,7 @@ pub mod time;
 mod types;
 mod value;
 
-pub use column::{Argument, key, numerics_as_doubles, to_array};
+pub use column::{Argument, convert, key, numerics_as_doubles, to_array};
 pub use evaluator::Evaluator;
 pub use function::{Function, Parameter};
 pub use functions::{all, cast, is_in_postgres, named, quote_name};

@@ -245,6 +245,18 @@ impl Type {
         })
     }
 
+    /// Whether a value of this type may be given for a parameter of the other.
+    pub fn can_be_assigned_to(self, to: Self) -> bool {
+        match (self, to) {
+            (Self::Array(from), Self::Array(to)) => from.can_be_assigned_to(*to),
+            _ if to.is_string() => true,
+            (Self::Text | Self::Varchar, _)
+            | (Self::Bool, Self::Int4)
+            | (Self::Int4, Self::Bool) => false,
+            _ => self.coercion(to).is_some(),
+        }
+    }
+
     /// Whether a value of this type is accepted where the other is wanted.
     pub fn fits(self, wanted: Self) -> bool {
         self.coercion(wanted) == Some(Coercion::Implicit)

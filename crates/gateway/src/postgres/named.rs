@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_query::Answer;
-use trefoil_query::session::{Direction, Named, Statement};
+use trefoil_query::session::{Arguments, Direction, Named, Statement};
 
 use super::connection::Connection;
 use super::portal::{Prepared, Stage};
@@ -68,7 +68,7 @@ impl Connection<'_> {
     async fn execute_prepared(
         &mut self,
         name: &str,
-        arguments: Option<Statement>,
+        arguments: Arguments,
     ) -> Result<Option<Answer>> {
         let prepared = self.statements.get(name)?.clone();
         // The protocol can prepare an `EXECUTE` of itself.
@@ -77,17 +77,15 @@ impl Connection<'_> {
                 ErrorKind::Unsupported.error(format!("\"{name}\" cannot be run by EXECUTE"))
             );
         };
-        let values = match arguments {
-            Some(query) => self.only_row(&query).await?,
-            None => Vec::new(),
-        };
-        let (given, wanted) = (values.len(), prepared.parameters.len());
+        let (given, wanted) = (arguments.count(), prepared.parameters.len());
         if given != wanted {
             let message = format!("\"{name}\" takes {wanted} parameters, and is given {given}");
             return Err(ErrorKind::Syntax.error(message));
         }
-        let argument = |(at, value)| prepared.argument(at, value, self.session.zone());
-        let values: Vec<_> = values.into_iter().enumerate().map(argument).collect::<Result<_>>()?;
+        let values = match given {
+            0 => Vec::new(),
+            _ => self.only_row(&arguments.query(|at| prepared.target(at))).await?,
+        };
         self.start(statement, &values, Some(&prepared)).await
     }
 

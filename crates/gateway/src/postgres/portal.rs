@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::timezone::Tz;
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use trefoil_model::{Error, ErrorKind, Result};
@@ -62,13 +61,15 @@ impl Prepared {
         Ok(Self { statement: Some(statement), signature, parameters, given })
     }
 
-    /// An argument of `EXECUTE`. Text is read as the parameter's type, as if it had been bound.
-    pub fn argument(&self, at: usize, value: ScalarValue, zone: Tz) -> Result<ScalarValue> {
-        match (value.data_type(), value.try_as_str()) {
-            (DataType::Null, _) => self.decode(at, None, false, zone),
-            (_, Some(text)) => self.decode(at, text.map(str::as_bytes), false, zone),
-            (_, None) => Ok(value),
-        }
+    /// The type that an argument of `EXECUTE` is converted to, and whether that is just a column's.
+    pub fn target(&self, at: usize) -> (trefoil_scalar::Type, bool) {
+        let ty = types::arrow(&self.parameters[at]).as_ref().and_then(trefoil_scalar::Type::of);
+        (ty.unwrap_or(trefoil_scalar::Type::Text), self.is_for_a_column(at))
+    }
+
+    fn is_for_a_column(&self, at: usize) -> bool {
+        self.given.get(at).is_none_or(Option::is_none)
+            && self.statement.as_ref().is_some_and(Statement::inserts_values)
     }
 
     fn decode(
@@ -79,12 +80,8 @@ impl Prepared {
         zone: Tz,
     ) -> Result<ScalarValue> {
         let decoded = parameter::decode(&self.parameters[at], bytes, binary, zone);
-        let untyped = !binary && self.given.get(at).is_none_or(Option::is_none);
         // Text that does not fit its column is left for the INSERT, which knows its row and column.
-        if decoded.is_err()
-            && untyped
-            && self.statement.as_ref().is_some_and(Statement::inserts_values)
-        {
+        if decoded.is_err() && !binary && self.is_for_a_column(at) {
             return parameter::decode(&Type::TEXT, bytes, binary, zone);
         }
         decoded

@@ -7,6 +7,7 @@
 mod backup;
 mod delete;
 pub mod literal;
+mod parameters;
 mod rights;
 mod setting_functions;
 mod sql;
@@ -28,12 +29,14 @@ use trefoil_catalog::{Change, EventKind};
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Table};
 
 pub use crate::bounded::expanded_bytes;
+use parameters::coerce;
 use rights::Access;
 pub(crate) use rights::require;
-use sql::{Command, Target, Values};
 pub use sql::{
-    CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement, number_placeholders,
+    Arguments, CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement,
+    number_placeholders,
 };
+use sql::{Command, Target, Values};
 pub(crate) use sql::{Lexer, Token, discreet, parse_query, redact};
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
@@ -231,6 +234,9 @@ impl Session {
         self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(Instant::now());
         let (engine, settings) = (&self.engine, &self.variables.settings);
+        let zone = settings.time_zone.as_str().into();
+        let declared = declared.iter().map(|ty| Some(parameters::in_zone(ty.as_ref()?, &zone)));
+        let declared = &Vec::from_iter(declared)[..];
         let as_declared =
             || declared.iter().map(|ty| ty.clone().unwrap_or(DataType::Utf8)).collect();
         let (parameters, schema) = match &*statement.0 {
@@ -278,9 +284,9 @@ impl Session {
         let access = self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(arrived);
         let outcome = match &*statement.0 {
-            Command::Query(query) => {
-                Outcome::Rows(self.query(query, coerce(parameters, types)?).await?)
-            }
+            Command::Query(query) => Outcome::Rows(
+                self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,
+            ),
             Command::InsertValues(target, values) => {
                 self.insert_values(target, values, (parameters, types)).await?
             }
@@ -369,20 +375,28 @@ impl Session {
         let outcome = match command {
             Command::Query(_) | Command::InsertValues(..) => unreachable!("`execute` runs these"),
             Command::CopyOut(query, format) => {
-                let answer = self.query(query, coerce(parameters, types)?).await?;
+                let answer =
+                    self.query(query, coerce(parameters, types, &self.variables.settings)?).await?;
                 Outcome::CopyOut(answer, format.clone())
             }
             Command::Declare(declaration, _) if !declaration.hold && self.transaction.is_none() => {
                 return Err(transaction::outside("DECLARE CURSOR"));
             }
             Command::Declare(declaration, query) => {
-                let answer = self.query(query, coerce(parameters, types)?).await?;
+                let answer =
+                    self.query(query, coerce(parameters, types, &self.variables.settings)?).await?;
                 Outcome::Declared(declaration.clone(), answer)
             }
             Command::InsertQuery(target, query) => {
                 let (load, names) = (self.load(&target.table).await?, &target.columns);
-                let rows =
-                    insert::query(load, engine, settings, names, query, coerce(parameters, types)?);
+                let rows = insert::query(
+                    load,
+                    engine,
+                    settings,
+                    names,
+                    query,
+                    coerce(parameters, types, &self.variables.settings)?,
+                );
                 Outcome::Inserted(rows.await?)
             }
             Command::CopyIn(target, format) => {
@@ -435,7 +449,9 @@ impl Session {
                 self.check_may_recover().await?;
                 Outcome::Rows(recovered(&engine.cluster().recover(lost, emptied).await?))
             }
-            Command::Delete(delete) => self.delete(delete, coerce(parameters, types)?).await?,
+            Command::Delete(delete) => {
+                self.delete(delete, coerce(parameters, types, &self.variables.settings)?).await?
+            }
             Command::Backup(request) => Outcome::Rows(self.run_backup(request).await?),
             Command::ShowBackupProgress(job) => {
                 Outcome::Rows(backup::progress(engine.cluster().backup_progress(*job)))
@@ -703,22 +719,6 @@ fn answer_of<'a>(columns: impl IntoIterator<Item = (&'a str, ArrayRef)>) -> Answ
 
 fn recovered(done: &[String]) -> Answer {
     texts(vec![("outcome", done.iter().map(String::as_str).collect())])
-}
-
-/// Casts each parameter to the type that its statement was prepared with.
-fn coerce(parameters: &[ScalarValue], types: &[DataType]) -> Result<Vec<ScalarValue>> {
-    let cast = |(at, (value, ty)): (usize, (&ScalarValue, &DataType))| {
-        let invalid =
-            |error| ErrorKind::InvalidText.error(format!("parameter ${}: {error}", at + 1));
-        if value.data_type() == *ty {
-            Ok(value.clone())
-        } else if let (Some(Some(text)), DataType::LargeBinary) = (value.try_as_str(), ty) {
-            Ok(ScalarValue::LargeBinary(Some(trefoil_scalar::Numeric::parse(text)?.encode())))
-        } else {
-            value.cast_to(ty).map_err(invalid)
-        }
-    };
-    parameters.iter().zip(types).enumerate().map(cast).collect()
 }
 
 /// Runs `work`, which takes some nanoseconds for each of `units`. If that is long enough to delay

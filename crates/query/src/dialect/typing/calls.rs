@@ -29,6 +29,11 @@ const UNNAMED: [&str; 8] = [
     "subscript",
 ];
 
+/// `f(value, null)` gives an argument of `EXECUTE` the type of the null, by PostgreSQL's casts for assignments.
+pub(crate) const ASSIGN: &str = "assign to parameter";
+/// The same, but a fraction is left for an integer column to refuse.
+pub(crate) const ASSIGN_TO_COLUMN: &str = "assign to column";
+
 const INTERVAL_PARTS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
 
 /// The names of DataFusion's own functions. Some are installed for plans to use, but not for queries.
@@ -172,6 +177,21 @@ impl Typer<'_> {
                 }
                 self.call(name, arguments)
             }
+        }
+    }
+
+    fn assign(&self, value: Typed, to: Type, keeps_fractions: bool) -> Result<Typed> {
+        if !value.ty.can_be_assigned_to(to) {
+            let message = format!(
+                "an argument of type {} cannot be coerced to the expected type {to}",
+                value.ty
+            );
+            return Err(error(ErrorKind::DatatypeMismatch, message));
+        }
+        match keeps_fractions && to.is_integer() && value.ty.is_number() {
+            true if value.digits.is_some() => self.cast(value, Type::Numeric),
+            true => Ok(value),
+            false => self.cast(value, to),
         }
     }
 

@@ -170,6 +170,11 @@ impl<'a> Typer<'a> {
             expr if is_arrows => cast(expr, arrow),
             expr => {
                 self.note_hazard(from.is_string());
+                // A function takes the zone from its argument, which may have come with another.
+                let own = self.arrow(from);
+                let is_zoned = from.element().unwrap_or(from) == Type::Timestamptz;
+                let is_foreign = is_zoned && value.held_as.is_some_and(|it| it != own);
+                let expr = if is_foreign { cast(expr, own) } else { expr };
                 self.apply(trefoil_scalar::cast(from, to), vec![expr])?
             }
         };

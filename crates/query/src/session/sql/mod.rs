@@ -22,7 +22,7 @@ use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, TableChanges};
 
 pub use copy::{CopyFormat, Delimited, Quoting};
 pub(crate) use lexer::{Lexer, Token};
-pub use named::{Declaration, Direction, Named};
+pub use named::{Arguments, Declaration, Direction, Named};
 pub use placeholders::number_placeholders;
 pub(crate) use query::parse as parse_query;
 pub(crate) use secrets::{discreet, redact};

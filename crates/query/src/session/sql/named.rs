@@ -4,11 +4,16 @@
 //! protocol's `Parse` does. Drivers mix the two ways freely, so the gateway keeps both kinds in one
 //! place, and these statements are handed to it.
 
+use std::sync::Arc;
+
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_scalar::Type;
 
 use super::lexer::{Lexer, Token};
 use super::query::Allowance;
 use super::{Command, Statement, all_or, command};
+use crate::Query;
+use crate::dialect::typing::{ASSIGN, ASSIGN_TO_COLUMN};
 
 /// A statement that the gateway carries out.
 #[derive(Clone, Debug)]
@@ -26,8 +31,8 @@ pub enum Named {
     Execute {
         /// The prepared statement.
         name: String,
-        /// A query whose one row holds the arguments.
-        arguments: Option<Statement>,
+        /// What is given for its parameters.
+        arguments: Arguments,
     },
     /// `DEALLOCATE`, of one statement or of all.
     Deallocate(Option<String>),
@@ -44,6 +49,29 @@ pub enum Named {
     Close(Option<String>),
     /// The gateway's part of `DISCARD ALL`: every cursor and every prepared statement.
     DiscardAll,
+}
+
+/// The expressions that an `EXECUTE` gives.
+#[derive(Clone, Debug, Default)]
+pub struct Arguments(Arc<[String]>);
+
+impl Arguments {
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// A query whose one row holds them, each as its parameter's type. The planner converts them, since
+    /// it alone still has a literal's digits. A parameter that `is_for_a_column` is not rounded to an integer.
+    pub fn query(&self, parameter: impl Fn(usize) -> (Type, bool)) -> Statement {
+        let column = |(at, argument): (usize, &String)| {
+            let (ty, is_for_a_column) = parameter(at);
+            let function = if is_for_a_column { ASSIGN_TO_COLUMN } else { ASSIGN };
+            format!("\"{function}\"(({argument}), CAST(NULL AS {ty})) AS \"{at}\"")
+        };
+        let columns = Vec::from_iter(self.0.iter().enumerate().map(column));
+        Statement::new(Command::Query(Query::new(&format!("SELECT {}", columns.join(", ")))), "")
+    }
 }
 
 /// The rows that a `FETCH` takes. Cursors only move forward.
@@ -139,8 +167,12 @@ pub(super) fn prepare(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Na
 
 pub(super) fn execute(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Named> {
     let name = lexer.name()?;
-    let arguments = one_row(lexer, allowance, |argument| format!("({argument})"))?;
-    Ok(Named::Execute { name, arguments })
+    let (start, mut arguments) = (*lexer, Vec::new());
+    if lexer.peek()? == Token::Symbol(b'(') {
+        arguments = lexer.group(|lexer| lexer.list_item().map(String::from))?;
+        allowance.parse(lexer.since(start))?;
+    }
+    Ok(Named::Execute { name, arguments: Arguments(arguments.into()) })
 }
 
 pub(super) fn deallocate(lexer: &mut Lexer) -> Result<Named> {

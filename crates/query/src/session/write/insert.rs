@@ -159,7 +159,8 @@ pub(super) async fn build(
     let (mut results, mut expansion) = (Vec::new(), Expansion { bytes: 0, reserved });
     for query in expressions.queries() {
         let settings = at_snapshot_of(load, settings);
-        let answer = Box::pin(engine.run(&query, coerce(parameters, types)?, &settings)).await?;
+        let answer =
+            Box::pin(engine.run(&query, coerce(parameters, types, &settings)?, &settings)).await?;
         let batches: Vec<_> = answer.batches.try_collect().await?;
         let mut filled = batches.iter().filter(|batch| batch.num_rows() > 0);
         match (filled.next(), filled.next()) {
