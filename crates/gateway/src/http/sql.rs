@@ -14,7 +14,8 @@ use axum::{Extension, Json};
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
+use serde_json::value::RawValue;
 use trefoil_model::{Client, ErrorKind, Result};
 use trefoil_query::Session;
 use trefoil_query::session::literal;
@@ -34,7 +35,8 @@ const MAX_JSON_BYTES: usize = 1 << 20;
 struct JsonRequest {
     query: String,
     #[serde(default)]
-    parameters: Vec<Value>,
+    /// As they were written, since reading a number and writing it again can change it.
+    parameters: Vec<Box<RawValue>>,
 }
 
 pub(super) async fn run(
@@ -76,7 +78,8 @@ async fn respond(
         false => JsonRequest { query: literal::text(body)?.into(), parameters: Vec::new() },
     };
     let statement = standalone::parse(&request.query)?;
-    let parameters = request.parameters.iter().map(parameter).collect::<Result<Vec<_>>>()?;
+    let parameters =
+        request.parameters.iter().map(|it| parameter(it)).collect::<Result<Vec<_>>>()?;
     let answer = match standalone::run(session, &statement, parameters).await? {
         Effect::Rows(answer) => answer,
         Effect::Done { command, rows } => {
@@ -109,13 +112,17 @@ fn parse_json(body: &[u8]) -> Result<JsonRequest> {
 }
 
 /// Parameters are text, as PostgreSQL's are, and take the types that the statement implies.
-fn parameter(value: &Value) -> Result<ScalarValue> {
-    match value {
-        Value::Null => Ok(ScalarValue::Null),
-        Value::String(text) => Ok(text.as_str().into()),
-        Value::Bool(_) | Value::Number(_) => Ok(value.to_string().into()),
-        Value::Array(_) | Value::Object(_) => Err(ErrorKind::InvalidParameter
+fn parameter(value: &RawValue) -> Result<ScalarValue> {
+    match value.get().as_bytes() {
+        b"null" => Ok(ScalarValue::Null),
+        [b'"', ..] => {
+            serde_json::from_str::<String>(value.get()).map(ScalarValue::from).map_err(|error| {
+                ErrorKind::InvalidText.error(format!("a parameter is not valid text: {error}"))
+            })
+        }
+        [b'[' | b'{', ..] => Err(ErrorKind::InvalidParameter
             .error("a parameter is not a string, a number, a boolean or null")
             .with_hint("Write an array as a string, such as \"{T1,T2}\".")),
+        _ => Ok(value.get().into()),
     }
 }

@@ -1,0 +1,11 @@
+# Numbers in JSON were saved as other numbers
+
+**How it showed.** One in nine doubles that were sent as parameters to `POST /sql` was saved one bit off.
+
+**Cause.** The number was parsed into a double by a reader that is not correctly rounded, and then written out again as the parameter's text.
+
+**Fix.** The parameter is the number's own text, as it stands in the request. That also keeps every digit of a `numeric`.
+
+**Tests.** `test_doubles_in_json_keep_every_bit` in `tests/test_values.py`.
+
+**Cost.** Nothing.
