@@ -37,6 +37,18 @@ impl Stream {
         Self(Kind::Encrypted(Box::new(stream), check))
     }
 
+    /// Sets whether closing the socket breaks the connection, instead of ending it in order.
+    pub fn reset_on_close(&self, resets: bool) -> io::Result<()> {
+        let socket = match &self.0 {
+            Kind::Plain(socket) => socket,
+            Kind::Encrypted(stream, _) => stream.get_ref().0,
+        };
+        Ok(rustix::net::sockopt::set_socket_linger(
+            socket,
+            resets.then_some(std::time::Duration::ZERO),
+        )?)
+    }
+
     /// Its two directions. Those of a plain connection go straight to the socket, and share no lock.
     pub fn split(self) -> (ReadHalf, WriteHalf) {
         if let Kind::Plain(socket) = self.0 {

@@ -3,6 +3,7 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -38,10 +39,31 @@ struct Allowance {
     pause: Pin<Box<Sleep>>,
 }
 
+/// Whether a connection has an answer whose end is marked only by closing it, as in HTTP/1.0.
+///
+/// Such a connection is reset unless it is shut down after the last byte, also if the node is killed.
+/// Otherwise a part of the answer would pass for the whole.
+#[derive(Clone, Default)]
+pub(crate) struct Unframed(Arc<AtomicBool>);
+
+impl Unframed {
+    /// Must come before the answer's first byte is written.
+    pub fn note(&self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
 pub(crate) struct Connection {
     stream: Stream,
     pub origin: Origin,
     allowance: Option<Allowance>,
+    pub unframed: Unframed,
+}
+
+impl Connection {
+    fn reset_if_unframed(&self, resets: bool) -> io::Result<()> {
+        if self.unframed.0.load(Relaxed) { self.stream.reset_on_close(resets) } else { Ok(()) }
+    }
 }
 
 pub(crate) struct Connections {
@@ -67,8 +89,8 @@ pub(crate) fn connections(
                 }
                 if let Ok(stream) = open(socket, logins.security.tls.as_ref(), protocol).await {
                     let allowance = (protocol == Protocol::Flight).then(Allowance::new);
-                    let origin = Origin(slot.into());
-                    let _ = sender.send(Connection { stream, origin, allowance }).await;
+                    let (origin, unframed) = (Origin(slot.into()), Unframed::default());
+                    let _ = sender.send(Connection { stream, origin, allowance, unframed }).await;
                 }
             });
         }
@@ -157,6 +179,7 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.reset_if_unframed(true)?;
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
@@ -165,6 +188,7 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.reset_if_unframed(true)?;
         Pin::new(&mut self.stream).poll_write_vectored(context, slices)
     }
 
@@ -177,6 +201,7 @@ impl AsyncWrite for Connection {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+        ready!(Pin::new(&mut self.stream).poll_shutdown(context))?;
+        Poll::Ready(self.reset_if_unframed(false))
     }
 }

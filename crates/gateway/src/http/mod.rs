@@ -40,6 +40,7 @@ pub(crate) async fn serve(shared: Shared, listener: Listener) -> Result<()> {
     server.timer(TokioTimer::new()).header_read_timeout(MAX_SILENCE).max_buf_size(BUFFER_BYTES);
     while let Some(connection) = connections.next().await {
         let service = Extension(connection.origin.clone()).layer(routes.clone());
+        let service = Extension(connection.unframed.clone()).layer(service);
         let service = TowerToHyperService::new(service);
         tokio::spawn(server.serve_connection(TokioIo::new(connection), service));
     }

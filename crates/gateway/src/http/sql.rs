@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Query, Request, State};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
-use axum::http::{HeaderMap, HeaderName};
+use axum::http::{HeaderMap, HeaderName, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use datafusion::common::ScalarValue;
@@ -22,6 +22,7 @@ use trefoil_query::session::literal;
 
 use super::results::{self, Format};
 use super::{Failure, body};
+use crate::accept::Unframed;
 use crate::standalone::{self, Effect};
 use crate::{Shared, supervise};
 
@@ -42,6 +43,7 @@ struct JsonRequest {
 pub(super) async fn run(
     State(shared): State<Shared>,
     Extension(client): Extension<Arc<Client>>,
+    Extension(unframed): Extension<Unframed>,
     Query(options): Query<Vec<(String, String)>>,
     request: Request,
 ) -> Result<Response, Failure> {
@@ -60,7 +62,11 @@ pub(super) async fn run(
     let is_json = names(&head.headers, CONTENT_TYPE, "application/json");
     let outcome =
         supervise(respond(&mut session, &body, is_json, format), std::future::pending()).await;
-    Ok(outcome.map_err(|error| session.fail(error))?)
+    let response = outcome.map_err(|error| session.fail(error))?;
+    if head.version < Version::HTTP_11 && response.body().size_hint().exact().is_none() {
+        unframed.note();
+    }
+    Ok(response)
 }
 
 fn names(headers: &HeaderMap, header: HeaderName, media_type: &str) -> bool {
