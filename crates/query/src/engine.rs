@@ -36,7 +36,7 @@ use crate::plan::logical::Planner;
 use crate::plan::statement::Wanted;
 use crate::plan::states::States;
 use crate::stages::Relay;
-use crate::system::{Queries, System};
+use crate::system::{Queries, Running, System};
 use crate::template::{
     Arguments, Declaration, Declined, Key, PlanCache, Rehearsal, Run, Shape, Slot, Template,
 };
@@ -269,6 +269,17 @@ impl Engine {
         settings: &Settings,
     ) -> Result<Answer> {
         let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
+        self.run_as(running, query, parameters, settings).await
+    }
+
+    /// The same, for a query that is listed already.
+    pub(crate) async fn run_as(
+        self: &Arc<Self>,
+        running: Arc<Running>,
+        query: &Query,
+        parameters: Vec<ScalarValue>,
+        settings: &Settings,
+    ) -> Result<Answer> {
         let answer = contain(async {
             let form = Form::of(&query.text, (settings.shortcuts, &settings.layout));
             let connection = settings.client.as_ref().map(|client| client.address);
@@ -305,12 +316,12 @@ impl Engine {
     /// Says which rows of its first table a query gives. See [`deletion::of`](crate::plan::deletion::of).
     pub(crate) async fn plan_deletion(
         self: &Arc<Self>,
+        running: Arc<Running>,
         query: &Query,
         parameters: &[ScalarValue],
         settings: &Settings,
     ) -> Result<(trefoil_model::Deletion, bool)> {
-        let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
-        let planning = contain(async {
+        contain(async {
             let form = Form::of(&query.text, (settings.shortcuts, &settings.layout));
             let run = Some((running.clone(), self.admission.enter(form, None, &running).await?));
             let statement = Statement { engine: self.clone(), settings: settings.clone(), run };
@@ -322,10 +333,8 @@ impl Engine {
                 return Err(out_of_turn());
             };
             job.finish().await.map(|()| (rows, is_exact))
-        });
-        let outcome = planning.await;
-        running.finish(outcome.as_ref().err());
-        outcome
+        })
+        .await
     }
 
     /// Runs a query from its template, if the node has one that will do, or can now build one.

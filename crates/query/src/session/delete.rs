@@ -3,6 +3,8 @@
 //! A worker [plans](crate::plan::deletion) the query for its rows, and says which times and values of tags
 //! that reads. Conditions on tags that come to no such values, as with a function or a subquery, are settled
 //! by running a query for the combinations of tags that pass. All of it happens at one snapshot.
+//!
+//! It is one entry of `system.queries` throughout, and can be cancelled until it is handed to the logs.
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
@@ -13,7 +15,9 @@ use trefoil_model::{Deletion, ErrorKind, Result, Table, Tag};
 
 use super::sql::Delete;
 use super::{Access, Outcome, Session, write};
-use crate::Settings;
+use crate::monitor::Phase;
+use crate::system::Running;
+use crate::{Counted, Settings};
 
 /// They go into each partition's log.
 const MAX_COMBINATIONS: usize = 100_000;
@@ -26,6 +30,30 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
         self.check_writable()?;
+        let running = self
+            .engine
+            .system
+            .queries
+            .begin(&delete.text().into(), &self.variables.settings.client);
+        let outcome =
+            match running.until_irrevocable(self.count(&running, delete, parameters)).await {
+                Ok(counted) => self.log(counted).await,
+                Err(error) => Err(error),
+            };
+        running.finish(outcome.as_ref().err());
+        outcome.map(|total| match delete.is_truncate {
+            true => Outcome::Done("TRUNCATE TABLE"),
+            false => Outcome::Deleted(total),
+        })
+    }
+
+    /// Finds the rows, and changes nothing.
+    async fn count(
+        &self,
+        running: &Running,
+        delete: &Delete,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Counted> {
         let cluster = self.engine.cluster();
         let snapshot = cluster.snapshot(None).await?;
         self.require(Access::Write, || super::sql::writing_to(&delete.table))?;
@@ -34,31 +62,32 @@ impl Session {
             Settings { snapshot: Some(snapshot.stamp), ..self.variables.settings.clone() };
 
         let (mut rows, is_exact) =
-            self.engine.plan_deletion(&delete.rows, &parameters, &settings).await?;
+            self.engine.plan_deletion(running.part(), &delete.rows, &parameters, &settings).await?;
         if !is_exact {
-            self.list_combinations(&mut rows, (delete, &table), parameters, &settings).await?;
+            self.list_combinations(running, &mut rows, (delete, &table), parameters, &settings)
+                .await?;
         }
-        let counted = cluster.count_to_delete(&snapshot, id, rows).await?;
+        running.enter(Phase::Running);
+        cluster.count_to_delete(&snapshot, id, rows).await
+    }
+
+    async fn log(&self, counted: Counted) -> Result<u64> {
         let total = counted.total();
 
         self.progress.lock().deleting = total > 0;
-        let outcome = cluster.delete(counted).await;
+        let outcome = self.engine.cluster().delete(counted).await;
         self.variables.settings.recency.note_write();
         let kind = outcome.as_ref().err().map(|error| error.kind);
         let mut progress = self.progress.lock();
         progress.changed |=
             progress.deleting && matches!(kind, None | Some(ErrorKind::OutcomeUnknown));
         progress.deleting = false;
-        outcome?;
-        Ok(if delete.is_truncate {
-            Outcome::Done("TRUNCATE TABLE")
-        } else {
-            Outcome::Deleted(total)
-        })
+        outcome.map(|()| total)
     }
 
     async fn list_combinations(
         &self,
+        running: &Running,
         rows: &mut Deletion,
         (delete, table): (&Delete, &Table),
         parameters: Vec<ScalarValue>,
@@ -66,7 +95,8 @@ impl Session {
     ) -> Result<()> {
         let names = Vec::from_iter(rows.listed.iter().map(|&at| table.columns[at].name.as_str()));
         let query = delete.combinations(&names, MAX_COMBINATIONS + 1);
-        let (mut answer, mut bytes) = (self.engine.run(&query, parameters, settings).await?, 0);
+        let (mut answer, mut bytes) =
+            (self.engine.run_as(running.part(), &query, parameters, settings).await?, 0);
         while let Some(batch) = answer.batches.try_next().await? {
             let columns = batch.columns()[..names.len()].iter().map(tags_in);
             let columns = columns.collect::<Result<Vec<_>>>()?;

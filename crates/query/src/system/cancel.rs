@@ -24,6 +24,16 @@ pub(super) struct Canceller {
     rows: Mutex<Option<BoxStream<'static, Result<RecordBatch>>>>,
 }
 
+/// The client's hold on the rows, which must go with it though the query's record is kept.
+struct Held(Arc<Canceller>);
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        let rows = self.0.rows.lock().take();
+        drop(rows);
+    }
+}
+
 impl Canceller {
     pub fn cancel(self: Arc<Self>) {
         self.is_cancelled.store(true, SeqCst);
@@ -32,27 +42,38 @@ impl Canceller {
         tokio::task::spawn_blocking(move || drop(self.rows.lock().take()));
     }
 
+    /// Does some work, unless it is cancelled first.
+    pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            self.check(context)?;
+            work.as_mut().poll(context)
+        })
+        .await
+    }
+
     pub async fn run(
         self: Arc<Self>,
         start: impl Future<Output = Result<Answer>>,
     ) -> Result<Answer> {
-        let mut start = pin!(start);
-        let Answer { schema, batches } = poll_fn(|context| {
-            self.check(context)?;
-            start.as_mut().poll(context)
-        })
-        .await?;
+        let Answer { schema, batches } = self.guard(start).await?;
         *self.rows.lock() = Some(batches);
-        let mut has_failed = false;
+        let (mut has_failed, held) = (false, Held(self));
         let batches = stream::poll_fn(move |context| {
             // Checked under the lock, so that rows which have been dropped never pass for rows that ended.
-            let mut rows = self.rows.lock();
-            match (self.check(context), &mut *rows) {
+            let Held(canceller) = &held;
+            let mut rows = canceller.rows.lock();
+            let next = match (canceller.check(context), &mut *rows) {
                 (Ok(()), Some(rows)) => rows.poll_next_unpin(context),
+                _ => Poll::Ready(None),
+            };
+            // A cancel that came just before the end has succeeded, so nothing may be done with the rows.
+            match (canceller.check_now(), next) {
                 (Err(error), _) if !std::mem::replace(&mut has_failed, true) => {
                     Poll::Ready(Some(Err(error)))
                 }
-                _ => Poll::Ready(None),
+                (Err(_), _) => Poll::Ready(None),
+                (Ok(()), next) => next,
             }
         });
         Ok(Answer { schema, batches: batches.boxed() })
@@ -60,6 +81,15 @@ impl Canceller {
 
     fn check(&self, context: &Context<'_>) -> Result<()> {
         self.client.register(context.waker());
+        self.check_now()
+    }
+
+    /// A waker would keep its task's memory for as long as the query is listed.
+    pub fn forget_client(&self) {
+        self.client.take();
+    }
+
+    pub fn check_now(&self) -> Result<()> {
         if self.is_cancelled.load(SeqCst) {
             return Err(
                 ErrorKind::Cancelled.error("canceling statement due to administrator command")

@@ -1,7 +1,7 @@
 //! `system.queries`: the queries that the cluster is running, and the last ones that this node ran.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use chrono::Utc;
@@ -31,7 +31,8 @@ const IDS_PER_NODE: u64 = 1_000_000_000_000;
 pub enum QueriesRequest {
     /// The running ones: all, or those of one user.
     Running(Option<UserId>),
-    /// Stops the one with this id. The reply lists it if it was running.
+    /// Stops the one with this id. The reply lists it if it was running, and its state says
+    /// whether it was stopped.
     Cancel(u64),
 }
 
@@ -67,11 +68,13 @@ struct Record {
     client: Option<Arc<Client>>,
     sql: Arc<str>,
     started: i64,
+    canceller: Arc<Canceller>,
     progress: Mutex<Progress>,
 }
 
 struct Progress {
-    canceller: Weak<Canceller>,
+    /// Whether it has begun to change rows, so that it is too late to cancel it.
+    is_irrevocable: bool,
     /// Whether its plan came from the cache.
     cached: bool,
     class: Class,
@@ -99,6 +102,8 @@ struct Records {
 pub(crate) struct Running {
     queries: Arc<Queries>,
     record: Arc<Record>,
+    /// Whether it is one step of a statement, whose end is not that of the record.
+    is_part: bool,
 }
 
 impl Queries {
@@ -110,7 +115,7 @@ impl Queries {
         let kept = sql.floor_char_boundary(MAX_SQL_BYTES);
         let sql = if kept == sql.len() { sql.clone() } else { sql[..kept].into() };
         let progress = Mutex::new(Progress {
-            canceller: Weak::new(),
+            is_irrevocable: false,
             cached: false,
             class: Class::default(),
             snapshot: None,
@@ -123,9 +128,10 @@ impl Queries {
         let mut records = self.records.lock();
         records.last_id += 1;
         let id = u64::from(node.0).saturating_mul(IDS_PER_NODE).saturating_add(records.last_id);
-        let record = Arc::new(Record { id, node, client, sql, started, progress });
+        let canceller = Arc::default();
+        let record = Arc::new(Record { id, node, client, sql, started, canceller, progress });
         records.running.insert(id, record.clone());
-        Running { queries: self.clone(), record }
+        Running { queries: self.clone(), record, is_part: false }
     }
 
     /// Records a query that was refused while it was being prepared, which waits only for a stamp and a worker.
@@ -159,9 +165,15 @@ impl Queries {
                 let Some(record) = self.records.lock().running.get(&id).cloned() else {
                     return Vec::new();
                 };
-                self.end(&record, Outcome::Cancelled, None);
-                let canceller = record.progress.lock().canceller.upgrade();
-                canceller.into_iter().for_each(Canceller::cancel);
+                // Under the lock, so that it comes either before or after the statement's last step.
+                let progress = record.progress.lock();
+                if progress.end.is_none() && !progress.is_irrevocable {
+                    record.canceller.clone().cancel();
+                    drop(progress);
+                    self.end(&record, Outcome::Cancelled, None);
+                } else {
+                    drop(progress);
+                }
                 vec![record.report()]
             }
         }
@@ -179,6 +191,7 @@ impl Queries {
         if progress.end.is_some() {
             return;
         }
+        let outcome = record.canceller.check_now().map_or(Outcome::Cancelled, |()| outcome);
         let phases = progress.stopwatch.read(Instant::now());
         progress.end = Some((outcome, phases, error.cloned()));
         let (blocks, replica_cpu) =
@@ -203,9 +216,22 @@ impl Running {
         &self,
         start: impl Future<Output = Result<Answer>>,
     ) -> Result<Answer> {
-        let canceller = Arc::<Canceller>::default();
-        self.record.progress.lock().canceller = Arc::downgrade(&canceller);
-        canceller.run(start).await
+        self.record.canceller.clone().run(start).await
+    }
+
+    /// Does all that comes before a statement changes rows. `CANCEL QUERY` stops that, and fails once
+    /// this has succeeded.
+    pub async fn until_irrevocable<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let done = self.record.canceller.guard(work).await?;
+        let mut progress = self.record.progress.lock();
+        self.record.canceller.check_now()?;
+        progress.is_irrevocable = true;
+        Ok(done)
+    }
+
+    /// The place of a query that this statement runs, which is listed and cancelled as the statement.
+    pub fn part(&self) -> Arc<Self> {
+        Arc::new(Self { queries: self.queries.clone(), record: self.record.clone(), is_part: true })
     }
 
     /// Counts its time from now on as spent in this phase.
@@ -234,13 +260,18 @@ impl Running {
     }
 
     pub fn finish(&self, error: Option<&Error>) {
-        self.queries.end(&self.record, error.map_or(Outcome::Finished, Outcome::of), error);
+        if !self.is_part {
+            self.queries.end(&self.record, error.map_or(Outcome::Finished, Outcome::of), error);
+        }
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.queries.end(&self.record, Outcome::Cancelled, None);
+        if !self.is_part {
+            self.queries.end(&self.record, Outcome::Cancelled, None);
+            self.record.canceller.forget_client();
+        }
     }
 }
 
@@ -308,8 +339,20 @@ impl Engine {
         let (cluster, request) = (self.cluster(), QueriesRequest::Cancel(id));
         let node = NodeId((id / IDS_PER_NODE).try_into().unwrap_or_default());
         let is_known = cluster.catalog().nodes.contains_key(&node);
-        if is_known && !cluster.ask_about_queries(node, &request).await?.is_empty() {
-            return Ok(());
+        let found =
+            if is_known { cluster.ask_about_queries(node, &request).await?.pop() } else { None };
+        match found.as_ref().map(|report| &*report.state) {
+            Some(state) if state == Outcome::Cancelled.name() => return Ok(()),
+            Some("running") => {
+                return Err(ErrorKind::InvalidParameter
+                    .error(format!(
+                        "it is too late to cancel statement {id}, whose deletion is being logged"
+                    ))
+                    .with_hint(
+                        "For ten minutes, the rows can still be read with trefoil.snapshot.",
+                    ));
+            }
+            _ => {}
         }
         Err(ErrorKind::UndefinedObject
             .error(format!("no query with the id {id} is running"))

@@ -102,6 +102,11 @@ impl Delete {
         Ok(Self { table, is_truncate: false, rows, alias, clauses })
     }
 
+    /// The statement, as `system.queries` shows it.
+    pub fn text(&self) -> String {
+        format!("DELETE {}", self.clauses)
+    }
+
     /// A query for up to `limit` of the combinations that these columns have among the rows. Without
     /// columns, it has one row if there is any.
     pub fn combinations(&self, columns: &[&str], limit: usize) -> Query {
