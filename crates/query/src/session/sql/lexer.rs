@@ -8,7 +8,7 @@ use std::borrow::Cow;
 
 use trefoil_model::{Error, ErrorKind, Result};
 
-use crate::session::literal::{excerpt, unescape};
+use crate::session::literal::{self, excerpt, unescape};
 
 /// The wire protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -54,7 +54,7 @@ impl<'a> Lexer<'a> {
         self.skip_space()?;
         Ok(match self.rest.as_bytes() {
             [] => Token::End,
-            [b'\'', ..] => Token::Text(self.quoted('\'')?),
+            [b'\'', ..] => Token::Text(self.string()?),
             [b'"', ..] => Token::Quoted(self.quoted('"')?),
             [b'e' | b'E', b'\'', ..] => Token::Text(self.escaped()?.into()),
             [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => Token::Number(self.number()),
@@ -271,6 +271,35 @@ impl<'a> Lexer<'a> {
         }
     }
 
+    /// `'...'`, and the parts that continue it.
+    fn string(&mut self) -> Result<Cow<'a, str>> {
+        let mut text = self.quoted('\'')?;
+        while self.is_continued() {
+            *text.to_mut() += &self.quoted('\'')?;
+        }
+        Ok(text)
+    }
+
+    /// Whether a string goes on in another on a later line. If so, this moves to its quote.
+    fn is_continued(&mut self) -> bool {
+        let (mut ahead, mut is_later_line) = (*self, false);
+        loop {
+            match ahead.rest.as_bytes() {
+                [b'\'', ..] if is_later_line => break,
+                [b'-', b'-', ..] => {
+                    ahead.take(ahead.span(0, |byte| !matches!(byte, b'\n' | b'\r')))
+                }
+                [space, ..] if space.is_ascii_whitespace() => {
+                    is_later_line |= matches!(space, b'\n' | b'\r');
+                    ahead.take(1)
+                }
+                _ => return false,
+            };
+        }
+        *self = ahead;
+        true
+    }
+
     /// Text between two `quote`s, in which a doubled quote stands for one.
     fn quoted(&mut self, quote: char) -> Result<Cow<'a, str>> {
         let (mut end, mut doubled) = (1, false);
@@ -301,8 +330,10 @@ impl<'a> Lexer<'a> {
                 }
                 [b'\'', after @ ..] => {
                     self.take(self.rest.len() - after.len());
-                    return String::from_utf8(text)
-                        .map_err(|_| ErrorKind::BadData.error("a string is not valid UTF-8"));
+                    if !self.is_continued() {
+                        return literal::text(&text).map(String::from);
+                    }
+                    &self.rest.as_bytes()[1..]
                 }
                 [b'\\', size @ (b'u' | b'U'), after @ ..] => {
                     let (character, after) = code_point(after, if *size == b'u' { 4 } else { 8 })
@@ -345,6 +376,11 @@ fn is_letter(byte: u8) -> bool {
 fn code_point(bytes: &[u8], digits: usize) -> Option<(char, &[u8])> {
     let (hex, after) = bytes.split_at_checked(digits)?;
     let code = u32::from_str_radix(str::from_utf8(hex).ok()?, 16).ok()?;
+    if let (0xD800..0xDC00, [b'\\', b'u', low @ ..]) = (code, after) {
+        let (hex, after) = low.split_at_checked(4)?;
+        let low = u16::from_str_radix(str::from_utf8(hex).ok()?, 16).ok()?;
+        return Some((char::decode_utf16([code as u16, low]).next()?.ok()?, after));
+    }
     Some((char::from_u32(code)?, after))
 }
 
@@ -368,6 +404,8 @@ mod tests {
             (r#""a ""b""""#, Token::Quoted(r#"a "b""#.into())),
             ("'it''s; \\'", text("it's; \\")),
             (r"E'a\n\'\x41\101\u00e9'''", text("a\n'AAé'")),
+            ("'a' -- c\n 'b'", text("ab")),
+            ("E'a'\n'\\'\\ud83d\\ude00'", text("a'\u{1f600}")),
             ("$q$a$$'$q$", text("a$$'")),
             ("/* a /* b */ */ -- c\n 1.5e-3", Token::Number("1.5e-3")),
             ("$12", Token::Parameter(11)),

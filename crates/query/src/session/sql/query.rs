@@ -1,13 +1,17 @@
 //! Parses queries. That can take any time and any stack, so it is a worker that does it.
 
+use std::borrow::Cow;
+
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use trefoil_model::{ErrorKind, Result};
+use trefoil_scalar::Numeric;
+use trefoil_scalar::text::excerpt;
 
 use super::clauses;
 use super::grammar::Grammar;
-use super::lexer::Lexer;
+use super::lexer::{Lexer, Token};
 use crate::Query;
 use crate::failure::too_deep;
 
@@ -31,6 +35,7 @@ impl Allowance {
 /// Parses one query, or an `EXPLAIN` of one. A node must not call this on a text that no worker has parsed.
 pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
     check_length(sql.len())?;
+    let sql = &*with_plain_literals(sql)?;
     let tokens = || Tokenizer::new(&Grammar, sql).tokenize_with_location();
     let parsed = tokens().map_err(ParserError::from).and_then(|tokens| {
         Parser::new(&Grammar)
@@ -57,6 +62,40 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
         }
         Err(_) => Err(ErrorKind::Syntax.error("syntax error: expected a query")),
     }
+}
+
+/// The same query, with each literal that the parser would misread in a form that it knows. It takes
+/// the rest of `0b11`, and of a string that is continued, for an alias, and has other escapes.
+fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
+    let (mut lexer, mut text, mut copied) = (Lexer::new(sql), String::new(), 0);
+    loop {
+        lexer.next_start()?;
+        let start = lexer;
+        let plain = match lexer.next()? {
+            Token::End => break,
+            Token::Text(value) => {
+                let quoted = format!("'{}'", value.replace('\'', "''"));
+                match lexer.since(start) {
+                    written if written == quoted || written.starts_with('$') => continue,
+                    // A prefix such as `U&` must still touch it.
+                    written if written.starts_with('\'') => quoted,
+                    _ => format!(" {quoted}"),
+                }
+            }
+            Token::Number(digits) if lexer.touches_word() && !lexer.rest().starts_with('_') => {
+                lexer.next()?;
+                let written = lexer.since(start);
+                let junk = || format!("trailing junk after the number in \"{}\"", excerpt(written));
+                let number = Numeric::parse(written).ok().filter(|_| digits == "0");
+                number.ok_or_else(|| ErrorKind::Syntax.error(junk()))?.to_string()
+            }
+            _ => continue,
+        };
+        text += &sql[copied..sql.len() - start.rest().len()];
+        text += &plain;
+        copied = sql.len() - lexer.rest().len();
+    }
+    Ok(if copied == 0 { sql.into() } else { (text + &sql[copied..]).into() })
 }
 
 fn only_reads(statement: &ast::Statement) -> bool {

@@ -1,0 +1,11 @@
+# Some literals were misread
+
+**How it showed.** `SELECT 0b11` gave 0. A string that was continued on the next line lost its second part, and `E'\v'` was `v`.
+
+**Cause.** The parser of queries took the rest of the literal for an alias, and has other escapes than the lexer that reads an `INSERT`.
+
+**Fix.** That lexer now reads a query's literals too, and hands the parser plain ones. Letters straight after a number are a syntax error, as in PostgreSQL.
+
+**Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
+
+**Cost.** `SELECT 1a` is no longer accepted.
