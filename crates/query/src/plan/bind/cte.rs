@@ -11,6 +11,7 @@ use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
+use trefoil_scalar::Type;
 
 use super::query::{has_no_tail, is_one_row, keeps_copies, values_of};
 use super::scope::{Named, Scope};
@@ -36,7 +37,7 @@ enum State {
     /// Its recursive term is being bound, where its name means the rows of the last round.
     Recurring {
         table: String,
-        names: Vec<String>,
+        names: Vec<(String, Type)>,
         schema: SchemaRef,
     },
     /// That term has named it.
@@ -139,13 +140,13 @@ impl Binder<'_> {
             let first = this.body(left, &[])?;
             let types: Vec<_> = values_of(&first)
                 .iter()
-                .map(|it| this.common_type(&[it]))
+                .map(|it| this.common_sql_type(&[it]))
                 .collect::<Result<_>>()?;
             let first = this.conform(first, &types)?;
 
             let table = this.new_qualifier(&cte.name).table().to_owned();
             let names = Scope::aliased(None, first.columns.clone(), Some(&cte.alias))?.columns;
-            let names = names.into_iter().map(|column| column.name).collect();
+            let names = names.into_iter().map(|column| column.name).zip(types.clone()).collect();
             let fields = first.plan.schema().fields().iter();
             let fields =
                 fields.map(|field| Field::new(field.name(), field.data_type().clone(), true));
@@ -177,14 +178,18 @@ impl Binder<'_> {
     fn last_round(
         &mut self,
         table: &str,
-        names: Vec<String>,
+        names: Vec<(String, Type)>,
         schema: SchemaRef,
     ) -> Result<Relation> {
         let source = self.planner.create_cte_work_table(table, schema)?;
         let table = datafusion::common::TableReference::bare(table);
         let plan = LogicalPlanBuilder::scan(table, source, None)?.build()?;
         let columns = self.declare_all(&plan).into_iter().zip(names);
-        let columns = columns.map(|(column, name)| Named { name, ..column }).collect();
+        let columns = columns.map(|(column, (name, ty))| {
+            self.note_type(&column.expr, ty);
+            Named { name, ..column }
+        });
+        let columns = columns.collect();
         Ok(Relation { plan, columns, order: Vec::new() })
     }
 }

@@ -14,6 +14,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
+use trefoil_scalar::Type;
 
 use super::scope::{Named, Scope};
 use super::{
@@ -202,7 +203,7 @@ impl Binder<'_> {
         }
         let pairs = values_of(&left).into_iter().zip(values_of(&right));
         let types: Vec<_> =
-            pairs.map(|(a, b)| self.common_type(&[&a, &b])).collect::<Result<_>>()?;
+            pairs.map(|(a, b)| self.common_sql_type(&[&a, &b])).collect::<Result<_>>()?;
         let (left, right) = (self.conform(left, &types)?, self.conform(right, &types)?);
         let distinct = |plan| {
             if keeps_copies { plan } else { LogicalPlan::Distinct(Distinct::All(Arc::new(plan))) }
@@ -277,7 +278,7 @@ impl Binder<'_> {
             order.extend(keys.into_iter().map(|(_, key)| key));
         }
         let values: Vec<_> = branches.iter().map(values_of).collect();
-        let common = |at| self.common_type(&Vec::from_iter(values.iter().map(|row| &row[at])));
+        let common = |at| self.common_sql_type(&Vec::from_iter(values.iter().map(|row| &row[at])));
         let types: Vec<_> = (0..values[0].len()).map(common).collect::<Result<_>>()?;
         let branches = branches.into_iter().map(|branch| self.conform(branch, &types));
         let (plans, mut columns): (Vec<_>, Vec<_>) =
@@ -291,13 +292,15 @@ impl Binder<'_> {
     }
 
     /// A relation with only the columns that it shows, as new columns of these types.
-    pub(super) fn conform(&mut self, relation: Relation, types: &[DataType]) -> Result<Relation> {
+    pub(super) fn conform(&mut self, relation: Relation, types: &[Type]) -> Result<Relation> {
         let (mut columns, mut exprs) = (Vec::new(), Vec::new());
         for ((value, Named { name, .. }), ty) in
             values_of(&relation).into_iter().zip(relation.columns).zip(types)
         {
-            let column = self.new_column(&name, ty.clone());
-            exprs.push(named(self.convert(value, ty)?, &column));
+            let arrow = self.typer.arrow(*ty);
+            let column = self.new_column(&name, arrow.clone());
+            self.note_type(&column.clone().into(), *ty);
+            exprs.push(named(self.convert(value, &arrow)?, &column));
             columns.push(Named { name, expr: column.into() });
         }
         Ok(Relation { plan: project(relation.plan, exprs)?, columns, order: Vec::new() })
@@ -314,14 +317,21 @@ impl Binder<'_> {
         for at in 0..width {
             let common = self.common_sql_type(&Vec::from_iter(rows.iter().map(|row| &row[at])))?;
             let ty = self.typer.arrow(common);
-            for row in &mut rows {
+            for (row, written) in rows.iter_mut().zip(syntax) {
+                // Only its syntax still has the digits of a literal such as 2.50.
+                let is_literal = matches!(row[at], Expr::Literal(..) | Expr::Placeholder(_));
+                if common == Type::Numeric
+                    && is_literal
+                    && self.type_of(&row[at])? == DataType::Float64
+                {
+                    row[at] = self
+                        .expression(&super::expression::call("numeric", [written[at].clone()]))?;
+                }
                 row[at] = self.convert(std::mem::take(&mut row[at]), &ty)?;
             }
             let name = format!("column{}", at + 1);
             columns.push((self.new_column(&name, ty.clone()), ty));
-            if common == trefoil_scalar::Type::Decimal {
-                self.decimals.get_mut().insert(columns[at].0.clone().into());
-            }
+            self.note_type(&columns[at].0.clone().into(), common);
             shown.push(Named { name, expr: columns[at].0.clone().into() });
         }
         let position = self.new_column("position", DataType::Int64);

@@ -47,17 +47,28 @@ impl Binder<'_> {
             expr,
             Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)
         );
-        if ty == Type::Float8 && is_named && self.decimals.borrow().contains(&expr) {
-            return Ok(cast(expr, DataType::Float64));
+        if ty.element().unwrap_or(ty) == Type::Float8
+            && is_named
+            && self.decimals.borrow().contains(&expr)
+        {
+            return Ok(cast(expr, self.typer.arrow(ty)));
         }
-        self.decimals.borrow_mut().extend((ty == Type::Decimal).then(|| expr.clone()));
+        self.note_type(&expr, ty);
         Ok(expr)
+    }
+
+    /// Notes an expression's type, if that is one which its Arrow type does not tell.
+    pub(super) fn note_type(&self, expr: &Expr, ty: Type) {
+        let is_decimal = ty.element().unwrap_or(ty) == Type::Decimal;
+        self.decimals.borrow_mut().extend(is_decimal.then(|| expr.clone()));
     }
 
     fn typed(&self, expr: Expr) -> Result<Typed> {
         let (arrow, is_decimal) = (self.type_of(&expr)?, self.decimals.borrow().contains(&expr));
         let mut typed = Typed::of(expr, arrow)?;
-        typed.ty = if is_decimal { Type::Decimal } else { typed.ty };
+        if is_decimal {
+            typed.ty = typed.ty.element().map_or(Type::Decimal, |_| Type::Decimal.array());
+        }
         Ok(typed)
     }
 
@@ -76,14 +87,15 @@ impl Binder<'_> {
         };
         let is_decimal = |expr| self.decimals.borrow().contains(expr);
         let takes_doubles =
-            ["percentile", "regr_", "covar", "corr"].iter().any(|it| name.contains(it));
+            ["percentile_cont", "regr_", "covar", "corr"].iter().any(|it| name.contains(it));
         let is_exact = match arguments.first() {
             Some(value) => {
                 !takes_doubles && (is_decimal(value) || self.type_of(value)?.is_integer())
             }
             None => is_decimal(expr),
         };
-        if is_exact && self.type_of(expr)? == DataType::Float64 {
+        let ty = Type::of(&self.type_of(expr)?);
+        if is_exact && ty.is_some_and(|ty| ty.element().unwrap_or(ty) == Type::Float8) {
             self.decimals.borrow_mut().insert(column.clone().into());
         }
         Ok(())

@@ -57,7 +57,11 @@ impl Binder<'_> {
         if let Some((column, _)) = self.level().sets.iter().find(|known| known.1 == array) {
             return Ok(column.clone().into());
         }
+        // PostgreSQL has series of numerics, and none of doubles.
+        let is_decimal = element == DataType::Float64
+            && (name == "generate_series" || self.decimals.get_mut().contains(&array));
         let column = self.new_column(name, element);
+        self.decimals.get_mut().extend(is_decimal.then(|| column.clone().into()));
         self.level().sets.push((column.clone(), array));
         Ok(column.into())
     }

@@ -1,0 +1,11 @@
+# Decimals stopped rounding as a `numeric`
+
+**How it showed.** After `UNION`, `unnest`, `generate_series`, a recursive CTE or `percentile_disc`, `2.5::int` was 2.
+
+**Cause.** A decimal is held as a double, and the binder remembers which columns are decimals. These made new columns, and did not say so. Arrays of decimals were not remembered at all.
+
+**Fix.** Set operations and recursions carry SQL's types instead of Arrow's, and note them on their columns. So do the others, and arrays.
+
+**Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
+
+**Cost.** Nothing.
