@@ -19,7 +19,7 @@ use datafusion::execution::SessionStateBuilder;
 
 pub(crate) use aggregate::{COUNT_DISTINCT, Framed, LAST, keep_the_same};
 pub(crate) use rewrite::{COUNTERS, ORDERED, RANKS};
-pub(crate) use rewrite::{can_be_raw, series_column};
+pub(crate) use rewrite::{can_be_raw, has_spellings, series_column};
 pub(crate) use scalar::bucket::Bucket;
 pub(crate) use scalar::builtin::called;
 pub(crate) use scalar::epoch;

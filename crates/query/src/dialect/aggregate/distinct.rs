@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::FieldRef;
 use arrow::row::{RowConverter, Rows, SortField};
@@ -12,12 +12,16 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::fold::{Accumulators, Fold};
+use crate::dialect::has_spellings;
+use crate::failure::into_datafusion;
 
 #[derive(Debug)]
 pub struct Distinct {
     inner: Arc<dyn Accumulators>,
     converter: RowConverter,
     arity: usize,
+    /// Whether its one argument can have equal values that differ in their bits, as 1.0 and 1.00 do.
+    has_spellings: bool,
 }
 
 /// Arguments in Arrow's row format, and the total of their lengths.
@@ -39,8 +43,19 @@ impl Seen {
 impl Distinct {
     pub fn new(inner: Arc<dyn Accumulators>, args: &[FieldRef]) -> Result<Self> {
         let fields = args.iter().map(|arg| SortField::new(arg.data_type().clone())).collect();
-        Ok(Self { inner, converter: RowConverter::new(fields)?, arity: args.len() })
+        let has_spellings = matches!(args, [only] if has_spellings(only.data_type()));
+        Ok(Self { inner, converter: RowConverter::new(fields)?, arity: args.len(), has_spellings })
     }
+}
+
+/// Some values and their groups, without those that equal an earlier one of the same group.
+pub fn first_spellings(values: &ArrayRef, groups: &[usize]) -> Result<(ArrayRef, Vec<usize>)> {
+    let keys = trefoil_scalar::key(values).map_err(into_datafusion)?;
+    let converter = RowConverter::new(vec![SortField::new(keys.data_type().clone())])?;
+    let (keys, mut seen) = (converter.convert_columns(&[keys])?, HashSet::default());
+    let is_first = Vec::from_iter(groups.iter().zip(&keys).map(|pair| seen.insert(pair)));
+    let groups = groups.iter().zip(&is_first).filter(|it| *it.1).map(|it| *it.0).collect();
+    Ok((arrow::compute::filter(values, &BooleanArray::from(is_first))?, groups))
 }
 
 impl Fold for Distinct {
@@ -67,11 +82,19 @@ impl Fold for Distinct {
 
     fn finish(&self, states: &mut [Seen]) -> Result<ArrayRef> {
         let parser = self.converter.parser();
-        let rows = states.iter().flat_map(|seen| &seen.rows).map(|row| parser.parse(row));
-        let args = self.converter.convert_rows(rows)?;
-        let groups: Vec<usize> = (states.iter().enumerate())
-            .flat_map(|(group, seen)| std::iter::repeat_n(group, seen.rows.len()))
-            .collect();
+        let mut rows = Vec::from_iter(
+            (states.iter().enumerate())
+                .flat_map(|(group, seen)| seen.rows.iter().map(move |row| (group, row))),
+        );
+        if self.has_spellings {
+            rows.sort_unstable();
+        }
+        let mut args =
+            self.converter.convert_rows(rows.iter().map(|(_, row)| parser.parse(row)))?;
+        let mut groups = Vec::from_iter(rows.iter().map(|&(group, _)| group));
+        if self.has_spellings {
+            (args[0], groups) = first_spellings(&args[0], &groups)?;
+        }
         let mut inner = Arc::clone(&self.inner).grouped();
         inner.update_batch(&args, &groups, None, states.len())?;
         inner.evaluate(EmitTo::All)

@@ -7,13 +7,15 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, new_null_array};
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::cast;
+use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trefoil_exact::{greatest_rank, least_rank, rank, unrank};
+
+use crate::dialect::has_spellings;
 
 /// Turns one type's values into keys and back. Equal keys are equal values, bit for bit.
 pub trait Keys: Debug + Send + Sync + 'static {
@@ -155,7 +157,8 @@ impl Keys for Words {
     }
 }
 
-/// Anything else, in Arrow's row format. An interval comes after its length, by which it is ordered.
+/// Anything else, in Arrow's row format. A value that has other spellings, as an interval has, comes after
+/// its canonical form, by which it is ordered.
 #[derive(Debug)]
 pub struct Bytes {
     converter: RowConverter,
@@ -165,14 +168,19 @@ pub struct Bytes {
 impl Bytes {
     pub fn new(data_type: DataType) -> Result<Self> {
         let null = Self::columns(&new_null_array(&data_type, 1))?;
-        let converter = RowConverter::new(vec![SortField::new(data_type); null.len()])?;
+        // A null within an array comes after all values.
+        let field = SortField::new_with_options(data_type, SortOptions::default().nulls_last());
+        let converter = RowConverter::new(vec![field; null.len()])?;
         Ok(Self { null: converter.convert_columns(&null)?, converter })
     }
 
     fn columns(array: &ArrayRef) -> Result<Vec<ArrayRef>> {
-        let is_interval = matches!(array.data_type(), DataType::Interval(_));
-        let length = is_interval.then(|| trefoil_scalar::key(array)).transpose();
-        Ok(length
+        // The bytes of a lone numeric are in order as they are.
+        let ty = array.data_type();
+        let needs_key = has_spellings(ty) && *ty != DataType::LargeBinary;
+        Ok(needs_key
+            .then(|| trefoil_scalar::key(array))
+            .transpose()
             .map_err(crate::failure::into_datafusion)?
             .into_iter()
             .chain([Arc::clone(array)])

@@ -15,9 +15,11 @@ use datafusion::common::{Result, ScalarValue, exec_datafusion_err, plan_err, res
 use datafusion::logical_expr::function::AccumulatorArgs;
 use serde::{Deserialize, Serialize};
 
+use super::distinct::first_spellings;
 use super::fold::{Accumulators, Fold};
 use super::function::{Definition, Order, constant};
 use super::keys::{Bytes, Keys};
+use crate::dialect::has_spellings;
 
 /// Each row of a window gets its own copy of its frame, in memory that nothing accounts for.
 const MAX_FRAME: usize = 1000;
@@ -208,8 +210,17 @@ impl Fold for Collect {
             return self.values.values(modes);
         }
         let entries = states.iter().flat_map(|state| &state.entries);
-        let values = self.values.values(entries.map(|(_, value)| Some(value)))?;
-        let lengths = states.iter().map(|state| state.entries.len());
+        let mut values = self.values.values(entries.map(|(_, value)| Some(value)))?;
+        let mut lengths = Vec::from_iter(states.iter().map(|state| state.entries.len()));
+        if self.distinct && has_spellings(values.data_type()) {
+            let groups =
+                lengths.iter().enumerate().flat_map(|(at, &it)| std::iter::repeat_n(at, it));
+            let (firsts, groups) = first_spellings(&values, &Vec::from_iter(groups))?;
+            values = firsts;
+            lengths.fill(0);
+            groups.into_iter().for_each(|group| lengths[group] += 1);
+        }
+        let lengths = lengths.into_iter();
         if self.kind == Ordered::Text {
             let mut texts = values.as_string::<i64>().iter().flatten();
             let joined = lengths.map(|length| {

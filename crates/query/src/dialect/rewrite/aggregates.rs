@@ -8,7 +8,8 @@ use datafusion::common::{
 };
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
-    Aggregate, Case, Distinct, DistinctOn, Expr, LogicalPlan, Projection, Sort, SortExpr, col,
+    Aggregate, Case, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, Projection, Sort,
+    SortExpr, col,
 };
 
 use super::{bare, floats, keeping_name, keys, unaliased};
@@ -107,8 +108,13 @@ fn settle(mut call: AggregateFunction, schema: &DFSchema) -> Result<AggregateFun
         if call.func.name() == "bit_xor" {
             return not_impl_err!("bit_xor cannot be DISTINCT; use SELECT DISTINCT in a subquery");
         }
+        // These show their argument's spelling, and so tell equal values apart by themselves.
+        let shows_spelling =
+            ["sum", "avg", "min", "max", "any_value", "array_agg"].contains(&call.func.name());
         for arg in &mut params.args {
-            *arg = floats::canonical(std::mem::take(arg), schema)?;
+            if !(shows_spelling && floats::has_spellings(&arg.get_type(schema)?)) {
+                *arg = floats::canonical(std::mem::take(arg), schema)?;
+            }
         }
     }
     if ORDERED.contains(&call.func.name()) {

@@ -24,7 +24,9 @@ pub fn guard(rules: &mut [Rule]) {
         Arc::new(Guarded(CommonSubexprEliminate::new(), |plan| {
             has_no_window(plan) && repeats_no_placeholder(plan)
         })),
-        Arc::new(Guarded(SingleDistinctToGroupBy::new(), has_no_plain_sum)),
+        Arc::new(Guarded(SingleDistinctToGroupBy::new(), |plan| {
+            has_no_plain_sum(plan) && shows_no_spelling(plan)
+        })),
         Arc::new(Guarded(EliminateDuplicatedExpr::new(), is_not_a_sort)),
     ];
     for rule in rules {
@@ -42,6 +44,13 @@ fn has_no_plain_sum(plan: &LogicalPlan) -> bool {
             if call.params.distinct || ["min", "max"].contains(&call.func.name()))
     };
     matches!(plan, LogicalPlan::Aggregate(aggregate) if aggregate.aggr_expr.iter().all(survives))
+}
+
+/// The same rule would put 1.0 and 1.00 in two groups, unless the argument has been made canonical.
+fn shows_no_spelling(plan: &LogicalPlan) -> bool {
+    let ty = |field: &arrow::datatypes::FieldRef| super::has_spellings(field.data_type());
+    let LogicalPlan::Aggregate(aggregate) = plan else { return true };
+    !aggregate.schema.fields().iter().rev().take(aggregate.aggr_expr.len()).any(ty)
 }
 
 /// The rule drops sort keys that it believes earlier keys to determine. It goes on believing that

@@ -34,7 +34,7 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
 pub use filter_columns::SplitFilterColumns;
-pub use floats::can_be_raw;
+pub use floats::{can_be_raw, has_spellings};
 pub use guards::{KeepGroupKeys, guard};
 pub use null_safe_joins::NullSafeJoins;
 pub use sorts::series_column;

@@ -12,7 +12,7 @@ use trefoil_model::{ErrorKind, WHOLE_NUMBER};
 
 use super::expression::{Call, positional, without_brackets};
 use super::{Binder, error, is_constant, refusal};
-use crate::dialect::{BYTES, CANONICAL, ORDERED};
+use crate::dialect::{BYTES, CANONICAL, ORDERED, has_spellings};
 
 /// Every aggregate that a query can call, by its number of arguments, with those of `WITHIN GROUP`.
 const AGGREGATES: [&[&str]; 2] = [
@@ -184,6 +184,12 @@ impl Binder<'_> {
                     key.expr = CANONICAL.call(vec![key.expr]);
                 }
                 arguments.insert(0, key.expr.clone());
+                if name == "mode" && has_spellings(&self.type_of(&key.expr)?) {
+                    key.expr = CANONICAL.call(vec![key.expr]);
+                }
+                if name == "mode" && self.type_of(&key.expr)?.is_nested() {
+                    key.expr = BYTES.call(vec![key.expr]);
+                }
                 order = vec![key];
             }
             _ => {
@@ -316,7 +322,8 @@ impl Binder<'_> {
             return Ok(presence.unwrap_or(lit(1i64)));
         }
         let canonical = |value: Expr| {
-            Ok(if self.type_of(&value)?.is_floating() {
+            let ty = self.type_of(&value)?;
+            Ok(if ty.is_floating() || has_spellings(&ty) {
                 CANONICAL.call(vec![value])
             } else {
                 value
