@@ -12,8 +12,6 @@ pub(super) fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
         ("current_database", DATABASE),
         ("current_catalog", DATABASE),
         ("current_schema", "public"),
-        ("current_user", "trefoil"),
-        ("session_user", "trefoil"),
     ];
     let constants = constants.into_iter().map(|(name, value)| {
         let body = Arc::new(move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(value.into())));

@@ -26,7 +26,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::Statement;
-use trefoil_model::ErrorKind;
+use trefoil_model::{ErrorKind, FIRST_USER};
 use trefoil_pgcatalog::is_catalog_relation;
 
 use super::bind;
@@ -92,6 +92,11 @@ impl<'a> Planner<'a> {
 
     pub fn is_generic(&self) -> bool {
         self.is_generic
+    }
+
+    /// Who is connected, if only that connection will use the plan.
+    pub fn user(&self) -> Option<&str> {
+        Some(self.settings?.client.as_ref().map_or(FIRST_USER, |client| &client.user))
     }
 
     /// What the names that were met so far call for, even if planning then failed.

@@ -30,6 +30,26 @@ pub(super) fn add_to(table: &mut Table) {
         table.strict(&signatures, |a, cx| convert(&a[0], Type::Decimal, cx.result, cx.zone));
     }
 
+    table.strict("as_name(text) text", |a, _| {
+        Ok(a[0].text()[..a[0].text().floor_char_boundary(63)].into())
+    });
+    table.strict("as_char(text) text", |a, _| match a[0].text().as_bytes() {
+        [0x80..=0xff, ..] | [b'\\', b'0'..=b'7', b'0'..=b'7', b'0'..=b'7'] => {
+            let error = ErrorKind::Unsupported.error("a \"char\" must be written in ASCII");
+            Err(error.with_hint("Use left(x, 1)."))
+        }
+        _ => Ok(a[0].text().get(..1).unwrap_or_default().into()),
+    });
+
+    // The casts of a comparison, in which a date beyond all timestamps comes just before infinity.
+    table.strict(
+        "as_timestamp(date) timestamp; as_timestamptz(date) timestamptz; as_timestamptz(timestamp) timestamptz",
+        |a, cx| {
+            let beyond = if a[0].int() < 0 { time::EARLIEST + 1 } else { time::LATEST - 1 };
+            Ok(convert(&a[0], cx.types[0], cx.result, cx.zone).unwrap_or(beyond.into()))
+        },
+    );
+
     // These apply the modifiers of a type, as in `numeric(10, 2)`.
     table.strict("modified(numeric, int4, int4) numeric", |a, _| {
         let (precision, scale) = (a[1].int(), a[2].int());

@@ -14,14 +14,18 @@ use trefoil_scalar::{Type, Value};
 
 use super::conditions::first_of;
 use super::type_names::Target;
-use super::{Names, Typed, Typer, error, folded, refusal};
+use super::{Label, Names, Typed, Typer, error, folded, refusal};
 use crate::failure::into_datafusion;
 
 /// The table's functions that stand for syntax, and have no name in SQL.
-const UNNAMED: [&str; 8] = [
+const UNNAMED: [&str; 12] = [
     "all",
     "any",
     "array",
+    "as_char",
+    "as_name",
+    "as_timestamp",
+    "as_timestamptz",
     "compare",
     "compare_with_nulls",
     "first_present",
@@ -129,7 +133,17 @@ impl Typer<'_> {
             ("current_time", _) => {
                 Err(refusal("the type time with time zone", "Use localtime or now()."))
             }
-            ("user" | "current_role", 0) => self.function("current_user", arguments),
+            ("current_user" | "session_user" | "current_role" | "user", 0) => {
+                let shared =
+                    || refusal("the user's name in a shared plan", "Plan the query in full.");
+                Ok(self
+                    .constant(self.user.ok_or_else(shared)?.into(), Type::Text)?
+                    .labelled(Label::Name))
+            }
+            (ASSIGN | ASSIGN_TO_COLUMN, 2) => {
+                let ty = arguments[1].ty;
+                self.assign(arguments.remove(0), ty, name == ASSIGN_TO_COLUMN)
+            }
             ("age", 1) => {
                 arguments.insert(0, now_as(Type::Date)?);
                 self.call(name, arguments)
@@ -145,7 +159,9 @@ impl Typer<'_> {
                 let between = |low, high| self.between(row(0)?, row(low)?, row(high)?);
                 Ok(Typed::new(between(1, 2)?.or(between(2, 1)?), Type::Bool))
             }
-            ("pg_typeof", 1) => self.constant(arguments[0].ty.to_string().into(), Type::Text),
+            ("pg_typeof", 1) => Ok(self
+                .constant(arguments[0].type_name().into(), Type::Text)?
+                .labelled(Label::Regtype)),
             ("trefoil_functions", 0) => {
                 let signatures = trefoil_scalar::all().map(|it| Value::from(it.to_string()));
                 self.constant(Value::Array(signatures.collect()), Type::Text.array())

@@ -61,6 +61,10 @@ impl Typer<'_> {
             Operator::NotEq => "<>".into(),
             other => other.to_string(),
         };
+        let labels = (left.label, right.label);
+        let (left, right) = (self.beside(left, labels.1)?, self.beside(right, labels.0)?);
+        let types = (left.ty, right.ty);
+        let (left, right) = (self.widened(left, types.1)?, self.widened(right, types.0)?);
         let (call, mut operands) = self.resolve(&name, vec![left, right])?;
         if call.arguments[0].element().is_some() {
             // Arrow orders the elements of arrays otherwise.
@@ -125,7 +129,9 @@ impl Typer<'_> {
         let is_constant = |row: &Vec<Typed>| row.len() == 1 && !row[0].expr.any_column_refs();
         let types = value.iter().chain(rows.iter().filter(|row| is_constant(row)).flatten());
         let common = trefoil_scalar::common_type("IN", types.map(|it| it.ty)).ok();
-        let is_list = value.len() == 1 && rows.iter().filter(|row| is_constant(row)).count() > 1;
+        let is_list = value.len() == 1
+            && value.iter().chain(rows.iter().flatten()).all(|it| it.label.is_none())
+            && rows.iter().filter(|row| is_constant(row)).count() > 1;
         let common = common.filter(|ty| is_list && ty.element().is_none());
         let (constants, others): (Vec<_>, Vec<_>) =
             rows.into_iter().partition(|row| common.is_some() && is_constant(row));
@@ -158,6 +164,7 @@ impl Typer<'_> {
         operator: &str,
         mut array: Typed,
     ) -> Result<Expr> {
+        value.check_is_text()?;
         let element = match array.ty {
             Type::Array(element) => *element,
             Type::Unknown => Type::Unknown,

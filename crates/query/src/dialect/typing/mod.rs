@@ -10,6 +10,7 @@
 pub(crate) mod blanks;
 mod calls;
 mod conditions;
+mod labels;
 mod syntax;
 mod type_names;
 
@@ -47,11 +48,13 @@ pub(crate) struct Typed {
     held_as: Option<DataType>,
     /// A decimal literal as it was written, in case it is wanted as an exact `numeric`.
     digits: Option<String>,
+    /// Its type in PostgreSQL, if that is one which is held as text.
+    label: Option<Label>,
 }
 
 impl Typed {
     fn new(expr: Expr, ty: Type) -> Self {
-        Self { expr, ty, held_as: None, digits: None }
+        Self { expr, ty, held_as: None, digits: None, label: None }
     }
 
     /// An expression that has been bound already, and has this Arrow type.
@@ -88,6 +91,8 @@ pub(crate) struct Typer<'a> {
     parameters: &'a [Option<DataType>],
     /// Whether the query's text may have [`blanks`].
     has_blanks: bool,
+    /// Who is connected, unless the plan is for every user.
+    user: Option<&'a str>,
     zone: Arc<str>,
     copied_nodes: Cell<usize>,
     /// Counts the calls that ordinary values can make fail, such as a division by a column.
@@ -99,12 +104,14 @@ impl<'a> Typer<'a> {
         functions: &'a dyn ContextProvider,
         parameters: &'a [Option<DataType>],
         has_blanks: bool,
+        user: Option<&'a str>,
     ) -> Self {
         let zone = functions.options().execution.time_zone.as_deref().unwrap_or("+00:00").into();
         Self {
             functions,
             parameters,
             has_blanks,
+            user,
             zone,
             copied_nodes: Cell::new(0),
             hazards: Cell::new(0),
@@ -118,6 +125,7 @@ impl<'a> Typer<'a> {
 
     /// The values, converted to the type that they have in common. `what` names their place.
     fn unified(&self, what: &str, values: Vec<Typed>) -> Result<Vec<Typed>> {
+        values.iter().try_for_each(Typed::check_is_text)?;
         let ty = trefoil_scalar::common_type(what, values.iter().map(|value| value.ty));
         let ty = ty.map_err(into_datafusion)?;
         values.into_iter().map(|value| self.cast(value, ty)).collect()
@@ -136,6 +144,9 @@ impl<'a> Typer<'a> {
     pub fn cast(&self, value: Typed, to: Type) -> Result<Typed> {
         use Type::{Decimal, Float4, Float8, Int2, Int4, Int8, Numeric, Text, Unknown, Varchar};
         let (from, arrow) = (value.ty, self.arrow(to));
+        if !to.is_string() {
+            value.check_is_text()?;
+        }
         if [from, to].contains(&Type::Bytea) && (from.is_integer() || to.is_integer()) {
             return Err(refusal("a cast between bytea and an integer", "Use to_hex or encode."));
         } else if from.coercion(to).is_none() {

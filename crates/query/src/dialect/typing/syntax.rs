@@ -378,6 +378,7 @@ impl Typer<'_> {
         if items.iter().any(|item| item.ty.element().is_some()) {
             return Err(refusal("an array of arrays", "Join them into one with ||."));
         }
+        items.iter().try_for_each(Typed::check_is_text)?;
         let items = match element {
             None if items.is_empty() => {
                 return Err(error(

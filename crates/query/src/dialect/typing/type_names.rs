@@ -8,7 +8,7 @@ use trefoil_scalar::Type;
 use trefoil_scalar::text::excerpt;
 use trefoil_scalar::time::{Unit, parse_interval};
 
-use super::{Typed, Typer, error, refusal};
+use super::{Label, Typed, Typer, error, refusal};
 use crate::failure::into_datafusion;
 
 /// What a cast gives.
@@ -18,6 +18,7 @@ pub(super) struct Target {
     modifiers: Vec<i32>,
     /// The first and the last field of an interval, if they are named.
     fields: Option<(String, String)>,
+    label: Option<Label>,
 }
 
 /// The short name of the type that the parser spells in this way, unless it is held as text.
@@ -27,7 +28,7 @@ pub(crate) fn short_name(written: &str) -> Option<&'static str> {
 
 impl From<Type> for Target {
     fn from(ty: Type) -> Self {
-        Self { ty, modifiers: Vec::new(), fields: None }
+        Self { ty, modifiers: Vec::new(), fields: None, label: None }
     }
 }
 
@@ -77,7 +78,20 @@ impl Target {
         if is_array && (fields.is_some() || !modifiers.is_empty()) {
             return Err(refusal("an array type with modifiers", "Cast the elements instead."));
         }
-        Ok(Self { ty: if is_array { ty.array() } else { ty }, modifiers, fields })
+        let label = match name.as_str() {
+            "name" => Some(Label::Name),
+            "\"char\"" => Some(Label::Char),
+            _ => None,
+        };
+        if is_array && label.is_some() {
+            return Err(unsupported());
+        }
+        Ok(Self { ty: if is_array { ty.array() } else { ty }, modifiers, fields, label })
+    }
+
+    /// What `pg_typeof` calls it.
+    pub fn type_name(&self) -> String {
+        Typed { label: self.label, ..Typed::new(lit(0), self.ty) }.type_name()
     }
 
     /// The type of a literal such as `interval '1:30' minute to second`.
@@ -91,6 +105,7 @@ impl Target {
             ty: Type::Interval,
             modifiers: digits.map(|digits| digits.min(6) as i32).into_iter().collect(),
             fields: names.map(|(first, last)| (first.to_string(), last.to_string())),
+            label: None,
         })
     }
 }
@@ -98,6 +113,9 @@ impl Target {
 impl Typer<'_> {
     /// A cast that the query writes.
     pub(super) fn convert(&self, value: Typed, target: &Target) -> Result<Typed> {
+        if let Some(label) = target.label {
+            return self.cast_to_label(value, label);
+        }
         let units = target
             .fields
             .as_ref()

@@ -114,7 +114,8 @@ pub(super) fn without_brackets(expr: &ast::Expr) -> &ast::Expr {
 
 /// Whether a name can be a column's. The parser knows the other keywords, such as `current_user`.
 fn is_column(name: &ast::Ident) -> bool {
-    name.quote_style.is_some() || !name.value.eq_ignore_ascii_case("current_schema")
+    let is = |keyword| name.value.eq_ignore_ascii_case(keyword);
+    name.quote_style.is_some() || !(is("current_schema") || is("current_role"))
 }
 
 /// Syntax for a call of a scalar function.

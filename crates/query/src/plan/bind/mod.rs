@@ -61,7 +61,7 @@ pub(super) fn bind(
 ) -> Result<LogicalPlan> {
     let mut binder = Binder {
         planner,
-        typer: Typer::new(planner, parameters, planner.is_generic()),
+        typer: Typer::new(planner, parameters, planner.is_generic(), planner.user()),
         decimals: RefCell::default(),
         types: Types::default(),
         qualifiers: HashSet::new(),

@@ -41,7 +41,9 @@ impl Binder<'_> {
             let unbound = || internal_datafusion_err!("{name} was never bound");
             self.typed(bound(&name.value).ok_or_else(unbound)?.clone())
         };
-        let Typed { expr, ty, .. } = self.typer.bind(&syntax, &names)?;
+        let typed = self.typer.bind(&syntax, &names)?;
+        typed.check_is_text()?;
+        let Typed { expr, ty, .. } = typed;
         // Casting a decimal to a double changes nothing in the plan, but the two must be told apart.
         let is_named = matches!(
             expr,
