@@ -187,6 +187,12 @@ class Maker:
             case "any" | "all":
                 operators = COMPARISONS + ["=", "<>"] * 2 + ["LIKE", "~"] * (element == "text")
                 return self.keeping(a[2], f"{a[0]} {self.random.choice(operators)} {name}({a[1]})")
+            case "as_char":
+                return f'CAST({a[0]} AS "char")::text'
+            case "as_name":
+                return f"CAST({a[0]} AS name)::text"
+            case "as_timestamp" | "as_timestamptz":
+                return f"{a[0]} {self.random.choice(COMPARISONS)} {self.operand(name[3:], 0)}"
             case "modified":
                 return self.keeping(commas(a[1:]), f"CAST({a[0]} AS {self.random.choice(MODIFIED[types[0]])})")
             case "like_escape":

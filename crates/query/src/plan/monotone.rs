@@ -127,8 +127,8 @@ impl Rising<'_> {
             ("floor" | "ceil" | "ceiling" | "round" | "trunc" | "trefoil_canonical", [])
             | ("int4" | "int8" | "float8" | "to_timestamp", []) => true,
             ("trefoil_epoch_bucket", _) => is_first,
-            ("date" | "timestamp" | "timestamptz", []) => {
-                self.shifts |= name == "timestamptz";
+            ("date" | "timestamp" | "timestamptz" | "as_timestamp" | "as_timestamptz", []) => {
+                self.shifts |= name.ends_with("timestamptz");
                 self.read_clocks_if(true);
                 true
             }

@@ -172,7 +172,11 @@ fn numbers(table: &mut Table) {
     table.strict("to_char(numeric, text) text", |a, _| {
         Ok(write_by_picture(a[0].numeric(), None, a[1].text())?.into())
     });
-    table.widened("to_char(int4, text) text; to_char(int8, text) text", "numeric, text");
+    table.strict("to_char(int4, text) text", |a, _| {
+        crate::number::check_shift(a[0].int(), a[1].text())?;
+        Ok(write_by_picture(&a[0].int().into(), None, a[1].text())?.into())
+    });
+    table.widened("to_char(int8, text) text", "numeric, text");
     table.strict("to_char(float4, text) text; to_char(float8, text) text", |a, cx| {
         let float = Some((a[0].float(), if cx.types[0] == Type::Float4 { 6 } else { 15 }));
         Ok(write_by_picture(&Numeric::of_float(a[0].float(), None), float, a[1].text())?.into())

@@ -9,7 +9,7 @@ use std::num::IntErrorKind;
 use std::str::FromStr;
 
 pub use numeric::{Numeric, Rounding};
-pub(crate) use picture::{ordinal, read_by_picture, roman, write_by_picture};
+pub(crate) use picture::{check_shift, ordinal, read_by_picture, roman, write_by_picture};
 pub(crate) use transcendental::check_power;
 use trefoil_model::{Error, ErrorKind, Result};
 

@@ -136,6 +136,16 @@ pub(crate) fn roman(mut number: i64) -> String {
     text
 }
 
+/// Fails if a picture's `V` shifts an `integer` beyond its range, where PostgreSQL's digits wrap around.
+pub(crate) fn check_shift(integer: i64, picture: &str) -> Result<()> {
+    let factor = 10i32.checked_pow(Picture::read(picture)?.shift as u32);
+    if factor.is_some_and(|factor| i32::try_from(integer * i64::from(factor)).is_ok()) {
+        return Ok(());
+    }
+    let error = ErrorKind::Unsupported.error("a \"V\" cannot shift an integer beyond its range");
+    Err(error.with_hint("Cast it to numeric."))
+}
+
 /// Writes a number. A float shows no more digits than `precision`, and rounds as its bits say.
 pub(crate) fn write_by_picture(
     number: &Numeric,
@@ -162,7 +172,13 @@ pub(crate) fn write_by_picture(
             let float = float * 10f64.powi(picture.shift as i32);
             let whole = format!("{:.0}", float.abs()).len();
             picture.fraction = picture.fraction.min(precision.saturating_sub(whole));
-            format!("{float:.*}", picture.fraction)
+            // The shift may have overflowed, in a `real` too.
+            let is_infinite =
+                float.is_infinite() || (precision < 15 && (float as f32).is_infinite());
+            match is_infinite {
+                true => Numeric::Special(f64::INFINITY.copysign(float)).to_string(),
+                false => format!("{float:.*}", picture.fraction),
+            }
         }
         None => (number.times(&Numeric::new(1.into(), -(picture.shift as i64))?)?)
             .round(picture.fraction as i64, Rounding::Nearest)?

@@ -165,7 +165,15 @@ impl Numeric {
         let is_whole = whole.scale().is_none_or(|scale| scale == 0);
         check_power(self.sign_or_special(), exponent.sign_or_special(), is_whole)?;
         if self.scale().is_none() || exponent.scale().is_none() {
-            return Ok(Self::of_float(self.to_float().powf(exponent.to_float()), None));
+            // A double would lose what matters: which side of 1 the base is on, and whether the exponent is odd.
+            let size = match self.abs().compare(&1.into()) {
+                _ if self.scale().is_none() => 1.0,
+                order => 2f64.powi(order as i32),
+            };
+            let is_even =
+                exponent.scale().is_some() && (!is_whole || whole.modulo(&2.into())?.is_zero());
+            let times = exponent.sign_or_special() * if is_even { 2.0 } else { 1.0 };
+            return Ok(Self::of_float((self.sign_or_special() * size).powf(times), None));
         }
         let is_small = is_whole && whole.to_integer().is_some_and(|it| i32::try_from(it).is_ok());
         if self.is_zero() {

@@ -36,8 +36,11 @@ fn escape_of(text: &str) -> Result<Option<char>> {
 /// The same `LIKE` pattern with backslashes, and only before `%`, `_` and a backslash.
 pub(crate) fn like_pattern(pattern: &str, escape: &str) -> Result<String> {
     let (escape, mut rest, mut out) = (escape_of(escape)?, pattern.chars(), String::new());
-    let dangling =
-        || ErrorKind::InvalidEscape.error("LIKE pattern must not end with escape character");
+    // PostgreSQL fails only for the texts whose match gets that far, and gives false for the rest.
+    let dangling = || {
+        let error = ErrorKind::Unsupported.error("LIKE pattern must not end with escape character");
+        error.with_hint("Write the escape character twice to match it.")
+    };
     while let Some(next) = rest.next() {
         let is_escaped = Some(next) == escape;
         let next = if is_escaped { rest.next().ok_or_else(dangling)? } else { next };

@@ -77,6 +77,17 @@ impl Typer<'_> {
         Ok(binary_expr(left, operator, right))
     }
 
+    /// A time that is compared with a wider kind of time, as that kind. Unlike a cast, this cannot fail.
+    fn widened(&self, value: Typed, other: Type) -> Result<Typed> {
+        match (value.ty, other) {
+            (Type::Date, Type::Timestamp) => self.call("as_timestamp", vec![value]),
+            (Type::Date | Type::Timestamp, Type::Timestamptz) => {
+                self.call("as_timestamptz", vec![value])
+            }
+            _ => Ok(value),
+        }
+    }
+
     /// Rows are equal if all their fields are, and are ordered by the first fields that differ.
     pub(super) fn compare_rows(
         &self,
