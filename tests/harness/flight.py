@@ -49,6 +49,26 @@ def upload_frames(table, data):
     return put_frames(_command(table), [data.schema, *data.to_batches()])
 
 
+def compressed_upload_frames(table, batches):
+    """The same, for batches that zstd makes small."""
+    stream = pa.BufferOutputStream()
+    with pa.ipc.new_stream(stream, batches[0].schema, options=pa.ipc.IpcWriteOptions(compression="zstd")) as writer:
+        for batch in batches:
+            writer.write(batch)
+    return put_frames(_command(table), list(pa.ipc.MessageReader.open_stream(stream.getvalue())))
+
+
+def send_at_once(node, frames):
+    """Sends a call's frames in one piece, and waits for the end of its reply."""
+    with socket.create_connection(("127.0.0.1", node.flight_port)) as peer, peer.makefile("rb") as reply:
+        peer.sendall(b"".join(frames))
+        while True:
+            length, (kind, flags, _) = int.from_bytes(reply.read(3), "big"), struct.unpack("!BBI", reply.read(6))
+            reply.read(length)
+            if kind == 1 and flags & 1:
+                return
+
+
 def put_frames(command, parts=()):
     """The same for any command, with a schema and batches or with none."""
     parts = [pa.ipc.read_message(part.serialize()) for part in parts]

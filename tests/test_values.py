@@ -1,0 +1,331 @@
+"""A value has one meaning by every way in, as a value to save and as a condition, and it is PostgreSQL's."""
+
+import itertools
+import json
+import random
+import urllib.error
+import urllib.request
+from datetime import date, datetime
+from decimal import Decimal
+
+import adbc_driver_flightsql.dbapi
+import pyarrow as pa
+import pytest
+
+from harness import flight
+
+ZONE = "Pacific/Auckland"
+DAY = "2020-01-01 00:00Z"
+OIDS = {"timestamptz": 1184, "date": 1082, "timestamp": 1114, "numeric": 1700, "text": 25}
+OIDS |= {"smallint": 21, "bigint": 20, "real": 700, "float8": 701, "boolean": 16}
+NOON = 1578139200 * 10**9
+_names = (f"values_{n}" for n in itertools.count())
+
+
+@pytest.fixture
+def node(shared_cluster):
+    return shared_cluster.node(1)
+
+
+@pytest.fixture
+def both(node, postgres):
+    """A connection to Trefoil and one to PostgreSQL, in a zone that is far from UTC."""
+    with node.connect() as ours, postgres.connect() as theirs:
+        for connection in (ours, theirs):
+            connection.execute(f"SET TimeZone = '{ZONE}'")
+        yield ours, theirs
+
+
+class Refused(Exception):
+    pass
+
+
+def run(connection, sql, values=(), types=None, formats=None, binary=False):
+    """The rows, as the server wrote them."""
+    result = connection.pgconn.exec_params(sql.encode(), list(values), types, formats, int(binary))
+    if state := result.error_field(ord("C")):
+        raise Refused(f"{state.decode()} {result.error_field(ord('M')).decode()}")
+    return [[result.get_value(row, at) for at in range(result.nfields)] for row in range(result.ntuples)]
+
+
+def outcome(connection, sql, *parameters):
+    try:
+        return run(connection, sql, *parameters)
+    except Refused as refusal:
+        return str(refusal)[:5]
+
+
+def quoted(text):
+    return "'" + text.replace("'", "''") + "'"
+
+
+def by_http(node, sql, parameter):
+    """`parameter` is in JSON already."""
+    body = f'{{"query": {json.dumps(sql)}, "parameters": [{parameter}]}}'.encode()
+    url = f"http://127.0.0.1:{node.http_port}/sql?TimeZone={ZONE}"
+    urllib.request.urlopen(urllib.request.Request(url, body, {"Content-Type": "application/json"})).close()
+
+
+def flight_in_zone(node):
+    options = {"adbc.flight.sql.rpc.call_header.timezone": ZONE}
+    return adbc_driver_flightsql.dbapi.connect(f"grpc://127.0.0.1:{node.flight_port}", options, autocommit=True)
+
+
+def by_flight(node, sql, array):
+    with flight_in_zone(node) as connection, connection.cursor() as cursor:
+        cursor.executemany(sql, pa.table({"1": array}))
+
+
+def by_execute(connection, sql, argument, types=""):
+    run(connection, f"PREPARE it{types} AS {sql}")
+    try:
+        run(connection, f"EXECUTE it({argument})")
+    finally:
+        run(connection, "DEALLOCATE it")
+
+
+def one(value, type):
+    return pa.array([value], type)
+
+
+#: A column's type, a text, whether that can also be written bare, and the same value in Arrow's types.
+VALUES = [
+    ("timestamptz", "2020-01-04 12:00:00.0000005Z", False, [one(NOON + 500, pa.timestamp("ns", "UTC"))]),
+    ("timestamptz", "2020-01-04T12:00:00.000000600Z", False, [one(NOON + 600, pa.timestamp("ns", "Asia/Tokyo"))]),
+    ("timestamptz", "1969-12-31 23:59:59.9999984Z", False, [one(-1600, pa.timestamp("ns", "UTC"))]),
+    ("timestamptz", "2020-01-04 12:00:00.1234565", False, [one(NOON + 123456500, pa.timestamp("ns"))]),
+    ("timestamptz", "2020-01-04", False, [one(date(2020, 1, 4), pa.date32()), one(date(2020, 1, 4), pa.date64())]),
+    ("timestamptz", "2020-04-05 02:30:00", False, [one(datetime(2020, 4, 5, 2, 30), pa.timestamp("s"))]),
+    ("timestamptz", "2020-09-27 02:30:00", False, [one(datetime(2020, 9, 27, 2, 30), pa.timestamp("ms"))]),
+    ("timestamptz", "2020-01-04 10:00:00+100", False, []),
+    ("timestamptz", "01-02-03", False, []),
+    ("timestamptz", "2020-01-04 10:30.5", False, []),
+    ("timestamptz", "2026-11-08 00:00:00 America/Vancouver", False, []),
+    ("smallint", "-32768", True, [one(-32768, pa.int64()), one(-32768.0, pa.float32())]),
+    ("smallint", " 0x1_F ", False, [one(31, pa.uint8()), one(31, pa.uint32())]),
+    ("bigint", "1234567890123456789", True, [one(Decimal(1234567890123456789), pa.decimal128(19))]),
+    ("bigint", "4294967295", True, [one(4294967295, pa.uint32()), one(4294967295, pa.uint64())]),
+    ("real", "16777217.0000000001", False, [one(16777218.0, pa.float32())]),
+    ("float8", "449.49106478873813", True, [one(Decimal("449.49106478873813"), pa.decimal128(17, 14))]),
+    ("float8", "4.9e-324", True, [one(5e-324, pa.float64())]),
+    ("float8", "-Infinity", False, [one(float("-inf"), pa.float32())]),
+    ("boolean", "tru", False, [one(True, pa.bool_())]),
+    ("boolean", "false", True, [one(False, pa.bool_())]),
+    ("text", "it's größer", False, [one("it's größer", pa.large_string()), one("it's größer", pa.string()).dictionary_encode()]),
+]
+
+
+@pytest.mark.parametrize("type, text, is_bare, arrays", VALUES, ids=[text for _, text, *_ in VALUES])
+def test_a_value_is_saved_and_found_again_by_every_way_in(node, both, type, text, is_bare, arrays):
+    (ours, theirs), table, seen = both, next(_names), next(_names)
+    [[exact]] = run(theirs, f"SELECT {quoted(text)}::{type}", binary=True)
+    is_time = type == "timestamptz"
+    columns = "v timestamptz, way text, PRIMARY KEY (v, way)"
+    run(ours, f"CREATE TABLE {table} ({columns if is_time else f'time timestamptz, way text, v {type}, PRIMARY KEY (time, way)'})")
+    run(ours, f"CREATE TABLE {seen} (time timestamptz, way text, PRIMARY KEY (time, way))")
+
+    # Each way runs a statement in which `{}` stands for the value.
+    ways = {
+        "literal": lambda sql: run(ours, sql.format(quoted(text))),
+        "cast": lambda sql: run(ours, sql.format(f"CAST({quoted(text)} AS {type})")),
+        "untyped": lambda sql: run(ours, sql.format("$1"), [text.encode()]),
+        "typed": lambda sql: run(ours, sql.format("$1"), [text.encode()], [OIDS[type]]),
+        "binary": lambda sql: run(ours, sql.format("$1"), [exact], [OIDS[type]], [1]),
+        "execute": lambda sql: by_execute(ours, sql.format("$1"), quoted(text), f"({type})"),
+        "json": lambda sql: by_http(node, sql.format(f"$1::{type}"), json.dumps(text)),
+        "json expression": lambda sql: by_http(node, sql.format(f"coalesce($1::{type}, NULL)"), json.dumps(text)),
+        "flight": lambda sql: by_flight(node, sql.format(f"$1::{type}"), one(text, pa.string())),
+    }
+    if is_bare:
+        ways["bare"] = lambda sql: run(ours, sql.format(text))
+        ways["bare execute"] = lambda sql: by_execute(ours, sql.format("$1"), text, f"({type})")
+        ways["bare json"] = lambda sql: by_http(node, sql.format(f"$1::{type}"), text)
+    for at, array in enumerate(arrays):
+        ways[f"arrow {at}"] = lambda sql, array=array: by_flight(node, sql.format("$1"), array)
+
+    names, day = ("way, v", "") if is_time else ("time, way, v", f"'{DAY}', ")
+    for way, send in ways.items():
+        send(f"INSERT INTO {table} ({names}) VALUES ({day}'{way}', {{}})")
+    with ours.cursor().copy(f"COPY {table} ({names}) FROM STDIN") as copy:
+        copy.write_row([DAY] * (not is_time) + ["copy", text])
+    with flight_in_zone(node) as connection, connection.cursor() as cursor:
+        for at, array in enumerate([one(text, pa.string()), *arrays]):
+            cursor.adbc_ingest(table, pa.table({"way": [f"ingest {at}"], "v": array} | ({} if is_time else {"time": [DAY]})), mode="append")
+    saved = dict(run(ours, f"SELECT way, v FROM {table}", binary=True))
+    assert saved == dict.fromkeys(saved, exact) and len(saved) == len(ways) + len(arrays) + 2
+
+    for way, send in ways.items():
+        send(f"INSERT INTO {seen} SELECT '{DAY}', '{way}' FROM {table} WHERE way = 'copy' AND v = {{}}")
+    assert {way.decode() for [way] in run(ours, f"SELECT way FROM {seen}")} == set(ways)
+    if is_time:
+        for way, send in ways.items():
+            send(f"DELETE FROM {table} WHERE way = '{way}' AND v = {{}}")
+        assert not set(ways) & {way.decode() for [way] in run(ours, f"SELECT way FROM {table}")}
+    run(ours, f"DROP TABLE {table}, {seen}")
+
+
+ARGUMENTS = [
+    *("2", "2.5", "-0.5", "2.5::float8", "1.5::numeric", "0.1234567890123456789012", "3000000000", "1e3"),
+    *("1.234567890123456789e18", "'7'", "'7'::text", "true", "NULL", "NULL::date", "interval '36 hours'"),
+    *("date '2026-10-24'", "timestamp '2026-10-24 00:00'", "timestamptz '2026-10-24 22:00Z'", "time '12:00'"),
+    *("ARRAY[1.5, 2.5]", "ARRAY[date '2026-10-24']"),
+]
+
+
+@pytest.mark.parametrize(
+    "type", "int bigint numeric real float8 text boolean date time timestamp timestamptz interval int[] timestamptz[]".split()
+)
+def test_execute_converts_its_arguments_as_postgres_does(both, type):
+    for connection in both:
+        run(connection, f"PREPARE it({type}) AS SELECT $1")
+    ours, theirs = ({it: outcome(connection, f"EXECUTE it({it})") for it in ARGUMENTS} for connection in both)
+    assert ours == theirs
+
+
+def test_execute_of_an_insert_rounds_only_what_was_declared_an_integer(both):
+    ours, table = both[0], next(_names)
+    run(ours, f"CREATE TABLE {table} (time timestamptz, k bigint, PRIMARY KEY (time, k))")
+    insert = f"INSERT INTO {table} VALUES ('{DAY}', $1)"
+    with pytest.raises(Refused, match="not an integer"):
+        by_execute(ours, insert, "1.5")
+    by_execute(ours, insert, "2.5", "(int)")
+    by_execute(ours, insert, "1.234567890123456789e18")
+    assert run(ours, f"SELECT k FROM {table} ORDER BY 1") == [[b"3"], [b"1234567890123456789"]]
+
+
+def test_a_timestamptz_parameter_is_on_the_connections_clocks(both):
+    uses = ["$1::date", "date($1)", "$1::timestamp", "$1::time", "$1::text", "$1 || ''", "concat($1)", "ARRAY[$1]::date[]"]
+    uses += ["date_trunc('day', $1)", "extract(hour FROM $1)::int", "$1 + interval '6 months'", "max($1)::date"]
+    moment = [b"2026-10-24 22:00Z"], [OIDS["timestamptz"]]
+    ours, theirs = ({it: outcome(connection, f"SELECT {it}", *moment) for it in uses} for connection in both)
+    assert ours == theirs
+    ours, theirs = (outcome(it, "SELECT $1::date[]", [b'{\t"2026-10-24 22:00Z"\n}'], [1185]) for it in both)
+    assert ours == theirs
+
+
+def test_a_bigint_is_saved_and_found_exactly_however_it_is_written(both):
+    ours, table = both[0], next(_names)
+    run(ours, f"CREATE TABLE {table} (time timestamptz, k bigint, PRIMARY KEY (time, k))")
+    forms = ["1.234567890123456789e18", "(1234567890123456788.0)", "9007199254740993.0", "9007199254740992", "0b11", "1.5::bigint"]
+    for form in forms:
+        run(ours, f"INSERT INTO {table} VALUES ('{DAY}', {form})")
+    for form in forms * 3:
+        assert run(ours, f"SELECT k FROM {table} WHERE k = {form}") == run(both[1], f"SELECT ({form})::bigint")
+    assert run(ours, f"SELECT k FROM {table} WHERE k = 3.00000000000000000001") == []
+    run(ours, f"DELETE FROM {table} WHERE k = {forms[0]}")
+    assert len(run(ours, f"SELECT k FROM {table}")) == len(forms) - 1
+
+
+def test_an_unsigned_parameter_is_a_number(node):
+    table = next(_names)
+    node.sql(f"CREATE TABLE {table} (time timestamptz, k int, PRIMARY KEY (time, k))")
+    node.sql(f"INSERT INTO {table} VALUES ('{DAY}', -1), ('{DAY}', 9)")
+    by_flight(node, f"DELETE FROM {table} WHERE k > $1", one(5, pa.uint32()))
+    assert node.sql(f"SELECT k FROM {table}") == [(-1,)]
+
+
+def test_doubles_in_json_keep_every_bit(node):
+    table, generator = next(_names), random.Random(1)
+    sent = [generator.random() * 1000 for _ in range(500)]
+    node.sql(f"CREATE TABLE {table} (time timestamptz, k int, v float8, PRIMARY KEY (time, k))")
+    rows = ", ".join(f"('{DAY}', {k}, ${k + 1})" for k in range(len(sent)))
+    by_http(node, f"INSERT INTO {table} VALUES {rows}", json.dumps(sent)[1:-1])
+    assert [v for [v] in node.sql(f"SELECT v FROM {table} ORDER BY k")] == sent
+
+
+@pytest.mark.parametrize("column", ["k", "v"])
+def test_no_way_in_saves_a_zero_byte(node, column):
+    table = next(_names)
+    node.sql(f"CREATE TABLE {table} (time timestamptz, k text, v text, PRIMARY KEY (time, k))")
+    texts = pa.array(["a", "a\0b"])
+    for array in (texts, texts.dictionary_encode(), texts.cast(pa.large_string()), texts.cast(pa.string_view())):
+        with pytest.raises(adbc_driver_flightsql.dbapi.Error, match="row 2.*zero bytes"):
+            flight.ingest(node, table, pa.table({"time": [DAY] * 2, "k": ["a", "b"], "v": ["a", "b"]} | {column: array}))
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        by_http(node, f"INSERT INTO {table} VALUES ('{DAY}', $1 || '', $1 || '')", r'"\u0000"')
+    assert node.sql(f"SELECT * FROM {table}") == []
+
+
+def test_current_user_is_whoever_is_connected_whoever_planned_the_query(node):
+    table, names = next(_names), "current_user, session_user, user, current_role"
+    node.sql(f"CREATE TABLE {table} (time timestamptz, author text, PRIMARY KEY (time, author))")
+    node.sql("CREATE USER wally PASSWORD 'wally-secret'")
+    node.sql("GRANT writer TO wally")
+    with node.connect() as first, node.connect(user="wally", password="wally-secret") as wally:
+        for connection in (first, wally):
+            connection.execute(f"INSERT INTO {table} VALUES ('{DAY}', current_user)")
+        for connection, name in [(first, "trefoil"), (wally, "wally")] * 3:
+            assert connection.execute(f"SELECT {names}").fetchall() == [(name,) * 4]
+            assert connection.execute(f"SELECT max(author) FROM {table} WHERE author = current_user").fetchall() == [(name,)]
+        wally.execute(f"DELETE FROM {table} WHERE author = current_user")
+    assert node.sql(f"SELECT author FROM {table}") == [("trefoil",)]
+
+
+@pytest.mark.parametrize("zone", ["America/Vancouver", "America/Edmonton", "Africa/Casablanca", "Europe/Chisinau", "Europe/Berlin"])
+def test_the_rules_of_time_zones_are_current_wherever_a_time_is_converted(both, zone):
+    ours, theirs = both
+    table, times = next(_names), "generate_series(timestamptz '2026-03-01 00:30Z', '2026-12-31Z', '5 hours') t"
+    for connection in both:
+        run(connection, f"SET TimeZone = '{zone}'")
+    query = f"SELECT t, t AT TIME ZONE '{zone}', t::date, t + interval '1 month', to_char(t, 'TZ OF'), {{}} FROM {times} ORDER BY 1"
+    days = run(theirs, query.format("date_trunc('day', t)"))
+    assert run(ours, query.format("date_trunc('day', t)")) == days
+    assert run(ours, query.format(f"time_bucket('1 day', t, '{zone}')")) == days
+
+    run(ours, f"CREATE TABLE {table} (time timestamptz, k int, PRIMARY KEY (time, k))")
+    run(ours, f"INSERT INTO {table} VALUES ('2026-11-08 12:00:00', 1)")
+    epoch = "SELECT extract(epoch FROM {})::bigint"
+    assert run(ours, f"{epoch.format('time')} FROM {table}") == run(theirs, epoch.format("timestamptz '2026-11-08 12:00'"))
+
+    noons = "generate_series(timestamptz '2026-09-01 12:00', '2026-11-30', '1 day') t"
+    frames = f"SELECT count(*) OVER (ORDER BY t RANGE BETWEEN CURRENT ROW AND '1 day' FOLLOWING) FROM {noons} ORDER BY t"
+    assert outcome(ours, frames) in (run(theirs, frames), "0A000")
+
+
+def test_minutes_begin_on_the_zones_clocks_where_its_offset_has_seconds(both):
+    (ours, theirs), table = both, next(_names)
+    rows = "SELECT timestamptz '1971-01-01Z' + n * interval '10 s' AS time, 1 AS k FROM generate_series(0, 17) n"
+    run(ours, f"CREATE TABLE {table} (time timestamptz, k int, PRIMARY KEY (time, k))")
+    run(ours, f"INSERT INTO {table} {rows}")
+    for connection in both:
+        run(connection, "SET TimeZone = 'Africa/Monrovia'")
+    query = "SELECT date_trunc('minute', time), count(*) FROM {} GROUP BY 1 ORDER BY 1"
+    assert run(ours, query.format(table)) == run(theirs, query.format(f"({rows}) x"))
+
+
+QUERIES = [
+    *("SELECT 0b11, 0o17, 0x1F, -0b1, 0b_1_0", "SELECT 1a", "SELECT 'a'\n'b'", "SELECT 'a' -- c\n 'b''c' AS x"),
+    *(r"SELECT E'\v', E'\q', E'\xc3\xa9', E'\ud83d\ude00'", "SELECT E'a'\n'\\n'"),
+    """SELECT x::"char" <> 't', x::"char" = 'two', x::"char" IN ('to', 'u'), x::"char"::text FROM (VALUES ('t1'), ('')) v(x)""",
+    "SELECT length(repeat('é', 70)::name), repeat('x', 70)::name = '" + "x" * 64 + "'",
+    "SELECT pg_typeof(pg_typeof(1)), pg_typeof(current_user), pg_typeof('a'::name), pg_typeof(1) IN ('int4', 'int8')",
+    "SELECT x::int FROM (SELECT 2.5 x UNION SELECT 0.5 UNION ALL SELECT avg(n) FROM generate_series(4, 5) n) q ORDER BY 1",
+    "SELECT x::int FROM (SELECT 2.5 x EXCEPT SELECT 1) q UNION ALL SELECT x::int FROM (SELECT 2.5 x UNION SELECT 2.5::float8) q ORDER BY 1",
+    "SELECT x::int FROM unnest(ARRAY[0.5, 2.5]) x UNION ALL SELECT x::int FROM generate_series(0.5, 2.5, 1) x",
+    "SELECT a::int[], a[1]::int, (a::float8[])[1]::int FROM (SELECT array_agg(x) a FROM (VALUES (2.5)) v(x)) q",
+    "SELECT (percentile_disc(0.5) WITHIN GROUP (ORDER BY x))::int FROM (VALUES (2.5)) v(x)",
+    "WITH RECURSIVE t(x, n) AS (SELECT 0.5, 0 UNION ALL SELECT x + 2, x::int FROM t WHERE x < 3) SELECT x::int, n FROM t ORDER BY 1",
+    "SELECT min(ARRAY[n]), max(ARRAY[n]) FROM (VALUES (NULL::int), (3)) v(n)",
+    "SELECT min(a), max(a) FROM (VALUES (ARRAY[interval '1 month']), (ARRAY[interval '40 days'])) v(a)",
+    "SELECT min(a), max(a) FROM (VALUES ('{1.0,5}'::numeric[]), ('{1.00,3}')) v(a)",
+    "SELECT array_agg(DISTINCT x), sum(DISTINCT x), max(DISTINCT x) FROM (VALUES (1.50::numeric), (2.50), (2.50), (NULL)) v(x)",
+    "SELECT sum(DISTINCT x), avg(DISTINCT x), array_agg(DISTINCT x) FROM (VALUES (interval '1 month'), ('36 hours')) v(x)",
+    "SELECT g, sum(DISTINCT x) = 3 FROM (VALUES (1, 1.0::numeric), (1, 1.00), (1, 2), (2, 1), (2, 2)) v(g, x) GROUP BY 1 ORDER BY 1",
+    "SELECT cardinality(array_agg(DISTINCT x)), count(DISTINCT (x, 1)), mode() WITHIN GROUP (ORDER BY x) = 2 "
+    "FROM (VALUES (2.0::numeric), (2.00), (2), (1), (1)) v(x)",
+    "SELECT '-Infinity'::numeric ^ 9007199254740993, '1.00000000000000000001'::numeric ^ 'Infinity', 'Infinity'::numeric ^ '1e-400'",
+    "SELECT date '5874897-01-01' > now(), date '5874897-01-01' < timestamp 'infinity', date '300000-01-01' = localtimestamp",
+    "SELECT to_char(1e308::float8, '99V99'), to_char(12, '99V99')",
+]
+
+
+@pytest.mark.parametrize("query", QUERIES)
+def test_the_answer_is_postgres_own(both, query):
+    ours, theirs = (outcome(connection, query) for connection in both)
+    assert ours == theirs
+
+
+@pytest.mark.parametrize("value", [r"'abc' LIKE 'b\'", "'a' LIKE 'a%' ESCAPE '%'", "to_char(2147483647, '99999999V99')", "'a'::\"char\""])
+def test_what_postgres_answers_and_we_cannot_is_refused_as_unsupported(both, value):
+    ours, theirs = (outcome(connection, f"SELECT {value}") for connection in both)
+    assert ours == "0A000" and isinstance(theirs, list)
