@@ -167,7 +167,8 @@ async fn execute(
             *value = value.cast_to(&meant).map_err(invalid)?;
         }
         // An INSERT reads text as its column's type by itself.
-        if let Some(Some(text)) = value.try_as_str().filter(|_| !statement.inserts_values()) {
+        let is_left = statement.inserts_values() && !parameter::may_be_long(ty);
+        if let Some(Some(text)) = value.try_as_str().filter(|_| !is_left) {
             let parsed = parameter::decode(
                 &types::postgres(ty),
                 Some(text.as_bytes()),

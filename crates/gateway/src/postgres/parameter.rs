@@ -45,6 +45,11 @@ impl LongDigits {
     }
 }
 
+/// Whether a short text can take long to read as this type, so that only [`decode`] may read it.
+pub(crate) fn may_be_long(ty: &DataType) -> bool {
+    matches!(ty, DataType::LargeBinary | DataType::List(_))
+}
+
 /// A type that Arrow lacks stays text until it is known what it is needed as.
 pub(crate) fn decode(
     ty: &Type,

@@ -81,7 +81,8 @@ impl Prepared {
     ) -> Result<ScalarValue> {
         let decoded = parameter::decode(&self.parameters[at], bytes, binary, zone);
         // Text that does not fit its column is left for the INSERT, which knows its row and column.
-        if decoded.is_err() && !binary && self.is_for_a_column(at) {
+        let may_be_long = || self.signature.parameters.get(at).is_some_and(parameter::may_be_long);
+        if decoded.is_err() && !binary && self.is_for_a_column(at) && !may_be_long() {
             return parameter::decode(&Type::TEXT, bytes, binary, zone);
         }
         decoded
