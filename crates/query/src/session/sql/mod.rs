@@ -189,7 +189,7 @@ impl Statement {
                 (Command::Named(Named::Prepare { types, statement, .. }), _) => {
                     of(types) + statement.kept_bytes()
                 }
-                (Command::Named(Named::Execute { arguments, .. }), _) => of(arguments),
+                (Command::Named(Named::Execute { arguments, .. }), _) => arguments.bytes(),
                 (_, Some(query)) => query.shape.as_ref().map_or(0, |shape| shape.bytes()),
                 _ => self.2 + 8 * self.2.min(LISTS_BYTES),
             }

@@ -61,6 +61,11 @@ impl Arguments {
         self.0.len()
     }
 
+    /// About the memory that they take.
+    pub(super) fn bytes(&self) -> usize {
+        self.0.iter().map(|text| size_of::<String>() + text.len()).sum()
+    }
+
     /// A query whose one row holds them, each as its parameter's type. The planner converts them, since
     /// it alone still has a literal's digits. A parameter that `is_for_a_column` is not rounded to an integer.
     pub fn query(&self, parameter: impl Fn(usize) -> (Type, bool)) -> Statement {
