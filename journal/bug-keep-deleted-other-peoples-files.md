@@ -5,7 +5,8 @@
 
 **The cause.** Any folder or prefix was adopted as a place, and a prune deleted whatever it did not know.
 
-**The fix.** A place is claimed only if it is empty, but for `lost+found` and the like. A folder is refused if it holds a node's data
+**The fix.** A place is claimed only if it is empty, but for `lost+found` and the like. One that has lost the file which marks it is still known by a sound backup.
+A folder is refused if it holds a node's data
 directory, is one, or lies in one of the folders where a node deletes what it does not know. A prune deletes only names of our own forms
 (`backup/src/names.rs`). A data file's name ends with a hash of its path, so neither a lookalike nor a copy in another folder passes.
 Folders are now read and written by our own code (`backup/src/folder.rs`), which follows no link inside the place, and makes files

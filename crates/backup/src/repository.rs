@@ -26,7 +26,7 @@ const TRAILER_BYTES: u64 = 34;
 pub struct Repository {
     pub(crate) store: Store,
     pub(crate) location: Location,
-    /// Tells it from another place with the same path, on another host.
+    /// Tells it from another place with the same path, on another host. Empty if it has been lost.
     pub id: String,
 }
 
@@ -44,10 +44,18 @@ impl Repository {
     /// Opens a place that has been [prepared](Self::prepare).
     pub async fn open(location: &Location) -> Result<Self> {
         let unnamed = Self::unnamed(location)?;
-        if !unnamed.has(IDENTITY).await? {
-            return Err(location.not_found());
+        let identity = match unnamed.has(IDENTITY).await {
+            Ok(true) => unnamed.get(IDENTITY).await,
+            Ok(false) => Err(location.not_found()),
+            Err(error) => Err(error),
+        };
+        // The loss of that one small file must not cost all the backups. A sound record proves as much.
+        if let Err(Error { kind: ErrorKind::Corrupt | ErrorKind::UndefinedObject, .. }) = identity
+            && unnamed.holds_a_backup().await
+        {
+            return Ok(unnamed);
         }
-        match unnamed.get(IDENTITY).await? {
+        match identity? {
             Identity::Current { id } => Ok(Self { id, ..unnamed }),
             Identity::Earlier(_) => Err(ErrorKind::UnknownFormat
                 .error(format!(
@@ -65,10 +73,14 @@ impl Repository {
     /// Opens a place, and first makes it one that holds backups if it is empty.
     pub async fn prepare(location: &Location) -> Result<Self> {
         let unnamed = Self::unnamed(location)?;
-        if !unnamed.has(IDENTITY).await? {
+        if !unnamed.has(IDENTITY).await? && !unnamed.holds_a_backup().await {
             unnamed.claim().await?;
         }
         Self::open(location).await
+    }
+
+    async fn holds_a_backup(&self) -> bool {
+        self.find(None).await.is_ok()
     }
 
     async fn claim(&self) -> Result<()> {
