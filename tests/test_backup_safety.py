@@ -9,6 +9,7 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -88,6 +89,13 @@ def lapse_markers(place):
             os.utime(marker, (0, 0))
 
 
+def has_open(node, path):
+    for link in Path(f"/proc/{node.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if link.readlink() == path:
+                return True
+
+
 def damage_largest(place):
     with open(max(place.glob("data/*/*/*"), key=lambda it: it.stat().st_size), "r+b") as file:
         file.seek(200)
@@ -133,7 +141,7 @@ def test_a_prune_deletes_only_its_own_files_and_follows_no_link(up, tmp_path):
     first = backup(cluster, place)["backup"]
     backup(cluster, other)
     file = next(place.glob("data/*/*/*")).relative_to(place)
-    lookalikes = [f"{file}.bak", file.with_name("0" * 32), file.parent.with_name("0-9") / file.name, f"backups/{first}.bak"]
+    lookalikes = [f"{file}.bak", file.with_name("0" * 32), file.parent.with_name("0-9") / file.name, f"backups/{first}.bak", file.parent.with_name("a\nb") / "c"]
     foreign = plant(place, *FOREIGN, *lookalikes) + plant(tmp_path, "elsewhere/precious")
     (place / file.parent.with_name("1-1")).symlink_to(tmp_path / "elsewhere")
     cluster.sql("TRUNCATE t")
@@ -166,22 +174,34 @@ def test_the_latest_backup_is_that_of_the_latest_snapshot(unstarted, tmp_path):
     assert "this one is not kept" in (tmp_path / "report").read_text()
 
 
-def test_a_paused_prune_spares_a_later_backup(cluster, tmp_path):
-    place, days = tmp_path / "place", "generate_series(0, 59) i"
-    cluster.sql(TABLE + " WITH (shards = 1)")
-    cluster.sql(f"INSERT INTO t SELECT '2020-01-01'::timestamptz + i * interval '1 day', 0, '' FROM {days}")
-    first = place / "backups" / backup(cluster, place)["backup"]
-    pruning = spawn("backup", place, "--url", cluster.node(1).url, "--keep", 1, output=tmp_path / "report")
-    # Once the first backup has gone, the node has decided which files are needed.
-    while first.exists() and pruning.poll() is None:
-        pass
-    with cluster.node(1).paused():
+def test_a_paused_prune_spares_a_later_backup(unstarted, tmp_path):
+    fsyncs, place = Fsyncs(tmp_path), tmp_path / "place"
+    cluster = with_table(unstarted().start(env=fsyncs.env))
+    cluster.node(2).kill(signal.SIGTERM)
+    cluster.node(2).start()
+    eventually(lambda: rows(cluster.node(2)))
+    backup(cluster, place)
+    # Node 1 waits at its marker, and then at its first fsync of `backups`, when it has chosen what to keep.
+    with fsyncs.hanging("*/place/running/pruning-*"):
+        pruning = spawn("backup", place, "--url", cluster.node(1).url, "--keep", 1, output=tmp_path / "report")
+        wait_until(lambda: list(place.glob("running/pruning-*")), "it begins to prune")
+        (tmp_path / "next").symlink_to("*:*/place/backups")
+        (tmp_path / "next").replace(tmp_path / "hang")
+        wait_until(lambda: has_open(cluster.node(1), place / "backups"), "it has chosen")
         lapse_markers(place)
-        change = f"INSERT INTO t SELECT '2020-01-01'::timestamptz + i * interval '1 day', 1, '' FROM {days}"
-        eventually(lambda: cluster.node(2).sql(change))
-        backup(cluster.node(2), place)
+        add(cluster, 100)
+        later = backup(cluster.node(2), place)
     assert pruning.wait(PATIENCE) == 0
-    backup(cluster, place, "--verify")
+    assert restored(cluster, place, "--backup", later["backup"]) == rows(cluster)
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, lambda file: file.write_text("rot")])
+def test_backups_outlive_the_file_that_marks_their_place(up, tmp_path, harm):
+    cluster, place = with_table(up(nodes=1)), tmp_path / "place"
+    backup(cluster, place)
+    harm(place / "trefoil-backups")
+    assert restored(cluster, place) == rows(cluster)
+    assert backup(cluster, place, "--keep", 1)["moved_bytes"] == 0
 
 
 def test_no_file_has_its_name_before_it_is_durable(unstarted, tmp_path):

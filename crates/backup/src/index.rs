@@ -99,7 +99,16 @@ impl Part {
     /// Whether a folder in `data` is named like those that hold a table's. Others are not looked into.
     pub(crate) fn is_tables_folder(folder: &str) -> bool {
         let is_hash = |text: &str| text.len() == 8 && text.chars().all(|it| it.is_ascii_hexdigit());
-        leaf(folder).split_once('-').is_some_and(|(_, hash)| is_hash(hash))
+        let is_name = |text: &str| text.chars().all(|it| it.is_ascii_alphanumeric());
+        leaf(folder).split_once('-').is_some_and(|(name, hash)| is_name(name) && is_hash(hash))
+    }
+
+    /// The same, for a folder in one of those.
+    pub(crate) fn is_partitions_folder(folder: &str) -> bool {
+        let numbers = leaf(folder).rsplit_once('-');
+        numbers.is_some_and(|(second, shard)| {
+            second.parse::<i64>().is_ok() && shard.parse::<u32>().is_ok()
+        })
     }
 
     /// The folder that it is in.

@@ -120,7 +120,8 @@ impl Repository {
         }
         let mut sweeps = Vec::new();
         for table in self.list(DATA).await?.folders.iter().filter(|it| Part::is_tables_folder(it)) {
-            for folder in self.list(table).await?.folders {
+            let folders = self.list(table).await?.folders.into_iter();
+            for folder in folders.filter(|it| Part::is_partitions_folder(it)) {
                 let parts = needed.0.remove(&folder).unwrap_or_default().into_values().collect();
                 sweeps.push(self.sweep(folder, parts, generation));
             }
