@@ -6,6 +6,8 @@ use trefoil_model::{LogPosition, PartitionId, Result};
 
 use crate::cache::weight;
 use crate::doubt::Reboots;
+use crate::lineage;
+use crate::member::Fork;
 use crate::membership::Membership;
 use crate::receipt::Receipt;
 
@@ -36,6 +38,7 @@ pub(crate) struct Record {
     pub is_newcomer: bool,
     /// The node's count of reboots when the member was last shown to have forgotten nothing.
     pub cleared: u64,
+    pub fork: Option<Fork>,
 }
 
 /// One group's share of a batch.
@@ -58,6 +61,7 @@ pub(crate) struct Batch {
     pub reboots: Option<Reboots>,
     /// Saves a receipt, or erases it.
     pub receipt: Option<Option<Receipt>>,
+    pub lineage: Option<lineage::Record>,
 }
 
 impl Batch {

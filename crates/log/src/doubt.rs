@@ -24,8 +24,8 @@
 //! A voter whose disk is known to be gone will never report. But it is then the one bad disk, so a
 //! majority is enough.
 //!
-//! Not caught: two old or empty disks in one group during a survey, and a disk that goes back to a time when
-//! its member was the only voter, which then has nobody to ask.
+//! A survey does not notice a second old or empty disk, and a sole voter has nobody to survey. Both are left
+//! to what [peers remember](crate::lineage).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -203,6 +203,8 @@ impl Doubt {
             return format!("catching up to entry {} before it counts as current", floor.index);
         } else if is_newcomer {
             return "new to the group, and waiting to hear from its leader".into();
+        } else if !self.reports.contains_key(&me) {
+            return WHY.into();
         }
         let Finding::Missing(missing) = self.finding() else { return WHY.into() };
         let others = missing.iter().filter(|member| **member != me);

@@ -23,10 +23,12 @@ use crate::disk::{Batch, Disk, Update};
 use crate::doubt::Reboots;
 use crate::health::Health;
 use crate::lead::Request;
+use crate::lineage::{self, Lineage, RunMark};
 use crate::member::{APPEND_BYTES, Context, Member};
 use crate::membership::raft_id;
 use crate::packet::{Message, Note, Outbox, Packet};
 use crate::receipt::{Receipt, Receipts};
+use crate::roll_call::RollCall;
 use crate::storage::Storage;
 use crate::{Failure, GroupSpec, Options, Roster, Status};
 
@@ -40,6 +42,9 @@ pub(crate) enum Input {
     Prefer(PartitionId, Option<NodeId>),
     Rest(PartitionId, bool),
     Wake(PartitionId),
+    Hold(PartitionId, Option<String>),
+    HeardFrom(MemberId, oneshot::Sender<Result<RunMark>>),
+    Check(MemberId, RunMark, oneshot::Sender<Result<()>>),
     ForceAlone(PartitionId, u64, oneshot::Sender<Result<()>>),
     Suspend(oneshot::Sender<Result<()>>),
     /// What to write and what to remove, of groups that have not been started.
@@ -121,8 +126,8 @@ pub(crate) struct Driver {
     unsaved_receipt: Option<Option<Receipt>>,
     /// The doubts that were open when the receipt that this process found was saved.
     reboots_at_stop: Reboots,
-    /// What is to be said about receipts. It leaves even while the groups are mute.
-    receipt_messages: Vec<(MemberId, crate::receipt::Message)>,
+    /// What is to be said from node to node. It leaves even while the groups are mute.
+    node_notes: Vec<(MemberId, Note)>,
     /// Why the disk can no longer be trusted.
     failure: Option<Error>,
     reads: Vec<Read>,
@@ -141,6 +146,7 @@ impl Driver {
         options: Options,
         reboots: Reboots,
         receipt: Option<Receipt>,
+        lineage: lineage::Record,
         seed: u64,
     ) -> Self {
         let reboots_at_stop = receipt.as_ref().map_or(reboots, |receipt| receipt.reboots);
@@ -155,6 +161,9 @@ impl Driver {
                 reboots,
                 emptied: BTreeSet::new(),
                 receipts,
+                // Zero is the run of a disk that has had none.
+                lineage: Lineage::new(seed.max(1), lineage),
+                roll_call: RollCall::default(),
                 health: Health::default(),
                 detector: Detector::default(),
                 ticks: 0,
@@ -177,7 +186,7 @@ impl Driver {
             is_suspended: false,
             unsaved_receipt: None,
             reboots_at_stop,
-            receipt_messages: Vec::new(),
+            node_notes: Vec::new(),
             failure: None,
             reads: Vec::new(),
             cached: VecDeque::new(),
@@ -197,6 +206,8 @@ impl Driver {
             {
                 let _ = reply.send(Err(ErrorKind::Unavailable.error("the log is suspended")));
             }
+            // An operator has said that the disk may be old.
+            Input::Check(.., reply) if self.is_suspended => _ = reply.send(Ok(())),
             Input::Suspend(reply) => self.suspend(reply),
             Input::Refound(updates, removals, reply) => self.refound(updates, removals, reply),
             Input::Tick => {
@@ -206,6 +217,9 @@ impl Driver {
                 let awake = self.awake.iter().filter_map(|group| self.members.get(group));
                 self.context.uncommitted_bytes = awake.map(Member::uncommitted_bytes).sum();
                 self.with_receipts(Receipts::tick);
+                if self.context.roll_call.tick() {
+                    self.touched.extend(&self.awake);
+                }
                 for group in std::mem::take(&mut self.awake) {
                     self.with(group, Member::tick);
                 }
@@ -219,6 +233,15 @@ impl Driver {
             Input::Prefer(group, leader) => self.with(group, |it, _| it.prefer(leader)),
             Input::Rest(group, is_resting) => self.with(group, |it, _| it.rest(is_resting)),
             Input::Wake(group) => self.with(group, Member::rouse),
+            Input::Hold(group, why) => self.with(group, |it, context| it.hold(why, context)),
+            Input::HeardFrom(peer, reply) => {
+                _ = reply.send(Ok(self.context.lineage.heard_from(peer)))
+            }
+            Input::Check(peer, heard, reply) => {
+                let verdict = self.context.lineage.check(peer, heard);
+                self.failure = self.failure.take().or(verdict.clone().err());
+                let _ = reply.send(verdict);
+            }
             Input::ForceAlone(group, revision, reply) => match self.force_alone(group, revision) {
                 Ok(()) => self.awaiting_next.push(reply),
                 Err(error) => _ = reply.send(Err(error)),
@@ -226,6 +249,7 @@ impl Driver {
             Input::BoundDoubt(last) => self.bound_doubt(last),
             Input::Emptied(member) => {
                 self.context.emptied.insert(member);
+                self.stop_calling(member);
                 self.with_receipts(|receipts| receipts.note_emptied(member));
             }
             Input::Returned(member) => _ = self.context.emptied.remove(&member),
@@ -273,7 +297,10 @@ impl Driver {
     /// Whether a tick would do anything.
     pub fn needs_ticks(&self) -> bool {
         let Health { writing, full, .. } = self.context.health;
-        !self.awake.is_empty() || writing.or(full).is_some() || self.context.receipts.needs_ticks()
+        !self.awake.is_empty()
+            || writing.or(full).is_some()
+            || self.context.receipts.needs_ticks()
+            || self.context.roll_call.is_under_way()
     }
 
     /// Acts on a group's member, if it runs.
@@ -291,15 +318,30 @@ impl Driver {
         has_room || bytes == 0
     }
 
+    fn stop_calling(&mut self, peer: MemberId) {
+        if self.context.roll_call.excuse(peer) {
+            self.touched.extend(&self.awake);
+        }
+    }
+
     fn receive(&mut self, packet: Packet) {
-        if packet.to != self.context.me || packet.from == self.context.me {
+        if packet.to != self.context.me || packet.from == self.context.me || self.failure.is_some()
+        {
             return;
         }
+        if let Err(stale) = self.context.lineage.receive(packet.from, packet.marks) {
+            self.failure = Some(stale);
+            return;
+        }
+        self.stop_calling(packet.from);
         self.context.detector.note_packet(raft_id(packet.from));
         for (group, message) in packet.messages {
             if let Message::Note(Note::Receipt(message)) = message {
                 let is_stopping = self.context.health.is_abdicating;
                 self.with_receipts(|receipts| receipts.receive(packet.from, message, is_stopping));
+            } else if let Message::Note(note @ (Note::RollCall | Note::Present)) = message {
+                self.node_notes
+                    .extend((note == Note::RollCall).then_some((packet.from, Note::Present)));
             } else if !self.context.receipts.is_mute()
                 && self.admit(message.payload())
                 && let Some(member) = self.members.get_mut(&group)
@@ -390,6 +432,7 @@ impl Driver {
     ) {
         assert!(self.members.is_empty(), "groups are refounded before any is started");
         self.with_receipts(Receipts::waive);
+        self.context.lineage.forget_peers();
         self.unsaved_refoundings = updates;
         self.removals.extend(removals.into_iter().map(|group| (group, oneshot::channel().0)));
         self.context.reboots = self.context.reboots.one_more();
@@ -439,6 +482,7 @@ impl Driver {
 
     fn saved(&mut self, batch: Batch) {
         self.context.health.writing = None;
+        batch.lineage.iter().for_each(|change| self.context.lineage.saved(change));
         self.awaiting_current.drain(..).for_each(|reply| _ = reply.send(Ok(())));
         for update in batch.updates {
             self.with(update.group, |member, _| member.saved(&update));
@@ -487,8 +531,9 @@ impl Driver {
         if !self.awaiting_abdication.is_empty() && !self.awake.iter().any(has_heir) {
             self.awaiting_abdication.drain(..).for_each(|reply| _ = reply.send(()));
         }
-        self.post_receipt_messages();
-        let packets = self.context.outbox.take_packets(self.context.me);
+        self.post_node_notes();
+        let mut packets = self.context.outbox.take_packets(self.context.me);
+        packets.iter_mut().for_each(|it| it.marks = self.context.lineage.marks_for(it.to));
         Ok(Output {
             packets: if self.is_suspended { Vec::new() } else { packets },
             batch: if self.context.health.writing.is_some() { None } else { self.take_batch() },
@@ -510,7 +555,8 @@ impl Driver {
         }
         self.context.health.writing = Some(0);
         self.awaiting_current = std::mem::take(&mut self.awaiting_next);
-        Some(Batch { updates, removals, reboots, receipt })
+        let lineage = Some(self.context.lineage.take_change());
+        Some(Batch { updates, removals, reboots, receipt, lineage })
     }
 
     /// Stops every group, and answers everyone who waits.

@@ -183,6 +183,11 @@ impl Group {
         self.send(Input::Rest(self.id, is_resting), None);
     }
 
+    /// Says what a member that is [held](Status::hold) waits for, or with `None` lets it go.
+    pub fn hold(&self, why: Option<String>) {
+        self.send(Input::Hold(self.id, why), None);
+    }
+
     /// Has a sleeping group check on its leader, and elect another if that one is gone.
     pub fn wake(&self) {
         self.hint(Input::Wake(self.id));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use raft::eraftpb::Entry;
+use raft::eraftpb::{Entry, EntryType};
 use raft::{Raft, StateRole};
 use trefoil_model::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Term};
 
@@ -72,6 +72,18 @@ fn voters(raft: &Raft<Storage>) -> impl Iterator<Item = u64> + Clone {
 fn peers(raft: &Raft<Storage>) -> impl Iterator<Item = u64> {
     let members = raft.store().record().membership.members();
     members.copied().map(raft_id).filter(|peer| *peer != raft.id)
+}
+
+/// Names the process that it vouches for. Its data is empty, as the state machine expects.
+fn vouching_entry(peer: u64, process: u64) -> Entry {
+    Entry { context: [peer, process].map(u64::to_le_bytes).concat().into(), ..Entry::default() }
+}
+
+/// The member and the process that an entry vouches for, if it does.
+pub(crate) fn vouched_for(entry: &Entry) -> Option<(MemberId, u64)> {
+    let ([peer, process], []) = entry.context.as_chunks() else { return None };
+    let is_normal = entry.entry_type == EntryType::EntryNormal;
+    is_normal.then(|| (member_id(u64::from_le_bytes(*peer)), u64::from_le_bytes(*process)))
 }
 
 impl Lead {
@@ -160,6 +172,7 @@ impl Lead {
         raft: &mut Raft<Storage>,
         peer: u64,
         nonce: u64,
+        process: u64,
     ) -> Option<LogPosition> {
         if let Some(floor) = self.followers.floor(peer).filter(|floor| floor.nonce == nonce) {
             let position = LogPosition { index: LogIndex(floor.index), term: Term(self.term) };
@@ -169,7 +182,7 @@ impl Lead {
             && !self.holds_proposals(raft)
             && raft.prs().get(peer).is_some()
         {
-            let index = self.append(raft, Entry::default());
+            let index = self.append(raft, vouching_entry(peer, process));
             self.followers.doubt(raft, peer, Floor { nonce, index });
         }
         None

@@ -26,6 +26,7 @@
 //! | `lead`, `fences`, `followers`, `handover` | what a leader owes and knows, and when it gives way |
 //! | `membership`, `steering` | who votes, and the next step towards who should |
 //! | `mark`, `doubt` | whether a disk has gone back in time, and what to do if nobody can tell |
+//! | `lineage`, `roll_call` | what peers remember of a disk, and how long a node waits to hear that |
 //! | `refound` | how groups are described and rewritten in a forced recovery |
 //! | `receipt` | how a node that was stopped cleanly proves that its disk has not |
 //! | `health`, `reserve` | what goes on when a disk is full or hangs |
@@ -47,6 +48,7 @@ mod group;
 mod handover;
 mod health;
 mod lead;
+mod lineage;
 mod log;
 mod mark;
 mod member;
@@ -57,6 +59,7 @@ mod packet;
 mod receipt;
 mod refound;
 mod reserve;
+mod roll_call;
 #[cfg(test)]
 mod simulation;
 mod stall;
@@ -72,10 +75,11 @@ mod wal;
 
 pub use format::check_format;
 pub use group::{Entry, Failure, Group, GroupSpec};
+pub use lineage::RunMark;
 pub use log::Log;
 pub use options::Options;
 pub use refound::{FORCED_TERMS, Origin, Outline, Refounding};
-pub use status::Status;
+pub use status::{Hold, Status};
 pub use steering::Roster;
 pub use stepped::{SimulatedDisk, SteppedLog};
 pub use transport::{Lane, Transport};

@@ -16,7 +16,7 @@ use crate::driver::Input;
 use crate::packet::Packet;
 use crate::threads::{Threads, closed, without_panic};
 use crate::wal::Wal;
-use crate::{Group, GroupSpec, Lane, Options, Transport};
+use crate::{Group, GroupSpec, Lane, Options, RunMark, Transport};
 
 /// Room for control packets, fences and the like, which entries cannot crowd out.
 const CONTROL_BYTES: usize = 64 << 20;
@@ -105,6 +105,17 @@ impl Log {
     /// disk cannot have forgotten anything of them.
     pub fn bound_doubt(&self, last: PartitionId) {
         self.threads.inbox.send(Input::BoundDoubt(last), None);
+    }
+
+    /// The most that this node has heard of a peer's disk.
+    pub async fn heard_from(&self, peer: MemberId) -> Result<RunMark> {
+        self.ask(|reply| Input::HeardFrom(peer, reply)).await
+    }
+
+    /// Holds the disk against what `peer` has [`heard`](Self::heard_from) of it. If it has gone back in time,
+    /// this and the log fail with `StaleDisk`.
+    pub async fn check_against(&self, peer: MemberId, heard: RunMark) -> Result<()> {
+        self.ask(|reply| Input::Check(peer, heard, reply)).await
     }
 
     /// Says that a member's disk is gone, so that members in doubt stop waiting for its report.

@@ -7,6 +7,7 @@ use trefoil_model::{PartitionId, Result};
 
 use crate::disk::{Batch, Disk, Record};
 use crate::doubt::Reboots;
+use crate::lineage;
 use crate::receipt::Receipt;
 
 #[derive(Clone, Default)]
@@ -14,6 +15,7 @@ pub(crate) struct MemoryDisk {
     pub groups: BTreeMap<PartitionId, (Record, BTreeMap<u64, Entry>)>,
     pub reboots: Reboots,
     pub receipt: Option<Receipt>,
+    pub lineage: lineage::Record,
     pub batches: u64,
 }
 
@@ -22,6 +24,7 @@ impl MemoryDisk {
         self.batches += 1;
         self.reboots = batch.reboots.unwrap_or(self.reboots);
         self.receipt = batch.receipt.clone().unwrap_or(self.receipt.take());
+        batch.lineage.iter().for_each(|change| self.lineage.absorb(change));
         for update in &batch.updates {
             let (record, entries) = self.groups.entry(update.group).or_default();
             let kept = update.record.base.index.0 + 1

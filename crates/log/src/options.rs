@@ -38,6 +38,9 @@ pub struct Options {
     pub mark: Option<PathBuf>,
     /// Set only on the start at which this member joined, when it cannot have forgotten anything.
     pub new_disk: bool,
+    /// Whether a group's only voter waits at each start until [`Group::hold`](crate::Group::hold) lets it go.
+    /// Its disk may be from before the others joined, and only the caller knows where to ask.
+    pub holds_sole_voters: bool,
 }
 
 impl Default for Options {
@@ -53,6 +56,7 @@ impl Default for Options {
             wal_bytes: 512 * MIB,
             mark: None,
             new_disk: false,
+            holds_sole_voters: false,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What members say to each other, and how a round's messages to one peer become a packet.
 //!
 //! ```text
-//! packet = version:u8 from:u64 to:u64 frame* crc32:u32
+//! packet = version:u8 from:u64 to:u64 marks frame* crc32:u32            (postcard for the marks)
 //! frame  = group:u64 kind:u8 length:u32 body      (protobuf for Raft's messages, postcard for notes)
 //! ```
 
@@ -15,10 +15,12 @@ use trefoil_model::{LogPosition, MemberId, PartitionId};
 
 use crate::Lane;
 use crate::doubt::Report;
+use crate::lineage::Marks;
+use crate::member::Fork;
 use crate::membership::{Membership, member_id, raft_id};
 use crate::receipt;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const RAFT: u8 = 0;
 const NOTE: u8 = 1;
 /// More than a frame needs besides the data of its entries, but for a rare membership.
@@ -47,8 +49,9 @@ pub(crate) enum Note {
     AskMembership(LogPosition),
     /// The membership once all entries up to `as_of` have taken effect.
     Membership { as_of: u64, membership: Membership },
-    /// The sender is in doubt, and asks its leader to vouch for it under this nonce.
-    Doubting(u64),
+    /// The sender is in doubt, and asks its leader to vouch for it under this nonce. With its process, as
+    /// [receipts](crate::receipt) know it.
+    Doubting { nonce: u64, process: u64 },
     /// This entry was appended after it asked, and has committed.
     Vouch { nonce: u64, floor: LogPosition },
     /// The sender is in doubt, and asks the receiver to move to `term` at least, and to report.
@@ -65,6 +68,12 @@ pub(crate) enum Note {
     Receipt(receipt::Message),
     /// The sender leads this term, but has [stalled](crate::stall).
     Stalled(u64),
+    /// The sender's node is calling the [roll](crate::roll_call), whichever group this is filed under.
+    RollCall,
+    /// The answer, which is there for the marks of its packet.
+    Present,
+    /// The group has forked.
+    Forked(Fork),
 }
 
 impl Message {
@@ -98,6 +107,7 @@ impl Message {
 pub(crate) struct Packet {
     pub from: MemberId,
     pub to: MemberId,
+    pub marks: Marks,
     pub messages: Vec<(PartitionId, Message)>,
 }
 
@@ -112,10 +122,11 @@ impl Packet {
     }
 
     pub fn encode(&self) -> Bytes {
-        let mut out = Vec::with_capacity(FRAME_BYTES * (1 + self.messages.len()) + self.payload());
+        let mut out = Vec::with_capacity(FRAME_BYTES * (2 + self.messages.len()) + self.payload());
         out.put_u8(VERSION);
         out.put_u64_le(raft_id(self.from));
         out.put_u64_le(raft_id(self.to));
+        let mut out = postcard::to_extend(&self.marks, out).expect("numbers serialise");
         for (group, message) in &self.messages {
             out.put_u64_le(group.0);
             match message {
@@ -143,6 +154,8 @@ impl Packet {
             return None;
         }
         let (from, to) = (bytes.try_get_u64_le().ok()?, bytes.try_get_u64_le().ok()?);
+        let (marks, rest) = postcard::take_from_bytes(&bytes).ok()?;
+        bytes.advance(bytes.len() - rest.len());
         let mut messages = Vec::new();
         while bytes.has_remaining() {
             let group = PartitionId(bytes.try_get_u64_le().ok()?);
@@ -160,7 +173,7 @@ impl Packet {
             };
             messages.push((group, message?));
         }
-        Some(Self { from: member_id(from), to: member_id(to), messages })
+        Some(Self { from: member_id(from), to: member_id(to), marks, messages })
     }
 }
 
@@ -202,12 +215,14 @@ impl Outbox {
         self.0.entry((to, message.lane())).or_default().push((group, message));
     }
 
+    /// Their marks are left for the driver to fill in.
     pub fn take_packets(&mut self, from: MemberId) -> Vec<Packet> {
         let mut packets = Vec::new();
         for ((to, _), messages) in std::mem::take(&mut self.0) {
             let mut messages = messages.into_iter().peekable();
             while messages.peek().is_some() {
-                let mut packet = Packet { from, to: member_id(to), messages: Vec::new() };
+                let (to, marks) = (member_id(to), Marks::default());
+                let mut packet = Packet { from, to, marks, messages: Vec::new() };
                 let mut bytes = 0;
                 while let Some(next) = messages.next_if(|_| bytes < PACKET_BYTES) {
                     bytes += FRAME_BYTES + next.1.payload();

@@ -2,6 +2,15 @@
 
 use trefoil_model::{Error, LogIndex, LogPosition, MemberId, NodeId, Term};
 
+/// What a sole voter that is held knows of its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// Its mark or its receipt agrees with it.
+    Restarted,
+    /// Nothing shows that it is current.
+    InDoubt,
+}
+
 /// What a member knows of its group.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
@@ -32,6 +41,11 @@ pub struct Status {
     pub needs_checkpoint: Option<LogIndex>,
     /// What the member waits for, while it cannot be sure that its disk has forgotten nothing.
     pub doubt: Option<String>,
+    /// Set while it is its group's only voter, and waits for [`Group::hold`](crate::Group::hold) to let it go.
+    pub hold: Option<Hold>,
+    /// Whether members have committed different entries. Nothing of the group may then be served, and
+    /// `doubt` says what ends that.
+    pub is_forked: bool,
     /// Whether its disk is full or it is clogged, so that its log may not grow beyond `last` for a
     /// long time.
     pub is_full: bool,

@@ -74,7 +74,8 @@ impl SteppedLog {
         let (threads, events, _) = Threads::none();
         let (log, tick_every) = (Log::new(threads, disk.clone(), &options), options.tick());
         let saved = disk.0.lock();
-        let driver = Driver::new(me, options, saved.reboots, saved.receipt.clone(), seed);
+        let (receipt, lineage) = (saved.receipt.clone(), saved.lineage.clone());
+        let driver = Driver::new(me, options, saved.reboots, receipt, lineage, seed);
         drop(saved);
         (log, Self { driver, events, disk, transport, unsynced: None, tick_every })
     }

@@ -152,13 +152,13 @@ impl Threads {
             Ok(())
         })?;
 
-        let (reboots, receipt) = (wal.reboots()?, wal.receipt()?);
+        let (reboots, receipt, lineage) = (wal.reboots()?, wal.receipt()?, wal.lineage()?);
         let outlets = Outlets { transport, batches, reads, bulk, unsent, _purger };
         let (started, start) = mpsc::channel();
         threads.assist("log-driver", move |_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let _ = started.send(runtime.handle().clone());
-            let mut driver = Driver::new(me, options, reboots, receipt, rand::random());
+            let mut driver = Driver::new(me, options, reboots, receipt, lineage, rand::random());
             let failure =
                 without_panic(|| runtime.block_on(drive(&mut driver, events, &outlets, tick)))
                     .err();

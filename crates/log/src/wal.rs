@@ -23,6 +23,7 @@ use crate::Options;
 use crate::disk::{Batch, Disk, Record};
 use crate::doubt::Reboots;
 use crate::format::{check_alignment, note_format};
+use crate::lineage;
 use crate::mark::Mark;
 use crate::receipt::Receipt;
 use crate::reserve::Reserve;
@@ -31,6 +32,10 @@ const RECORD: &[u8] = b"record";
 const SEQUENCE: &[u8] = b"sequence";
 const REBOOTS: &[u8] = b"reboots";
 const RECEIPT: &[u8] = b"receipt";
+const LAST_RUN: &[u8] = b"last run";
+const EARLIER_RUNS: &[u8] = b"earlier runs";
+/// Each peer has a key that begins with this, so that a batch writes only those that have news.
+const HEARD: &[u8] = b"heard ";
 /// raft-engine files every key under a group.
 const NO_GROUP: u64 = u64::MAX;
 const FILES: u64 = 16;
@@ -154,6 +159,23 @@ impl Wal {
         Ok(get(&self.engine, NO_GROUP, RECEIPT)?.flatten())
     }
 
+    pub fn lineage(&self) -> Result<lineage::Record> {
+        let (mut keys, end) = (Vec::new(), [HEARD, &[u8::MAX; 9]].concat());
+        let note = |key: &[u8], _: &[u8]| {
+            keys.push(key.to_vec());
+            true
+        };
+        self.engine
+            .scan_raw_messages(NO_GROUP, Some(HEARD), Some(&end), false, note)
+            .map_err(failure)?;
+        let heard = keys.iter().filter_map(|key| get(&self.engine, NO_GROUP, key).transpose());
+        Ok(lineage::Record {
+            last: get(&self.engine, NO_GROUP, LAST_RUN)?.unwrap_or_default(),
+            earlier: get(&self.engine, NO_GROUP, EARLIER_RUNS)?,
+            heard: heard.collect::<Result<_>>()?,
+        })
+    }
+
     /// Returns once the batch is durable. After an error nothing more may be written, unless it is
     /// a full disk: raft-engine takes such a write back before any fsync.
     pub fn write(&self, batch: &Batch) -> Result<()> {
@@ -176,6 +198,14 @@ impl Wal {
 
         batch.reboots.iter().try_for_each(|reboots| put(&mut out, NO_GROUP, REBOOTS, reboots))?;
         batch.receipt.iter().try_for_each(|receipt| put(&mut out, NO_GROUP, RECEIPT, receipt))?;
+        if let Some(lineage::Record { last, earlier, heard }) = &batch.lineage {
+            put(&mut out, NO_GROUP, LAST_RUN, last)?;
+            earlier.iter().try_for_each(|runs| put(&mut out, NO_GROUP, EARLIER_RUNS, runs))?;
+            for entry in heard {
+                let key = [HEARD, &crate::membership::raft_id(*entry.0).to_be_bytes()].concat();
+                put(&mut out, NO_GROUP, &key, &entry)?;
+            }
+        }
 
         let mark = Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1 };
         put(&mut out, NO_GROUP, SEQUENCE, &mark.batch)?;

@@ -16,7 +16,7 @@ impl Driver {
 
     fn perform(&mut self, effect: Effect) {
         match effect {
-            Effect::Send(to, message) => self.receipt_messages.push((to, message)),
+            Effect::Send(to, message) => self.node_notes.push((to, Note::Receipt(message))),
             Effect::Save(serials) => {
                 let holders = Vec::from_iter(serials.keys().map(|holder| holder.node.0));
                 tracing::info!(?holders, "leaving a receipt");
@@ -42,12 +42,13 @@ impl Driver {
     }
 
     /// Ends a round. All that the groups of a mute node have said in it is dropped.
-    pub(super) fn post_receipt_messages(&mut self) {
+    pub(super) fn post_node_notes(&mut self) {
         if self.context.receipts.is_mute() {
             self.context.outbox = Outbox::default();
         }
-        for (to, message) in self.receipt_messages.drain(..) {
-            self.context.outbox.note(PartitionId::CATALOG, raft_id(to), Note::Receipt(message));
+        let calls = self.context.roll_call.due.drain(..).map(|peer| (peer, Note::RollCall));
+        for (to, note) in self.node_notes.drain(..).chain(calls) {
+            self.context.outbox.note(PartitionId::CATALOG, raft_id(to), note);
         }
     }
 }

@@ -24,7 +24,9 @@ impl Member {
         let Some(doubt) = &self.doubt else { return true };
         match (message.msg_type, doubt.floor) {
             (MessageType::MsgHeartbeat, None) => {
-                context.outbox.note(self.group, message.from, Note::Doubting(doubt.nonce));
+                let note =
+                    Note::Doubting { nonce: doubt.nonce, process: context.receipts.process() };
+                context.outbox.note(self.group, message.from, note);
                 false
             }
             (_, None) => false,
@@ -87,7 +89,8 @@ impl Member {
 
     /// Takes this member's survey as far as the reports allow, and `asks` for those it lacks.
     pub(super) fn survey(&mut self, mut asks: bool, context: &mut Context) {
-        while self.doubt.as_ref().is_some_and(|doubt| doubt.is_surveying) && !self.is_newcomer() {
+        let may_survey = !self.is_newcomer() && self.hold.is_none() && self.fork().is_none();
+        while may_survey && self.doubt.as_ref().is_some_and(|doubt| doubt.is_surveying) {
             let report = self.report();
             let doubt = self.doubt.as_mut().expect("it is surveying");
             doubt.note(context.me, report);
@@ -131,6 +134,7 @@ impl Member {
             && !self.raft.store().record().membership_in_doubt
         {
             self.clear(context);
+            self.is_calling_roll = false;
         }
     }
 
@@ -170,8 +174,10 @@ impl Member {
         let alone = Membership { since, term, revision, ..Membership::founded_by(&[context.me]) };
         assert!(self.raft.append_entry(&mut [alone.to_entry()]), "raft-rs is given no limit");
         alone.adopt(&mut self.raft).map_err(internal)?;
-        self.raft.mut_store().amend().membership_in_doubt = false;
+        let record = self.raft.mut_store().amend();
+        (record.membership_in_doubt, record.fork) = (false, None);
         self.clear(context);
+        (self.is_calling_roll, self.hold) = (false, None);
         (self.leaders_base, self.is_eager) = (None, true);
         self.wake();
         Ok(())

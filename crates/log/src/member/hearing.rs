@@ -2,14 +2,19 @@
 
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
-use trefoil_model::{ErrorKind, Result};
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, Result, Term};
 
 use super::{Context, Member, internal};
+use crate::lead::vouched_for;
 use crate::membership::member_id;
 use crate::packet::{Message, Note};
 
 impl Member {
     pub fn receive(&mut self, from: u64, message: Message, context: &mut Context) -> Result<()> {
+        self.finish_roll_call(context);
+        if self.is_hushed() || self.is_deaf_to(from, &message, context) {
+            return Ok(());
+        }
         if self.is_disturbed_by(from, &message) {
             self.wake();
         }
@@ -49,6 +54,9 @@ impl Member {
                 message.commit
             )));
         }
+        for (member, process) in message.entries.iter().filter_map(vouched_for) {
+            context.receipts.note_start(member, process);
+        }
         if !self.screen(&mut message, context) {
             return Ok(());
         }
@@ -85,6 +93,16 @@ impl Member {
                 self.patience.note_lesser_rival();
             }
             MsgHeartbeat if is_current => self.everyone_has = message.index,
+            // It acknowledges what it knows to be committed, and this log has something else there.
+            MsgAppendResponse
+                if !message.reject
+                    && self.raft.state == StateRole::Leader
+                    && message.index >= record.base.index.0
+                    && !self.raft.raft_log.match_term(message.index, message.log_term) =>
+            {
+                let own = self.position(message.index.min(self.raft.raft_log.committed));
+                context.outbox.note(self.group, message.from, Note::Committed(own));
+            }
             MsgTimeoutNow => {
                 // It may have been told only now that it is a voter.
                 self.apply()?;
@@ -95,6 +113,11 @@ impl Member {
             MsgSnapshot => {
                 // As an empty append, it is acknowledged if this log reaches that far after all.
                 let base = message.take_snapshot().take_metadata();
+                let position = LogPosition { index: LogIndex(base.index), term: Term(base.term) };
+                self.compare(message.from, position, context)?;
+                if self.fork().is_some() {
+                    return Ok(());
+                }
                 let log = &self.raft.raft_log;
                 let reaches = base.index < log.committed || log.match_term(base.index, base.term);
                 if reaches {
@@ -127,10 +150,17 @@ impl Member {
                     lead.fences.answer(from, round);
                 }
             }
-            Note::Committed(position) => self.announce(position),
-            Note::Doubting(nonce) => {
+            Note::Committed(position) => {
+                self.compare(from, position, context)?;
+                if self.fork().is_none() {
+                    self.announce(position);
+                }
+            }
+            Note::Forked(fork) => self.told_of_fork(from, fork, context),
+            Note::Doubting { nonce, process } => {
+                context.receipts.note_start(member_id(from), process);
                 if let Some((lead, raft)) = self.lead_in(self.raft.term)
-                    && let Some(floor) = lead.vouch(raft, from, nonce)
+                    && let Some(floor) = lead.vouch(raft, from, nonce, process)
                 {
                     context.outbox.note(self.group, from, Note::Vouch { nonce, floor });
                 }

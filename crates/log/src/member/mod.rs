@@ -9,9 +9,11 @@
 
 mod clearing;
 mod failover;
+mod fork;
 mod hearing;
 mod publishing;
 mod sleep;
+mod starting;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +29,7 @@ use trefoil_model::{
     Error, ErrorKind, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term,
 };
 
+pub(crate) use self::fork::Fork;
 use self::sleep::Sleep;
 use crate::cache::Cache;
 use crate::detector::Detector;
@@ -37,9 +40,11 @@ use crate::followers::everyone_has;
 use crate::gate::{Gate, Saved, is_acknowledgement};
 use crate::health::{Condition, Health};
 use crate::lead::{Lead, Request};
+use crate::lineage::Lineage;
 use crate::membership::raft_id;
-use crate::packet::{Note, Outbox};
+use crate::packet::Outbox;
 use crate::receipt::Receipts;
+use crate::roll_call::RollCall;
 use crate::storage::Storage;
 use crate::truncation::{self, Marks};
 use crate::{Failure, GroupSpec, Options, Status, trace};
@@ -59,6 +64,8 @@ pub(crate) struct Context {
     /// Members whose disks are known to be gone.
     pub emptied: BTreeSet<MemberId>,
     pub receipts: Receipts,
+    pub lineage: Lineage,
+    pub roll_call: RollCall,
     pub health: Health,
     pub detector: Detector,
     pub ticks: usize,
@@ -81,6 +88,9 @@ pub(crate) struct Member {
     awaiting_rival: usize,
     lead: Option<Lead>,
     doubt: Option<Doubt>,
+    is_calling_roll: bool,
+    /// What it waits for, if it is a sole voter that is held.
+    hold: Option<String>,
     /// Peers in doubt that get a report once all is on disk, each with its nonce.
     surveyors: BTreeMap<u64, u64>,
     sleep: Sleep,
@@ -140,6 +150,8 @@ impl Member {
             awaiting_rival: 0,
             lead: None,
             doubt: is_in_doubt.then(|| Doubt::new(context.rng.random())),
+            is_calling_roll: false,
+            hold: None,
             surveyors: BTreeMap::new(),
             sleep: Sleep::default(),
             gate: Gate::default(),
@@ -153,16 +165,7 @@ impl Member {
         };
         member.restore(spec.applied)?;
         member.apply()?;
-
-        let voters = &member.raft.store().record().membership.voters;
-        let preferred = voters.iter().find(|voter| Some(voter.node) == member.preferred);
-        if is_in_doubt {
-            member.survey(true, context);
-        } else if member.is_first_in_line(context) {
-            member.stand(context);
-        } else if let Some(preferred) = preferred.filter(|_| member.raft.term == 0) {
-            context.outbox.note(spec.id, raft_id(*preferred), Note::Started);
-        }
+        member.begin(context);
         Ok(member)
     }
 
@@ -219,6 +222,9 @@ impl Member {
         let store = self.raft.store();
         self.raft.promotable()
             && self.doubt.is_none()
+            && !self.is_calling_roll
+            && self.hold.is_none()
+            && self.fork().is_none()
             && !store.record().membership_in_doubt
             && self.released >= store.base()
             && self.is_saved()
@@ -438,6 +444,7 @@ impl Member {
 
     pub fn finish_round(&mut self, context: &mut Context) -> Result<()> {
         self.apply()?;
+        self.finish_roll_call(context);
         self.settle(context);
         let is_clogged =
             self.minds_room() && self.unreleased_bytes() > context.options.unreleased_bytes;

@@ -4,6 +4,7 @@ use raft::INVALID_ID;
 use trefoil_model::{Error, LogIndex, Term};
 
 use super::{Context, Member};
+use crate::Hold;
 use crate::membership::member_id;
 
 impl Member {
@@ -15,7 +16,9 @@ impl Member {
         log.store.cache.set_readable(base, log.applied);
         let is_newcomer = log.store.record().is_newcomer;
         let doubt = self.doubt.as_ref().map(|doubt| doubt.describe(context.me, is_newcomer));
-        let doubt = context.receipts.describe().or(doubt);
+        let doubt = context.receipts.describe().or_else(|| self.describe_wait(context)).or(doubt);
+        let doubt = self.fork().map(|fork| fork.describe()).or(doubt);
+        let hold = if self.doubt.is_some() { Hold::InDoubt } else { Hold::Restarted };
         let wants_release = self.unreleased_bytes() > context.options.unreleased_bytes / 2;
         self.status.send_if_modified(|status| {
             (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());
@@ -33,6 +36,8 @@ impl Member {
             let leading = self.lead.as_ref().is_some_and(|lead| lead.is_established(raft));
             members_changed
                 | set(&mut status.doubt, doubt)
+                | set(&mut status.hold, self.hold.is_some().then_some(hold))
+                | set(&mut status.is_forked, self.fork().is_some())
                 | set(&mut status.is_full, !self.condition(context).has_room())
                 | set(&mut status.wants_release, wants_release)
                 | set(&mut status.term, Term(raft.term))

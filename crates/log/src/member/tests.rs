@@ -6,7 +6,7 @@ use rand::SeedableRng;
 
 use super::*;
 use crate::membership::{Membership, member_id};
-use crate::packet::Message;
+use crate::packet::{Message, Note};
 
 const GROUP: PartitionId = PartitionId(1);
 
@@ -23,6 +23,8 @@ fn start(reboots: u64) -> (Member, Context) {
         rng: SmallRng::seed_from_u64(0),
         outbox: Outbox::default(),
         receipts: Receipts::new(0, None),
+        lineage: Lineage::default(),
+        roll_call: RollCall::default(),
         reboots: Reboots { count: reboots, doubted: reboots, bound: None },
         emptied: BTreeSet::new(),
         health: Health::default(),

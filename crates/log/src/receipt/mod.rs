@@ -15,7 +15,8 @@
 //!
 //! A process may also start on an *earlier* copy, which knows nothing of the receipt, and make promises
 //! once its doubt is settled. So every process *revokes* whatever the catalog's voters hold for its
-//! node. It does not wait for that, and so a holder that it never reaches is a blind spot.
+//! node. It does not wait for that. But the entry by which a leader vouches for it names the process, and
+//! whoever stores that entry revokes too. The blind spot that is left is a holder outside all its groups.
 //!
 //! The receipt is spent once half of the holders have answered, since the rest are then no majority.
 //! Waiting for them is the price: see `journal/receipts.md`. The `model` checks every order of events.
@@ -212,10 +213,7 @@ impl Receipts {
                 return vec![Effect::Send(from, Message::Spent { process, is_honoured })];
             }
             (Message::Revoke { process }, _) => {
-                let stubs = self.stubs.get_mut(&from).into_iter().flatten();
-                for stub in stubs.filter(|it| it.issued_to != process) {
-                    stub.spent_by.get_or_insert(process);
-                }
+                self.note_start(from, process);
                 return vec![Effect::Send(from, Message::Revoked { process })];
             }
             (Message::Revoked { process }, _) if process == self.process => {
@@ -235,6 +233,18 @@ impl Receipts {
             _ => {}
         }
         self.advance(false)
+    }
+
+    pub fn process(&self) -> u64 {
+        self.process
+    }
+
+    /// Honours no other process of `node`'s for a number from before this one started.
+    pub fn note_start(&mut self, node: MemberId, process: u64) {
+        let stubs = self.stubs.get_mut(&node).into_iter().flatten();
+        for stub in stubs.filter(|it| it.issued_to != process) {
+            stub.spent_by.get_or_insert(process);
+        }
     }
 
     /// No number is ever issued anew, so a request that is repeated late cannot revive a spent one.

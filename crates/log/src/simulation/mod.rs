@@ -17,6 +17,7 @@ mod checker;
 mod clean_stops;
 mod client;
 mod failover;
+mod lineage;
 mod node;
 mod stories;
 mod upheaval;
@@ -45,7 +46,7 @@ fn ms(count: u64) -> Duration {
 }
 
 fn storm(seed: u64, sabotage: Option<Sabotage>) -> Result<Tally> {
-    endure(seed, Weather { sabotage, ..Weather::stormy(seed) })
+    endure(seed, Weather { sabotage, peers_remember: sabotage.is_none(), ..Weather::stormy(seed) })
 }
 
 fn endure(seed: u64, weather: Weather) -> Result<Tally> {

@@ -109,6 +109,8 @@ pub struct Node {
     pub is_hung: bool,
     pub mark: Option<Mark>,
     is_new: bool,
+    /// Whether this disk has ever gone back.
+    pub has_gone_back: bool,
     /// An earlier state of the disk, and of the state machines on it.
     backup: (MemoryDisk, BTreeMap<PartitionId, LogPosition>),
     pub replicas: BTreeMap<PartitionId, Replica>,
@@ -136,6 +138,7 @@ impl Node {
             is_hung: false,
             mark: None,
             is_new: true,
+            has_gone_back: false,
             backup: Default::default(),
             replicas: BTreeMap::new(),
         }
@@ -151,7 +154,7 @@ impl Node {
         self.backup = (self.disk.clone(), flushed.collect());
     }
 
-    /// Such a member has nobody to ask, which the log documents as a case that it cannot catch.
+    /// Such a member has nobody to ask. Its node must do that for it, which is not simulated here.
     pub fn was_alone_in_backup(&self) -> bool {
         self.replicas.iter().any(|(&group, replica)| match self.backup.0.group(group) {
             Some(record) => record.membership.voters == [self.me],
@@ -160,11 +163,17 @@ impl Node {
     }
 
     pub fn go_back(&mut self) {
-        self.disk = self.backup.0.clone();
+        (self.disk, self.has_gone_back) = (self.backup.0.clone(), true);
         for (group, replica) in &mut self.replicas {
             replica.flushed = self.backup.1.get(group).copied().unwrap_or_default();
             replica.applied = replica.flushed;
         }
+    }
+
+    /// As a machine does that is resumed from a snapshot.
+    pub fn go_back_with_mark(&mut self) {
+        self.go_back();
+        self.mark = Some(self.end());
     }
 
     fn end(&self) -> Mark {
@@ -183,7 +192,7 @@ impl Node {
         let reboots = (!is_current).then_some(self.disk.reboots.one_more());
         let mut removals = Vec::from_iter(self.disk.groups.keys().copied());
         removals.retain(|group| !self.replicas.contains_key(group));
-        self.sync(&Batch { updates: Vec::new(), removals, reboots, receipt: None });
+        self.sync(&Batch { removals, reboots, ..Batch::default() });
         Ok(self.disk.reboots)
     }
 
@@ -240,6 +249,9 @@ impl Node {
             let status = running.status.borrow();
             if let Some(why) = &status.stopped {
                 return violation(format!("group {group} stopped on node {me}: {why}"));
+            }
+            if status.is_forked {
+                return violation(format!("group {group} says that it has forked, on node {me}"));
             }
             if status.leading {
                 checker.leads(group, status.term, me)?;

@@ -28,6 +28,8 @@ pub struct Steward {
     pub quiet: BTreeSet<PartitionId>,
     /// The node whose disk was last emptied or put back, until the cluster has got over it.
     bad_disk: Option<usize>,
+    /// The nodes whose disks a story has put back.
+    suspects: BTreeSet<usize>,
     last_led: BTreeMap<PartitionId, Duration>,
 }
 
@@ -39,7 +41,8 @@ impl Steward {
             (group, vec![Roster { revision: 0, voters, learners: Vec::new() }])
         };
         let rosters = GROUPS.map(roster).into();
-        Self { rosters, quiet: BTreeSet::new(), bad_disk: None, last_led: BTreeMap::new() }
+        let (quiet, suspects, last_led) = Default::default();
+        Self { rosters, quiet, bad_disk: None, suspects, last_led }
     }
 
     fn wanted(&self, group: PartitionId) -> &[MemberId] {
@@ -59,8 +62,12 @@ impl Steward {
             && status.learners.is_empty()
     }
 
+    pub fn suspect(&mut self, node: usize) {
+        self.suspects.insert(node);
+    }
+
     pub fn suspects(&self, node: usize) -> bool {
-        self.bad_disk == Some(node)
+        self.bad_disk == Some(node) || self.suspects.contains(&node)
     }
 }
 
@@ -201,7 +208,10 @@ impl World {
         }
         if let Some(victim) = self.steward().bad_disk {
             let is_sure = |replica: &Replica| replica.status().is_some_and(|it| it.doubt.is_none());
+            // A peer that was away may give the disk away long after it has caught up.
+            let may_be_accused = self.weather.peers_remember && self.nodes[victim].has_gone_back;
             if self.is_running(victim)
+                && !may_be_accused
                 && self.nodes[victim].replicas.values().all(is_sure)
                 && !GROUPS.iter().any(|&group| self.counts_on_the_lost(group))
             {
@@ -242,18 +252,31 @@ impl World {
             let was_added = node.replicas.get(&group).is_some_and(|replica| replica.is_newcomer);
             node.me != *voter || node.disk.group(group).map_or(was_added, |it| it.is_newcomer)
         };
+        self.may_have_voters(group, |voters| voters.iter().any(is_lost))
+    }
+
+    /// With all that real nodes know, only a group that has no majority without an emptied disk does.
+    fn may_need_an_operator(&self, group: PartitionId) -> bool {
+        if !(self.weather.peers_remember && self.weather.tells_of_losses) {
+            return self.counts_on_the_lost(group);
+        }
+        let is_emptied = |voter: &&MemberId| self.nodes[node_of(**voter)].me != **voter;
+        self.may_have_voters(group, |all| 2 * all.iter().filter(is_emptied).count() >= all.len())
+    }
+
+    fn may_have_voters(&self, group: PartitionId, are_such: impl Fn(&[MemberId]) -> bool) -> bool {
         let founded = Membership::founded_by(&founders(group));
         let latest = self.latest_membership(group).filter(|it| it.since > 0).unwrap_or(&founded);
         let changes = self.nodes.iter().flat_map(|node| node.disk.changes(group));
         let mut possible = changes.filter(|it| it.order() > latest.order()).chain([latest.clone()]);
-        possible.any(|membership| membership.voters.iter().any(is_lost))
+        possible.any(|membership| are_such(&membership.voters))
     }
 
     /// One disk is lost, so the most advanced survivor has every saved entry, and the checker holds it
     /// to that. A group that is stuck for any other reason gets no help.
     fn call_the_operator(&mut self, group: PartitionId) {
         let (now, is_stormy) = (self.now, self.weather.fault_gap.is_some());
-        let is_excused = self.counts_on_the_lost(group);
+        let is_excused = self.may_need_an_operator(group);
         let last_led = self.steward().last_led.entry(group).or_default();
         if is_stormy || !is_excused {
             *last_led = now;

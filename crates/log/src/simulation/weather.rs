@@ -43,6 +43,9 @@ pub struct Weather {
     pub tells_of_losses: bool,
     /// Whether half of the upheavals are clean stops.
     pub stops_cleanly: bool,
+    /// Whether packets carry their marks. Those give most old disks away at once, and would leave the
+    /// rules of doubt, which are there for the rest, with little to do.
+    pub peers_remember: bool,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -64,6 +67,7 @@ impl Weather {
             upheaval_gap: None,
             tells_of_losses: false,
             stops_cleanly: false,
+            peers_remember: false,
             sabotage: None,
         }
     }
@@ -95,6 +99,7 @@ impl Weather {
             upheaval_gap: None,
             tells_of_losses: false,
             stops_cleanly: false,
+            peers_remember: true,
             sabotage: None,
         }
     }
@@ -106,6 +111,7 @@ impl Weather {
         Self {
             has_steward: true,
             upheaval_gap,
+            peers_remember: false,
             fault_gap: storm.fault_gap.map(|gap| 3 * gap),
             ..storm
         }

@@ -154,6 +154,7 @@ impl World {
             options: self.weather.options.clone(),
             sabotage: self.weather.sabotage,
             tells_of_losses: self.weather.tells_of_losses,
+            peers_remember: self.weather.peers_remember,
             ..Weather::fair()
         };
         self.steward.iter_mut().for_each(|steward| steward.quiet.clear());
@@ -293,8 +294,9 @@ impl World {
         let trusts = matches!(self.weather.sabotage, Some(AcknowledgeBeforeFsync | TrustAnyDisk));
         let (node, options) = (&mut self.nodes[me], self.weather.options.clone());
         let reboots = node.open(trusts)?;
-        let receipt = node.disk.receipt.clone();
-        node.driver = Some(Driver::new(node.me, options, reboots, receipt, self.rng.random()));
+        let (receipt, lineage) = (node.disk.receipt.clone(), node.disk.lineage.clone());
+        node.driver =
+            Some(Driver::new(node.me, options, reboots, receipt, lineage, self.rng.random()));
         GROUPS.into_iter().for_each(|group| self.start(me, group));
         self.within(self.weather.options.tick(), me, Local::Tick);
         Ok(())
@@ -333,6 +335,9 @@ impl World {
     }
 
     fn send(&mut self, from: usize, mut packet: Packet) {
+        if !self.weather.peers_remember {
+            packet.marks = Default::default();
+        }
         for (_, message) in &mut packet.messages {
             if let Message::Note(Note::Receipt(receipt::Message::Spent { is_honoured, .. })) =
                 message
@@ -344,10 +349,9 @@ impl World {
             for (group, message) in &packet.messages {
                 if let Message::Note(Note::Confirm { term, round }) = *message {
                     let messages = vec![(*group, Message::Note(Note::Confirmed { term, round }))];
-                    self.input(
-                        from,
-                        Input::Packet(Packet { from: packet.to, to: packet.from, messages }),
-                    );
+                    let marks = Default::default();
+                    let answer = Packet { from: packet.to, to: packet.from, marks, messages };
+                    self.input(from, Input::Packet(answer));
                 }
             }
         }

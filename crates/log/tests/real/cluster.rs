@@ -57,7 +57,7 @@ impl Cluster {
         self.dir.path().join(node.to_string())
     }
 
-    fn mark(&self, node: u32) -> PathBuf {
+    pub fn mark(&self, node: u32) -> PathBuf {
         self.dir.path().join(format!("mark-{node}"))
     }
 

@@ -54,7 +54,7 @@ async fn an_old_disk_without_its_mark_waits_for_the_other_holder_of_a_saved_entr
     cluster.power_off(1);
     copy(&cluster.dir(100), &cluster.dir(1));
 
-    let (old, _) = (cluster.start(1).await, cluster.start(3).await);
+    let (old, ignorant) = (cluster.start(1).await, cluster.start(3).await);
     until(&old, |status| status.doubt.as_ref().is_some_and(|why| why.ends_with("from node 2")))
         .await;
     cluster.stop(1);
@@ -62,8 +62,8 @@ async fn an_old_disk_without_its_mark_waits_for_the_other_holder_of_a_saved_entr
     assert!(doubt(&old).is_some(), "a restart settles no doubt that was open");
 
     cluster.start(2).await;
-    until(&old, |status| status.doubt.is_none()).await;
-    assert_eq!(read(&old, 1, saved.index).await, [0, 1, 2]);
+    assert_eq!(soon(cluster.logs[&1].failed()).await.kind, ErrorKind::StaleDisk);
+    assert_eq!(read(&ignorant, 1, saved.index).await, [0, 1, 2]);
 }
 
 #[tokio::test]
@@ -85,7 +85,7 @@ async fn groups_that_are_younger_than_the_reboot_are_not_doubted() {
     cluster.logs[&1].remove(PartitionId(0)).await.unwrap();
     cluster.stop(1);
     assert!(doubt(&cluster.start(1).await).is_some());
-    assert_eq!(doubt(&start(&cluster, GROUP.0 + 2).await), None);
+    until(&start(&cluster, GROUP.0 + 2).await, |status| status.doubt.is_none()).await;
 }
 
 #[tokio::test]
@@ -173,4 +173,44 @@ async fn a_flipped_bit_in_a_files_unchecked_header_is_damage_and_no_call_for_a_t
     bytes.extend([0; 32]);
     fs::write(file, bytes).unwrap();
     assert_eq!(cluster.open(member(1)).unwrap_err().kind, ErrorKind::Corrupt);
+}
+
+/// Node 1 is copied while node 3 is away, so node 3 cannot know better while node 2 is away in turn.
+#[tokio::test]
+async fn a_group_that_has_forked_keeps_both_logs_and_stops_until_it_is_forced() {
+    let (mut cluster, groups, term) = Cluster::of_three(Options::default()).await;
+    let common = write(&groups[0], term, 1, 10).await;
+    until(&groups[2], |status| status.committed >= common.index).await;
+    [3, 1].into_iter().for_each(|node| cluster.stop(node));
+    let (mark, old_mark) = (cluster.mark(1), fs::read(cluster.mark(1)).unwrap());
+    copy(&cluster.dir(1), &cluster.dir(100));
+    let first = cluster.start(1).await;
+    let saved = write(&first, until(&first, |status| status.leading).await.term, 30, 10).await;
+    until(&groups[1], |status| status.committed >= saved.index).await;
+    [1, 2].into_iter().for_each(|node| cluster.stop(node));
+
+    copy(&cluster.dir(100), &cluster.dir(1));
+    fs::write(mark, old_mark).unwrap();
+    let (old, ignorant) = (cluster.start(1).await, cluster.start(3).await);
+    until(&old, |status| status.leading).await;
+    // Two runs skip to the same term once in some hundred times, and one more election tells them apart.
+    cluster.stop(1);
+    let old = cluster.start(1).await;
+    let rival = write(&old, until(&old, |status| status.leading).await.term, 1, 10).await;
+    until(&ignorant, |status| status.committed >= rival.index).await;
+    cluster.stop(1);
+
+    let holder = cluster.start_at(2, saved).await;
+    for group in [&holder, &ignorant] {
+        let status = until(group, |status| status.is_forked).await;
+        assert!(!status.leading && status.doubt.unwrap().contains("nodes 2 and 3"));
+    }
+    // A removal is saved no sooner than the fork.
+    cluster.logs[&2].remove(PartitionId(0)).await.unwrap();
+    [2, 3].into_iter().for_each(|node| cluster.stop(node));
+    let holder = cluster.start_at(2, saved).await;
+    assert!(holder.status().borrow().is_forked);
+    soon(holder.force_alone(1)).await.unwrap();
+    until(&holder, |status| status.leading && !status.is_forked).await;
+    assert_eq!(read(&holder, common.index.0 + 1, saved.index).await, Vec::from_iter(0..30));
 }

@@ -115,8 +115,13 @@ async fn a_follower_that_lost_its_log_stops_and_says_why() {
     cluster.power_off(3);
     fs::remove_dir_all(cluster.dir(3)).unwrap();
 
-    let status = until(&cluster.start(3).await, |status| status.stopped.is_some()).await;
-    assert_eq!(status.stopped.unwrap().kind, ErrorKind::StaleDisk);
+    cluster.open(member(3)).unwrap();
+    // Any packet gives the disk away, even one that comes before the group has started.
+    let why = match cluster.logs[&3].start(cluster.spec(LogPosition::default())).await {
+        Ok(group) => until(&group, |status| status.stopped.is_some()).await.stopped.unwrap(),
+        Err(error) => error,
+    };
+    assert_eq!(why.kind, ErrorKind::StaleDisk);
     assert_eq!(soon(cluster.logs[&3].failed()).await.kind, ErrorKind::StaleDisk);
     write(&groups[0], term, 1, 10).await;
 }

@@ -1,0 +1,229 @@
+//! What a node's peers remember of its disk, which does not go back in time with that disk.
+//!
+//! A [mark](crate::mark) is lost in a reboot, and may be copied together with the disk. So every packet
+//! also says how many batches its sender has saved. The receiver keeps the highest number, saves it with
+//! batches that it writes anyway, and says it back in each packet of its own. A node checks that before it
+//! reads anything else in a packet. So a disk that lacks a batch which a peer has heard of never gets a
+//! vote or an acknowledgement from that peer, nor gives it one, whether or not its process has restarted.
+//!
+//! An old disk goes on counting, and would soon pass for a new one. So each process draws a number for
+//! its *run*, and a disk remembers where its earlier runs ended. A peer moves on to another run only once
+//! that has checked what the peer remembers, so neither an old disk nor a copy that was started elsewhere
+//! can wipe out the evidence.
+//!
+//! Not caught: a copy that was made after the peers within reach last heard from its node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, MemberId, Result};
+
+/// How many runs a disk remembers. What a peer heard before the first of them is taken on trust.
+const RUNS: usize = 256;
+
+/// How far a disk had got. The default is the beginning, which every disk has reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunMark {
+    /// The process that saved the last batch.
+    pub(crate) run: u64,
+    /// How many batches all processes had saved.
+    pub(crate) batches: u64,
+}
+
+/// What each packet says about the disks at its two ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    pub sender: RunMark,
+    /// The most that the sender has heard from the receiver.
+    pub receiver: RunMark,
+    /// What the receiver last said of the sender, which this run has found to be on its disk.
+    pub checked: Option<RunMark>,
+}
+
+/// What a disk holds of all this, or what a batch changes of it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Record {
+    pub last: RunMark,
+    /// Where the runs before that one ended, oldest first. Only the first batch of a run has them.
+    pub earlier: Option<Vec<RunMark>>,
+    pub heard: BTreeMap<MemberId, RunMark>,
+}
+
+impl Record {
+    pub fn absorb(&mut self, change: &Self) {
+        self.last = change.last;
+        self.earlier = change.earlier.clone().or(self.earlier.take());
+        self.heard.extend(&change.heard);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lineage {
+    run: u64,
+    /// The last batch that is durable.
+    last: RunMark,
+    /// Where the runs before this one ended, oldest first.
+    earlier: Vec<RunMark>,
+    heard: BTreeMap<MemberId, RunMark>,
+    /// The peers whose entries in `heard` are not yet in a batch.
+    unsaved: BTreeSet<MemberId>,
+    checked: BTreeMap<MemberId, RunMark>,
+}
+
+impl Lineage {
+    pub fn new(run: u64, Record { last, earlier, heard }: Record) -> Self {
+        let mut earlier = earlier.unwrap_or_default();
+        earlier.extend((last.batches > 0).then_some(last));
+        earlier.drain(..earlier.len().saturating_sub(RUNS));
+        Self { run, last, earlier, heard, ..Self::default() }
+    }
+
+    pub fn is_first_run(&self) -> bool {
+        self.earlier.is_empty()
+    }
+
+    pub fn heard_from(&self, peer: MemberId) -> RunMark {
+        self.heard.get(&peer).copied().unwrap_or_default()
+    }
+
+    /// Whether this run has held its disk against what `peer` remembers.
+    pub fn has_checked_with(&self, peer: MemberId) -> bool {
+        self.checked.contains_key(&peer)
+    }
+
+    pub fn marks_for(&self, peer: MemberId) -> Marks {
+        let checked = self.checked.get(&peer).copied();
+        Marks { sender: self.last, receiver: self.heard_from(peer), checked }
+    }
+
+    /// Fails if the disk lacks what `peer` has `heard` from this node.
+    pub fn check(&self, peer: MemberId, heard: RunMark) -> Result<()> {
+        let covers = |end: &RunMark| end.run == heard.run && end.batches >= heard.batches;
+        let forgotten = if self.earlier.len() == RUNS { self.earlier[0].batches } else { 0 };
+        if heard.batches <= forgotten || covers(&self.last) || self.earlier.iter().rev().any(covers)
+        {
+            return Ok(());
+        }
+        Err(ErrorKind::StaleDisk.error(format!(
+            "the disk has gone back in time: node {} has heard of a batch {} that is not on it",
+            peer.node, heard.batches
+        )))
+    }
+
+    /// Takes in the marks of a packet, unless they show that the disk is old.
+    pub fn receive(&mut self, peer: MemberId, marks: Marks) -> Result<()> {
+        self.check(peer, marks.receiver)?;
+        self.checked.insert(peer, marks.receiver);
+        let known = self.heard_from(peer);
+        if marks.sender.batches > known.batches
+            && (marks.sender.run == known.run || marks.checked == Some(known))
+        {
+            self.heard.insert(peer, marks.sender);
+            self.unsaved.insert(peer);
+        }
+        Ok(())
+    }
+
+    /// For a forced recovery, in which an operator has accepted old disks.
+    pub fn forget_peers(&mut self) {
+        self.heard.values_mut().for_each(|mark| *mark = RunMark::default());
+        self.unsaved.extend(self.heard.keys());
+    }
+
+    /// The share of the next batch. The one before it must have been saved.
+    pub fn take_change(&mut self) -> Record {
+        let unsaved = std::mem::take(&mut self.unsaved);
+        Record {
+            last: RunMark { run: self.run, batches: self.last.batches + 1 },
+            earlier: (self.last.run != self.run).then(|| self.earlier.clone()),
+            heard: unsaved.into_iter().map(|peer| (peer, self.heard[&peer])).collect(),
+        }
+    }
+
+    pub fn saved(&mut self, change: &Record) {
+        self.last = change.last;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::membership::member_id;
+
+    /// A process and its disk.
+    struct Node(Lineage, Record);
+
+    impl Node {
+        fn start(run: u64, disk: &Record) -> Self {
+            Self(Lineage::new(run, disk.clone()), disk.clone())
+        }
+
+        fn save(&mut self, batches: usize) {
+            for _ in 0..batches {
+                let change = self.0.take_change();
+                self.1.absorb(&change);
+                self.0.saved(&change);
+            }
+        }
+
+        /// There are only two nodes, so each may know the other by the same name.
+        fn tell(&self, other: &mut Self) -> Result<()> {
+            other.0.receive(member_id(0), self.0.marks_for(member_id(0)))
+        }
+
+        fn talk(&mut self, other: &mut Self) -> Result<()> {
+            other.tell(self)?;
+            self.tell(other)
+        }
+    }
+
+    /// A node, its peer, and a copy of its disk from before they last talked.
+    fn pair() -> (Node, Node, Record) {
+        let [mut node, mut peer] = [1, 2].map(|run| Node::start(run, &Record::default()));
+        node.save(3);
+        let copy = node.1.clone();
+        node.save(1);
+        node.talk(&mut peer).unwrap();
+        peer.save(1);
+        (node, peer, copy)
+    }
+
+    #[test]
+    fn an_old_disk_is_caught_however_much_it_has_written_and_said_since() {
+        let (_, peer, copy) = pair();
+        let (mut old, mut peer) = (Node::start(3, &copy), Node::start(4, &peer.1));
+        old.save(100);
+        old.tell(&mut peer).unwrap();
+        assert_eq!(peer.tell(&mut old).unwrap_err().kind, ErrorKind::StaleDisk);
+    }
+
+    #[test]
+    fn a_process_that_went_back_with_its_disk_is_caught() {
+        let (mut node, peer, copy) = pair();
+        node.0.last = copy.last;
+        assert_eq!(peer.tell(&mut node).unwrap_err().kind, ErrorKind::StaleDisk);
+    }
+
+    #[test]
+    fn a_copy_that_is_started_elsewhere_does_not_discredit_the_original() {
+        let (mut node, mut peer, copy) = pair();
+        let (mut twin, mut stranger) = (Node::start(3, &copy), Node::start(4, &Record::default()));
+        twin.save(100);
+        for peer in [&mut peer, &mut stranger] {
+            twin.tell(peer).unwrap();
+            peer.tell(&mut node).unwrap();
+        }
+    }
+
+    #[test]
+    fn an_honest_disk_passes_after_any_number_of_restarts() {
+        let (mut node, mut peer, _) = pair();
+        for run in 10..10 + 2 * RUNS as u64 {
+            node = Node::start(run, &node.1);
+            node.save(run as usize % 3);
+            peer.tell(&mut node).unwrap();
+        }
+        node.talk(&mut peer).unwrap();
+        assert_eq!(peer.0.heard_from(member_id(0)), node.1.last);
+    }
+}

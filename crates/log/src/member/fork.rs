@@ -1,0 +1,120 @@
+//! What a group does once two of its members turn out to have committed different entries.
+//!
+//! Raft rules that out, so it proves that a disk forgot entries unnoticed, and that a majority went on
+//! without them. Each side may hold saved writes that the other lacks, and no rule can say which to give
+//! up. So every member that hears of the fork saves that, keeps its log as it is, and takes no more part
+//! in the group until an operator forces it.
+//!
+//! A forced recovery gives up entries on purpose. So only terms between the same two of those are compared.
+
+use raft::INVALID_ID;
+use raft::eraftpb::MessageType::MsgHeartbeat;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, LogPosition, NodeId, Result};
+
+use super::{Context, Member};
+use crate::membership::{member_id, raft_id};
+use crate::packet::{Message, Note};
+use crate::refound::FORCED_TERMS;
+
+/// The finding that two members' committed entries differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fork {
+    sides: [NodeId; 2],
+    /// How often the group had been forced by then.
+    forcings: u64,
+}
+
+impl Fork {
+    pub fn describe(&self) -> String {
+        let [one, other] = self.sides;
+        format!(
+            "nodes {one} and {other} have committed different entries, since some disk lost saved \
+             writes; stop the nodes whose side is to be given up, and name them in `trefoil recover --lost`"
+        )
+    }
+}
+
+fn forcings(term: u64) -> u64 {
+    term / FORCED_TERMS
+}
+
+impl Member {
+    pub(super) fn fork(&self) -> Option<Fork> {
+        self.raft.store().record().fork
+    }
+
+    fn counts_on(&self, peer: u64) -> bool {
+        let mut members = self.raft.store().record().membership.members();
+        peer == self.raft.leader_id || members.any(|member| raft_id(*member) == peer)
+    }
+
+    /// Holds an entry that a peer knows to be committed against those that this member does.
+    pub(super) fn compare(
+        &mut self,
+        from: u64,
+        theirs: LogPosition,
+        context: &mut Context,
+    ) -> Result<()> {
+        let log = &self.raft.raft_log;
+        let ours = self.position(theirs.index.0.clamp(log.store.base(), log.committed));
+        let differs = match theirs.index.cmp(&ours.index) {
+            std::cmp::Ordering::Less => theirs.term > ours.term,
+            std::cmp::Ordering::Equal => theirs.term != ours.term,
+            std::cmp::Ordering::Greater => theirs.term < ours.term,
+        };
+        if !differs || !self.counts_on(from) {
+            return Ok(());
+        }
+        let now = forcings(self.raft.term);
+        if [ours.term.0, theirs.term.0].map(forcings) == [now; 2] {
+            let mut sides = [context.me.node, member_id(from).node];
+            sides.sort();
+            self.note_fork(Fork { sides, forcings: now }, context);
+        } else if forcings(ours.term.0) < now && theirs.index <= ours.index && self.follows(from) {
+            let index = ours.index;
+            return Err(ErrorKind::StaleDisk.error(format!(
+                "a forced recovery has given up entry {index}, which was applied here"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn told_of_fork(&mut self, from: u64, fork: Fork, context: &mut Context) {
+        if fork.forcings == forcings(self.raft.term) && self.counts_on(from) {
+            self.note_fork(fork, context);
+        }
+    }
+
+    fn note_fork(&mut self, fork: Fork, context: &mut Context) {
+        tracing::error!(group = %self.group, "the group has forked: {}", fork.describe());
+        let leader = Some(self.raft.leader_id).filter(|leader| *leader != INVALID_ID);
+        let members = self.raft.store().record().membership.members().copied().map(raft_id);
+        for peer in members.chain(leader).filter(|peer| *peer != self.raft.id) {
+            context.outbox.note(self.group, peer, Note::Forked(fork));
+        }
+        self.raft.mut_store().amend().fork = Some(fork);
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+    }
+
+    /// Says whether a fork keeps the member from hearing `message`. The leader of a forced group ends that.
+    pub(super) fn is_deaf_to(
+        &mut self,
+        from: u64,
+        message: &Message,
+        context: &mut Context,
+    ) -> bool {
+        let Some(fork) = self.fork() else { return false };
+        if let Message::Raft(message) = message
+            && message.msg_type == MsgHeartbeat
+            && forcings(message.term) > fork.forcings
+        {
+            self.raft.mut_store().amend().fork = None;
+            return false;
+        }
+        if message.is_a_call() {
+            context.outbox.note(self.group, from, Note::Forked(fork));
+        }
+        true
+    }
+}
