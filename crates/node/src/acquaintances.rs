@@ -2,7 +2,9 @@
 //!
 //! An emptied disk looks like a new one, and the node that founded a cluster would found another. So
 //! it must first ask the peers on this list, and may found only once each has said that it is no longer
-//! in that cluster. The file is text: the cluster's id, and then an address on each line.
+//! in that cluster. A disk from before those peers joined would carry on [alone](crate::sole_voter), so the list
+//! also says which catalog it is from. The file is text: the cluster's id and that catalog's epoch and version,
+//! and then an address on each line.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -25,6 +27,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Acquaintances {
     pub cluster: ClusterId,
+    /// The number of the epoch, and the version at which the nodes last changed in it.
+    as_of: (u64, u64),
     pub addresses: Vec<String>,
 }
 
@@ -36,47 +40,69 @@ impl Acquaintances {
             outcome => outcome.map_err(|error| Error::from(error).context(file.display()))?,
         };
         let mut lines = text.lines();
-        let cluster = lines.next().and_then(|id| u128::from_str_radix(id, 16).ok());
+        let mut head = lines.next().unwrap_or_default().split(' ');
+        let cluster = head.next().and_then(|id| u128::from_str_radix(id, 16).ok());
         let cluster = cluster.map(ClusterId).ok_or_else(|| {
             ErrorKind::Io
                 .error(format!("{} is not a list of peers", file.display()))
                 .with_hint("Remove it, and name the cluster's other nodes with --join.")
         })?;
-        Ok(Some(Self { cluster, addresses: lines.map(str::to_owned).collect() }))
+        let mut number = || head.next().and_then(|it| it.parse().ok()).unwrap_or(0);
+        let as_of = (number(), number());
+        Ok(Some(Self { cluster, as_of, addresses: lines.map(str::to_owned).collect() }))
+    }
+
+    /// The latest list of `cluster`'s that can be read in any of these files.
+    pub fn latest(files: &[PathBuf], cluster: ClusterId) -> Option<Self> {
+        let lists = files.iter().filter_map(|file| Self::load(file).ok().flatten());
+        lists.filter(|list| list.cluster == cluster).max_by_key(|list| list.as_of)
+    }
+
+    pub fn is_ahead_of(&self, catalog: &Catalog) -> bool {
+        self.as_of > as_of(catalog)
     }
 
     /// The catalog's voters come first, since a cluster that works has most of them running.
     fn of(me: NodeId, cluster: ClusterId, catalog: &Catalog) -> Self {
-        let mut others: Vec<_> = catalog.nodes.values().filter(|it| it.member.node != me).collect();
+        let mut others: Vec<_> =
+            catalog.nodes.values().filter(|it| it.member.node != me && it.disk != 0).collect();
         others.sort_by_key(|other| !catalog.voters.contains(&other.member));
         let addresses = others.iter().take(MOST).map(|other| other.addresses.peer.clone());
-        Self { cluster, addresses: addresses.collect() }
+        Self { cluster, as_of: as_of(catalog), addresses: addresses.collect() }
     }
 
     fn save(&self, file: &Path) -> io::Result<()> {
         // Nodes that share a configuration share the file.
         let draft = file.with_added_extension(std::process::id().to_string());
         let mut out = File::create(&draft)?;
-        writeln!(out, "{:032x}\n{}", self.cluster.0, self.addresses.join("\n"))?;
+        let (epoch, version) = self.as_of;
+        writeln!(out, "{:032x} {epoch} {version}", self.cluster.0)?;
+        self.addresses.iter().try_for_each(|address| writeln!(out, "{address}"))?;
         out.sync_all()?;
         fs::rename(draft, file)?;
         File::open(std::path::absolute(file)?.with_file_name(""))?.sync_all()
     }
 }
 
-/// Keeps `file` close behind the catalog. A node that is alone leaves none.
+fn as_of(catalog: &Catalog) -> (u64, u64) {
+    (catalog.epoch.number() as u64, catalog.nodes_version)
+}
+
+/// Keeps `file` close behind the catalog, and never takes it back. A node that is alone leaves none.
 pub(crate) async fn keep_noting(
     file: PathBuf,
     Identity { cluster, member }: Identity,
     copy: Arc<CatalogCopy>,
 ) -> Result<()> {
-    let (mut changes, mut noted) = (copy.watch(), Vec::new());
+    let (mut changes, mut noted) =
+        (copy.watch(), Acquaintances::latest(std::slice::from_ref(&file), cluster));
     loop {
         let known = Acquaintances::of(member.node, cluster, &changes.borrow_and_update());
-        if known.addresses != noted {
+        let is_news = |noted: &Acquaintances| known != *noted && known.as_of >= noted.as_of;
+        if noted.as_ref().map_or(!known.addresses.is_empty(), is_news) {
             let to = file.clone();
-            match blocking(move || known.save(&to).map(|()| known.addresses)).await {
-                Ok(addresses) => noted = addresses,
+            match blocking(move || known.save(&to).map(|()| known)).await {
+                Ok(known) => noted = Some(known),
                 Err(error) => {
                     tracing::warn!("cannot write {}: {error}", file.display());
                     tokio::time::sleep(RETRY_AFTER).await;
@@ -98,7 +124,7 @@ mod tests {
         let file = dir.path().join("peers");
         assert_eq!(Acquaintances::load(&file), Ok(None));
         let addresses = vec!["a:1".into(), "b:2".into()];
-        let known = Acquaintances { cluster: ClusterId(7), addresses };
+        let known = Acquaintances { cluster: ClusterId(7), as_of: (1, 9), addresses };
         known.save(&file).unwrap();
         assert_eq!(Acquaintances::load(&file), Ok(Some(known)));
         fs::write(&file, "").unwrap();

@@ -24,7 +24,7 @@ pub struct Config {
     /// cluster, the node founds one.
     pub join: Vec<String>,
     /// A file off the data disk in which it notes its peers, so that it founds no second cluster if
-    /// it loses that disk. By default, a node with no others to join keeps one in `mark_dir`.
+    /// it loses that disk. By default it keeps one in `mark_dir`, and one beside `data_dir`.
     pub peers_file: Option<PathBuf>,
     /// The rows in each block that its replicas write.
     pub block_rows: Option<usize>,

@@ -97,31 +97,38 @@ pub(crate) async fn enter(
     door: &Door,
     applicant: &Applicant,
 ) -> Result<Identity> {
-    let file = peers_file(config)?;
-    let known = file.as_deref().map(Acquaintances::load).transpose()?.flatten();
+    // A join list says whom to ask, and the operator can see and change it.
+    let has_list = config.join.len() > 1 && config.peers_file.is_none();
+    let files = if has_list { Vec::new() } else { peers_files(config)? };
+    let known = files.iter().find_map(|file| Acquaintances::load(file).transpose()).transpose()?;
     let listens = known.is_none() && config.join.len() <= 1 && config.peers_file.is_none();
     let not_before = Instant::now() + if listens { LISTEN_BEFORE_FOUNDING } else { Duration::ZERO };
     let first_seed = config.join.first().unwrap_or(&config.advertise.peer);
-    let founding = Founding { first_seed, not_before, peers_file: file.as_deref(), door };
+    let founding = Founding { first_seed, not_before, peers_files: &files, door };
     let seeds = || [config.join.clone(), door.callers()].concat();
     let (identity, catalog) =
         find_cluster(seeds, known, Some(founding), applicant, config.tls.as_ref()).await?;
     identity.save(disk, &catalog)
 }
 
-/// Where the node notes its peers. Unless it is told where, only one that may have no seed but itself does.
-pub(crate) fn peers_file(config: &Config) -> Result<Option<PathBuf>> {
-    match &config.peers_file {
-        None if config.join.len() <= 1 => renew::beside_mark(config, "peers"),
-        given => Ok(given.clone()),
+/// Where the node notes its peers. Unless it is told where, that is beside its mark, which no disk takes
+/// along, and beside its data directory if it may write there, which outlives a reboot.
+pub(crate) fn peers_files(config: &Config) -> Result<Vec<PathBuf>> {
+    if let Some(given) = &config.peers_file {
+        return Ok(vec![given.clone()]);
     }
+    let data: PathBuf = std::path::absolute(&config.data_dir)?.components().collect();
+    let may_write = |dir: &Path| rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok();
+    let has_place = data.file_name().is_some() && data.parent().is_some_and(may_write);
+    let beside_data = has_place.then(|| data.with_added_extension("peers"));
+    Ok(renew::beside_mark(config, "peers")?.into_iter().chain(beside_data).collect())
 }
 
 /// What decides whether a node may found a cluster, besides its seeds' answers.
 pub(crate) struct Founding<'a> {
     first_seed: &'a str,
     not_before: Instant,
-    peers_file: Option<&'a Path>,
+    peers_files: &'a [PathBuf],
     door: &'a Door,
 }
 
@@ -147,8 +154,9 @@ impl Founding<'_> {
                  node, which is at {own}; give every node the same list"
             ))
         } else if let Some((silent, _)) = others.iter().find(|(_, answer)| answer.is_err()) {
-            let file = self.peers_file.filter(|file| file.exists()).map(Path::display);
-            let advice = file.map(|file| {
+            let files = self.peers_files.iter().filter(|file| file.exists());
+            let file = Vec::from_iter(files.map(|file| file.display().to_string())).join(" and ");
+            let advice = (!file.is_empty()).then(|| {
                 format!(
                     "; if this node's earlier cluster is gone for good, remove {file} and restart"
                 )
@@ -175,7 +183,7 @@ pub(crate) async fn find_cluster(
     loop {
         // The address of an earlier peer may belong to a stranger by now, who is not to be joined.
         let mut seeds: Vec<_> = seeds().into_iter().map(|seed| (seed, None)).collect();
-        for Acquaintances { cluster, addresses } in known.iter().cloned() {
+        for Acquaintances { cluster, addresses, .. } in known.iter().cloned() {
             seeds.extend(addresses.into_iter().map(|address| (address, Some(cluster))));
         }
         let own = &applicant.addresses.peer;
@@ -226,7 +234,7 @@ pub(crate) async fn find_cluster(
 }
 
 /// What a seed says about itself. Its cluster is left out unless it is the `only` one of interest.
-async fn which_cluster(
+pub(crate) async fn which_cluster(
     seed: &str,
     only: Option<ClusterId>,
     tls: Option<&Arc<Tls>>,

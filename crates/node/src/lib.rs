@@ -34,6 +34,7 @@ mod report;
 mod room;
 #[cfg(all(test, target_os = "linux"))]
 mod simulation;
+mod sole_voter;
 mod threads;
 mod upgrade;
 mod verify;
@@ -54,6 +55,7 @@ pub use trefoil_query::run_worker;
 use trefoil_query::{Engine, EngineOptions, WorkerCommand};
 use trefoil_resources::Share;
 
+use crate::acquaintances::Acquaintances;
 pub use crate::backup::check_place;
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
@@ -76,6 +78,7 @@ pub use crate::renew::trust_disk;
 use crate::replica::host::{Host, Workshop};
 use crate::replica::scrub::keep_scrubbing;
 use crate::replica::seal::keep_sealing;
+use crate::sole_voter::Inquiry;
 use crate::threads::Threads;
 use crate::vital::Vitals;
 use crate::write::Writer;
@@ -185,13 +188,20 @@ async fn assemble(
     let copy = CatalogCopy::load(&disk)?;
     let is_founding = copy.get().founder.is_none();
     let applicant = join::as_founder_if_first(applicant, &config, &copy.get());
-    if let Some(file) = join::peers_file(&config)? {
+    let peers_files = join::peers_files(&config)?;
+    if recovery::is_restored(&disk)? {
+        // An operator has said that the disk is old, so a later list has nothing to tell.
+        peers_files.iter().for_each(|file| _ = std::fs::remove_file(file));
+    }
+    let known_peers = Acquaintances::latest(&peers_files, identity.cluster);
+    for file in peers_files {
         vitals.spawn("noting peers", acquaintances::keep_noting(file, identity, copy.clone()));
     }
     let peers =
         Peers::new(me, identity.cluster, config.tls.clone(), copy.watch(), threads.queries.clone());
     let mark = renew::mark(&config, &disk, applicant.disk)?;
-    let mut log_options = trefoil_log::Options { mark, new_disk, ..Default::default() };
+    let mut log_options =
+        trefoil_log::Options { mark, new_disk, holds_sole_voters: true, ..Default::default() };
     log_options.fit_memory(Share::Log.bytes() as usize);
     if let Some(bytes) = config.log_tail_bytes {
         log_options.tail_bytes = bytes as usize;
@@ -208,7 +218,7 @@ async fn assemble(
 
     let footing = Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone() };
     let (cluster, handlers) =
-        take_part(&config, &applicant, footing, threads, cores, vitals).await?;
+        take_part(&config, &applicant, footing, known_peers, threads, cores, vitals).await?;
     let (catalog, late_engine) = (cluster.catalog.clone(), cluster.engine.clone());
     let options = EngineOptions {
         memory_bytes: config.query_memory_bytes.unwrap_or(Share::Queries.bytes() as usize),
@@ -251,6 +261,7 @@ async fn take_part(
     config: &Config,
     applicant: &Applicant,
     footing: Footing,
+    known_peers: Option<Acquaintances>,
     threads: &Threads,
     cores: usize,
     vitals: &Vitals,
@@ -265,10 +276,13 @@ async fn take_part(
     let group = config.stamp_group.unwrap_or(trefoil_catalog::STAMP_GROUP);
     let catalog =
         CatalogClient::start(copy.clone(), leaders.clone(), refusal, group, &mut handlers, vitals);
+    let inquiry =
+        Inquiry::serve(config, known_peers, (log.clone(), catalog.clone()), &mut handlers);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let workshop =
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
-    let host = Host::start(workshop, log.clone(), catalog.clone(), &mut handlers, vitals);
+    let host =
+        Host::start(workshop, log.clone(), catalog.clone(), inquiry.clone(), &mut handlers, vitals);
     verify::serve(&host, &mut handlers);
     replica::delete::serve(&host, &leaders, &mut handlers);
     replica::backup::serve((&host, &leaders), &threads.backups, &mut handlers, vitals);
@@ -315,7 +329,7 @@ async fn take_part(
     vitals.spawn("sealing", keep_sealing(host.clone(), catalog.clone(), seal_after));
     vitals
         .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));
-    vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle));
+    vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle, inquiry));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     vitals.spawn("recovery", recovery.clone().run());
     // An operator may restore a disk that the catalog on it has written off.

@@ -9,7 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{MemberReport, Memberships};
 use trefoil_log::{Group, Log};
-use trefoil_model::{PartitionId, Problem};
+use trefoil_model::{PartitionId, Problem, Severity};
 use trefoil_query::{NodeReport, NodeStatus, WorkerProcesses};
 use trefoil_resources::Budget;
 
@@ -122,6 +122,16 @@ impl Reporter {
         status
     }
 
+    /// What this node has found that no rule can settle.
+    fn conflicts(&self) -> Vec<Problem> {
+        let status = self.voter.group().map(|group| group.status().borrow().clone());
+        let in_log = status.filter(|status| status.is_forked).and_then(|status| status.doubt);
+        let fork = in_log.map(|why| format!("the catalog has forked: {why}"));
+        let fork = fork.or_else(|| Some(self.voter.check_copy().err()?.message));
+        let problem = fork.map(|message| Severity::Unavailable.problem("forked", message));
+        problem.into_iter().chain(self.host.conflicts()).collect()
+    }
+
     fn report(&self) -> NodeReport {
         let (catalog_voter, catalog_leader) = self.voter.role();
         let (clock, cluster_time) = self.voter.times();
@@ -140,7 +150,11 @@ impl Reporter {
             replicas: self.host.reports(),
             memberships: self.memberships(),
             certificate: self.peers.tls.as_ref().map(|tls| tls.report()),
-            problems: self.notices.0.lock().values().cloned().collect(),
+            problems: self
+                .conflicts()
+                .into_iter()
+                .chain(self.notices.0.lock().values().cloned())
+                .collect(),
         }
     }
 }

@@ -144,6 +144,7 @@ impl Batcher {
             hedge(by_proxy, sleep(PROXIES_TIMEOUT), || directly).await?
         };
         client.copy.accept(update);
+        client.copy.check_not_forked()?;
         Ok(grant)
     }
 }

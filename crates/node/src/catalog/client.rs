@@ -22,7 +22,7 @@ use super::oracle::{Petition, StampsWanted, Watch, Wish};
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
-use crate::net::peers::Ping;
+use crate::net::peers::{Peers, Ping};
 use crate::renew::Emptied;
 use crate::vital::Vitals;
 
@@ -117,7 +117,17 @@ impl CatalogClient {
             client.note_applicant(&applicant);
             client.check_not_suspended()?;
             let catalog = client.copy.get();
-            if let Some(old) = catalog.predecessor_of(&applicant) {
+            // A replacement that asks for a node's number at a new address says the same of that node's disk.
+            let is_new = catalog.node_with_disk(applicant.disk).is_none();
+            let holder = applicant.node.and_then(|node| catalog.nodes.get(&node));
+            let displaced = holder.filter(|_| is_new).map(|holder| holder.member);
+            let predecessor = catalog.predecessor_of(&applicant);
+            if let Some(old) = displaced.filter(|_| predecessor.is_none())
+                && client.leaders.peers.call(old.node, &Ping).await.is_err()
+            {
+                client.tell_voters(&catalog, &Emptied(old)).await;
+            }
+            if let Some(old) = predecessor {
                 if client.leaders.peers.has_moved(old.node) {
                     let moved = format!("node {} has yet to give its new address", old.node);
                     return Err(ErrorKind::Unavailable.error(moved));
@@ -127,13 +137,8 @@ impl CatalogClient {
                     let running = format!("node {} is running on another disk", old.node);
                     return Err(ErrorKind::Unavailable.error(running));
                 }
-                // After a power cut, the other voters may be waiting for that very disk. One that is
-                // leaving still votes until its group has let it go.
-                let (peers, news) = (&client.leaders.peers, Emptied(old));
-                let voters = catalog.voters.iter().chain(&catalog.leaving_voters);
-                join_all(voters.map(|voter| peers.call(voter.node, &news))).await;
+                client.tell_voters(&catalog, &Emptied(old)).await;
             }
-            let holder = applicant.node.and_then(|node| catalog.nodes.get(&node));
             match (client.change(Change::Join(applicant.clone())).await, holder) {
                 // A replaced machine or container has its number, an empty disk and a new address. The
                 // node's entry is moved there, so that the next attempt is that of any emptied disk.
@@ -175,6 +180,10 @@ impl CatalogClient {
         client
     }
 
+    pub fn peers(&self) -> &Arc<Peers> {
+        &self.leaders.peers
+    }
+
     /// Refuses every request from now on, and stops following the catalog.
     pub fn suspend(&self, refusal: Error) {
         *self.refusal.lock() = Some(refusal);
@@ -193,6 +202,13 @@ impl CatalogClient {
         let applicants = self.applicants.lock();
         let waiting = applicants.iter().filter(|(_, asked)| asked.elapsed() < APPLICANT_WAITS_FOR);
         waiting.map(|(applicant, _)| applicant.clone()).collect()
+    }
+
+    /// After a power cut, the voters may be waiting for the very disk that is gone. One that is leaving
+    /// still votes until its group has let it go.
+    async fn tell_voters(&self, catalog: &Catalog, news: &Emptied) {
+        let voters = catalog.voters.iter().chain(&catalog.leaving_voters);
+        join_all(voters.map(|voter| self.peers().call(voter.node, news))).await;
     }
 
     fn note_applicant(&self, applicant: &Applicant) {
@@ -345,6 +361,9 @@ impl CatalogClient {
             match self.leaders.ask(&Electorate::from(&*catalog), &watch).await {
                 Ok(update) => {
                     self.copy.accept(update);
+                    if self.copy.check_not_forked().is_err() {
+                        break;
+                    }
                     let pause = FOLLOWING_PAUSE * catalog.nodes.len() as u32;
                     let _ = tokio::time::timeout(pause, self.hurry.notified()).await;
                 }

@@ -30,6 +30,8 @@ pub(crate) enum Update {
     /// The changes that follow version `after`. Often none.
     Changes {
         after: u64,
+        /// The stamp of the change that made that version, if it is remembered.
+        base: Option<Stamp>,
         changes: Vec<(Stamp, Change)>,
     },
     Whole(Whole),
@@ -69,6 +71,8 @@ pub(crate) struct CatalogCopy {
     recent: Mutex<VecDeque<(Stamp, Change)>>,
     settled: watch::Sender<Option<Arc<Catalog>>>,
     last_sent: Mutex<Whole>,
+    /// The version at which it met changes from another history. It takes none from then on.
+    forked_at: OnceLock<u64>,
 }
 
 pub(crate) fn save(disk: &Disk, catalog: &Catalog) -> Result<()> {
@@ -83,8 +87,14 @@ impl CatalogCopy {
     }
 
     pub(super) fn new(catalog: Catalog) -> Arc<Self> {
-        let (recent, settled, last_sent) = Default::default();
-        Arc::new(Self { current: watch::Sender::new(catalog.into()), recent, settled, last_sent })
+        let (recent, settled, last_sent, forked_at) = Default::default();
+        Arc::new(Self {
+            current: watch::Sender::new(catalog.into()),
+            recent,
+            settled,
+            last_sent,
+            forked_at,
+        })
     }
 
     pub fn get(&self) -> Arc<Catalog> {
@@ -115,6 +125,11 @@ impl CatalogCopy {
         match recent.len().checked_sub(missing) {
             Some(known) => Update::Changes {
                 after: version,
+                base: match known.checked_sub(1) {
+                    _ if version > current.version => None,
+                    _ if version == current.version => Some(current.changed),
+                    last => last.map(|last| recent[last].0),
+                },
                 changes: recent.range(known..).cloned().collect(),
             },
             None => {
@@ -127,22 +142,49 @@ impl CatalogCopy {
         }
     }
 
+    /// Fails once the copy has met changes that do not follow from it. Versions only count changes, so a
+    /// catalog that went on from a disk that had lost some has the same ones with other meanings.
+    pub fn check_not_forked(&self) -> Result<()> {
+        let Some(version) = self.forked_at.get() else { return Ok(()) };
+        Err(ErrorKind::Unavailable.error(format!(
+            "the catalog has forked at version {version} or before, since some disk lost saved changes; \
+             stop the nodes whose side is to be given up, and name them in `trefoil recover --lost`"
+        )))
+    }
+
+    fn note_fork(&self, version: u64) {
+        if self.forked_at.set(version).is_ok() {
+            tracing::error!("{}", self.check_not_forked().expect_err("it was just noted"));
+        }
+    }
+
     /// Takes whatever is new in an update that was made for this version or an earlier one.
     pub fn accept(&self, update: Update) {
         let mut recent = self.recent.lock();
         let mut catalog = self.get();
         let before = catalog.version;
         match update {
+            _ if self.forked_at.get().is_some() => {}
             Update::Whole(whole) if whole.catalog.version > before => {
                 recent.clear();
                 catalog = whole.catalog;
             }
             Update::Whole(_) => {}
-            Update::Changes { after, changes } => {
+            Update::Changes { after, base, changes } => {
                 let known = before.checked_sub(after).expect("an update leaves no gap");
+                let theirs = match (known as usize).checked_sub(1) {
+                    Some(last) => changes.get(last).map(|(stamp, _)| *stamp),
+                    None => base,
+                };
+                if theirs.is_some_and(|stamp| stamp != catalog.changed) {
+                    return self.note_fork(before);
+                }
                 for (stamp, change) in changes.into_iter().skip(known as usize) {
-                    let applied = Arc::make_mut(&mut catalog).apply(stamp, &change);
-                    applied.expect("a change does to every copy what it did to the first");
+                    // A change does to every copy what it did to the first.
+                    if Arc::make_mut(&mut catalog).apply(stamp, &change).is_err() {
+                        self.note_fork(catalog.version);
+                        break;
+                    }
                     recent.push_back((stamp, change));
                 }
                 let surplus = recent.len().saturating_sub(REMEMBERED_CHANGES);
@@ -185,7 +227,7 @@ mod tests {
 
     fn advance(copy: &CatalogCopy, versions: usize) {
         let changes = vec![(Stamp(1), Change::Expire); versions];
-        copy.accept(Update::Changes { after: copy.get().version, changes });
+        copy.accept(Update::Changes { after: copy.get().version, base: None, changes });
     }
 
     #[test]
@@ -199,6 +241,21 @@ mod tests {
         behind.accept(early);
         assert_eq!(behind.get().version, 5);
         assert!(matches!(ahead.since(4), Update::Changes { changes, .. } if changes.len() == 1));
+    }
+
+    #[test]
+    fn changes_from_another_history_are_not_taken_for_those_with_the_same_numbers() {
+        let history = |stamps: &[i64]| {
+            let copy = CatalogCopy::new(Catalog::default());
+            let changes = stamps.iter().map(|&stamp| (Stamp(stamp), Change::Expire)).collect();
+            copy.accept(Update::Changes { after: 0, base: None, changes });
+            copy
+        };
+        for (other, since) in [(&[1, 3][..], 2), (&[1, 3, 4], 2), (&[1, 3, 4], 0)] {
+            let own = history(&[1, 2]);
+            own.accept(history(other).since(since));
+            assert!(own.check_not_forked().is_err() && own.get().version == 2, "{other:?}");
+        }
     }
 
     #[test]

@@ -158,11 +158,23 @@ impl Oracle {
             let running = format!("node {} is running on another disk", old.node);
             return Err(Rebuff::Refused(ErrorKind::Unavailable.error(running)));
         }
+        let is_for_stamps = matches!(petition.wish, Wish::Stamps(_));
         let grant = match petition.wish {
             Wish::Window { table, time } => self.open_window(table, time).await?,
             wish => self.submit(wish, None).await?,
         };
-        Ok((grant, self.voter.copy.since(petition.version)))
+        let update = self.update_since(petition.version);
+        Ok((
+            grant,
+            update.ok_or(if is_for_stamps { Rebuff::NotLeader(None) } else { Rebuff::Deposed })?,
+        ))
+    }
+
+    /// What goes with a grant. By then a true leader has applied all that any node has, so one that is behind
+    /// its asker has been deposed, or leads from a disk that has lost changes.
+    fn update_since(&self, version: u64) -> Option<Update> {
+        let is_behind = self.voter.state.borrow().catalog.version < version;
+        (!is_behind && self.voter.check_copy().is_ok()).then(|| self.voter.copy.since(version))
     }
 
     async fn on_trust(
@@ -176,7 +188,7 @@ impl Oracle {
         }
         let grant = self.submit(wish, Some(term)).await?;
         let claim = Claim { leader: self.voter.peers.me, term, voters };
-        Ok((claim, grant, self.voter.copy.since(version)))
+        Ok((claim, grant, self.update_since(version).ok_or(Rebuff::NotLeader(None))?))
     }
 
     async fn submit(&self, wish: Wish, claimed: Option<Term>) -> Result<Grant, Rebuff> {

@@ -23,6 +23,7 @@ use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::why_stopped;
 use crate::net::peers::Peers;
+use crate::sole_voter::Inquiry;
 use crate::threads::blocking;
 
 const FILE: &str = "voter";
@@ -122,6 +123,11 @@ impl Voter {
         self.group.lock().clone()
     }
 
+    /// Fails if this node's copy of the catalog has met changes that do not follow from it.
+    pub fn check_copy(&self) -> Result<()> {
+        self.copy.check_not_forked()
+    }
+
     /// The version of this node's copy of the catalog, whether or not it has a seat.
     pub fn catalog_version(&self) -> u64 {
         self.copy.get().version
@@ -142,7 +148,12 @@ impl Voter {
     }
 
     /// Runs a member of the catalog's group, and `oracle` on it, whenever the catalog wants one here.
-    pub async fn keep_seat(self: Arc<Self>, log: Arc<Log>, mut oracle: OracleTask) -> Result<()> {
+    pub async fn keep_seat(
+        self: Arc<Self>,
+        log: Arc<Log>,
+        mut oracle: OracleTask,
+        inquiry: Arc<Inquiry>,
+    ) -> Result<()> {
         let me = self.peers.me;
         // Only the founder ever has a catalog without one.
         let has_seat = |catalog: &Arc<Catalog>| {
@@ -168,6 +179,7 @@ impl Voter {
             };
             tokio::select! {
                 outcome = self.keep_applying(&group) => return outcome,
+                Err(stale) = inquiry.release_catalog(&group) => return Err(stale),
                 () = oracle.run(&group) => {}
                 _ = settled.wait_for(has_left) => {}
             }
@@ -221,9 +233,9 @@ impl Voter {
 
     fn apply(&self, entry: &Entry) -> Result<()> {
         let mut state = self.state.borrow().clone();
-        let after = state.catalog.version;
+        let (after, base) = (state.catalog.version, Some(state.catalog.changed));
         if let Some(change) = state.apply(entry)? {
-            self.copy.accept(Update::Changes { after, changes: vec![change] });
+            self.copy.accept(Update::Changes { after, base, changes: vec![change] });
         }
         // After the copy, so that whoever sees the entry applied finds the copy up to date.
         self.state.send_replace(state);

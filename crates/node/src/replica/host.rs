@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Catalog, Partition, PartitionKey, Placement};
 use trefoil_log::{GroupSpec, Log};
 use trefoil_model::{
-    ErrorKind, NodeId, PartitionId, ReplicaReport, ReplicaState, Result, Table, Task,
+    ErrorKind, NodeId, PartitionId, Problem, ReplicaReport, ReplicaState, Result, Table, Task,
 };
 
 use super::buffers::Buffers;
@@ -28,6 +28,7 @@ use crate::disk::{Disk, remove_dir_if_present};
 use crate::net::call::Handlers;
 use crate::net::leaders::Rebuff;
 use crate::net::peers::Peers;
+use crate::sole_voter::Inquiry;
 use crate::threads::{Pool, Threads, blocking};
 use crate::vital::{Vitals, failing_on_panic};
 
@@ -139,6 +140,7 @@ pub(crate) struct Host {
     pub workshop: Workshop,
     pub(super) log: Arc<Log>,
     catalog: Arc<CatalogClient>,
+    inquiry: Arc<Inquiry>,
     vitals: Vitals,
     slots: watch::Sender<HashMap<PartitionId, Slot>>,
 }
@@ -148,11 +150,13 @@ impl Host {
         workshop: Workshop,
         log: Arc<Log>,
         catalog: Arc<CatalogClient>,
+        inquiry: Arc<Inquiry>,
         handlers: &mut Handlers,
         vitals: &Vitals,
     ) -> Arc<Self> {
         let slots = watch::Sender::default();
-        let host = Arc::new(Self { workshop, log, catalog, vitals: vitals.clone(), slots });
+        let host =
+            Arc::new(Self { workshop, log, catalog, inquiry, vitals: vitals.clone(), slots });
         lead::serve(&host, handlers);
         quorum::serve(&host, handlers);
         roster::serve(&host, handlers);
@@ -161,6 +165,7 @@ impl Host {
         lend::serve(&host, handlers);
         damage::serve(&host, handlers);
         strain::serve(&host, handlers);
+        super::scrub::serve(&host, handlers);
         vitals.spawn("reading the delay", delay::keep_reading(host.clone()));
         vitals.spawn("hosting replicas", host.clone().keep_hosting());
         host
@@ -177,6 +182,9 @@ impl Host {
     /// The same, if the catalog has accepted it. One that is being built speaks for nothing.
     pub async fn counted_replica(&self, partition: PartitionId) -> Result<Arc<Replica>> {
         let replica = self.replica(partition).await?;
+        if let Some(conflict) = replica.conflict() {
+            return Err(replica.unavailable(&format!("is not served: {}", conflict.message)));
+        }
         match replica.counts_for(self.workshop.peers.me) {
             true => Ok(replica),
             false => Err(replica.unavailable("is being rebuilt")),
@@ -235,6 +243,31 @@ impl Host {
         let slots = self.slots.borrow();
         let replica = slots.get(&partition).and_then(|slot| slot.replica.as_ref().ok());
         replica.is_some_and(|replica| replica.progress.borrow().setback.is_some())
+    }
+
+    /// One problem for each kind of conflict that keeps replicas here from being served.
+    pub fn conflicts(&self) -> Vec<Problem> {
+        let mut kinds = std::collections::BTreeMap::<_, (Problem, Vec<_>)>::new();
+        for replica in self.running() {
+            if let Some(problem) = replica.conflict() {
+                kinds
+                    .entry(problem.kind.clone())
+                    .or_insert((problem, Vec::new()))
+                    .1
+                    .push(replica.id);
+            }
+        }
+        let node = self.workshop.peers.me.node;
+        let describe = |(problem, ids): (Problem, Vec<PartitionId>)| {
+            let (first, others) = (ids[0], ids.len() - 1);
+            let others = if others > 0 { format!(" and {others} more") } else { String::new() };
+            let message = format!(
+                "node {node} does not serve partition {first}{others}: {}",
+                problem.message
+            );
+            Problem { message, ..problem }
+        };
+        kinds.into_values().map(describe).collect()
     }
 
     /// How many replicas could not be started.
@@ -442,6 +475,7 @@ impl Host {
             condemned: Default::default(),
             poisoned: Default::default(),
             suspicion: Default::default(),
+            is_disputed: Default::default(),
         });
         replica.meter_sorting();
         replica.take_stock(finding, failure);
@@ -453,10 +487,12 @@ impl Host {
             let auditing = running.keep_clearing_suspicion(&host.workshop);
             let all =
                 async { tokio::join!(store, leading, auditing, running.keep_dropping_marks()) };
+            let key = running.partition.lock().key();
             tokio::select! {
                 biased;
                 _ = stop.run_until_cancelled(all) => Ok(()),
                 fatal = running.keep_starting_over() => fatal,
+                Err(stale) = Box::pin(host.inquiry.release_partition(&running.group, key)) => Err(stale),
             }
         });
         Ok(replica)

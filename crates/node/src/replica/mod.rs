@@ -62,8 +62,8 @@ use tokio::sync::{Notify, watch};
 use trefoil_catalog::Partition;
 use trefoil_log::Group;
 use trefoil_model::{
-    EncodedRows, Error, ErrorKind, Fence, LogIndex, LogPosition, MemberId, PartitionId,
-    ReplicaReport, ReplicaState, Result, Stamp, Task, WriteId,
+    EncodedRows, Error, ErrorKind, Fence, LogIndex, LogPosition, MemberId, PartitionId, Problem,
+    ReplicaReport, ReplicaState, Result, Severity, Stamp, Task, WriteId,
 };
 use trefoil_store::View;
 
@@ -132,6 +132,8 @@ pub(crate) struct Replica {
     poisoned: Notify,
     /// Asks for an audit.
     suspicion: Notify,
+    /// Whether it differs from a peer, and no majority has said yet which is right.
+    is_disputed: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -163,6 +165,20 @@ impl Replica {
             outcome = self.wait_until(passed, patience) => outcome.map(|()| self.store.view()),
             true = stuck => Err(no_room()),
         }
+    }
+
+    /// Why its rows may not be the partition's, although its files are sound.
+    pub fn conflict(&self) -> Option<Problem> {
+        let status = self.group.status();
+        let status = status.borrow();
+        if status.is_forked {
+            return Some(Severity::Unavailable.problem("forked", status.doubt.clone()?));
+        }
+        self.is_disputed.load(Relaxed).then(|| {
+            let message = "its replicas differ, and no two agree; start the node of the third, or stop the \
+                           node of the wrong one and remove that replica's folder";
+            Severity::Unavailable.problem("replicas_differ", message)
+        })
     }
 
     /// Whether the catalog has accepted this member's copy. One that is being built serves no query.

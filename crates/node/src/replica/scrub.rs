@@ -3,11 +3,16 @@
 //! A pass takes the node's replicas one at a time. It compares the digest that each has kept with
 //! its peers', which reads no file, and then recomputes each segment's digest from its rows. After
 //! each file it rests, so that it takes a fixed share of one thread however much there is to read.
+//!
+//! A replica that the others outvote is replaced. Replicas that differ without a majority are *disputed*, and
+//! serve nothing until there is one.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use trefoil_catalog::Partition;
 use trefoil_model::{LogIndex, NodeId, PartitionId, ReplicaState, Result};
@@ -16,6 +21,7 @@ use trefoil_store::Scrub;
 use super::host::Host;
 use super::lead::Mark;
 use super::roster::Inspect;
+use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Electorate, Leaders};
 use crate::verify::{DigestAt, outvote};
 
@@ -27,25 +33,42 @@ const FIRST_COMPARISON_AFTER: Duration = Duration::from_secs(5);
 const FIRST_PASS_SOONER: u32 = 6;
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Tells a replica that it differs from a peer, and that no third could say which is right.
+#[derive(Serialize, Deserialize)]
+struct Dispute(PartitionId);
+
+impl Call for Dispute {
+    type Reply = ();
+    const NAME: &'static str = "dispute";
+}
+
+pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    handlers.serve(host, |host, Dispute(id)| async move {
+        if host.member_of(id).is_ok_and(|replica| !replica.is_disputed.swap(true, Relaxed)) {
+            tracing::error!("the replicas of partition {id} differ, and no two agree");
+        }
+    });
+}
+
 pub(crate) async fn keep_scrubbing(
     host: Arc<Host>,
     leaders: Arc<Leaders>,
     interval: Duration,
 ) -> Result<()> {
     let interval = interval.max(SHORTEST_INTERVAL);
-    sleep(FIRST_COMPARISON_AFTER.min(interval)).await;
-    for id in running(&host) {
-        compare_with_peers(&host, &leaders, id).await;
-    }
-    sleep(interval / FIRST_PASS_SOONER).await;
-    loop {
-        let next_pass = sleep(interval);
-        for id in running(&host) {
-            compare_with_peers(&host, &leaders, id).await;
-            scrub(&host, id).await;
+    let pause = FIRST_COMPARISON_AFTER.min(interval);
+    let passes = async {
+        sleep(pause + interval / FIRST_PASS_SOONER).await;
+        loop {
+            let next_pass = sleep(interval);
+            for id in running(&host) {
+                compare_with_peers(&host, &leaders, id).await;
+                scrub(&host, id).await;
+            }
+            next_pass.await;
         }
-        next_pass.await;
-    }
+    };
+    tokio::join!(keep_comparing(&host, &leaders, pause), passes).1
 }
 
 /// In an order that differs from one process to the next. Only ids are held while the scrub waits,
@@ -72,17 +95,51 @@ async fn scrub(host: &Host, id: PartitionId) -> Option<()> {
     Some(())
 }
 
-async fn compare_with_peers(host: &Host, leaders: &Leaders, id: PartitionId) {
-    let Ok(partition) = host.member_of(id).map(|replica| replica.partition.lock().clone()) else {
-        return;
-    };
-    if let Some((index, digests)) = kept_digests(leaders, &partition).await {
-        outvote(&leaders.peers, id, index, &digests, false).await;
+/// Compares every replica soon after the start, and again and again any that could not be, or is disputed.
+async fn keep_comparing(host: &Host, leaders: &Leaders, pause: Duration) {
+    sleep(pause).await;
+    let mut due = running(host);
+    loop {
+        let mut left = Vec::new();
+        for id in due {
+            left.extend((!compare_with_peers(host, leaders, id).await).then_some(id));
+        }
+        sleep(pause).await;
+        let disputed =
+            host.running_where(|it| it.is_disputed.load(Relaxed) && !left.contains(&it.id));
+        left.extend(disputed.iter().map(|replica| replica.id));
+        due = left;
     }
 }
 
-/// Every replica's digest at one log position, if all are in service. A quiet partition's replicas
-/// are at one already, so its log is left in peace.
+/// Says whether that is done, which it is not while this replica or all its peers are away.
+async fn compare_with_peers(host: &Host, leaders: &Leaders, id: PartitionId) -> bool {
+    let Ok(partition) = host.member_of(id).map(|replica| replica.partition.lock().clone()) else {
+        return true;
+    };
+    let peers = &leaders.peers;
+    let settle = || host.member_of(id).inspect(|it| it.is_disputed.store(false, Relaxed)).is_ok();
+    if partition.nodes().count() < 2 {
+        return settle();
+    }
+    let Some((index, digests)) = kept_digests(leaders, &partition).await else { return false };
+    outvote(peers, id, index, &digests, false).await;
+    let is_shared = |(_, digest): &&(NodeId, u128)| {
+        2 * digests.iter().filter(|(_, other)| other == digest).count() > digests.len()
+    };
+    let most = Vec::from_iter(digests.iter().filter(is_shared).map(|(node, _)| *node));
+    if most.is_empty() {
+        let dispute = Dispute(id);
+        join_all(digests.iter().map(|(node, _)| peers.call(*node, &dispute))).await;
+    }
+    most.contains(&peers.me.node) && settle()
+}
+
+/// The digests at one log position of the replicas that are in service, if there are two. A quiet
+/// partition's replicas are at one already, so its log is left in peace.
+///
+/// Digests that differ count only at a new entry. Replicas that have both applied that have the same log,
+/// whereas one that holds entries which the others have lost differs from them and is right.
 async fn kept_digests(
     leaders: &Leaders,
     partition: &Partition,
@@ -94,14 +151,15 @@ async fn kept_digests(
         is_whole.then_some((report.stats.applied, (node, report.stats.digest)))
     };
     let reports = join_all(partition.nodes().map(inspect)).await;
-    let (indexes, digests): (Vec<_>, Vec<_>) = reports.into_iter().collect::<Option<_>>()?;
-    if indexes.iter().all(|&index| index == indexes[0]) {
-        return Some((*indexes.first()?, digests));
+    let (indexes, digests): (Vec<_>, Vec<_>) = reports.into_iter().flatten().unzip();
+    let [(_, first), _, ..] = digests[..] else { return None };
+    if indexes.iter().all(|&it| it == indexes[0]) && digests.iter().all(|&(_, it)| it == first) {
+        return Some((indexes[0], digests));
     }
 
     let index = leaders.ask(&Electorate::from(partition), &Mark(id)).await.ok()?;
-    let digest = async |node| {
+    let digest = async |&(node, _): &(NodeId, u128)| {
         Some((node, peers.call(node, &DigestAt { partition: id, index }).await.ok()?.ok()?))
     };
-    Some((index, join_all(partition.nodes().map(digest)).await.into_iter().collect::<Option<_>>()?))
+    Some((index, join_all(digests.iter().map(digest)).await.into_iter().collect::<Option<_>>()?))
 }

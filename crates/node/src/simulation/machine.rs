@@ -245,8 +245,11 @@ impl Machine {
             }
         };
 
-        let options =
-            trefoil_log::Options { tail_entries: setup.tail_entries, ..Default::default() };
+        let options = trefoil_log::Options {
+            tail_entries: setup.tail_entries,
+            holds_sole_voters: true,
+            ..Default::default()
+        };
         let (log_disk, socket) = (self.log_disk.lock().clone(), Arc::new(Socket(self.id)));
         let (log, driver) = SteppedLog::open(log_disk, me, options, socket, rand::random());
         vitals.spawn("the log", self.drive(driver));
@@ -257,7 +260,7 @@ impl Machine {
         let applicant = join::as_founder_if_first(applicant, &config, &footing.copy.get());
         let threads = Threads::only(&runtime);
         let (cluster, handlers) =
-            take_part(&config, &applicant, footing, &threads, 1, vitals).await?;
+            take_part(&config, &applicant, footing, None, &threads, 1, vitals).await?;
         let catalog = cluster.catalog.clone();
         tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
         *self.node.lock() = Some(Arc::new(RunningNode { me, cluster, handlers, log, runtime }));
