@@ -65,7 +65,7 @@ def test_a_copy_taken_during_a_stop_is_not_accepted_a_second_time(cluster, keeps
     copied.forget_mark()
     earlier = len(copied.log())
     copied.start()
-    wait_until(lambda: "receipt of the last stop is spent" in copied.log()[earlier:], "it has asked")
+    wait_until(lambda: "has gone back in time" in copied.log()[earlier:], "the holder has answered")
     with pytest.raises(psycopg.errors.CannotConnectNow):
         holder.sql("SELECT count(*) FROM readings")
     assert "disk is current" not in copied.log()[earlier:]

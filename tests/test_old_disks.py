@@ -2,6 +2,8 @@
 
 import re
 import shutil
+import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -10,17 +12,55 @@ from harness import eventually, readings, trefoil, wait_until
 from harness.readings import LAYOUTS, grid
 
 
-def back_up(node):
+def back_up(node, with_mark=False):
     """Copies a node's disk, and returns what puts that copy back while the node is stopped."""
     copy = node.dir / "backup"
     with node.paused():
+        wait_until(lambda: is_frozen(node), f"{node} has stopped")
         shutil.copytree(node.data, copy)
+        marks = {mark: mark.read_bytes() for mark in node.marks() if with_mark}
 
     def restore():
         shutil.rmtree(node.data)
         shutil.copytree(copy, node.data)
+        for mark, content in marks.items():
+            mark.write_bytes(content)
 
     return restore
+
+
+def is_frozen(node):
+    """A signal stops each thread only once that has come back from the kernel."""
+    try:
+        return all(stat.read_text().rpartition(") ")[2][0] == "T" for stat in Path(f"/proc/{node.pid}/task").glob("*/stat"))
+    except OSError:
+        return False
+
+
+def write_in_turn(cluster, seconds):
+    """Has every node hear of some batches that each other node has saved, and save that itself."""
+    for second in seconds:
+        eventually(lambda: readings.copy(cluster, grid(range(second, second + 1))))
+        cluster.settle()
+
+
+def reboot(nodes):
+    for node in nodes:
+        node.forget_mark()
+        node.start()
+
+
+def problems(node):
+    return eventually(lambda: node.sql("SELECT kind, message FROM system.problems"))
+
+
+def wait_until_retired(node):
+    wait_until(lambda: "can neither vote nor answer" in node.log(), f"{node} has given up its disk")
+
+
+def assert_refuses(node):
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        node.sql("SELECT count(*) FROM readings")
 
 
 def wipe(node):
@@ -114,11 +154,11 @@ def test_an_emptied_node_with_no_live_seed_finds_its_cluster_and_founds_no_rival
     assert_all_there(cluster, grid(10))
 
 
-@pytest.mark.parametrize("made_by", ["up", "hand"])
+@pytest.mark.parametrize("made_by", ["up", "hand", "hand, and rebooted"])
 def test_an_emptied_founder_waits_for_its_peers_even_if_none_of_them_calls(up, made_by):
     cluster = up(nodes=1)
     founder = cluster.node(1)
-    if made_by == "hand":
+    if made_by != "up":
         founder.kill()
         config = founder.dir / "config.toml"
         config.write_text(re.sub("peers_file.*", "", config.read_text()) + 'mark_dir = "marks"')
@@ -133,11 +173,167 @@ def test_an_emptied_founder_waits_for_its_peers_even_if_none_of_them_calls(up, m
         wipe(founder)()
         if made_by == "up":
             founder.forget_mark()
+        elif made_by == "hand, and rebooted":
+            shutil.rmtree(founder.dir / "marks")
+        else:
+            founder.data.with_suffix(".peers").unlink()
         earlier = len(founder.log())
         founder.start()
         decided = lambda: re.search("founding a new|waiting for a cluster", founder.log()[earlier:])
         assert wait_until(decided, "it has decided")[0] == "waiting for a cluster"
     assert_all_there(cluster, grid(10))
+
+
+@pytest.mark.parametrize("knows_of_others_by", ["their calls", "its peers file", "its join list"])
+def test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone(up, knows_of_others_by):
+    cluster = up(nodes=1)
+    founder = cluster.node(1)
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(5))
+    restore = back_up(founder)
+    others = [cluster.add_node(), cluster.add_node()]
+    trefoil("status", "--wait", "--url", founder.url)
+    wait_until(lambda: len(cluster.replicas()) == 3 * len({r.partition for r in cluster.replicas()}), "all have grown")
+    write_in_turn(cluster, range(5, 10))
+
+    founder.kill()
+    restore()
+    founder.forget_mark()
+    if knows_of_others_by != "its peers file":
+        (founder.dir / "peers").unlink()
+    seeds = [founder, *others] if knows_of_others_by == "its join list" else [founder]
+    start = lambda: founder.start(
+        "--config", founder.dir / "config.toml", "--join", ",".join(f"127.0.0.1:{node.peer_port}" for node in seeds)
+    )
+    if knows_of_others_by == "their calls":
+        start()
+    else:
+        with others[0].paused(), others[1].paused():
+            start()
+            awaited = f"waiting to hear from 127.0.0.1:{others[0].peer_port}"
+            wait_until(lambda: any(awaited in it.message for it in problems(founder)), "it says whom it waits for", 30)
+            assert_refuses(founder)
+    wait_until(lambda: "has gone back in time" in founder.log(), "it has been found out", 30)
+    assert eventually(lambda: readings.read(others[0])) == sorted(grid(10))
+
+
+def test_a_lone_node_comes_back_from_a_reboot_by_itself(up):
+    cluster = up(nodes=1)
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(5))
+    cluster.kill(cluster.nodes)
+    reboot(cluster.nodes)
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    assert readings.read(cluster) == sorted(grid(10))
+
+
+def test_a_disk_that_goes_back_with_its_mark_is_found_out_by_the_node_that_missed_the_last_write(cluster):
+    forgetful, holder, ignorant = cluster.nodes
+    cluster.sql(readings.create())
+    restore = back_up(forgetful, with_mark=True)
+    write_in_turn(cluster, range(5))
+    ignorant.kill()
+    eventually(lambda: readings.copy(holder, grid(range(5, 10))))
+    cluster.kill([forgetful, holder])
+    restore()
+    forgetful.start()
+    ignorant.start()
+    assert_refuses(ignorant)
+    wait_until_retired(forgetful)
+
+    holder.start()
+    assert eventually(lambda: readings.read(ignorant)) == sorted(grid(10))
+    assert_all_there(cluster, grid(10))
+
+
+@pytest.mark.parametrize("mishap", [wipe, back_up], ids=["empty", "old"])
+def test_two_bad_disks_in_one_power_cut_wait_for_an_operator_who_ends_the_earlier_snapshots(cluster, mishap):
+    *forgetful, survivor = cluster.nodes
+    cluster.sql(readings.create())
+    damages = [mishap(forgetful[0]), back_up(forgetful[1])]
+    write_in_turn(cluster, range(5))
+    survivor.kill()
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    pin = cluster.value("SELECT trefoil_snapshot()")
+    cluster.kill(forgetful)
+    for damage in damages:
+        damage()
+    reboot(cluster.nodes)
+    assert_refuses(survivor)
+    wait_until_retired(forgetful[1])
+    assert "no_majority" in [problem.kind for problem in problems(survivor)]
+
+    cluster.kill(forgetful)
+    trefoil("recover", "--lost", "1,2", "--url", survivor.url)
+    assert eventually(lambda: readings.read(survivor)) == sorted(grid(5))
+    with pytest.raises(psycopg.errors.SnapshotTooOld):
+        readings.read(survivor, snapshot=str(pin))
+
+
+def lose_a_write_unnoticed(cluster):
+    """Node 1 goes back, with its mark, to after node 3 last heard from it. Node 2, which knows, is down."""
+    forgetful, holder, ignorant = cluster.nodes
+    cluster.sql(readings.create(shards=1))
+    write_in_turn(cluster, range(5))
+    ignorant.kill()
+    restore = back_up(forgetful, with_mark=True)
+    for second in range(5, 10):
+        eventually(lambda: readings.copy(holder, grid(range(second, second + 1))))
+    eventually(lambda: holder.sql("CHECKPOINT"))
+    cluster.kill([forgetful, holder])
+    restore()
+    forgetful.start()
+    ignorant.start()
+
+
+def test_the_only_holder_of_lost_writes_keeps_them_and_nothing_is_served_until_an_operator_chooses(cluster):
+    forgetful, holder, ignorant = cluster.nodes
+    lose_a_write_unnoticed(cluster)
+    eventually(lambda: readings.copy(ignorant, grid(range(20, 21))))
+    holder.start()
+    for node in (holder, ignorant):
+        is_told = lambda: any(it.kind == "forked" and "recover --lost" in it.message for it in problems(node))
+        wait_until(is_told, f"{node} names the fork", 30)
+        wait_until(lambda: "the group has forked" in node.log(), f"{node} has stopped the group")
+        assert_refuses(node)
+
+    cluster.kill([forgetful, ignorant])
+    trefoil("recover", "--lost", "1,3", "--url", holder.url)
+    assert eventually(lambda: readings.read(holder)) == sorted(grid(10))
+
+
+def test_a_power_cut_that_takes_a_disk_back_to_before_it_had_its_replicas_needs_no_operator(up):
+    cluster = up(nodes=4)
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(5))
+    trefoil("drain", 4, "--url", cluster.url)
+    restore = back_up(cluster.node(4))
+    cluster.sql("UNDRAIN NODE 4")
+    trefoil("drain", 3, "--url", cluster.url)
+    write_in_turn(cluster, range(5, 10))
+    cluster.kill(cluster.nodes)
+    restore()
+    reboot(cluster.nodes)
+    assert eventually(lambda: readings.read(cluster)) == sorted(grid(10))
+
+
+def lose_one_and_reboot_the_rest(cluster, after=0):
+    *survivors, lost = cluster.nodes
+    cluster.sql(readings.create())
+    lost.kill()
+    shutil.rmtree(lost.data)
+    eventually(lambda: readings.copy(cluster, grid(5)))
+    time.sleep(after)
+    cluster.kill(survivors)
+    reboot(survivors)
+
+
+def test_a_replacement_at_a_new_address_ends_the_wait_for_a_lost_node(cluster):
+    lose_one_and_reboot_the_rest(cluster)
+    assert_refuses(cluster.node(1))
+    replacement = cluster.node(3)
+    replacement.start("--config", replacement.dir / "config.toml", "--base-port", replacement.port + 4)
+    assert eventually(lambda: readings.read(cluster.node(1))) == sorted(grid(5))
 
 
 def test_when_every_disk_is_emptied_a_new_cluster_is_founded(cluster):

@@ -3,6 +3,9 @@
 import shutil
 from pathlib import Path
 
+import psycopg
+import pytest
+
 from harness import Load, eventually, readings, trefoil, wait_until
 from harness.readings import grid
 
@@ -33,9 +36,26 @@ def forge(cluster, into):
     return segment
 
 
+def forge_the_next_partition(cluster, into):
+    """The same, and takes the whole cluster back, so that its next partition has the id that the files name."""
+
+    def with_all_stopped(act):
+        cluster.kill(cluster.nodes)
+        for node in cluster.nodes:
+            act(node, node.dir / "before")
+            node.forget_mark()
+        for node in cluster.nodes:
+            node.start()
+        trefoil("status", "--wait", "--url", cluster.url)
+
+    with_all_stopped(lambda node, before: shutil.copytree(node.data, before))
+    forge(cluster, into)
+    with_all_stopped(lambda node, before: (shutil.rmtree(node.data), before.rename(node.data)))
+
+
 def swap_in_forgery(cluster, tmp_path):
     """Leaves a stopped node with a replica that is well formed and wrong. Returns it, and the true rows."""
-    forge(cluster, tmp_path / "forged")
+    forge_the_next_partition(cluster, tmp_path / "forged")
     replica = load(cluster, ROWS)
     # The forged files must not claim a later place in the log than the real ones have reached.
     for second in range(200, 205):
@@ -119,3 +139,20 @@ def test_verify_finds_a_replica_that_agrees_with_itself_but_not_with_its_peers(c
     cluster.settle()
 
     assert faults(cluster)[replica.partition, replica.node] == "mismatch"
+
+
+def test_two_replicas_that_differ_are_not_served_until_the_third_has_decided(cluster, tmp_path):
+    replica, rows = swap_in_forgery(cluster, tmp_path)
+    victim = cluster.node(replica.node)
+    witness, absent = (node for node in cluster.nodes if node != victim)
+    absent.kill()
+    victim.start()
+    for node in (victim, witness):
+        wait_until(lambda: "differ, and no two agree" in node.log(), f"{node} has been told")
+    assert "replicas_differ" in [problem.kind for problem in witness.sql("SELECT kind FROM system.problems")]
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        readings.read(witness)
+
+    absent.start()
+    assert eventually(lambda: readings.read(witness)) == sorted(rows)
+    assert eventually(lambda: readings.read(witness, layout=replica.layout)) == sorted(rows)

@@ -114,9 +114,13 @@ class Node:
         wait_until(has_started, f"{self} has written its pid")
         return process
 
+    def marks(self):
+        """The files in which it keeps its mark, off its disk."""
+        return list(Path("/dev/shm").glob(f"trefoil-{zlib.crc32(bytes(self.data.resolve())):08x}-*"))
+
     def forget_mark(self):
         """Does to a stopped node what a reboot does: removes the mark that it keeps off its disk."""
-        for mark in Path("/dev/shm").glob(f"trefoil-{zlib.crc32(bytes(self.data.resolve())):08x}-*"):
+        for mark in self.marks():
             mark.unlink()
 
     @contextlib.contextmanager

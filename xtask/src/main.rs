@@ -49,6 +49,7 @@ const OTHER_FAULT_RUNS: &[&str] = &[
     "--seed 5 --base-port 20500 --duration 1s \
      --faults replace-disks,misplace-disk,restart-container,restore-stopped",
     "--seed 6 --base-port 20800 --duration 1s --changes --faults kill,isolate,wipe,lose-replies",
+    "--seed 7 --base-port 20900 --duration 1s --faults resume",
     "--seed 4 --base-port 20600 --duration 1s --nodes 4 --faults restore,recover,readdress",
 ];
 

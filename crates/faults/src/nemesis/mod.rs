@@ -114,6 +114,8 @@ pub enum Kind {
     Recover,
     /// Stop every node, and start all at new addresses
     Readdress,
+    /// Put an earlier copy of one node's disk back together with its mark, as in a resumed machine
+    Resume,
 }
 
 impl Kind {
@@ -126,7 +128,8 @@ impl Kind {
         let corrupts = matches!(self, CorruptSegment | CorruptManifest | CorruptLog);
         let maintains =
             matches!(self, ReplaceDisks | MisplaceDisk | RestartContainer | RestoreStopped);
-        let loses = matches!(self, Wipe | RollBack | RollBackReboot | Restore | Recover | Lose);
+        let loses =
+            matches!(self, Wipe | RollBack | RollBackReboot | Resume | Restore | Recover | Lose);
         corrupts || maintains || loses
     }
 }
@@ -300,7 +303,7 @@ impl<'a> Nemesis<'a> {
                     .await?;
                 self.cluster.network.heal();
             }
-            Kind::Wipe | Kind::RollBack | Kind::RollBackReboot => {
+            Kind::Wipe | Kind::RollBack | Kind::RollBackReboot | Kind::Resume => {
                 detail = self.forget(kind, nodes).await?;
             }
             Kind::CorruptSegment => detail = self.corrupt(node, FileKind::Segment, heads).await?,
@@ -380,12 +383,20 @@ impl<'a> Nemesis<'a> {
         let (victim, witness, behind) = (nodes[0], nodes[1], nodes[2]);
         let (data, copy) =
             (self.cluster.path(victim, "disk/data"), self.cluster.path(victim, "copy"));
+        let (mark, old_mark) = (self.cluster.path(victim, "mark"), copy.with_extension("mark"));
         if kind != Kind::Wipe {
             self.cluster.signal(victim, Signal::STOP)?;
             // A write that the kernel has begun ends even so.
             self.wait(100..101).await;
             disk::copy(&data, &copy)?;
+            if kind == Kind::Resume {
+                disk::copy(&mark, &old_mark)?;
+            }
             self.cluster.signal(victim, Signal::CONT)?;
+        }
+        if kind == Kind::Resume {
+            // Nothing is promised of a copy from after the third node last heard from the victim.
+            self.wait(3_000..4_000).await;
         }
         let trap = self.rng.random_ratio(2, 3) || !self.traps.contains(&kind);
         self.traps.extend(trap.then_some(kind));
@@ -397,6 +408,9 @@ impl<'a> Nemesis<'a> {
         match kind {
             Kind::Wipe => remove(&data)?,
             _ => disk::copy(&copy, &data).and_then(|()| remove(&copy))?,
+        }
+        if kind == Kind::Resume {
+            disk::copy(&old_mark, &mark).and_then(|()| remove(&old_mark))?;
         }
         if kind == Kind::RollBackReboot || (kind == Kind::Wipe && self.rng.random()) {
             self.lose_mark(victim)?;
