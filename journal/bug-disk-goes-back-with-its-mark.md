@@ -1,0 +1,24 @@
+# A disk that went back with its mark, and two bad disks, lost saved rows in silence
+
+**How it showed.** Node 1 was put back to a copy of its disk and its mark, as a resumed machine is. With node 3, which had missed the last
+writes, it elected leaders without them, even while node 2 was up and held every row. Two old disks in one power cut, or an old and an emptied one,
+did the same. A pinned snapshot changed its answer, and `status` said healthy. A disk from before its node had its replicas stopped the cluster after a power cut.
+
+**The cause.** All the evidence about a disk was on its own machine. Peers noticed only while a leader that remembered its acknowledgements was in office.
+
+**The fix.** Every packet says how many batches its sender has saved, and what it has heard of the receiver (`log/src/lineage.rs`). Peers save that in batches
+that they write anyway. A node checks it before it reads the rest of a packet, and gives up its disk if that lacks a batch. A plain count was not enough, since an
+old disk goes on counting, so each process has a random number and a disk remembers where its runs ended. After a start, a member also waits until each of its voters has
+sent a packet or has been called for 1.8 s (`log/src/roll_call.rs`). Two bad disks are now both given up, and the group waits for `trefoil recover`, which ends earlier snapshots.
+
+**Tests.** `log/src/simulation/lineage.rs`, the unit tests of `lineage.rs`, the fault `resume`, and in `tests/test_old_disks.py` the tests of a disk that goes back with its
+mark, of two bad disks, and of a disk from before it had its replicas. The older upheavals of the simulation run with the marks blanked, or the rules of doubt would hardly be
+reached. In the new ones an operator helps only a group that has no majority without the emptied disk. The nodes' simulation has no such fault yet.
+
+**The cost.** A packet is about 35 bytes longer, and a batch about 30 bytes plus 40 for each peer with news. No write waits for anything more. A start takes one more round trip, or 1.8 s
+while a voter is down. An old disk is now nearly always rebuilt, where after a power cut it used to catch up. So a group of two voters needs an operator then.
+
+**What no rule can mend.** Take voters A, B and C, and a copy of A that is made after C last heard from it. In one run A restarts honestly while B is down. In another, A and B
+first save a write, and A returns as the copy. A and C hold and hear the same in both, so they either go on in both or wait in both. To wait would stop every cluster in which one node restarts while
+another is down. Likewise, if A and B both go back to such copies, or one does and the other is emptied, all three disks are as an honest power cut leaves them. A pinned stamp is no
+help, since stamps go on from the last ceiling that any disk has. Both cases are in `tests/test_known_issues_disks.py`. If B returns in the first, [the loss is reported](bug-proof-of-a-loss-was-outvoted.md).
