@@ -5,6 +5,7 @@
 **The cause.** A process revoked earlier receipts only by telling the holders itself.
 
 **The fix.** The entry by which a leader vouches for a member names its process, and whoever receives that entry revokes. It must commit without the member, so among three voters the holder has it.
+The first version revoked for committed entries too. A new replica that read an old log then voided a sound receipt, which seed 122 of the operator's simulation found.
 
 **Tests.** `a_receipt_is_void_once_its_holder_has_stored_the_entry_that_vouches_for_an_earlier_copy`.
 

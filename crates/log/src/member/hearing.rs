@@ -54,7 +54,9 @@ impl Member {
                 message.commit
             )));
         }
-        for (member, process) in message.entries.iter().filter_map(vouched_for) {
+        // One that has committed may be for a process long before the one that left the receipt.
+        let pending = message.entries.iter().filter(|entry| entry.index > message.commit);
+        for (member, process) in pending.filter_map(vouched_for) {
             context.receipts.note_start(member, process);
         }
         if !self.screen(&mut message, context) {
