@@ -6,7 +6,8 @@
 //!
 //! A successor is promoted before the voter that it replaces is demoted, so a group never falls to two
 //! voters. One that is silent may come back, and it can then make up for a disk that was lost meanwhile.
-//! Of five voters, one that is silent is demoted at once, since that leaves enough.
+//! Of five voters, one that is silent is demoted at once, since that leaves enough. One that answers is
+//! not demoted while it is what lets the group lose another.
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::MemberId;
@@ -76,13 +77,19 @@ impl Roster {
             .filter(|it| self.voters.contains(it) && presence(*it) == Presence::CaughtUp);
         let all_vote = self.voters.iter().all(|wanted| now.voters.contains(wanted));
         let abdication = (all_vote && !self.voters.contains(&me)).then_some(Step::HandOver);
-        let relieved = unwanted().filter(|_| all_vote);
-
-        let keeps_a_majority = |step: &Step| {
-            let voters = self.take(*step, now).voters;
+        // How many more of these voters can fall silent, if a majority of them answers.
+        let margin = |voters: &[MemberId]| {
             let answering = voters.iter().filter(|voter| presence(**voter) >= Presence::Answering);
-            answering.count() > voters.len() / 2
+            answering.count().checked_sub(voters.len() / 2 + 1)
         };
+        let margin_after = |step| margin(&self.take(step, now).voters);
+        let can_be_spared = |voter: &MemberId| {
+            self.voters.len() < FEWEST_VOTERS
+                || margin_after(Step::Demote(*voter)) >= margin(&now.voters).min(Some(1))
+        };
+        let relieved = unwanted().filter(|_| all_vote).filter(can_be_spared);
+
+        let keeps_a_majority = |step: &Step| margin_after(*step).is_some();
         (gone.map(Step::Demote))
             .chain(strays.copied().map(Step::Drop))
             .chain(absent.copied().map(Step::Add))
@@ -148,6 +155,9 @@ mod tests {
             ("123", "124", "", "", "add 4, promote 4, demote 3, drop 3"),
             ("123", "124", "3", "", "add 4, promote 4, demote 3, drop 3"),
             ("12345", "12346", "5", "", "demote 5, drop 5, add 6, promote 6"),
+            ("12345", "1234", "", "", "demote 5, drop 5"),
+            ("12345", "1234", "4", "", ""),
+            ("12345", "123", "4", "", "demote 4, drop 4, demote 5, drop 5"),
             ("123", "124", "", "4", "add 4"),
             ("123", "124", "4", "", "add 4"),
             ("123", "234", "", "", "add 4, promote 4, hand over"),
