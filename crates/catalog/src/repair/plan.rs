@@ -19,13 +19,15 @@ const REBUILDS_PER_NODE: usize = 4;
 /// Much of a small move is waiting for the catalog and the group, which a second move can overlap.
 const TRANSFERS_PER_NODE: usize = 2;
 
-/// Which nodes do not answer.
+/// Which nodes cannot be counted on.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
     /// Those that do not answer now. They get nothing new.
     pub down: BTreeSet<NodeId>,
     /// Those among them that have been down for longer than the grace time. They are replaced.
     pub lost: BTreeSet<NodeId>,
+    /// Those on which a move has lately got nowhere. They get only what no other node can take.
+    pub stuck: BTreeSet<NodeId>,
 }
 
 /// The steps to take now. Planning again once they are in the catalog gives the next ones.
@@ -109,14 +111,21 @@ impl Planner<'_> {
         let wanted = if staying >= 5 { 5 } else { REPLICAS };
 
         let mut to = voters.clone();
-        if let Some(goes) = voters.iter().position(|&voter| self.must_go(voter)) {
+        let first = |test: &dyn Fn(MemberId) -> bool| voters.iter().position(|&voter| test(voter));
+        let must_go = first(&|voter| self.is_gone(voter)).or(first(&|voter| self.must_go(voter)));
+        // While the voters become fewer, a silent one goes before a sound one, or it would weigh more.
+        let shrinks = voters.len() > wanted && (must_go.is_some() || !leaving_voters.is_empty());
+        let silent = first(&|voter| shrinks && !self.answers(voter));
+        if let Some(goes) = silent.or(must_go) {
             to.remove(goes);
         }
         while to.len() < wanted {
-            let is_new = |entry: &&NodeEntry| {
-                !to.contains(&entry.member) && !leaving_voters.contains(&entry.member)
+            let is_new = |entry: &&NodeEntry| !to.contains(&entry.member);
+            // One that is leaving is taken back as a last resort. It may be waiting for a lost successor.
+            let crowding = |entry: &&NodeEntry| {
+                let mates = zone_mates(self.catalog, entry, to.iter().copied());
+                (leaving_voters.contains(&entry.member), mates)
             };
-            let crowding = |entry: &&NodeEntry| zone_mates(self.catalog, entry, to.iter().copied());
             let takers = takers(self.catalog, self.health).filter(is_new);
             let Some(taker) = takers.min_by_key(crowding) else { break };
             to.push(taker.member);
@@ -129,9 +138,9 @@ impl Planner<'_> {
     /// The step that a partition needs to have three replicas on nodes that are staying.
     fn restore(&mut self, partition: &Partition) -> Option<Step> {
         if let Some(incoming) = partition.incoming {
-            return self
-                .must_go(incoming.placement.member)
-                .then(|| partition.step(Action::Abandon));
+            let is_hopeless = self.must_go(incoming.placement.member)
+                || (self.is_stuck(incoming) && self.can_do_without(partition, incoming));
+            return is_hopeless.then(|| partition.step(Action::Abandon));
         }
         let replicas = &partition.replicas;
         let answering = replicas.iter().filter(|replica| self.answers(replica.member)).count();
@@ -147,6 +156,19 @@ impl Planner<'_> {
         };
         let incoming = self.best_move(partition, layout, replaces)?;
         self.begin(partition, incoming, REBUILDS_PER_NODE)
+    }
+
+    fn is_stuck(&self, incoming: Incoming) -> bool {
+        self.health.stuck.contains(&incoming.placement.member.node)
+    }
+
+    /// Whether a move only evens things out, or could be made to a node that is not stuck.
+    fn can_do_without(&mut self, partition: &Partition, incoming: Incoming) -> bool {
+        let Incoming { placement, replaces, .. } = incoming;
+        replaces.is_some_and(|old| !self.must_go(old))
+            || self
+                .best_move(partition, placement.layout, replaces)
+                .is_some_and(|it| !self.is_stuck(it))
     }
 
     fn rarest_layout(&self, partition: &Partition) -> usize {
@@ -184,7 +206,8 @@ impl Planner<'_> {
     /// The best move that parts two of a partition's replicas in one zone, or spreads a layout.
     fn best_transfer(&mut self, partition: &Partition) -> Option<(Gain, Incoming)> {
         let transfer = |old: &Placement| {
-            let incoming = self.best_move(partition, old.layout, Some(old.member))?;
+            let incoming = self.best_move(partition, old.layout, Some(old.member));
+            let incoming = incoming.filter(|&it| !self.is_stuck(it))?;
             let ends = [old.member.node, incoming.placement.member.node];
             let [before, after] =
                 ends.map(|node| crowding(self.catalog, partition, node, Some(old.member)));
@@ -216,13 +239,15 @@ impl Planner<'_> {
         layout: usize,
         replaces: Option<MemberId>,
     ) -> Option<Incoming> {
-        let catalog = self.catalog;
+        let (catalog, stuck) = (self.catalog, &self.health.stuck);
         let crowding = |node| {
             let is_free = partition.placements().all(|p| p.member != catalog.nodes[&node].member);
             // Two replicas never share a node, even if one of them is on a disk that is gone.
             let mut others = partition.replicas.iter().filter(|r| Some(r.member) != replaces);
             let is_apart = others.all(|replica| replica.member.node != node);
-            (is_free && is_apart).then(|| crowding(catalog, partition, node, replaces))
+            // Being stuck is worse than sharing a zone with all the others.
+            let handicap = if stuck.contains(&node) { REPLICAS + 1 } else { 0 };
+            (is_free && is_apart).then(|| crowding(catalog, partition, node, replaces) + handicap)
         };
         // A node that has a new disk is still counted as holding what it has lost.
         let renewed = replaces.map(|old| &catalog.nodes[&old.node]);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trefoil_model::{MemberId, NodeId};
 
-use crate::{Catalog, Incoming, Partition, PartitionKey};
+use crate::{Catalog, Incoming, Partition, PartitionKey, Placement};
 
 /// One step of a repair. It does nothing if what it was planned for has changed since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,12 +50,38 @@ pub enum Action {
     Prefer(NodeId),
     /// Gives up on the replicas of these members, without waiting for successors.
     WriteOff(Vec<MemberId>),
+    /// Makes a replica that is leaving count again, since its successor was lost before it had a vote.
+    TakeBack {
+        /// The one that is leaving, and still votes.
+        old: MemberId,
+        /// Its successor.
+        new: MemberId,
+    },
 }
 
 impl Partition {
     /// The step that does `action` to the partition as it is now.
     pub fn step(&self, action: Action) -> Step {
         Step::Partition { key: self.key(), revision: self.revision, action }
+    }
+
+    /// What ends the wait for a successor that is lost, given the group's real `voters`.
+    ///
+    /// The group keeps the old member until the new one votes, and with no spare node it would for ever.
+    /// Only a voter is taken back, since a copy that was abandoned is leaving too, and may be wrong.
+    pub fn take_back(
+        &self,
+        voters: &[MemberId],
+        is_lost: impl Fn(MemberId) -> bool,
+    ) -> Option<Action> {
+        let lost =
+            self.replicas.iter().filter(|it| is_lost(it.member) && !voters.contains(&it.member));
+        let pairs = lost.flat_map(|new| self.leaving.iter().map(move |old| (old, new)));
+        let mut pairs = pairs.filter(|(old, new)| old.layout == new.layout);
+        let (old, new) = pairs.find(|(Placement { member: old, .. }, _)| {
+            voters.contains(old) && !is_lost(*old) && self.nodes().all(|node| node != old.node)
+        })?;
+        Some(Action::TakeBack { old: old.member, new: new.member })
     }
 
     pub(crate) fn act(&mut self, action: &Action) {
@@ -78,6 +104,11 @@ impl Partition {
                     self.leaving.iter().filter(|old| stays(&old.member)).copied().collect();
                 let all_vote = self.replicas.iter().all(|replica| voters.contains(&replica.member));
                 self.unsettled = !(all_vote && self.leaving.is_empty());
+            }
+            Action::TakeBack { old, new } => {
+                let new = self.replicas.iter_mut().find(|replica| replica.member == *new);
+                let old = self.leaving.iter_mut().find(|replica| replica.member == *old);
+                new.zip(old).into_iter().for_each(|(new, old)| std::mem::swap(new, old));
             }
             Action::Prefer(node) => self.preferred_leader = *node,
             Action::WriteOff(lost) => {
@@ -116,6 +147,7 @@ impl Catalog {
                     && to.iter().all(|voter| from.contains(voter) || self.is_current(*voter)) =>
             {
                 self.leaving_voters.extend(from.iter().filter(|voter| !to.contains(voter)));
+                self.leaving_voters.retain(|voter| !to.contains(voter));
                 self.voters.clone_from(to);
             }
             Step::Voters { .. } => {}

@@ -313,6 +313,54 @@ fn a_move_to_a_node_that_is_lost_in_turn_is_made_again_elsewhere() {
 }
 
 #[test]
+fn a_move_that_is_stuck_is_made_again_elsewhere_or_else_left_to_wait() {
+    for (nodes, steps) in [(4, 0), (5, 1)] {
+        let mut story = Story::with(nodes, 1);
+        let partition = |story: &Story| story.catalog.partitions().next().unwrap().clone();
+        story.stop(partition(&story).replicas[0].member.node.0, true);
+        story.change(Change::Repair(story.plan()));
+        let stuck = partition(&story).incoming.unwrap().placement.member.node;
+        story.health.stuck.insert(stuck);
+        assert_eq!(story.plan().len(), steps);
+        story.repair();
+        assert!(partition(&story).nodes().all(|node| node != stuck));
+    }
+}
+
+#[test]
+fn a_replica_that_still_votes_is_taken_back_when_its_successor_is_lost() {
+    let mut story = Story::with(3, 1);
+    let partition = |story: &Story| story.catalog.partitions().next().unwrap().clone();
+    let voters = partition(&story).founders.clone();
+    story.join(4, None);
+    story.change(Change::Drain { node: NodeId(1), draining: true });
+    story.change(Change::Repair(story.plan()));
+    story.change(Change::Repair(vec![partition(&story).step(Action::Finish)]));
+    story.change(Change::Drain { node: NodeId(1), draining: false });
+    story.stop(4, true);
+
+    let is_lost = |member: trefoil_model::MemberId| member.node == NodeId(4);
+    let demoted = Vec::from_iter(voters.iter().copied().filter(|it| it.node != NodeId(1)));
+    assert_eq!(partition(&story).take_back(&demoted, is_lost), None);
+    let action = partition(&story).take_back(&voters, is_lost).unwrap();
+    story.change(Change::Repair([story.plan(), vec![partition(&story).step(action)]].concat()));
+    assert!(story.is_whole());
+    assert_eq!(story.voters(), ["2.0", "3.0", "1.0"]);
+    assert_eq!(story.catalog.leaving_voters, [story.catalog.nodes[&NodeId(4)].member]);
+}
+
+#[test]
+fn when_five_voters_become_three_a_silent_one_goes_before_the_drained_one() {
+    let mut story = Story::with(5, 1);
+    story.stop(4, false);
+    story.change(Change::Drain { node: NodeId(2), draining: true });
+    story.change(Change::Repair(story.plan()));
+    assert_eq!(story.voters(), ["1.0", "2.0", "3.0", "5.0"]);
+    story.repair();
+    assert_eq!(story.voters(), ["1.0", "3.0", "5.0"]);
+}
+
+#[test]
 fn a_step_that_arrives_late_changes_nothing() {
     let mut story = Story::with(4, 4);
     story.stop(1, true);

@@ -9,6 +9,7 @@ pub(crate) mod client;
 pub(crate) mod copy;
 pub(crate) mod oracle;
 pub(crate) mod steward;
+mod stuck;
 mod timekeeper;
 pub(crate) mod voter;
 pub(crate) mod windows;

@@ -15,6 +15,7 @@ use trefoil_log::Roster;
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, ReplicaState, Result};
 
 use super::client::CatalogClient;
+use super::stuck::{Headway, Stuck};
 use super::voter::Voter;
 use crate::net::leaders::{Electorate, Leaders};
 use crate::queries::GetLossCosts;
@@ -49,14 +50,15 @@ impl Steward {
     }
 
     async fn serve_while_leading(&self) {
-        let mut absences = Absences::default();
+        let (mut absences, mut stuck) = (Absences::default(), Stuck::default());
         let (mut planned_for, mut costs) = (None, None);
         let (mut moves, mut moving) = (JoinSet::new(), HashSet::<PartitionId>::new());
         let (mut seen, mut unfinished) = (Arc::<Catalog>::default(), BTreeSet::new());
         while self.voter.role().1 {
             let catalog = self.catalog.copy.get();
             let health = absences.observe(self.silent_nodes(&catalog), Instant::now(), self.grace);
-            let situation = (catalog.version, health);
+            let health = Health { stuck: stuck.nodes(Instant::now()), ..health };
+            let situation = (catalog.version, health.clone());
             let mut steps = Vec::new();
             if planned_for.as_ref() != Some(&situation) {
                 steps = self.plan(&catalog, &situation.1, &mut costs).await;
@@ -71,12 +73,29 @@ impl Steward {
             seen = catalog.clone();
             for partition in unfinished.iter().filter_map(|&key| catalog.partition(key)) {
                 if moving.insert(partition.id) {
-                    moves.spawn(advance(self.leaders.clone(), partition.clone()));
+                    let members = partition.placements().map(|placement| placement.member);
+                    let is_lost =
+                        |it: &MemberId| health.lost.contains(&it.node) || !catalog.is_current(*it);
+                    let lost = members.filter(is_lost).collect();
+                    moves.spawn(advance(self.leaders.clone(), partition.clone(), lost));
                 }
             }
             while let Some(advanced) = moves.try_join_next() {
-                let (partition, step) = advanced.expect("a move is never aborted here");
-                moving.remove(&partition);
+                let (partition, step, headway) = advanced.expect("a move is never aborted here");
+                moving.remove(&partition.id);
+                // A node that is down has its grace time.
+                let node = partition.incoming.map(|incoming| incoming.placement.member.node);
+                match node.filter(|it| step.is_none() && !health.down.contains(it)).zip(headway) {
+                    Some((node, headway)) => {
+                        stuck.note(
+                            (partition.id, partition.revision),
+                            node,
+                            headway,
+                            Instant::now(),
+                        );
+                    }
+                    None => stuck.forget(partition.id),
+                }
                 steps.extend(step);
             }
 
@@ -133,15 +152,24 @@ impl Absences {
         Health {
             down: self.0.keys().copied().collect(),
             lost: lost.map(|(&node, _)| node).collect(),
+            ..Health::default()
         }
     }
 }
 
-/// Takes a partition's move as far as it can go now, and says what to record of it.
-async fn advance(leaders: Arc<Leaders>, partition: Arc<Partition>) -> (PartitionId, Option<Step>) {
+/// Takes a partition's move as far as it can go now, and says what to record of it. It also says how far
+/// a new replica has come, unless the rest of its group is what holds it up.
+async fn advance(
+    leaders: Arc<Leaders>,
+    partition: Arc<Partition>,
+    lost: Vec<MemberId>,
+) -> (Arc<Partition>, Option<Step>, Option<Headway>) {
+    let mut headway = None;
     let outcome = match partition.incoming {
-        Some(incoming) => build(&leaders, &partition, incoming.placement.member).await,
-        None => settle(&leaders, &partition).await,
+        Some(incoming) => {
+            build(&leaders, &partition, incoming.placement.member, &mut headway).await
+        }
+        None => settle(&leaders, &partition, &lost).await,
     };
     let action = outcome.unwrap_or_else(|error| {
         tracing::debug!("partition {} cannot move yet: {error}", partition.id);
@@ -150,13 +178,22 @@ async fn advance(leaders: Arc<Leaders>, partition: Arc<Partition>) -> (Partition
     if action.is_none() {
         tokio::time::sleep(RETRY_AFTER).await;
     }
-    (partition.id, action.map(|action| partition.step(action)))
+    let step = action.map(|action| partition.step(action));
+    (partition, step, headway)
 }
 
-async fn build(leaders: &Leaders, partition: &Partition, new: MemberId) -> Result<Option<Action>> {
+async fn build(
+    leaders: &Leaders,
+    partition: &Partition,
+    new: MemberId,
+    headway: &mut Option<Headway>,
+) -> Result<Option<Action>> {
     let (id, revision) = (partition.id, partition.revision);
+    *headway = Some(Headway::default());
     let report = leaders.peers.call(new.node, &Inspect { partition: id, revision }).await??;
+    *headway = None;
     let (_, learners) = steer(leaders, partition, vec![new]).await?;
+    *headway = Some([report.progress.map_or(0, |it| it.done_bytes), report.stats.applied.0]);
     let is_whole = matches!(report.state, ReplicaState::Ready | ReplicaState::Sorting);
     if !is_whole || !learners.contains(&new) {
         return Ok(None);
@@ -195,8 +232,15 @@ async fn agrees_with_a_replica(
     }
 }
 
-async fn settle(leaders: &Leaders, partition: &Partition) -> Result<Option<Action>> {
+async fn settle(
+    leaders: &Leaders,
+    partition: &Partition,
+    lost: &[MemberId],
+) -> Result<Option<Action>> {
     let (voters, learners) = steer(leaders, partition, Vec::new()).await?;
+    if let Some(action) = partition.take_back(&voters, |member| lost.contains(&member)) {
+        return Ok(Some(action));
+    }
     let is_in = |member| voters.contains(member) || learners.contains(member);
     let one_has_left = partition.leaving.iter().any(|old| !is_in(&old.member));
     let all_vote = partition.replicas.iter().all(|replica| voters.contains(&replica.member));

@@ -1,0 +1,73 @@
+//! Noticing the nodes on which moves get nowhere, although they answer.
+//!
+//! A node may be full, mute or behind with the catalog. The steward does not ask which. It goes by whether
+//! the new replica has come further than ever before, since a copy that keeps failing keeps starting over.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::{Duration, Instant};
+
+use trefoil_model::{NodeId, PartitionId};
+
+/// Longer than a copy waits for a silent sender.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
+/// Giving up a move frees the room that it took, which must not make its node the best for it again.
+const SHUNNED_FOR: Duration = Duration::from_secs(300);
+
+/// How far a new replica has come: the bytes that it has copied, and the entries that it has applied.
+pub(super) type Headway = [u64; 2];
+
+#[derive(Default)]
+pub(super) struct Stuck {
+    /// For each move: its revision, its furthest, and when it got there.
+    moves: HashMap<PartitionId, (u64, Headway, Instant)>,
+    shunned: HashMap<NodeId, Instant>,
+}
+
+impl Stuck {
+    /// Notes a look at a move that has not ended, and that nothing but its node is known to hold up.
+    pub fn note(
+        &mut self,
+        (partition, revision): (PartitionId, u64),
+        node: NodeId,
+        headway: Headway,
+        now: Instant,
+    ) {
+        let known = self.moves.entry(partition).or_insert((revision, headway, now));
+        let furthest = [0, 1].map(|at| headway[at].max(known.1[at]));
+        if known.0 != revision {
+            *known = (revision, headway, now);
+        } else if furthest != known.1 {
+            *known = (revision, furthest, now);
+        } else if now - known.2 > STUCK_AFTER && self.shunned.insert(node, now).is_none() {
+            tracing::warn!(
+                "node {node} gets nowhere with partition {partition}; trying other nodes"
+            );
+        }
+    }
+
+    pub fn forget(&mut self, partition: PartitionId) {
+        self.moves.remove(&partition);
+    }
+
+    pub fn nodes(&mut self, now: Instant) -> BTreeSet<NodeId> {
+        self.shunned.retain(|_, since| now - *since < SHUNNED_FOR);
+        self.shunned.keys().copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_copy_is_left_alone_and_one_that_keeps_starting_over_is_not() {
+        let (mut stuck, start) = (Stuck::default(), Instant::now());
+        let at = |second| start + Duration::from_secs(second);
+        for second in 0..100 {
+            stuck.note((PartitionId(1), 0), NodeId(1), [second, 0], at(second));
+            stuck.note((PartitionId(2), 0), NodeId(2), [second % 10, 0], at(second));
+        }
+        assert_eq!(stuck.nodes(at(100)), [NodeId(2)].into());
+        assert_eq!(stuck.nodes(at(1000)), [].into());
+    }
+}

@@ -1,0 +1,17 @@
+# A rebuild was sent to a full disk, and waited there
+
+**How it showed.** Of five nodes, one was full and one died. A partition was to be rebuilt on the full one, and stayed at two copies while
+another node had room.
+
+**The cause.** Any node that answered pings could be given a replica, and a move was given up only if its node was lost or drained.
+
+**The fix.** The steward [notes](../crates/node/src/catalog/stuck.rs) how far each new replica has come. If one comes no further in 20 s,
+while its node answers and its group has a leader, that node is *stuck* for five minutes. This covers a node that is full, mute or behind
+with the catalog alike. The planner gives a stuck node only what no other can take, and gives up a move to it if the move only evens
+things out, or can be made elsewhere.
+
+**The tests.** `a_slow_copy_is_left_alone_and_one_that_keeps_starting_over_is_not` and
+`a_move_that_is_stuck_is_made_again_elsewhere_or_else_left_to_wait`. No test of ours fills a real disk for this.
+
+**The cost.** A long copy that must start over from another sender may be moved to another node. New windows are still placed on a full
+node, where they have two copies until it has room.
