@@ -6,6 +6,9 @@
 //! of. Whoever answers says who it is. Only that is believed, so nodes that have exchanged their
 //! addresses are not mistaken for each other. The catalog is put right once it has a leader again.
 //!
+//! The voters may also all have been replaced while a node was away. If none of those that it knows
+//! answers, it copies the catalog of any node that has a later one with other voters.
+//!
 //! Introductions are the only thing that passes between epochs. They are how a node that has missed
 //! a forced recovery learns that its disk is out of date. But a node whose own side has a majority, and has
 //! been serving, does not give way: the recovery was then made on a node that was only cut off, or on copies.
@@ -18,12 +21,14 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use trefoil_catalog::{Applicant, Catalog, Epoch};
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Severity};
 
 use crate::catalog::client::CatalogClient;
+use crate::catalog::copy::{Update, Whole};
 use crate::catalog::voter::Voter;
 use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
@@ -53,6 +58,15 @@ impl Call for Introduce {
     type Reply = Introduction;
     const NAME: &'static str = "introduce";
     const TIMEOUT: Duration = Duration::from_secs(2);
+}
+
+/// Asks for a catalog of this epoch, if it has other voters than these.
+#[derive(Serialize, Deserialize)]
+struct CopyCatalog(Epoch, Vec<MemberId>);
+
+impl Call for CopyCatalog {
+    type Reply = Option<Whole>;
+    const NAME: &'static str = "copy-catalog-with-other-voters";
 }
 
 /// What a node says about itself to any node of its cluster.
@@ -122,6 +136,10 @@ impl Discovery {
         handlers.serve(&discovery, |discovery, Introduce { node, address }| async move {
             discovery.note_hint(node, address);
             discovery.introduction()
+        });
+        handlers.serve(&discovery, |discovery, CopyCatalog(epoch, voters)| async move {
+            let catalog = discovery.client.copy.get();
+            (catalog.epoch == epoch && catalog.voters != voters).then(|| catalog.into())
         });
         Ok(discovery)
     }
@@ -222,7 +240,12 @@ impl Discovery {
         catalog: &Catalog,
         rivals: &mut BTreeSet<u64>,
     ) -> Result<()> {
-        let hinted = self.take_hints(|node| nodes.contains(&node));
+        let mut is_orphan = self.knows_only_silent_voters(catalog);
+        let mut hinted = self.take_hints(|node| is_orphan || nodes.contains(&node));
+        if is_orphan {
+            let others = catalog.nodes.values().map(|entry| entry.addresses.peer.clone());
+            hinted.extend(others.choose_multiple(&mut rand::rng(), MOST_SOUGHT));
+        }
         let entries = nodes.iter().filter_map(|node| catalog.nodes.get(node));
         let mut expected: Vec<_> = entries.map(|entry| entry.addresses.peer.clone()).collect();
         if nodes.iter().any(|&node| is_voter(catalog, node)) {
@@ -238,6 +261,9 @@ impl Discovery {
                     self.note(&answer);
                     if self.peers.is_suspect(*node) {
                         self.peers.relocate(answer.member, &answer.address);
+                    }
+                    if is_orphan && answer.version > catalog.version {
+                        is_orphan = !self.copy_catalog(&address, catalog).await;
                     }
                 }
             } else if epoch.follows(&catalog.epoch) {
@@ -286,6 +312,18 @@ impl Discovery {
         }
         self.notices.post(APART, Severity::Unhealthy.problem("recovered_apart", message));
         Ok(())
+    }
+
+    fn knows_only_silent_voters(&self, catalog: &Catalog) -> bool {
+        let mut others = catalog.voters.iter().filter(|voter| **voter != self.peers.me).peekable();
+        others.peek().is_some() && others.all(|voter| self.peers.is_suspect(voter.node))
+    }
+
+    async fn copy_catalog(&self, address: &str, own: &Catalog) -> bool {
+        let call = CopyCatalog(own.epoch.clone(), own.voters.clone());
+        let whole = self.peers.call_at(address, &call).await.ok().flatten();
+        let whole = whole.filter(|_| !self.client.is_suspended());
+        whole.map(|whole| self.client.copy.accept(Update::Whole(whole))).is_some()
     }
 }
 
