@@ -52,6 +52,7 @@ pub(crate) enum Input {
     BoundDoubt(PartitionId),
     Emptied(MemberId),
     Returned(MemberId),
+    Removed(MemberId),
     Gone(MemberId),
     Abdicate(oneshot::Sender<()>),
     RevokeReceipts(Vec<MemberId>),
@@ -252,6 +253,7 @@ impl Driver {
                 self.stop_calling(member);
                 self.with_receipts(|receipts| receipts.note_emptied(member));
             }
+            Input::Removed(member) => self.with_receipts(|receipts| receipts.note_emptied(member)),
             Input::Returned(member) => _ = self.context.emptied.remove(&member),
             Input::Gone(peer) => {
                 for (group, member) in self.members.iter_mut().filter(|(_, it)| !it.is_asleep()) {

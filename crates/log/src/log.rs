@@ -128,6 +128,11 @@ impl Log {
         self.threads.inbox.send(Input::Returned(member), None);
     }
 
+    /// Says that a member's node has been removed, so that no receipt waits for it to answer.
+    pub fn note_removed(&self, member: MemberId) {
+        self.threads.inbox.send(Input::Removed(member), None);
+    }
+
     /// Says that a peer's process seems to have ended, so that the groups which it led need not wait
     /// out their timeouts. A mistake costs at most an election.
     pub fn note_gone(&self, peer: MemberId) {

@@ -115,15 +115,22 @@ pub(crate) async fn keep_disowning(copy: Arc<CatalogCopy>, peers: Arc<Peers>) ->
     }
 }
 
-/// Tells the log of each member whose node the catalog has given to another disk, or given back.
+/// Tells the log of each member whose node the catalog has given to another disk, or given back,
+/// and of each node that has been removed.
 pub(crate) async fn watch_successions(copy: Arc<CatalogCopy>, log: Arc<Log>) -> Result<()> {
-    let (mut changes, mut told) = (copy.watch(), BTreeSet::new());
+    let (mut changes, mut told, mut removed) = (copy.watch(), BTreeSet::new(), BTreeSet::new());
     loop {
         let catalog = changes.borrow_and_update().clone();
         let gone: BTreeSet<_> = catalog.nodes.values().flat_map(|it| it.gone_members()).collect();
         gone.difference(&told).for_each(|&member| log.note_emptied(member));
         told.difference(&gone).for_each(|&member| log.note_returned(member));
         told = gone;
+        for member in catalog.nodes.values().map(|entry| entry.member) {
+            if !removed.contains(&member) && catalog.is_removed(member.node) {
+                removed.insert(member);
+                log.note_removed(member);
+            }
+        }
         changes.changed().await.expect("the copy is held here");
     }
 }
