@@ -77,7 +77,7 @@ use crate::recovery::{Parts, Recovery};
 pub use crate::renew::trust_disk;
 use crate::replica::host::{Host, Workshop};
 use crate::replica::scrub::keep_scrubbing;
-use crate::replica::seal::keep_sealing;
+use crate::replica::seal::{keep_fetching_stragglers, keep_sealing};
 use crate::sole_voter::Inquiry;
 use crate::threads::Threads;
 use crate::vital::Vitals;
@@ -326,6 +326,7 @@ async fn take_part(
     let scrub_interval = config.scrub_interval.unwrap_or(DEFAULT_SCRUB_INTERVAL);
     vitals.spawn("the scrub", keep_scrubbing(host.clone(), leaders.clone(), scrub_interval));
     let seal_after = config.seal_after.unwrap_or(DEFAULT_SEAL_AFTER);
+    vitals.spawn("fetching stragglers", keep_fetching_stragglers(host.clone()));
     vitals.spawn("sealing", keep_sealing(host.clone(), catalog.clone(), seal_after));
     vitals
         .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));

@@ -4,7 +4,7 @@
 //! partition closing just carries on. Stamps wait for each change of the catalog, so one task does
 //! this for the whole node, and makes one change a round. Reopening is in [lead](super::lead).
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -16,8 +16,10 @@ use trefoil_model::Result;
 use super::Replica;
 use super::host::Host;
 use crate::catalog::client::CatalogClient;
+use crate::net::peers::Ping;
 
 const ROUND: Duration = Duration::from_millis(500);
+const STRAGGLERS_EVERY: Duration = Duration::from_secs(5);
 const FENCES_AT_ONCE: usize = 256;
 /// A replica that is awake costs processor time. With more of them than this, as while history is loaded,
 /// a node seals the windows of the past and the future much sooner.
@@ -58,6 +60,28 @@ pub(crate) async fn keep_sealing(
             && let Err(error) = client.make_transitions(steps).await
         {
             tracing::debug!("cannot seal quiet partitions yet: {error}");
+        }
+    }
+}
+
+/// Wakes each sleeping group that this node leads, if a member that it left behind answers again. One
+/// that slept through an election never stands for another, and so nothing else would bring it level.
+pub(crate) async fn keep_fetching_stragglers(host: Arc<Host>) -> Result<()> {
+    let peers = &host.workshop.peers;
+    loop {
+        tokio::time::sleep(STRAGGLERS_EVERY).await;
+        let mut left_behind = BTreeMap::<_, Vec<_>>::new();
+        for replica in host.running_where(|it| it.is_resting.load(Relaxed)) {
+            let status = replica.group.status();
+            let status = status.borrow();
+            for member in status.lagging.iter().filter(|_| status.leading && status.asleep) {
+                left_behind.entry(*member).or_default().push(replica.group.clone());
+            }
+        }
+        for (member, groups) in left_behind {
+            if peers.knows(member) && peers.call(member.node, &Ping).await.is_ok() {
+                groups.iter().for_each(|group| group.wake());
+            }
         }
     }
 }
