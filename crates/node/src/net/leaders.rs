@@ -6,6 +6,9 @@
 //! A leader that is frozen or cut off turns nobody away, and its successor is elected well before it is
 //! suspected. So once it is [late](super::peer), its caller also asks the other members to speak up when
 //! they lead, or if they can still reach it, and sends the request a second time that way.
+//!
+//! A node may also answer pings and no request: its disk hangs, or its link drops large packets. So a
+//! caller whose request itself is slow looks too, and sends it again only if another member leads by now.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -30,6 +33,8 @@ const CATALOG_PAUSE_PER_NODE: Duration = Duration::from_micros(250);
 /// A member offers to pass a call on only if the leader answers it this much sooner than a late caller.
 /// Otherwise the leader is slow for everybody, and a second copy of each request would make it slower.
 const RELAY_IF_WITHIN: Duration = Duration::from_millis(40);
+/// A request that has taken this long may be stuck on a node that has been replaced meanwhile.
+const SLOW_AFTER: Duration = Duration::from_millis(400);
 /// The memory of leaders is only a shortcut, so it is simply emptied when it reaches this size.
 const MAX_REMEMBERED: usize = 1 << 16;
 
@@ -256,13 +261,17 @@ impl Leaders {
         }
     }
 
-    /// Waits until `asked` is late, and another member leads or can reach the leader. Returns that member
-    /// and the leader.
+    /// Waits until `asked` is late and another member leads or can reach the leader, or until it is slow
+    /// and has been replaced. Returns that member and the leader.
     pub async fn find_way_round(&self, asked: NodeId, electorate: &Electorate) -> (NodeId, NodeId) {
         let (peers, find) = (&self.peers, FindLeader(electorate.group));
         loop {
-            peers.until_late(asked).await;
-            let ask = async |via| Some((via, peers.call(via, &find).await.ok()??));
+            let is_late = tokio::time::timeout(SLOW_AFTER, peers.until_late(asked)).await.is_ok();
+            let ask = async |via| {
+                let patience = if is_late { PATIENCE } else { 2 * RELAY_IF_WITHIN };
+                let leader = tokio::time::timeout(patience, peers.call(via, &find)).await;
+                Some((via, leader.ok()?.ok()?.filter(|&leader| is_late || leader != asked)?))
+            };
             let others = electorate.nodes.iter().filter(|&&member| member != asked);
             let asking =
                 Vec::from_iter(others.map(|&via| Box::pin(ask(via).map(|way| way.ok_or(())))));

@@ -321,7 +321,16 @@ impl Replica {
         for _ in 0..STAMPINGS {
             self.inbox.note_activity();
             let stamps = client.write_stamps(Some(self.id), count).map_err(Rebuff::Refused);
-            let (first, ()) = tokio::try_join!(stamps, self.find_majority(term, peers))?;
+            let stamped = async { tokio::try_join!(stamps, self.find_majority(term, peers)) };
+            // A node that cannot call out waits seconds for stamps, and every request would wait with it.
+            let mut status = self.group.status();
+            let (first, ()) = tokio::select! {
+                biased;
+                stamped = stamped => stamped?,
+                () = status.wait_for(|now| !now.leading || now.term != term).map(drop) => {
+                    return Err(Rebuff::of(Failure::NotLeader, &self.group));
+                }
+            };
             let catalog = client.copy.get();
             // Members that an operator has written off may have formed a majority among themselves.
             if !catalog.is_current(peers.me) {
