@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use trefoil_model::{Fence, Result, Stamp, Threshold};
 use trefoil_store::View;
 
-use super::Replica;
 use super::lead::{Firmness, PlaceFence};
+use super::{Progress, Replica};
 use crate::net::leaders::{Electorate, Leaders};
 
 /// How long a write may take from its stamp to this replica, before a fence is placed as well.
@@ -50,7 +50,10 @@ impl Replica {
             Threshold::Write(stamp) => (stamp, Some(WRITE_PATIENCE)),
             Threshold::Stamp(stamp) => (stamp, None),
         };
-        let written = self.wait_for_progress(|now| now.last_write >= stamp, patience);
+        // The store also knows of writes from before a restart, and of those that came with a checkpoint.
+        let has_it =
+            |now: &Progress| now.last_write >= stamp || self.store.view().last_write() >= stamp;
+        let written = self.wait_for_progress(has_it, patience);
         let fenced = async {
             if let Some(delay) = delay.filter(|_| self.own_fences.good_for(stamp).is_none()) {
                 tokio::time::sleep(delay).await;
