@@ -12,8 +12,8 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
 use trefoil_model::{
-    ErrorKind, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId, Threshold,
-    format,
+    Error, ErrorKind, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId,
+    Threshold, format,
 };
 use trefoil_query::{
     Class, Cluster, Cut, CutLease, MonitorRequest, NodeReport, NodeStatus, QueriesRequest,
@@ -107,7 +107,12 @@ impl Cluster for ClusterHandle {
     }
 
     async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View> {
-        let replica = self.host.counted_replica(partition).await?;
+        // Why a replica could not start is its node's affair. To a query it is only missing.
+        let missing = |error: Error| match error.kind.is_local_to_a_replica() {
+            true => error,
+            false => ErrorKind::Unavailable.error(error.message),
+        };
+        let replica = self.host.counted_replica(partition).await.map_err(missing)?;
         self.host.show_added_columns(&replica).await;
         self.host.workshop.leisure.note_query();
         match threshold {
