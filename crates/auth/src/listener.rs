@@ -5,6 +5,10 @@
 //! address that has most of them loses its oldest, so that a stranger who opens sockets and says nothing
 //! cannot keep others waiting.
 //!
+//! Newcomers wait in the kernel's queue until that one has had its grace time. A stranger could keep that
+//! queue full too. So once many have been pushed out, and none of their address has logged in, the port is
+//! *flooded*: it accepts at full speed, and at once closes what comes from the address that has most.
+//!
 //! A connection is ended by shutting its socket down. Whoever serves it then reads the end of the stream,
 //! whether that is in a TLS handshake or deep inside an HTTP library.
 
@@ -82,6 +86,8 @@ struct State {
     /// Oldest first.
     pending: BTreeMap<u64, Pending>,
     logged_in: usize,
+    /// How many have lately been pushed out or turned away, and when the last was.
+    losses: Option<(usize, Instant)>,
 }
 
 struct Pending {
@@ -120,6 +126,11 @@ impl Listener {
             else {
                 continue;
             };
+            let is_unwelcome =
+                |address: &SocketAddr| !self.port.admit(source(address.ip()), Instant::now());
+            if accepted.as_ref().is_ok_and(|(_, address)| is_unwelcome(address)) {
+                continue;
+            }
             match accepted.and_then(|(socket, address)| self.enter(socket, address)) {
                 Ok(connection) => return connection,
                 Err(error) => {
@@ -151,22 +162,55 @@ impl Port {
     /// time until the next deadline, or nothing if there is no room yet.
     fn make_room(&self, now: Instant) -> Option<Duration> {
         let Limits { pending: capacity, login_time, grace, .. } = self.limits;
-        let pending = &mut self.state.lock().pending;
+        let state = &mut *self.state.lock();
+        let pending = &mut state.pending;
         let age = |connection: &Pending| now.saturating_duration_since(connection.since);
         while let Some(oldest) = pending.first_entry().filter(|it| age(it.get()) >= login_time) {
             oldest.remove().end();
         }
-        if pending.len() >= capacity {
-            let mut counts = HashMap::<IpAddr, usize>::new();
-            pending.values().for_each(|it| *counts.entry(it.source).or_default() += 1);
-            let most = counts.values().copied().max()?;
-            let (&id, victim) = pending.iter().find(|(_, it)| counts[&it.source] == most)?;
-            if age(victim) < grace {
+        state.losses.take_if(|(_, last)| now.saturating_duration_since(*last) > 2 * grace);
+        let is_flooded = state.losses.is_some_and(|(count, _)| count > capacity / 2);
+        if state.pending.len() >= capacity && !is_flooded {
+            let (victim, _) = state.victim()?;
+            if age(&state.pending[&victim]) < grace {
                 return None;
             }
-            pending.remove(&id)?.end();
+            state.push_out(Some(victim), now);
         }
-        Some(login_time.saturating_sub(pending.values().next().map(age).unwrap_or_default()))
+        let oldest = state.pending.values().next();
+        Some(login_time.saturating_sub(oldest.map(age).unwrap_or_default()))
+    }
+
+    /// Whether a newcomer may stay. Only on a flooded port has no room been made for it yet.
+    fn admit(&self, source: IpAddr, now: Instant) -> bool {
+        let mut state = self.state.lock();
+        let is_full = state.pending.len() >= self.limits.pending;
+        let Some((victim, most)) = is_full.then(|| state.victim()).flatten() else { return true };
+        let is_due =
+            now.saturating_duration_since(state.pending[&victim].since) >= self.limits.grace;
+        let may_stay = is_due || state.count(source) < most;
+        state.push_out(may_stay.then_some(victim), now);
+        may_stay
+    }
+}
+
+impl State {
+    /// The oldest connection of the address that has most, and how many that has.
+    fn victim(&self) -> Option<(u64, usize)> {
+        let mut counts = HashMap::<IpAddr, usize>::new();
+        self.pending.values().for_each(|it| *counts.entry(it.source).or_default() += 1);
+        let most = counts.values().copied().max()?;
+        self.pending.iter().find(|(_, it)| counts[&it.source] == most).map(|(&id, _)| (id, most))
+    }
+
+    fn count(&self, source: IpAddr) -> usize {
+        self.pending.values().filter(|it| it.source == source).count()
+    }
+
+    /// Counts the loss of a pending connection, or else of a newcomer.
+    fn push_out(&mut self, victim: Option<u64>, now: Instant) {
+        victim.and_then(|id| self.pending.remove(&id)).into_iter().for_each(Pending::end);
+        self.losses = Some((self.losses.map_or(0, |(count, _)| count) + 1, now));
     }
 }
 
@@ -204,6 +248,11 @@ impl Slot {
         }
         if !self.is_logged_in.swap(true, Relaxed) {
             LOGGED_IN.fetch_add(1, Relaxed);
+            // A crowd whose members get in is only slow, and is better queued than turned away.
+            let own = source(self.address.ip());
+            if state.losses.is_some() && 2 * state.count(own) > state.pending.len() {
+                state.losses = None;
+            }
             state.pending.remove(&self.id);
             state.logged_in += 1;
         }
@@ -263,6 +312,26 @@ mod tests {
         }
         assert!(is_open(&mut user).await && is_open(&mut slow).await);
         assert!(!is_open(&mut flood[2]).await && is_open(&mut flood[3]).await);
+    }
+
+    #[tokio::test]
+    async fn a_flooded_port_closes_the_floods_newcomers_and_lets_others_in_at_once() {
+        let limits = Limits {
+            connections: 9,
+            pending: 1,
+            login_time: 9 * LONG,
+            grace: LONG,
+            ..Limits::default()
+        };
+        let listener = listen(limits);
+        let _pushed_out = connect(&listener).await;
+        listener.port.make_room(Instant::now() + LONG).unwrap();
+        let mut young = connect(&listener).await;
+        assert!(listener.port.make_room(Instant::now()).is_some());
+        assert!(!listener.port.admit(young.2.address.ip(), Instant::now()));
+        assert!(is_open(&mut young).await);
+        assert!(listener.port.admit([10; 4].into(), Instant::now()));
+        assert!(!is_open(&mut young).await);
     }
 
     #[tokio::test]
