@@ -5,6 +5,7 @@
 //! pace: each change to the catalog holds up all stamps for an fsync, and a stranger must not be able to
 //! cause many. Every event also goes to the node's own log, under the target `trefoil::audit`.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +14,13 @@ use chrono::Utc;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use trefoil_catalog::{Change, Event, EventKind};
-use trefoil_model::{Client, Error, ErrorKind, Protocol, Result};
+use trefoil_model::{Client, Error, ErrorKind, Protocol, Result, Role, UserId};
 
 use crate::Cluster;
 
 const MAX_TEXT_BYTES: usize = 2048;
+/// A statement that runs is recorded whole, or it could hide what it did behind padding.
+pub(crate) const MAX_STATEMENT_BYTES: usize = 32 << 10;
 /// With this many events waiting, further refusals are counted by their address alone...
 const DETAILED_EVENTS: usize = 100;
 /// ...and with this many, only counted.
@@ -34,6 +37,8 @@ pub struct Audit {
     queue: Mutex<Queue>,
     /// When the next user may change its own password.
     next_password: tokio::sync::Mutex<Instant>,
+    /// Those who are waiting for that.
+    changing_passwords: Mutex<HashSet<UserId>>,
 }
 
 #[derive(Default)]
@@ -51,7 +56,9 @@ pub(crate) struct Entry {
 
 impl Audit {
     pub(crate) fn new(cluster: Arc<dyn Cluster>) -> Arc<Self> {
-        Arc::new(Self { cluster, queue: Mutex::default(), next_password: Instant::now().into() })
+        let ((queue, changing_passwords), next_password) =
+            (Default::default(), Instant::now().into());
+        Arc::new(Self { cluster, queue, next_password, changing_passwords })
     }
 
     /// Records that someone could not show who they are. `user` is the name that they gave, if any.
@@ -80,10 +87,7 @@ impl Audit {
         statement: &str,
     ) -> Result<Entry> {
         if kind == EventKind::Password {
-            // Anyone may do this, so it is paced like the refusals.
-            let mut next = self.next_password.lock().await;
-            tokio::time::sleep_until(*next).await;
-            *next = Instant::now() + PAUSE;
+            self.wait_to_change_password(client).await?;
         }
         let event = self.event_of(kind, client, statement);
         let entry = Entry { audit: self.clone(), event: Some(event.clone()) };
@@ -95,6 +99,30 @@ impl Audit {
         };
         self.enqueue(entry.with_outcome(Some(&error)));
         Err(error)
+    }
+
+    /// Anyone may change its password, so that is paced like the refusals. Each user has one place in the
+    /// queue, and an admin, who may be shutting a thief out, needs none.
+    async fn wait_to_change_password(&self, client: &Client) -> Result<()> {
+        struct Place<'a>(&'a Audit, UserId);
+
+        impl Drop for Place<'_> {
+            fn drop(&mut self) {
+                self.0.changing_passwords.lock().remove(&self.1);
+            }
+        }
+
+        if self.cluster.catalog().users.of(client).is_some_and(|user| user.has(Role::Admin)) {
+            return Ok(());
+        }
+        if !self.changing_passwords.lock().insert(client.user_id) {
+            return Err(ErrorKind::Overloaded.error("this user is changing its password already"));
+        }
+        let _place = Place(self, client.user_id);
+        let mut next = self.next_password.lock().await;
+        tokio::time::sleep_until(*next).await;
+        *next = Instant::now() + PAUSE;
+        Ok(())
     }
 
     /// Notes a statement that must run even if the catalog cannot record anything until it has.
@@ -125,7 +153,10 @@ impl Audit {
             // Without the port, which differs for each of a series of attempts.
             client: address.ip().to_string(),
             protocol,
-            action: bounded(action),
+            action: match kind {
+                EventKind::Statement => cut_at(MAX_STATEMENT_BYTES, action),
+                _ => bounded(action),
+            },
             outcome: None,
             count: 1,
         }
@@ -248,7 +279,12 @@ fn describe(error: &Error) -> String {
 }
 
 fn bounded(text: &str) -> String {
-    text[..text.floor_char_boundary(MAX_TEXT_BYTES)].replace('\0', " ")
+    cut_at(MAX_TEXT_BYTES, text)
+}
+
+fn cut_at(bytes: usize, text: &str) -> String {
+    let mark = if text.len() > bytes { " [cut]" } else { "" };
+    text[..text.floor_char_boundary(bytes)].replace('\0', " ") + mark
 }
 
 #[cfg(test)]

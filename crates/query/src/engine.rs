@@ -154,10 +154,11 @@ impl Engine {
         let workers = Pool::new(cluster.node(), &options, memory, dispatcher.clone(), &analysts)?;
         let relay = Relay::new(cluster.clone(), dispatcher.clone(), workers.clone(), analysts);
         let queries = Arc::new(Queries::new(cluster.node(), Monitor::new(options.slow_query)));
-        let system = System { cluster: cluster.clone(), queries, viewer: None };
+        let audit = Audit::new(cluster.clone());
+        let system =
+            System { cluster: cluster.clone(), queries, audit: audit.clone(), viewer: None };
         let (admission, plans) =
             (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
-        let audit = Audit::new(cluster.clone());
         Ok(Arc::new(Self {
             cluster,
             states,

@@ -329,6 +329,14 @@ impl Session {
         parameters: &[ScalarValue],
         types: &[DataType],
     ) -> Result<Outcome> {
+        if matches!(access, Access::Admin | Access::Rescue) {
+            statement.check_can_be_recorded()?;
+        }
+        if let Command::CancelQuery(_) = *statement.0 {
+            // It needs no majority, but if there is one, this node must not go by users of the past.
+            let snapshot = self.engine.cluster().snapshot_to_write();
+            let _ = tokio::time::timeout(std::time::Duration::from_millis(500), snapshot).await;
+        }
         let audit = self.engine.audit();
         let entry = match access {
             Access::Anyone | Access::Read | Access::Write => {

@@ -47,6 +47,7 @@ pub(crate) const TABLES: &[&str] = &[
 pub(crate) struct System {
     pub cluster: Arc<dyn Cluster>,
     pub queries: Arc<Queries>,
+    pub audit: Arc<crate::audit::Audit>,
     /// Who is reading. Only admins see the audit log and the queries of others.
     pub viewer: Option<Arc<Client>>,
 }
@@ -55,13 +56,23 @@ impl System {
     /// The tables as the client of these settings may see them.
     pub fn seen_by(&self, settings: &Settings) -> Self {
         let (cluster, queries) = (self.cluster.clone(), self.queries.clone());
-        Self { cluster, queries, viewer: settings.client.clone() }
+        Self { cluster, queries, audit: self.audit.clone(), viewer: settings.client.clone() }
     }
 
     /// A check that the viewer is an admin at the moment when it is made.
     fn admins_only(&self) -> impl Fn() -> Result<()> + Send + Sync + use<> {
         let (cluster, viewer) = (self.cluster.clone(), self.viewer.clone());
         move || viewer.iter().try_for_each(|it| require(&cluster.catalog(), it, Some(Role::Admin)))
+    }
+
+    /// The same for reading `what`, with a refusal on record.
+    fn guard(&self, what: &'static str) -> impl Fn() -> Result<()> + Send + Sync + use<> {
+        let (check, audit, viewer) = (self.admins_only(), self.audit.clone(), self.viewer.clone());
+        move || {
+            check().inspect_err(|error| {
+                viewer.iter().for_each(|it| audit.denied(it, &format!("read {what}"), error));
+            })
+        }
     }
 
     /// Gives the one user whose queries the viewer may see at that moment, unless it may see everybody's.
@@ -127,7 +138,7 @@ impl SystemTables for System {
             "users" => computed(users::user_columns, move || {
                 std::future::ready(users::users(&cluster.catalog()))
             }),
-            "audit" => guarded(users::event_columns, self.admins_only(), move || {
+            "audit" => guarded(users::event_columns, self.guard("system.audit"), move || {
                 std::future::ready(users::events(&cluster.catalog()))
             }),
             _ => return None,
@@ -155,7 +166,7 @@ impl SystemTables for System {
         }
         let cluster = self.cluster.clone();
         // It has every replica read all its files.
-        Ok(guarded(verify::columns, self.admins_only(), move || {
+        Ok(guarded(verify::columns, self.guard("trefoil_verify()"), move || {
             verify::verify(cluster.clone(), tables.clone())
         }))
     }

@@ -161,6 +161,17 @@ impl Statement {
         }
     }
 
+    /// Fails if the audit log could not show all that it does. A new table shows its own definition.
+    pub(super) fn check_can_be_recorded(&self) -> Result<()> {
+        let most = crate::audit::MAX_STATEMENT_BYTES;
+        if self.summary().len() <= most || matches!(*self.0, Command::CreateTable { .. }) {
+            return Ok(());
+        }
+        Err(trefoil_model::ErrorKind::TooLarge
+            .error(format!("the audit log takes no statement of over {most} bytes"))
+            .with_hint("Split it into several."))
+    }
+
     /// Whether it only reads, so that abandoning it loses nothing.
     pub fn is_query(&self) -> bool {
         use Command::*;

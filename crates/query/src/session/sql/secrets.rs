@@ -20,10 +20,10 @@ pub(crate) fn redact(sql: &str) -> Cow<'_, str> {
     }
 }
 
-/// A statement that has parsed, with only its password left out.
+/// A statement that has parsed, with only its password and the values of a store's settings left out.
 pub(super) fn without_password(sql: &str) -> String {
     let (mut lexer, mut shown) = (Lexer::new(sql), String::new());
-    let mut follows_keyword = false;
+    let (mut follows_keyword, mut follows_setting, mut is_value) = (false, false, false);
     loop {
         // Comments go too, since the old password may have been left in one.
         let before = lexer;
@@ -37,13 +37,23 @@ pub(super) fn without_password(sql: &str) -> String {
         match token {
             Token::End => return shown,
             Token::Text(_) if follows_keyword => shown.push_str(HIDDEN),
+            Token::Symbol(_) => shown.push_str(start.rest()),
+            _ if is_value => shown.push_str(HIDDEN),
             _ => shown.push_str(start.rest()),
         }
         follows_keyword =
             matches!(token, Token::Word(word) if word.eq_ignore_ascii_case("password"));
-        if names_a_store_setting(start.rest().trim_start_matches('"')) {
-            return format!("{shown} {HIDDEN}");
-        }
+        is_value = match &token {
+            Token::Symbol(b'=') => follows_setting,
+            Token::Symbol(b'+' | b'-') => is_value,
+            Token::Word(word) => follows_setting && word.eq_ignore_ascii_case("to"),
+            _ => false,
+        };
+        follows_setting = match &token {
+            Token::Word(name) => names_a_store_setting(name),
+            Token::Quoted(name) => names_a_store_setting(name),
+            _ => false,
+        };
     }
 }
 
@@ -63,7 +73,6 @@ pub(crate) fn discreet(sql: &str, error: Error) -> Error {
 
 /// Whether a word names a setting of the store that holds backups, some of which are keys.
 fn names_a_store_setting(word: &str) -> bool {
-    let word = word.trim_end_matches('"');
     word.get(..4).is_some_and(|start| start.eq_ignore_ascii_case("aws_"))
         && trefoil_backup::Location::is_option(&word.to_ascii_lowercase())
 }
@@ -115,6 +124,20 @@ mod tests {
                 assert!(!format!("{error:?}").contains("hunter2"), "{sql}: {error}");
             }
             assert!(!redact(sql).contains("hunter2"), "{sql}");
+        }
+    }
+
+    #[test]
+    fn the_name_of_a_stores_setting_hides_its_value_and_nothing_else() {
+        for (sql, shown) in [
+            ("DROP TABLE aws_region, t", "DROP TABLE aws_region, t"),
+            ("SET aws_session_token TO hunter2", "SET aws_session_token TO [hidden]"),
+            (
+                "RESTORE FROM 's3://b' WITH (\"aws_session_token\" = +'hunter2', table = t)",
+                "RESTORE FROM 's3://b' WITH (\"aws_session_token\" = +[hidden], table = t)",
+            ),
+        ] {
+            assert_eq!(without_password(sql), shown);
         }
     }
 
