@@ -35,7 +35,7 @@ pub(super) async fn authenticate(
         }
         return (response.status(), "not ok; ask with a password to be told why\n").into_response();
     }
-    if is_from_another_site(request.headers()) {
+    if is_from_another_site(request.headers(), logins.security.tls.is_some()) {
         return refusal(ErrorKind::Forbidden.error("requests from other web sites are refused"));
     }
     let authorization = request.headers_mut().remove(header::AUTHORIZATION);
@@ -57,9 +57,15 @@ pub(super) async fn authenticate(
 }
 
 /// Any web page can have a browser send a request, from loopback and with a password that it remembers.
-fn is_from_another_site(headers: &HeaderMap) -> bool {
+///
+/// Anyone on the way can serve a page under this host's name without TLS. A node that has none itself may
+/// stand behind a proxy that does.
+fn is_from_another_site(headers: &HeaderMap, has_tls: bool) -> bool {
+    let is_own = |(scheme, place): (&str, &str)| {
+        place == host(headers) && (scheme == "https" || (scheme == "http" && !has_tls))
+    };
     let origin = headers.get(header::ORIGIN).map(|origin| origin.to_str().unwrap_or_default());
-    origin.is_some_and(|origin| origin.split_once("://").is_none_or(|(_, it)| it != host(headers)))
+    origin.is_some_and(|origin| !origin.split_once("://").is_some_and(is_own))
 }
 
 fn names_loopback(headers: &HeaderMap) -> bool {
