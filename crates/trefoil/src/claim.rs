@@ -63,6 +63,20 @@ pub async fn directory(path: &Path) -> Result<Option<Directory>> {
     patiently(attempt).await.with_context(|| format!("cannot use {}", path.display()))
 }
 
+/// Closes a new data directory to other accounts. One that holds anything may be shared, so it is left as it is.
+pub fn keep_private(path: &Path) -> io::Result<()> {
+    use std::os::unix::fs::PermissionsExt;
+
+    let mode = path.metadata()?.mode();
+    if std::fs::read_dir(path)?.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found")) {
+        return std::fs::set_permissions(path, PermissionsExt::from_mode(mode & 0o7700));
+    }
+    match mode & 0o007 {
+        0 => Ok(()),
+        _ => Err(io::Error::other("it is open to them; close it with `chmod go-rwx`")),
+    }
+}
+
 /// Listens on a node's port for `service`.
 pub async fn port(ports: Ports, service: Service) -> Result<TcpListener> {
     let address = ports.of(service);

@@ -56,6 +56,9 @@ pub async fn run(options: Options) -> Result<()> {
     let Some(data_dir) = claim::directory(&config.data_dir).await? else {
         bail!("{} is in use by a node that is still running", config.data_dir.display());
     };
+    if let Err(error) = claim::keep_private(&config.data_dir) {
+        warn!("other accounts may be able to read {}: {error}", config.data_dir.display());
+    }
     let peers = claim::port(ports, Service::Peer).await?;
     let clients = Listeners {
         postgres: claim::port(ports, Service::Postgres).await?,
