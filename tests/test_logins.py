@@ -1,6 +1,7 @@
 """Nobody gets in by guessing, and a password that was replaced stays replaced."""
 
 import base64
+import contextlib
 import hashlib
 import hmac
 import http.client
@@ -9,6 +10,7 @@ import socket
 import ssl
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pyarrow.flight
@@ -184,3 +186,57 @@ def test_a_client_that_asks_for_tls_in_keywords_gets_it_or_nothing(shared_cluste
     node, password = shared_secure_cluster.node(1), shared_secure_cluster.password
     checked = f"host=127.0.0.1 port={node.port} sslmode=verify-full sslrootcert='{node.authorities}'"
     trefoil("sql", "--url", checked, "-c", "SELECT 1", env={"PGPASSWORD": password})
+
+
+def test_the_audit_log_shows_what_a_statement_did_however_it_is_named_or_padded(shared_secure_cluster):
+    cluster = shared_secure_cluster
+    cluster.sql(f"{TABLE.format('victim')}; CREATE USER accomplice")
+    cluster.sql("DROP TABLE IF EXISTS aws_region, victim")
+    cluster.sql("GRANT " + "reader, " * 300 + "admin TO accomplice")
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        cluster.sql("DROP USER IF EXISTS " + f"{'x' * 60}, " * 1000 + "accomplice")
+    actions = [event.action for event in cluster.sql("SELECT action FROM system.audit")]
+    assert "DROP TABLE IF EXISTS aws_region, victim" in actions
+    assert any(action.endswith("admin TO accomplice") for action in actions)
+
+
+def test_a_refused_read_of_the_audit_log_is_recorded(shared_secure_cluster):
+    cluster = shared_secure_cluster
+    cluster.sql("CREATE USER nosy PASSWORD 'secret' IN ROLE reader")
+    for table in "system.audit", "trefoil_verify()":
+        with pytest.raises(Refused):
+            User(cluster.node(2), "nosy", "secret").run("http", f"SELECT * FROM {table}")
+        recorded = f"SELECT 1 FROM system.audit WHERE user_name = 'nosy' AND action = 'read {table}'"
+        wait_until(lambda: cluster.sql(recorded), "the refusal is recorded")
+
+
+def test_a_user_cannot_fill_the_queue_for_new_passwords(shared_secure_cluster):
+    cluster = shared_secure_cluster
+    cluster.sql("CREATE USER pushy PASSWORD 'secret'")
+    user = User(cluster.node(3), "pushy", "secret")
+
+    def change(connection):
+        try:
+            connection.execute("ALTER USER CURRENT_USER PASSWORD 'secret'")
+        except psycopg.Error as error:
+            return error.sqlstate
+
+    with contextlib.ExitStack() as held, ThreadPoolExecutor(10) as threads:
+        connections = [held.enter_context(user.postgres()) for _ in range(10)]
+        wait_until(lambda: "53000" in list(threads.map(change, connections)), "one is turned away", 30)
+
+
+def test_a_page_without_tls_cannot_post_to_a_node_that_has_it(shared_secure_cluster):
+    node, password = shared_secure_cluster.node(1), shared_secure_cluster.password
+
+    def post(scheme):
+        headers = {"Authorization": f"Token trefoil:{password}", "Origin": f"{scheme}://localhost:{node.http_port}"}
+        User(node, None, None).http("/sql", "SELECT 1", headers)
+
+    post("https")
+    with pytest.raises(Refused, match="other web sites"):
+        post("http")
+
+
+def test_other_local_accounts_cannot_read_a_data_folder(shared_cluster):
+    assert shared_cluster.node(1).data.stat().st_mode & 0o077 == 0

@@ -1,4 +1,4 @@
-"""Nodes that reach one another through relays, which can delay what one sends to another."""
+"""Nodes that reach one another through relays, which can delay, choke or cut the links between them."""
 
 import contextlib
 import queue
@@ -8,6 +8,8 @@ import threading
 import time
 
 from .waiting import eventually, wait_until
+
+LARGE = 1400
 
 
 def host_of(node):
@@ -25,6 +27,10 @@ class Relays:
         self._cluster, self._arguments = cluster, arguments
         #: Seconds of delay for what a node sends on the connections that it opens, by its number and the callee's.
         self.delays = {}
+        #: Nodes whose connections stall for good at their first large message, as with a wrong MTU.
+        self.choked = set()
+        #: Nodes whose connections are closed at their next message, which is lost.
+        self.cut = set()
         self._listeners = []
 
     def __enter__(self):
@@ -64,7 +70,7 @@ class Relays:
                 _in_background(self._pass_on, callee, caller, None)
 
     def _pass_on(self, source, sink, to):
-        line, sender = queue.Queue(), None
+        line, sender, is_stalled = queue.Queue(), None, False
 
         def deliver():
             with contextlib.suppress(OSError):
@@ -80,5 +86,9 @@ class Relays:
                     # A connection begins with a greeting, which has the caller's own address.
                     found = re.search(rb"127\.0\.1\.(\d+):", data)
                     sender = int(found[1]) if found else 0
-                line.put((time.monotonic() + self.delays.get((sender, to), 0), data))
+                if self.cut & {sender, to}:
+                    break
+                is_stalled |= len(data) > LARGE and bool(self.choked & {sender, to})
+                if not is_stalled:
+                    line.put((time.monotonic() + self.delays.get((sender, to), 0), data))
         line.put(None)

@@ -1,0 +1,57 @@
+"""Bugs that are still open, in restarts and in the record of queries. Each test fails until its bug is fixed."""
+
+import signal
+
+import psycopg
+import pytest
+
+from harness import eventually, trefoil, wait_until
+
+ROWS = 600_000
+
+
+class Interrupted(Exception):
+    """A query failed because another node was restarted."""
+
+
+def fetch_through_a_rolling_restart(cluster, query, distribute):
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")
+    for first in range(0, ROWS, 100_000):
+        rows = "timestamptz '2026-01-01' + n / 100 * interval '1 ms', n % 100, repeat(md5(n::text), 8)"
+        insert = f"INSERT INTO t SELECT {rows} FROM generate_series({first}, {first + 99_999}) AS g(n)"
+        eventually(lambda: cluster.sql(insert))
+    holders = [cluster.node(replica.node) for replica in cluster.replicas("t")]
+    [asked] = [node for node in cluster.nodes if node not in holders]
+    with asked.connect() as connection:
+        connection.execute(f"SET trefoil.distribute = {distribute}")
+        connection.execute(f"DECLARE long CURSOR WITH HOLD FOR {query}")
+        fetched = len(connection.execute("FETCH 1000 FROM long").fetchall())
+        for node in holders:
+            node.kill(signal.SIGTERM)
+            node.start()
+            trefoil("status", "--wait", "--url", asked.url)
+        try:
+            while rows := connection.execute("FETCH 50000 FROM long").fetchall():
+                fetched += len(rows)
+        except psycopg.errors.CannotConnectNow as error:
+            raise Interrupted from error
+    assert fetched == ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=Interrupted, reason="a reply of over 8 MiB cannot be taken up elsewhere")
+def test_a_rolling_restart_fails_no_long_answer_on_another_node(up):
+    fetch_through_a_rolling_restart(up(nodes=4), "SELECT k, v FROM t", "off")
+
+
+@pytest.mark.xfail(strict=True, raises=Interrupted, reason="a node that stops does not wait for its stages")
+def test_a_rolling_restart_fails_no_query_in_stages_on_another_node(up):
+    fetch_through_a_rolling_restart(up(nodes=4), "SELECT a.v, b.v FROM t a JOIN t b USING (time, k)", "on")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all that follows the word password is hidden")
+def test_a_comment_does_not_hide_a_query_from_the_admins(up):
+    cluster = up(nodes=1)
+    cluster.sql("SELECT /* password */ 4711")
+    recorded = "SELECT sql FROM system.queries WHERE sql LIKE 'SELECT /* pass%'"
+    [query] = wait_until(lambda: cluster.sql(recorded), "the query is listed")
+    assert "4711" in query.sql
