@@ -3,9 +3,10 @@
 //! Each message has a delay of its own, so any may overtake any other. A cut holds calls back until
 //! it heals, and loses most packets. A call whose caller has given up, or whose connection has broken,
 //! may be dropped at any point, or may still arrive and run to its end. Now and then a copy of a petition
-//! arrives seconds after the call itself, as one does that its caller has sent another way too.
+//! that was granted arrives seconds after the call itself, as one does that its caller has sent another way too.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -71,16 +72,19 @@ impl World {
         &self,
         to: NodeId,
         expected: Option<(MemberId, u64)>,
-        name: String,
         call: Bytes,
+        was_granted: Arc<AtomicBool>,
     ) {
         sleep(up_to(2 * STRAGGLE)).await;
+        if !was_granted.load(Relaxed) {
+            return;
+        }
         let Some(node) = self.machine(to).node().filter(|it| expected == Some(it.name())) else {
             return;
         };
         let handlers = node.handlers.clone();
         self.checker.count("late copies of petitions", 1);
-        node.run(async move { handlers.answer(&name, call).await }).await;
+        node.run(async move { handlers.answer("petition", call).await }).await;
     }
 
     /// Makes a call of whichever member is at `to`, or only of the one that is `expected` in an epoch.
@@ -99,8 +103,10 @@ impl World {
         self.checker.count_if(name == "ask-proxy", "requests to proxies");
         let breaks =
             rand::random_bool(if name == Ping::NAME { weather.loss } else { weather.breakage });
+        // A caller that is turned away knows of every copy that it has sent, so no other may be made up.
+        let was_granted = Arc::new(AtomicBool::new(false));
         if name == "petition" && rand::random_bool(weather.straggling) {
-            self.spawn(self.deliver_late(to, expected, name.clone(), call.clone()));
+            self.spawn(self.deliver_late(to, expected, call.clone(), was_granted.clone()));
         }
         let exchange = async move {
             if breaks && rand::random() {
@@ -117,6 +123,8 @@ impl World {
                     reply.flatten().ok_or_else(|| NoReply::lost("the connection broke"))
                 }
             };
+            let is_ok = |reply: &Bytes| postcard::from_bytes(reply) == Ok(Ok::<(), ()>(()));
+            was_granted.store(reply.as_ref().is_ok_and(is_ok), Relaxed);
             self.travel((to, from, Traffic::Calls), reply.as_ref().map_or(0, Bytes::len)).await;
             reply
         };
