@@ -10,6 +10,9 @@ request queued behind that.
 again if that is another node by now. It sends no second copy to a leader that is merely slow. A partition's
 [leader](../crates/node/src/replica/lead.rs) stops waiting for stamps when it loses the lead.
 
+**What is left.** A leader that receives no large write has nothing that it fails to commit, so nothing has it replaced. Writes to it
+then stall until one comes by way of its own node. `test_a_leader_that_gets_no_large_message_is_replaced` shows that.
+
 **The test.** `test_writes_go_round_a_leader_that_answers_pings_and_gets_no_large_message`. The other two faults have no test of their own.
 
 **The cost.** Two small calls every half second for each request that is held up.

@@ -1,4 +1,4 @@
-"""Bugs that are still open, in restarts and in the record of queries. Each test fails until its bug is fixed."""
+"""Bugs that are still open, in restarts, in half-dead nodes and in the record of queries. Each test fails until its bug is fixed."""
 
 import signal
 
@@ -6,6 +6,8 @@ import psycopg
 import pytest
 
 from harness import eventually, trefoil, wait_until
+from harness.clients import TABLE
+from harness.relays import Relays
 
 ROWS = 600_000
 
@@ -55,3 +57,19 @@ def test_a_comment_does_not_hide_a_query_from_the_admins(up):
     recorded = "SELECT sql FROM system.queries WHERE sql LIKE 'SELECT /* pass%'"
     [query] = wait_until(lambda: cluster.sql(recorded), "the query is listed")
     assert "4711" in query.sql
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.StatementCompletionUnknown, reason="its heartbeats are small")
+def test_a_leader_that_gets_no_large_message_is_replaced(unstarted):
+    insert = "INSERT INTO t SELECT '2026-01-01', md5(n::text), n FROM generate_series(1, 3000) AS g(n)"
+    # On a slow host it may be replaced by chance.
+    for _ in range(3):
+        cluster = unstarted()
+        with Relays(cluster) as relays:
+            eventually(lambda: cluster.sql(TABLE.format("IF NOT EXISTS t") + " WITH (shards = 6)"))
+            eventually(lambda: cluster.sql(insert))
+            asked = cluster.catalog_leader()
+            leads = lambda: [it.node for it in cluster.replicas("t") if it.leader and it.node != asked.number]
+            relays.choked.add(wait_until(leads, "another node leads a partition")[0])
+            with asked.connect(options="-c statement_timeout=5s") as connection:
+                connection.execute(insert)
