@@ -13,4 +13,4 @@ over the latest backup's names where the contents are the same, which mends the 
 in `tests/test_backup_safety.py`.
 
 **What it cost.** A backup that is run again reads what it had sent. Damage that nobody has read is still not known, and a check
-with credentials that cannot write leaves no note.
+with credentials that cannot write leaves no note. `tests/test_known_issues_backups.py` shows that. Reading every shared file would end it, but a backup would then cost all that it holds.
