@@ -104,7 +104,9 @@ CASES = {
         WITH RECURSIVE t(x) AS (SELECT interval '1 month' UNION SELECT interval '30 days' FROM t) TABLE t;
         WITH RECURSIVE t(x) AS (SELECT 0::float8 UNION SELECT -x FROM t) TABLE t;
         WITH RECURSIVE t(x) AS (SELECT unit * 0.50::numeric FROM power UNION SELECT x + 1 FROM t WHERE x < 4)
-          SELECT a.x FROM t a JOIN t b USING (x) ORDER BY 1""",
+          SELECT a.x FROM t a JOIN t b USING (x) ORDER BY 1;
+        WITH RECURSIVE t(x) AS (SELECT 1::float8 UNION SELECT x + 1 FROM t JOIN health ON x < faults / 10)
+          SELECT x FROM t ORDER BY 1""",
     "a range of integers never reaches the nulls": """
         SELECT count(*) OVER (ORDER BY faults RANGE BETWEEN CURRENT ROW AND 9223372036854775807 FOLLOWING)
           FROM health ORDER BY turbine;
@@ -206,3 +208,20 @@ def test_a_delete_removes_the_rows_that_it_names(both, condition, request):
             connection.execute(f"DELETE FROM {table} WHERE {condition}")
         left = (reply(connection, f"SELECT * FROM {table} ORDER BY 1, 2") for connection in both)
         assert judge(*left).kind == EQUAL, way
+
+
+def test_a_join_without_an_equality_loses_no_row_when_memory_is_short(up):
+    """The wide side has fewer rows, so it is the one that is kept in memory, where it does not fit."""
+    cluster = up(threads=2, query_memory=64 * 2**20)
+    for table, first, last in [("few", 1, 100), ("many", 51, 3000)]:
+        cluster.sql(f"CREATE TABLE {table} (time timestamptz, site text, n int, PRIMARY KEY (time, site))")
+        cluster.sql(f"INSERT INTO {table} SELECT to_timestamp(n), 's', n FROM generate_series({first}, {last}) n")
+    wide = " UNION ALL ".join(f"SELECT n, lpad(n::text, {150000 + n}) AS padding FROM few" for n in range(8))
+    with cluster.connect() as connection:
+        for join, rows in [("LEFT", 800), ("RIGHT", 400 + 2900), ("FULL", 800 + 2900)]:
+            sql = f"""SELECT count(*), count(DISTINCT length(padding) + b.n)
+                FROM ({wide}) a {join} JOIN many b ON a.n >= b.n AND a.n < b.n + 1"""
+            for way in each_way(connection):
+                outcome = reply(connection, sql)
+                is_right = outcome.sqlstate == "53200" if isinstance(outcome, Failure) else outcome.rows == [(str(rows), "57")]
+                assert is_right, f"{join} {way}: {outcome}"

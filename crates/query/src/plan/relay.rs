@@ -1,4 +1,4 @@
-//! An operator that passes rows on unchanged, to make up for two failings of DataFusion's.
+//! An operator that passes rows on unchanged, to make up for three failings of DataFusion's.
 //!
 //! It drops a sort when it can prove that the rows are in order already, from what it knows of
 //! constants, equal columns and orders. Around windows, unions and joins that knowledge is wrong:
@@ -8,19 +8,24 @@
 //!
 //! And a window that needs whole partitions gathers all its input without asking for memory. So
 //! that memory is *reserved* for it, as the rows go by.
+//!
+//! And a nested loop join that runs out of memory reads its left side again, to spill it, and then
+//! loses or repeats the rows that have no match. So that side can be read only *once*.
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::utils::memory::get_record_batch_memory_size;
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{Result, internal_err, resources_err};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::joins::NestedLoopJoinExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -49,13 +54,16 @@ pub(crate) enum Duty {
     Forget,
     /// Its rule runs last.
     Reserve,
+    /// Its rule runs last too.
+    Once,
 }
 
 impl PhysicalOptimizerRule for Duty {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         match self {
             Self::Forget => forget(plan.transform_up(limit_before_projecting)?.data, true),
-            Self::Reserve => Ok(plan.transform_up(reserve)?.data),
+            Self::Reserve => self.below_each::<WindowAggExec>(plan),
+            Self::Once => self.below_each::<NestedLoopJoinExec>(plan),
         }
     }
 
@@ -63,6 +71,7 @@ impl PhysicalOptimizerRule for Duty {
         match self {
             Self::Forget => "forget_order",
             Self::Reserve => "reserve_for_windows",
+            Self::Once => "read_once",
         }
     }
 
@@ -99,16 +108,12 @@ fn limit_before_projecting(plan: Plan) -> Result<Transformed<Plan>> {
     over(projection, limit.data).map(Transformed::yes)
 }
 
-fn reserve(plan: Plan) -> Result<Transformed<Plan>> {
-    match plan.is::<WindowAggExec>() {
-        true => Duty::Reserve.below(plan).map(Transformed::yes),
-        false => Ok(Transformed::no(plan)),
-    }
-}
-
+/// The same operator over another first input.
 fn over(plan: Plan, input: Plan) -> Result<Plan> {
+    let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
+    inputs[0] = input;
     let options = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute);
-    plan.replace_children(vec![input], options)
+    plan.replace_children(inputs, options)
 }
 
 /// Whether it is a relay that does nothing once the plan is made.
@@ -140,9 +145,17 @@ impl Duty {
         let known = PlanProperties::clone(input.properties());
         let properties = Arc::new(match self {
             Self::Forget => known.with_eq_properties(EquivalenceProperties::new(input.schema())),
-            Self::Reserve => known,
+            Self::Reserve | Self::Once => known,
         });
-        Arc::new(RelayExec { duty: self, input, properties })
+        Arc::new(RelayExec { duty: self, input, properties, was_read: AtomicBool::new(false) })
+    }
+
+    fn below_each<Operator: ExecutionPlan>(self, plan: Plan) -> Result<Plan> {
+        let place = |plan: Plan| match plan.is::<Operator>() {
+            true => self.below(plan).map(Transformed::yes),
+            false => Ok(Transformed::no(plan)),
+        };
+        Ok(plan.transform_up(place)?.data)
     }
 
     fn below(self, plan: Plan) -> Result<Plan> {
@@ -159,6 +172,7 @@ struct RelayExec {
     duty: Duty,
     input: Plan,
     properties: Arc<PlanProperties>,
+    was_read: AtomicBool,
 }
 
 impl DisplayAs for RelayExec {
@@ -181,7 +195,7 @@ impl ExecutionPlan for RelayExec {
     }
 
     fn maintains_input_order(&self) -> Vec<bool> {
-        vec![self.duty == Duty::Reserve]
+        vec![self.duty != Duty::Forget]
     }
 
     fn benefits_from_input_partitioning(&self) -> Vec<bool> {
@@ -213,8 +227,11 @@ impl ExecutionPlan for RelayExec {
     }
 
     fn execute(&self, lane: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        if self.duty == Duty::Once && self.was_read.swap(true, Relaxed) {
+            return resources_err!("a join without an equality needs more memory than it may have");
+        }
         let batches = self.input.execute(lane, task.clone())?;
-        if self.duty == Duty::Forget {
+        if self.duty != Duty::Reserve {
             return Ok(batches);
         }
         let reservation = MemoryConsumer::new("a window function").register(task.memory_pool());
@@ -242,7 +259,7 @@ impl PhysicalExtensionCodec for RelayCodec {
         let Some(relay) = plan.downcast_ref::<RelayExec>() else {
             return internal_err!("{} cannot be shipped", plan.name());
         };
-        bytes.push(u8::from(relay.duty == Duty::Reserve));
+        bytes.push(relay.duty as u8);
         Ok(())
     }
 
@@ -256,6 +273,7 @@ impl PhysicalExtensionCodec for RelayCodec {
         match (bytes, inputs) {
             ([0], [input]) => Ok(Duty::Forget.above(input.clone())),
             ([1], [input]) => Ok(Duty::Reserve.above(input.clone())),
+            ([2], [input]) => Ok(Duty::Once.above(input.clone())),
             _ => internal_err!("a relay does not decode"),
         }
     }

@@ -114,5 +114,6 @@ pub(crate) fn configure(
     rules.insert(1, Arc::new(Duty::Forget));
     rules.insert(2, Arc::new(EqualRows));
     rules.push(Arc::new(Duty::Reserve));
+    rules.push(Arc::new(Duty::Once));
     builder
 }
