@@ -133,6 +133,15 @@ CASES = {
         SELECT (unit > 2)::int, count(*) FROM power GROUP BY GROUPING SETS ((unit > 2)::int, (), (kw, unit)) ORDER BY 1, 2;
         SELECT count(*) OVER (ORDER BY kw RANGE BETWEEN '150'::float8 PRECEDING AND '1'::double precision FOLLOWING)
           FROM power ORDER BY 1""",
+    "a subquery sees the outer value as it was given": """
+        SELECT (SELECT max(a.x::text || turbine) FROM health WHERE faults > a.x)
+          FROM (VALUES (1.0::numeric), ('1.00'), (NULL)) a(x) ORDER BY 1;
+        SELECT (SELECT a.x::text FROM health WHERE faults::numeric = a.x LIMIT 1)
+          FROM (VALUES (1.0::numeric), ('1.00')) a(x) ORDER BY 1;
+        SELECT (SELECT count(*) FROM power WHERE time < timestamptz '2026-08-22' + 2 * a.x)
+          FROM (VALUES (interval '1 month'), ('30 days')) a(x) ORDER BY 1;
+        SELECT l.y FROM (VALUES (1.0::numeric), ('1.00'), (2)) a(x),
+          LATERAL (SELECT a.x::text AS y FROM health UNION SELECT a.x::text || turbine FROM power) l ORDER BY 1""",
     "a column can be two keys of a join": """
         SELECT count(y.turbine) FROM health x LEFT JOIN health y
           ON x.faults IS NOT DISTINCT FROM y.faults AND x.total IS NOT DISTINCT FROM y.faults;

@@ -27,6 +27,7 @@ use super::{
     Binder, columns_of, contains, extend, filter, has_column, join, named, project, refusal,
     replace,
 };
+use crate::dialect::{BYTES, has_spellings};
 
 /// The columns of the queries around it that a plan uses.
 pub(super) fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
@@ -63,13 +64,26 @@ pub(super) fn or_else(value: Expr, otherwise: Expr) -> Expr {
 /// The values that a subquery takes from outside.
 struct Domain<'a> {
     columns: Vec<Column>,
+    /// Those of them whose equal values a subquery can tell apart, as it can '1 month' and '30 days'.
+    spelt: Vec<Column>,
     /// The rows that have them.
     rows: &'a LogicalPlan,
 }
 
 impl<'a> Domain<'a> {
     fn of(plan: &LogicalPlan, rows: &'a LogicalPlan) -> Result<Self> {
-        Ok(Self { columns: correlation(plan, rows)?, rows })
+        let columns = correlation(plan, rows)?;
+        let is_spelt = |column: &&Column| {
+            let field = rows.schema().qualified_field_from_column(column);
+            field.is_ok_and(|(_, field)| has_spellings(field.data_type()))
+        };
+        Ok(Self { spelt: columns.iter().filter(is_spelt).cloned().collect(), columns, rows })
+    }
+
+    /// The keys of an outer row: its columns, and then the bits of those that are spelt.
+    fn keys(&self) -> Vec<Expr> {
+        let bits = exprs(&self.spelt).into_iter().map(|column| BYTES.call(vec![column]));
+        exprs(&self.columns).into_iter().chain(bits).collect()
     }
 
     fn is_in(&self, expr: &Expr) -> bool {
@@ -100,15 +114,15 @@ impl<'a> Domain<'a> {
     }
 
     /// The conditions for two rows to be for the same outer values, of which null is one.
-    fn pair(&self, left: &[Column], right: &[Column]) -> Vec<Expr> {
+    fn pair(&self, left: Vec<Expr>, right: &[Column]) -> Vec<Expr> {
         let schema = self.rows.schema();
-        let pair = |((outer, a), b): ((&Column, &Column), &Column)| {
+        let pair = |((outer, a), b): ((&Column, Expr), &Column)| {
             let is_never_null =
                 schema.qualified_field_from_column(outer).is_ok_and(|it| !it.1.is_nullable());
             let op = if is_never_null { Operator::Eq } else { Operator::IsNotDistinctFrom };
-            binary_expr(a.clone().into(), op, b.clone().into())
+            binary_expr(a, op, b.clone().into())
         };
-        self.columns.iter().zip(left).zip(right).map(pair).collect()
+        self.columns.iter().chain(&self.spelt).zip(left).zip(right).map(pair).collect()
     }
 }
 
@@ -163,7 +177,7 @@ impl Binder<'_> {
             return Ok((plan, on));
         }
         let Keyed { plan, keys } = self.keyed(&plan, &domain)?;
-        on.extend(domain.pair(&domain.columns, &keys));
+        on.extend(domain.pair(domain.keys(), &keys));
         Ok((plan, on))
     }
 
@@ -191,7 +205,7 @@ impl Binder<'_> {
                         .find(|it| expr.try_as_col() == Some(&it.0))
                         .map(|it| it.1.clone())
                 })?;
-                join(outer.clone(), plan, JoinType::Left, domain.pair(&domain.columns, &keys))?
+                join(outer.clone(), plan, JoinType::Left, domain.pair(domain.keys(), &keys))?
             }
             _ => self.dependent_join(outer.clone(), total, JoinType::Inner, Vec::new())?,
         };
@@ -219,7 +233,7 @@ impl Binder<'_> {
             }
             rows = below;
         }
-        let (rows, (keys, columns)) = (self.copy(rows)?, self.new_keys(exprs(&domain.columns))?);
+        let (rows, (keys, columns)) = (self.copy(rows)?, self.new_keys(domain.keys())?);
         Ok(Keyed {
             plan: LogicalPlan::Distinct(Distinct::All(Arc::new(project(rows, columns)?))),
             keys,
@@ -253,7 +267,7 @@ impl Binder<'_> {
             LogicalPlan::Join(join) => return self.keyed_join(join, domain),
             LogicalPlan::Limit(limit) => return self.keyed_limit(limit, domain),
             LogicalPlan::Union(node) => {
-                let (keys, _) = self.new_keys(exprs(&domain.columns))?;
+                let (keys, _) = self.new_keys(domain.keys())?;
                 let mut branches = Vec::new();
                 for input in &node.inputs {
                     let branch = self.keyed(input, domain)?;
@@ -317,6 +331,9 @@ impl Binder<'_> {
 
     /// For each column of the domain, an expression of the subquery's own that a condition equates with it.
     fn equated(&self, condition: &Expr, domain: &Domain) -> Result<Option<Vec<Expr>>> {
+        if !domain.spelt.is_empty() {
+            return Ok(None);
+        }
         let mut values = Vec::new();
         for column in &domain.columns {
             let ty = self.type_of(&column.clone().into())?;
@@ -361,7 +378,8 @@ impl Binder<'_> {
         let results = results_or_defaults(aggregate, &groups.plan)?;
         let columns = results.into_iter().map(|(column, result)| named(result, &column));
         let columns = columns.chain(exprs(&keys)).collect();
-        let plan = join(values, groups.plan, JoinType::Left, domain.pair(&keys, &groups.keys))?;
+        let plan =
+            join(values, groups.plan, JoinType::Left, domain.pair(exprs(&keys), &groups.keys))?;
         Ok(Keyed { plan: project(plan, columns)?, keys })
     }
 
@@ -380,7 +398,7 @@ impl Binder<'_> {
         let (left, right) = (side(&node.left, on_left)?, side(&node.right, on_right)?);
         let keys =
             if on_left && kind != JoinType::Right { &left.keys } else { &right.keys }.clone();
-        let mut conditions = domain.pair(&left.keys, &right.keys);
+        let mut conditions = domain.pair(exprs(&left.keys), &right.keys);
         conditions.extend(domain.restate_all(node.filter.as_slice(), &keys)?);
         let plan = LogicalPlan::Join(Join::try_new(
             Arc::new(left.plan),
