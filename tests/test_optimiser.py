@@ -142,6 +142,14 @@ CASES = {
           FROM (VALUES (interval '1 month'), ('30 days')) a(x) ORDER BY 1;
         SELECT l.y FROM (VALUES (1.0::numeric), ('1.00'), (2)) a(x),
           LATERAL (SELECT a.x::text AS y FROM health UNION SELECT a.x::text || turbine FROM power) l ORDER BY 1""",
+    "a random condition stays where it is": """
+        SELECT count(*) FROM (SELECT k, count(*) c FROM many GROUP BY 1) x WHERE random() < 0.5 AND c <> 10;
+        SELECT min(c) FROM (SELECT count(*) c FROM many GROUP BY k HAVING k > 5 AND random() < 0.5) x;
+        SELECT min(c) FROM (SELECT count(*) OVER (PARTITION BY k) c FROM many) x WHERE random() < 0.5;
+        SELECT count(*) BETWEEN 1000 AND 2000 FROM (SELECT DISTINCT k FROM many) x WHERE random() < 0.5;
+        SELECT count(DISTINCT a.i), count(DISTINCT b.time) FROM many a, power b WHERE a.i < 100 AND random() < 0.8;
+        SELECT count(DISTINCT a.i), count(DISTINCT b.i) FROM many a JOIN many b ON a.n = b.n AND random() < 0.8
+          WHERE a.i < 700 AND b.i < 700""",
     "a column can be two keys of a join": """
         SELECT count(y.turbine) FROM health x LEFT JOIN health y
           ON x.faults IS NOT DISTINCT FROM y.faults AND x.total IS NOT DISTINCT FROM y.faults;

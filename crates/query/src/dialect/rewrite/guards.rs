@@ -13,13 +13,14 @@ use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use super::lists::SimplifyWithNulls;
 use super::sides::PushDownComparisons;
+use super::volatile::AroundVolatile;
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 /// Limits the rules that could change an answer to the nodes where they cannot.
 pub fn guard(rules: &mut [Rule]) {
     let guarded: [Rule; 5] = [
-        Arc::new(Guarded(PushDownComparisons, filters_no_grand_total)),
+        Arc::new(Guarded(AroundVolatile(PushDownComparisons), filters_no_grand_total)),
         Arc::new(SimplifyWithNulls),
         Arc::new(Guarded(CommonSubexprEliminate::new(), |plan| {
             has_no_window(plan) && repeats_no_placeholder(plan)

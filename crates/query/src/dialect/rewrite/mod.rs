@@ -20,6 +20,7 @@ mod null_safe_joins;
 mod quantified;
 mod sides;
 mod sorts;
+mod volatile;
 mod window_keys;
 mod windows;
 

@@ -1,0 +1,14 @@
+# A condition with random() was moved below groups, windows and joins
+
+**How it showed.** `SELECT ... FROM (SELECT k, count(*) ... GROUP BY 1) x WHERE random() < 0.5` gave nearly all groups,
+each with about half its count.
+
+**Cause.** DataFusion moves a condition down wherever its columns allow, and this one has none.
+
+**Fix.** `dialect/rewrite/volatile.rs` leaves such a condition where it is, and lets the others go down past it. A join
+that has one in its own condition is left alone.
+
+**Test.** `a_random_condition_stays_where_it_is` in `tests/test_optimiser.py`. Its chance of failing on right code is
+below 1e-16.
+
+**Cost.** Conditions are not moved through a join that has `random()` in its `ON`.
