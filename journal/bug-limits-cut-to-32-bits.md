@@ -10,3 +10,6 @@ Replicas' fragments already had such a check.
 **Test.** `a_limit_has_64_bits` in `tests/test_optimiser.py`.
 
 **Cost.** Such a query runs on one node.
+
+The same test showed two sums that wrapped around in 64 bits: that of an offset and a count in `FETCH ... WITH TIES`,
+which now subtracts instead, and that in the rule which moves limits down, which now leaves such a limit alone.

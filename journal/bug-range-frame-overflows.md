@@ -10,3 +10,6 @@ did small offsets from keys near the ends of `bigint`.
 **Test.** `a_range_of_integers_never_reaches_the_nulls` in `tests/test_optimiser.py`.
 
 **Cost.** Such windows sort by a wider key, with the general sort.
+
+The same happened to infinite times. A frame with an interval over one is now refused with `0A000`, unless its key is
+made of a table's own time, which is never infinite. `test_a_range_over_infinite_times_is_refused` shows that.

@@ -50,7 +50,10 @@ CASES = {
         SELECT count(*) FROM (SELECT 1 FROM power LIMIT 4294967296) x;
         SELECT count(*) FROM (SELECT 1 FROM power LIMIT 4294967295 OFFSET 2) x;
         SELECT count(*) FROM (SELECT unit FROM power ORDER BY kw OFFSET 4294967297) x, health;
-        SELECT count(*) FROM (SELECT unit FROM power ORDER BY kw LIMIT 9223372036854775807 OFFSET 3) x""",
+        SELECT count(*) FROM (SELECT unit FROM power ORDER BY kw LIMIT 9223372036854775807 OFFSET 3) x;
+        SELECT count(*) FROM (SELECT 1 FROM power, health LIMIT 9223372036854775807 OFFSET 5) x;
+        SELECT count(*) FROM (SELECT unit FROM power ORDER BY 1 OFFSET 1
+          FETCH FIRST 9223372036854775807 ROWS WITH TIES) x""",
     "conditions on one column all hold": """
         SELECT count(*) FROM (SELECT faults, NULL::int AS cap FROM health) x WHERE faults > cap AND faults > 10;
         SELECT count(*) FROM (SELECT *, NULL::int AS cap FROM health WHERE faults > 10) x WHERE cap < faults;
@@ -250,3 +253,10 @@ def test_a_query_of_too_many_scans_is_refused_with_advice(both):
     both[0].execute("SET trefoil.distribute = off")
     outcome = reply(both[0], sql)
     assert (outcome.sqlstate, outcome.message) == ("0A000", "a query of over 1000 scans is not supported")
+
+
+def test_a_range_over_infinite_times_is_refused(both):
+    sql = """SELECT count(*) OVER (ORDER BY t RANGE BETWEEN CURRENT ROW AND interval '1 hour' FOLLOWING)
+        FROM (VALUES (timestamptz '2026-01-01Z'), ('2026-01-01 01:00Z'), ('{}'), (NULL)) v(t) ORDER BY t"""
+    assert not differences(both, sql.format("9999-01-01Z"))
+    assert reply(both[0], sql.format("-infinity")).sqlstate == "0A000"

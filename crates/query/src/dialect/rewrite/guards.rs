@@ -8,6 +8,7 @@ use datafusion::common::{DFSchema, FunctionalDependencies, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
+use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -19,9 +20,10 @@ type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 /// Limits the rules that could change an answer to the nodes where they cannot.
 pub fn guard(rules: &mut [Rule]) {
-    let guarded: [Rule; 5] = [
+    let guarded: [Rule; 6] = [
         Arc::new(Guarded(AroundVolatile(PushDownComparisons), filters_no_grand_total)),
         Arc::new(SimplifyWithNulls),
+        Arc::new(Guarded(PushDownLimit::new(), counts_within_a_bigint)),
         Arc::new(Guarded(CommonSubexprEliminate::new(), |plan| {
             has_no_window(plan) && repeats_no_placeholder(plan)
         })),
@@ -52,6 +54,14 @@ fn shows_no_spelling(plan: &LogicalPlan) -> bool {
     let ty = |field: &arrow::datatypes::FieldRef| super::has_spellings(field.data_type());
     let LogicalPlan::Aggregate(aggregate) = plan else { return true };
     !aggregate.schema.fields().iter().rev().take(aggregate.aggr_expr.len()).any(ty)
+}
+
+/// The rule adds an offset to its limit, and to the offset below it, and lets the sum wrap around.
+fn counts_within_a_bigint(plan: &LogicalPlan) -> bool {
+    let limits = std::iter::successors(Some(plan), |node| node.inputs().pop());
+    let limits = limits.take_while(|node| matches!(node, LogicalPlan::Limit(_)));
+    let counts = limits.flat_map(|limit| [limit.skip(), limit.fetch()]).flatten().flatten();
+    i64::try_from(counts.fold(0, usize::saturating_add)).is_ok()
 }
 
 /// The rule drops sort keys that it believes earlier keys to determine. It goes on believing that

@@ -26,6 +26,8 @@ use datafusion::logical_expr::{
 
 use super::aggregates::ORDERED;
 use super::{by_position, floats, keys, unaliased, window_keys};
+use crate::dialect::scalar::rows::FINITE;
+use crate::plan::origin::{self, Origin};
 
 /// Window functions that give tied rows the same result.
 pub const RANKS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
@@ -100,6 +102,7 @@ fn refers_to(reference: &Column, column: &Column) -> bool {
 pub fn window(Window { input, window_expr, schema: output }: Window) -> Result<LogicalPlan> {
     let mut columns: Vec<Expr> = keys::columns(input.schema()).collect();
     let given = columns.len();
+    let window_expr = window_expr.into_iter().map(|call| over_finite_times(call, &input)).collect();
     let (input, window_expr) = window_keys::simplify(input, window_expr)?;
     let schema = input.schema();
     let mut layers = Layers::default();
@@ -123,6 +126,22 @@ pub fn window(Window { input, window_expr, schema: output }: Window) -> Result<L
         plan = Arc::new(LogicalPlan::Window(Window::try_new(calls, plan)?));
     }
     Ok(LogicalPlan::Projection(Projection::try_new(columns, plan)?))
+}
+
+/// DataFusion lets a frame run to the end of its partition if it cannot add the offset to a time, as
+/// to an infinite one. So such a row is made an error. A table's own time is never infinite.
+fn over_finite_times(expr: Expr, input: &LogicalPlan) -> Expr {
+    use WindowFrameBound::{Following, Preceding};
+    let mut expr = unaliased(expr);
+    let is_interval = |bound: &WindowFrameBound| matches!(bound, Preceding(by) | Following(by) if matches!(by, ScalarValue::IntervalMonthDayNano(Some(_))));
+    if let Expr::WindowFunction(call) = &mut expr
+        && let (frame, [key]) = (&call.params.window_frame, &mut call.params.order_by[..])
+        && (is_interval(&frame.start_bound) || is_interval(&frame.end_bound))
+        && origin::of(&key.expr, input) != Some(Origin::Time)
+    {
+        key.expr = FINITE.call(vec![std::mem::take(&mut key.expr)]);
+    }
+    expr
 }
 
 /// A test for the rows whose key is null, and another call that is right for those.

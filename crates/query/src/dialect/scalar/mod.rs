@@ -25,6 +25,7 @@ pub fn all(zone: &str) -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&lookup::ELEMENT),
         Arc::clone(&lookup::POSITION),
         Arc::clone(&nested::BYTES),
+        Arc::clone(&rows::FINITE),
         Arc::clone(&rows::POSITIONS),
         Arc::clone(&rows::RAISE),
         Arc::clone(&rows::SAMPLE),

@@ -36,11 +36,14 @@ pub static SAMPLE: Shared = LazyLock::new(|| function(Kind::Sample));
 pub static SERIES: Shared = LazyLock::new(|| function(Kind::Series));
 /// `trefoil_positions(array...)`: the numbers from 1 to the length of the longest array.
 pub static POSITIONS: Shared = LazyLock::new(|| function(Kind::Positions));
+/// `trefoil_finite(time)`: the time, or an error if it is infinite, or nearly so.
+pub static FINITE: Shared = LazyLock::new(|| function(Kind::Finite));
 /// `trefoil_shiftable(time, interval)`: the time, or an error if adding the interval to it is not certain.
 pub static SHIFTABLE: Shared = LazyLock::new(|| function(Kind::Shiftable));
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 enum Kind {
+    Finite,
     Shiftable,
     Single,
     Raise,
@@ -60,6 +63,7 @@ impl ScalarUDFImpl for Function {
     fn name(&self) -> &str {
         match self.0 {
             Kind::Single => "trefoil_single",
+            Kind::Finite => "trefoil_finite",
             Kind::Raise => "trefoil_raise",
             Kind::Shiftable => "trefoil_shiftable",
             Kind::Sample => "trefoil_sample",
@@ -74,7 +78,7 @@ impl ScalarUDFImpl for Function {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match self.0 {
-            Kind::Single | Kind::Raise | Kind::Shiftable => types[0].clone(),
+            Kind::Single | Kind::Finite | Kind::Raise | Kind::Shiftable => types[0].clone(),
             Kind::Sample => DataType::Boolean,
             Kind::Series => DataType::new_list(types[0].clone(), true),
             Kind::Positions => DataType::new_list(DataType::Int64, true),
@@ -87,6 +91,7 @@ impl ScalarUDFImpl for Function {
         Ok(ColumnarValue::Array(match self.0 {
             Kind::Single => single(&arrays[0], arrays[1].as_primitive())?,
             Kind::Shiftable => shiftable(&arrays[0], &arrays[1])?,
+            Kind::Finite => finite(&arrays[0])?,
             Kind::Raise => raise(&arrays[0], &arrays[1])?,
             Kind::Sample => sample(arrays[0].as_primitive(), &arrays[1..])?,
             Kind::Series => series(&arrays[0], &arrays[1], &arrays[2])?,
@@ -105,6 +110,19 @@ fn single(values: &ArrayRef, rows: &Int64Array) -> Result<ArrayRef> {
         return fail(ErrorKind::Cardinality, message);
     }
     Ok(Arc::clone(values))
+}
+
+fn finite(times: &ArrayRef) -> Result<ArrayRef> {
+    /// Some 220,000 years. Arrow's calendar ends at 262,000.
+    const MAX_MICROS: u64 = 7_000_000_000_000_000_000;
+    let mut micros =
+        times.as_primitive_opt::<TimestampMicrosecondType>().into_iter().flatten().flatten();
+    if micros.all(|time| time.unsigned_abs() <= MAX_MICROS) {
+        return Ok(Arc::clone(times));
+    }
+    let message = "RANGE with an offset over infinite or very distant times is not supported";
+    let hint = "Leave those rows out, as with WHERE isfinite(...).";
+    Err(into_datafusion(ErrorKind::Unsupported.error(message).with_hint(hint)))
 }
 
 fn raise(nulls: &ArrayRef, errors: &ArrayRef) -> Result<ArrayRef> {

@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 use trefoil_scalar::Type;
 
+use super::decorrelate::or_else;
 use super::scope::{Named, Scope};
 use super::{
     Binder, Relation, columns_of, contains, error, filter, foreign, named, one_row, project,
@@ -184,8 +185,10 @@ impl Binder<'_> {
         rank.params.window_frame = WindowFrame::new(Some(true));
         let (column, rank) = self.define("rank", rank.into())?;
         let ranked = LogicalPlan::Window(Window::try_new(vec![rank], Arc::new(relation.plan))?);
-        let last = offset.iter().cloned().fold(count.clone(), |count, offset| count + offset);
-        let is_within = cast(column.into(), DataType::Int64).lt_eq(last);
+        // The sum of the offset and the count could overflow.
+        let rank = cast(column.into(), DataType::Int64);
+        let skipped = offset.iter().map(|offset| or_else(offset.clone(), lit(0i64)));
+        let is_within = skipped.fold(rank, |rank, skipped| rank - skipped).lt_eq(count.clone());
         relation.plan = filter(ranked, [is_within, count.gt(lit(0i64))])?;
         Ok(if offset.is_some() { limit(relation, offset, None) } else { relation })
     }
