@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from differential import beside, panels, trial
+from differential import beside, panels, rules, trial
 from differential.table import LAYOUTS
 from harness import eventually, wait_until
 
@@ -64,6 +64,17 @@ def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, 
     counts = outcome.counts
     assert counts["queries beside PostgreSQL: equal"] > 0.95 * beside.StructureTrial.QUERIES
     assert counts["queries that return rows"] > 0.75 * beside.StructureTrial.QUERIES
+
+
+def test_shapes_that_mislead_an_optimiser_give_postgresqls_answer_and_delete_its_rows(unstarted):
+    cluster = trial.start(unstarted())
+    outcome = rules.RuleTrial([node.url for node in cluster.nodes], seed=1).run()
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+
+    counts = outcome.counts
+    assert counts["queries beside PostgreSQL: equal"] > 0.8 * rules.RuleTrial.QUERIES
+    assert counts["DELETEs beside PostgreSQL: equal"] > 0.03 * rules.RuleTrial.QUERIES
 
 
 def test_a_snapshot_has_one_answer_while_one_replica_is_seconds_behind_and_another_merges(unstarted):

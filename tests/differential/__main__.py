@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 
-from . import beside, expressions, panels, trial
+from . import beside, expressions, panels, rules, trial
 
 #: A dropped table's partitions stay until the horizon passes, so a cluster is not used for ever.
 TRIALS_IN_A_CLUSTER = 4
@@ -26,6 +26,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 2), help="clusters at once")
     parser.add_argument("--only-panels", action="store_true", help="only dashboards over dense series")
     parser.add_argument("--only-structures", action="store_true", help="only those beside PostgreSQL")
+    parser.add_argument("--only-rules", action="store_true", help="only shapes that mislead an optimiser")
     parser.add_argument("--only-expressions", action="store_true", help="only scalar expressions")
     options = parser.parse_args()
 
@@ -34,10 +35,12 @@ def main():
         panels.GeneralPanelTrial: panels.QUERIES_IN_A_TRIAL,
         trial.Trial: trial.QUERIES_IN_A_TRIAL,
         beside.StructureTrial: beside.StructureTrial.QUERIES,
+        rules.RuleTrial: rules.RuleTrial.QUERIES,
         expressions.ExpressionTrial: expressions.ExpressionTrial.QUERIES,
     }
     only = [panels.PanelTrial, panels.GeneralPanelTrial] * options.only_panels
     only += [beside.StructureTrial] * options.only_structures
+    only += [rules.RuleTrial] * options.only_rules
     only += [expressions.ExpressionTrial] * options.only_expressions
     kinds = only or list(sizes)
     each = sum(sizes[kind] for kind in kinds)

@@ -38,8 +38,12 @@ class StructureTrial:
                 connection.execute("SET statement_timeout = '90s'")
             for number in range(self.QUERIES):
                 self.try_query(number)
-            self.clients[0].execute(f"DROP TABLE {commas(self.tables)}")
+            self.clients[0].execute(f"DROP TABLE {commas(self.names())}")
         return self.outcome
+
+    def names(self):
+        """Those of all the tables that it makes."""
+        return list(self.tables)
 
     def load(self, random):
         keys = [
