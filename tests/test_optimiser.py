@@ -260,3 +260,17 @@ def test_a_range_over_infinite_times_is_refused(both):
         FROM (VALUES (timestamptz '2026-01-01Z'), ('2026-01-01 01:00Z'), ('{}'), (NULL)) v(t) ORDER BY t"""
     assert not differences(both, sql.format("9999-01-01Z"))
     assert reply(both[0], sql.format("-infinity")).sqlstate == "0A000"
+
+
+def test_a_grouping_whose_lanes_crowd_one_another_out_spills_in_one(up):
+    cluster = up(threads=8, query_memory=128 * 2**20)
+    cluster.sql("CREATE TABLE t (time timestamptz, site text, n int, note text, PRIMARY KEY (time, site)) WITH (shards = 3)")
+    for first in range(0, 1_000_000, 100_000):
+        rows = f"generate_series({first}, {first + 99_999}) n"
+        cluster.sql(f"INSERT INTO t SELECT to_timestamp(n / 100), 's' || n % 100, n, md5(n::text) FROM {rows}")
+    latest = "SELECT count(note), max(site) FROM (SELECT DISTINCT ON (n) n, note, site FROM t ORDER BY n, time DESC) x"
+    with cluster.connect() as connection:
+        for staged in ("on", "off"):
+            connection.execute(f"SET trefoil.distribute = {staged}")
+            assert connection.execute(latest).fetchall() == [(1_000_000, "s99")]
+            assert connection.execute("SELECT * FROM t ORDER BY note OFFSET 999999").fetchone()[2] == 40691

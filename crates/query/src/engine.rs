@@ -374,6 +374,7 @@ impl Engine {
             wanted: Wanted::Rows,
             native: true,
             rewrites,
+            one_lane: false,
         };
         let mut run = Run { arguments, execution: &mut execution, caches: Some(&self.plans.runs) };
         let answer = run.answer(&template).await;

@@ -2,10 +2,11 @@
 //!
 //! Leaves deal with most failures by themselves. Two are beyond them: a replica that is lost in the
 //! middle of a long reply, and a lost stage. Until the client has been sent a row, the whole query
-//! can be routed and run again, at the same snapshot, and nobody can tell.
+//! can be routed and run again, at the same snapshot, and nobody can tell. So can one whose
+//! many lanes had too little memory each to spill, which then has only one.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
@@ -37,9 +38,11 @@ use crate::plan::states::ZoneStates;
 use crate::plan::table::UserTable;
 use crate::plan::{native, subqueries, table, tag_lookup};
 use crate::stages::Staging;
-use crate::{Answer, Distribute, Snapshot, bounded};
+use crate::{Answer, Distribute, Snapshot, bounded, memory};
 
 const MAX_ATTEMPTS: usize = 3;
+/// How long an attempt waits for the one before it to stop.
+const STOPPING: Duration = Duration::from_secs(5);
 
 type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -54,12 +57,15 @@ pub(crate) struct Execution {
     /// Whether the store is offered the aggregates that it can work out. It may decline.
     pub native: bool,
     pub rewrites: Rewrites,
+    /// Whether its lanes have left one another too little memory to spill, so that it has only one.
+    pub one_lane: bool,
 }
 
 /// One routing of a query, and the physical plan for it.
 struct Attempt {
     routes: Vec<Arc<Route>>,
     class: Class,
+    size: Size,
     staging: Option<Staging>,
     plan: Arc<dyn ExecutionPlan>,
     task: Arc<TaskContext>,
@@ -269,6 +275,7 @@ impl Execution {
         let stamp = self.snapshot.as_ref().map(|snapshot| snapshot.stamp);
         let kind = Some(kind).filter(|_| self.wanted != Wanted::Plan);
         let class = self.host.proceed(stamp, &routes, kind).await?;
+        let size = if self.one_lane { Size::Narrow } else { size };
         let nodes = if size == Size::Staged { self.host.stage_nodes().await? } else { Vec::new() };
         let staging = match nodes.len() {
             ..2 => None,
@@ -282,7 +289,7 @@ impl Execution {
         let plan = joins::with_distinct_keys(plan).map_err(from_datafusion)?;
         let plan = state.query_planner().create_physical_plan(&plan, state).await;
         let plan = if staging.is_some() { plan } else { plan.and_then(with_stand_ins) };
-        Ok(Attempt { routes, class, staging, plan: plan.map_err(from_datafusion)?, task })
+        Ok(Attempt { routes, class, size, staging, plan: plan.map_err(from_datafusion)?, task })
     }
 
     fn allows_many_rows(&self, plan: &LogicalPlan) -> bool {
@@ -415,7 +422,9 @@ impl Cursor {
         let (Attempt { routes, staging, .. }, host) = (&self.attempt, &self.execution.host);
         let nodes = staging.as_ref().map(|staging| staging.nodes.clone());
         host.refresh(routes).await?;
+        let is_crowded = self.attempt.size != Size::Narrow && memory::is_for_spilling(&error);
         let curable = match nodes {
+            _ if is_crowded => true,
             // Some plans cannot be shipped, which shows as any of several errors.
             Some(_) => !matches!(error.kind, ErrorKind::OutOfMemory | ErrorKind::DivisionByZero),
             None => routes.iter().any(|route| route.tally.get().interrupted),
@@ -431,7 +440,16 @@ impl Cursor {
         if self.attempts == MAX_ATTEMPTS || nodes == Some(host.stage_nodes().await?) {
             self.execution.distribute = Distribute::Off;
         }
+        self.execution.one_lane |= is_crowded;
         self.attempt = self.execution.attempt(&self.plan).await?;
+        // The lanes of the last attempt give their memory back only as they stop.
+        let began = Instant::now();
+        while is_crowded
+            && self.attempt.task.memory_pool().reserved() > 0
+            && began.elapsed() < STOPPING
+        {
+            tokio::time::sleep(STOPPING / 500).await;
+        }
         Ok(())
     }
 }

@@ -99,6 +99,13 @@ pub(crate) fn fan_in(capacity: usize, lanes: usize) -> usize {
     (capacity / 4 / lanes.max(1) / BYTES_PER_SPILLED_RUN).max(4)
 }
 
+const TO_SPILL: &str = " even by spilling";
+
+/// Whether a sort or a grouping had too little memory even to spill. Only an error's text leaves a stage.
+pub(crate) fn is_for_spilling(error: &trefoil_model::Error) -> bool {
+    error.kind == trefoil_model::ErrorKind::OutOfMemory && error.message.contains(TO_SPILL)
+}
+
 /// How full the pool may get for the sake of an operator that would then hold `bytes`.
 fn ceiling(capacity: usize, bytes: usize, can_spill: bool) -> usize {
     match (bytes <= capacity / 64, can_spill) {
@@ -138,7 +145,8 @@ impl MemoryPool for QueryMemory {
             return Ok(());
         }
         let (name, bytes) = (operator.name(), human_readable_size(bytes));
-        Err(resources_datafusion_err!("{name} cannot have {bytes}: {self}"))
+        let purpose = if operator.can_spill() { TO_SPILL } else { "" };
+        Err(resources_datafusion_err!("{name} cannot have {bytes}{purpose}: {self}"))
     }
 
     fn reserved(&self) -> usize {

@@ -138,6 +138,7 @@ impl Planning<'_> {
             wanted: admitted.wanted,
             native,
             rewrites: rehearse.unwrap_or(Rewrites::allowed_by(&self.settings)),
+            one_lane: false,
         };
         let mut unfit_at = None;
         if let Some(shape) =
@@ -175,6 +176,7 @@ impl Planning<'_> {
             wanted: statement::Wanted::Rows,
             native: true,
             rewrites: Rewrites::allowed_by(&self.settings),
+            one_lane: false,
         };
         let (plan, _) = execution.without_scalar_subqueries(plan).await?;
         let plan = self.planner(snapshot.as_ref()).optimize(plan).map_err(from_datafusion)?;
