@@ -329,3 +329,21 @@ def test_the_answer_is_postgres_own(both, query):
 def test_what_postgres_answers_and_we_cannot_is_refused_as_unsupported(both, value):
     ours, theirs = (outcome(connection, f"SELECT {value}") for connection in both)
     assert ours == "0A000" and isinstance(theirs, list)
+
+
+@pytest.mark.parametrize(
+    "zone, name", [("Asia/Shanghai", "CST"), ("Asia/Kolkata", "IST"), ("Europe/Dublin", "IST"), (ZONE, "NZST"), (ZONE, "CST"), ("UTC", "IST")]
+)
+def test_an_abbreviation_is_first_one_of_the_connections_zone(both, zone, name):
+    (ours, theirs), table = both, next(_names)
+    for connection in both:
+        run(connection, f"SET TimeZone = '{zone}'")
+    run(ours, f"CREATE TABLE {table} (time timestamptz, year int, PRIMARY KEY (time, year))")
+    for year in (1916, 1930, 2020):
+        literal = f"'{year}-07-01 00:00 {name}'"
+        query = f"""SELECT timestamptz {literal}, timestamp '{year}-07-01' AT TIME ZONE '{name}', to_timestamp('{year} {name}', 'YYYY TZ'),
+            make_timestamptz({year}, 7, 1, 0, 0, 0, '{name}'), date_trunc('day', timestamptz '{year}-07-01 12:00Z', '{name}')"""
+        [expected] = run(theirs, query)
+        assert run(ours, query) == [expected]
+    run(ours, f"INSERT INTO {table} VALUES ({literal}, {year})")
+    assert run(ours, f"SELECT time FROM {table}") == [expected[:1]]

@@ -92,14 +92,15 @@ impl Rising<'_> {
     /// How far from `turn` a comparison might change its mind again. Mostly no clock is changed
     /// anywhere near, and then it cannot.
     fn slack(&self, turn: i64) -> i64 {
+        let own = Zone::of_connection(self.zone).unwrap_or(Zone::UTC);
         let is_steady = |zone: &String| {
-            let Ok(zone @ Zone::Place(place)) =
-                Zone::of_connection(zone).or_else(|_| Zone::named(zone))
-            else {
+            let Ok(zone) = Zone::of_connection(zone).or_else(|_| Zone::named(zone)) else {
                 return true;
             };
+            let zone = zone.for_connection(own);
             let offset = |days: i64| zone.offset_at(turn + days * CLOCK_CHANGE);
-            let is_fixed = place.name() == "UTC";
+            let is_fixed = matches!(zone, Zone::Fixed(_))
+                || matches!(zone, Zone::Place(it) if it.name() == "UTC");
             is_fixed || (!self.shifts && (-2..=2).all(|days| offset(days) == offset(0)))
         };
         if self.zones.iter().all(is_steady) { 0 } else { CLOCK_CHANGE }

@@ -36,13 +36,17 @@ pub(super) fn add_to(table: &mut Table) {
 
     for more in ["", ", text"] {
         table.strict(&format!("date_add(timestamptz, interval{more}) timestamptz"), |a, cx| {
-            Ok(shift(a[0].int(), a[1].interval(), a.get(2).map_or(Ok(cx.zone), zone_named)?)?
-                .into())
+            Ok(shift(
+                a[0].int(),
+                a[1].interval(),
+                a.get(2).map_or(Ok(cx.zone), |name| zone_named(name, cx))?,
+            )?
+            .into())
         });
         table.strict(
             &format!("date_subtract(timestamptz, interval{more}) timestamptz"),
             |a, cx| {
-                let zone = a.get(2).map_or(Ok(cx.zone), zone_named)?;
+                let zone = a.get(2).map_or(Ok(cx.zone), |name| zone_named(name, cx))?;
                 Ok(shift(a[0].int(), a[1].interval().negated()?, zone)?.into())
             },
         );
@@ -56,11 +60,11 @@ pub(super) fn add_to(table: &mut Table) {
     });
     table.strict(
         "timezone(text, timestamptz) timestamp; timezone(interval, timestamptz) timestamp",
-        |a, _| Ok(zone_for(&a[0], a[1].int())?.to_local(a[1].int()).into()),
+        |a, cx| Ok(zone_for(&a[0], a[1].int(), cx)?.to_local(a[1].int()).into()),
     );
     table.strict(
         "timezone(text, timestamp) timestamptz; timezone(interval, timestamp) timestamptz",
-        |a, _| Ok(zone_for(&a[0], a[1].int())?.to_instant(a[1].int())?.into()),
+        |a, cx| Ok(zone_for(&a[0], a[1].int(), cx)?.to_instant(a[1].int())?.into()),
     );
 
     table.strict("to_char(timestamp, text) text; to_char(timestamptz, text) text", |a, cx| {
@@ -83,7 +87,7 @@ fn zone_of(cx: &Context, at: usize) -> Zone {
     if cx.types[at] == Type::Timestamptz { cx.zone } else { Zone::UTC }
 }
 
-fn zone_named(name: &Value) -> Result<Zone> {
+fn zone_named(name: &Value, cx: &Context) -> Result<Zone> {
     match *name {
         Value::Interval(Interval { months: 0, days: 0, micros }) if micros.abs() < 7 * DAY => {
             Ok(Zone::Fixed((micros / SECOND) as i32))
@@ -92,13 +96,13 @@ fn zone_named(name: &Value) -> Result<Zone> {
             Err(ErrorKind::InvalidParameter
                 .error("interval time zone must not include months or days"))
         }
-        _ => Zone::named(name.text()),
+        _ => Ok(Zone::named(name.text())?.for_connection(cx.zone)),
     }
 }
 
 /// An infinite time is the same in every zone, so PostgreSQL does not look at the zone's name.
-fn zone_for(name: &Value, time: i64) -> Result<Zone> {
-    if is_finite(time) { zone_named(name) } else { Ok(Zone::UTC) }
+fn zone_for(name: &Value, time: i64, cx: &Context) -> Result<Zone> {
+    if is_finite(time) { zone_named(name, cx) } else { Ok(Zone::UTC) }
 }
 
 fn operators(table: &mut Table) {
@@ -184,7 +188,7 @@ fn fields(table: &mut Table) {
         },
     );
     table.strict("date_trunc(text, timestamptz, text) timestamptz", |a, cx| {
-        let zone = Zone::named(a[2].text())?;
+        let zone = zone_named(&a[2], cx)?;
         Ok(unit_for(a[0].text(), cx.result, |unit| truncate(unit, a[1].int(), zone))??.into())
     });
     table.strict("date_trunc(text, interval) interval", |a, cx| {

@@ -84,10 +84,12 @@ impl Moment {
             (Self::Infinite(infinity), _) => Ok(infinity),
             (Self::At(date, ..), Type::Date) => checked_date(date),
             (Self::At(date, clock, _), Type::Timestamp) => at_time(date, clock),
-            (Self::At(date, clock, own), _) => match own.unwrap_or(zone) {
-                Zone::Fixed(seconds) => at_time(date, clock - i64::from(seconds) * SECOND),
-                place => place.to_instant(at_time(date, clock)?),
-            },
+            (Self::At(date, clock, own), _) => {
+                match own.map_or(zone, |own| own.for_connection(zone)) {
+                    Zone::Fixed(seconds) => at_time(date, clock - i64::from(seconds) * SECOND),
+                    place => place.to_instant(at_time(date, clock)?),
+                }
+            }
             _ => Err(only_in_literals()),
         }
     }
@@ -214,8 +216,10 @@ impl Fields {
             "tomorrow" => set(&mut self.special, from_today(1)),
             "yesterday" => set(&mut self.special, from_today(-1)),
             "dst" => {
-                let Some(Zone::Fixed(seconds)) = &mut self.zone else { return Err(Flaw::Syntax) };
-                *seconds += 3600;
+                let Some(Zone::Fixed(seconds) | Zone::Abbreviation(_, seconds)) = self.zone else {
+                    return Err(Flaw::Syntax);
+                };
+                self.zone = Some(Zone::Fixed(seconds + 3600));
                 Ok(())
             }
             _ if is_weekday(word) => Ok(()),

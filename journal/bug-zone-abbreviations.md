@@ -1,0 +1,13 @@
+# An abbreviation meant another zone than the connection's
+
+**How it showed.** In `Asia/Shanghai`, `'2020-01-01 00:00 CST'` was Chicago's midnight, 14 hours late. In `Asia/Kolkata`, `IST` was Israel's time. Saved times and the bounds of a `DELETE` were off by as much.
+
+**Cause.** Abbreviations were looked up in one fixed list. PostgreSQL 18 first looks among those that the connection's zone has used.
+
+**Fix.** A name is read as an abbreviation, and gets its offset only where the connection's zone is known. If that zone has used it for several offsets, the time decides.
+
+**Tests.** `test_an_abbreviation_is_first_one_of_the_connections_zone` in `tests/test_values.py`.
+
+**Cost.** Nothing.
+
+**Not done.** An abbreviation that only the connection's zone knows, such as `WIB`, is still an error.
