@@ -1,6 +1,6 @@
 # Decimals stopped rounding as a `numeric`
 
-**How it showed.** After `UNION`, `unnest`, `generate_series`, a recursive CTE or `percentile_disc`, `2.5::int` was 2.
+**How it showed.** After `UNION`, `unnest`, `generate_series`, a recursive CTE, `percentile_disc`, `mode` or `ARRAY(...)`, and within a subquery that took it from the outer query, `2.5::int` was 2.
 
 **Cause.** A decimal is held as a double, and the binder remembers which columns are decimals. These made new columns, and did not say so. Arrays of decimals were not remembered at all.
 

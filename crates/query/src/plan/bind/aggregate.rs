@@ -181,7 +181,9 @@ impl Binder<'_> {
             [key] if takes_group && order.is_empty() => {
                 let mut key = self.sort_key(key, Self::expression)?;
                 if name == "mode" && self.type_of(&key.expr)?.is_floating() {
+                    let is_decimal = self.is_decimal(&key.expr);
                     key.expr = CANONICAL.call(vec![key.expr]);
+                    self.decimals.get_mut().extend(is_decimal.then(|| key.expr.clone()));
                 }
                 arguments.insert(0, key.expr.clone());
                 if name == "mode" && has_spellings(&self.type_of(&key.expr)?) {

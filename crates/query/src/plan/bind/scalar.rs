@@ -49,14 +49,19 @@ impl Binder<'_> {
             expr,
             Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)
         );
-        if ty.element().unwrap_or(ty) == Type::Float8
-            && is_named
-            && self.decimals.borrow().contains(&expr)
-        {
+        if ty.element().unwrap_or(ty) == Type::Float8 && is_named && self.is_decimal(&expr) {
             return Ok(cast(expr, self.typer.arrow(ty)));
         }
         self.note_type(&expr, ty);
         Ok(expr)
+    }
+
+    /// Whether an expression is a [`Type::Decimal`], or an array of them.
+    pub(super) fn is_decimal(&self, expr: &Expr) -> bool {
+        match expr {
+            Expr::OuterReferenceColumn(_, column) => self.is_decimal(&column.clone().into()),
+            _ => self.decimals.borrow().contains(expr),
+        }
     }
 
     /// Notes an expression's type, if that is one which its Arrow type does not tell.
@@ -66,7 +71,7 @@ impl Binder<'_> {
     }
 
     fn typed(&self, expr: Expr) -> Result<Typed> {
-        let (arrow, is_decimal) = (self.type_of(&expr)?, self.decimals.borrow().contains(&expr));
+        let (arrow, is_decimal) = (self.type_of(&expr)?, self.is_decimal(&expr));
         let mut typed = Typed::of(expr, arrow)?;
         if is_decimal {
             typed.ty = typed.ty.element().map_or(Type::Decimal, |_| Type::Decimal.array());
@@ -87,7 +92,7 @@ impl Binder<'_> {
             }
             _ => ("", &[][..]),
         };
-        let is_decimal = |expr| self.decimals.borrow().contains(expr);
+        let is_decimal = |expr| self.is_decimal(expr);
         let takes_doubles =
             ["percentile_cont", "regr_", "covar", "corr"].iter().any(|it| name.contains(it));
         let is_exact = match arguments.first() {

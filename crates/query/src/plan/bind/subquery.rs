@@ -205,8 +205,11 @@ impl Binder<'_> {
         let (Relation { plan, order, .. }, value) = self.one_column(query)?;
         let empty =
             lit(ScalarValue::List(ScalarValue::new_list_nullable(&[], &self.type_of(&value)?)));
+        let is_decimal = self.is_decimal(&value);
         let call = self.plain_aggregate("array_agg", value, order)?;
-        self.total(plan, [call], |[list]| or_else(list, empty))
+        let array = self.total(plan, [call], |[list]| or_else(list, empty))?;
+        self.decimals.get_mut().extend(is_decimal.then(|| array.clone()));
+        Ok(array)
     }
 
     fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
