@@ -1,6 +1,6 @@
 # Some literals were misread
 
-**How it showed.** `SELECT 0b11` gave 0. A string that was continued on the next line lost its second part, and `E'\v'` was `v`.
+**How it showed.** `SELECT 0b11` gave 0, and `1e1_0` gave 10. A string that was continued on the next line lost its second part, and `E'\v'` was `v`.
 
 **Cause.** The parser of queries took the rest of the literal for an alias, and has other escapes than the lexer that reads an `INSERT`.
 

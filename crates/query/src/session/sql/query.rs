@@ -82,12 +82,26 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
                     _ => format!(" {quoted}"),
                 }
             }
-            Token::Number(digits) if lexer.touches_word() && !lexer.rest().starts_with('_') => {
+            Token::Number(_) if lexer.rest().starts_with('_') => {
+                let is_part = |byte: &u8| byte.is_ascii_digit() || b"_.eE".contains(byte);
+                let mut length = start.rest().bytes().take_while(is_part).count();
+                if let [b'e' | b'E', b'+' | b'-', rest @ ..] =
+                    &start.rest().as_bytes()[length - 1..]
+                {
+                    length += 1 + rest.iter().copied().take_while(is_part).count();
+                }
+                let (written, rest) = start.rest().split_at(length);
+                lexer = Lexer::new(rest);
+                if lexer.touches_word() || Numeric::parse(written).is_err() {
+                    return Err(junk(written));
+                }
+                written.replace('_', "")
+            }
+            Token::Number(digits) if lexer.touches_word() => {
                 lexer.next()?;
                 let written = lexer.since(start);
-                let junk = || format!("trailing junk after the number in \"{}\"", excerpt(written));
                 let number = Numeric::parse(written).ok().filter(|_| digits == "0");
-                number.ok_or_else(|| ErrorKind::Syntax.error(junk()))?.to_string()
+                number.ok_or_else(|| junk(written))?.to_string()
             }
             _ => continue,
         };
@@ -96,6 +110,10 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
         copied = sql.len() - lexer.rest().len();
     }
     Ok(if copied == 0 { sql.into() } else { (text + &sql[copied..]).into() })
+}
+
+fn junk(written: &str) -> trefoil_model::Error {
+    ErrorKind::Syntax.error(format!("trailing junk after the number in \"{}\"", excerpt(written)))
 }
 
 fn only_reads(statement: &ast::Statement) -> bool {
