@@ -1,6 +1,6 @@
 # Parameters were converted by Arrow's casts
 
-**How it showed.** `PREPARE purge(numeric) AS DELETE FROM power WHERE unit < $1; EXECUTE purge(2)` emptied the table, because the 2 became NaN. A `date` given for a `timestamptz` was read in UTC, and `1.5` for an `int` was 1. Through Flight SQL a time in nanoseconds was cut off, though ingest rounds it, so a `DELETE` took the neighbouring row. An unsigned 32-bit parameter was taken for an `oid`, so `k > $1` was true of -1.
+**How it showed.** `PREPARE purge(numeric) AS DELETE FROM power WHERE unit < $1; EXECUTE purge(2)` emptied the table, because the 2 became NaN. A `date` given for a `timestamptz` was read in UTC, and `1.5` for an `int` was 1. Through Flight SQL a time in nanoseconds was cut off, though ingest rounds it, so a `DELETE` took the neighbouring row. An unsigned 32-bit parameter was taken for an `oid`, so `k > $1` was true of -1. A `character(n)` kept its padding.
 
 **Cause.** The session gave a parameter its type with Arrow's `cast`. That works in UTC, truncates, and copies an integer's bytes into the binary array that holds a `numeric`.
 

@@ -60,6 +60,10 @@ pub(crate) fn decode(
     let Some(bytes) = bytes else {
         return Ok(ScalarValue::try_from(decoded_type(ty)).unwrap_or(ScalarValue::Null));
     };
+    // The spaces at the end of a `character(n)` are padding, and are not compared.
+    let padding =
+        bytes.iter().rev().take_while(|&&byte| byte == b' ' && *ty == Type::BPCHAR).count();
+    let bytes = &bytes[..bytes.len() - padding];
     let Some(element) = types::element(ty) else {
         return if binary {
             from_binary(ty, bytes)
