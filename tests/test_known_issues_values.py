@@ -1,5 +1,6 @@
 """Answers that are known to differ from PostgreSQL's. The README's known issues describe them."""
 
+import psycopg
 import pytest
 
 
@@ -14,3 +15,20 @@ def test_a_value_of_one_of_the_catalogs_types_is_described_as_that_type(shared_c
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="cbrt is correctly rounded, and glibc's is not")
 def test_cbrt_has_the_last_digit_that_postgres_has_on_glibc(shared_cluster):
     assert shared_cluster.value("SELECT cbrt(2)") == 1.2599210498948734
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they fail with another SQLSTATE than 0A000")
+@pytest.mark.parametrize(
+    "query",
+    [
+        *("SHOW session_authorization", "SELECT system_user", "SELECT * FROM current_user"),
+        *("SELECT U&'d!0061t' UESCAPE '!'", "SELECT timestamptz '2020-07-01 00:00 WIB'"),
+        "SELECT date '5874897-01-01' IN (now(), localtimestamp)",
+    ],
+)
+def test_a_rare_form_that_postgres_takes_is_answered_or_refused_as_unsupported(shared_cluster, query):
+    with shared_cluster.connect(options="-c timezone=Asia/Jakarta") as connection:
+        try:
+            connection.execute(query)
+        except psycopg.Error as error:
+            assert error.sqlstate == "0A000"

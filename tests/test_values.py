@@ -216,6 +216,11 @@ def test_a_bigint_is_saved_and_found_exactly_however_it_is_written(both):
     assert len(run(ours, f"SELECT k FROM {table}")) == len(forms) - 1
 
 
+def test_the_padding_of_a_character_parameter_is_not_compared(both):
+    ours, theirs = (outcome(it, "SELECT k FROM (VALUES ('a'), ('a ')) v(k) WHERE k = $1", [b"a "], [1042]) for it in both)
+    assert ours == theirs == [[b"a"]]
+
+
 def test_an_unsigned_parameter_is_a_number(node):
     table = next(_names)
     node.sql(f"CREATE TABLE {table} (time timestamptz, k int, PRIMARY KEY (time, k))")
@@ -305,6 +310,9 @@ QUERIES = [
     "SELECT a::int[], a[1]::int, (a::float8[])[1]::int FROM (SELECT array_agg(x) a FROM (VALUES (2.5)) v(x)) q",
     "SELECT (percentile_disc(0.5) WITHIN GROUP (ORDER BY x))::int FROM (VALUES (2.5)) v(x)",
     "WITH RECURSIVE t(x, n) AS (SELECT 0.5, 0 UNION ALL SELECT x + 2, x::int FROM t WHERE x < 3) SELECT x::int, n FROM t ORDER BY 1",
+    "SELECT y::int, (SELECT x::int), (SELECT x::float8::int) FROM (SELECT 2.5 x) a, LATERAL (SELECT x + 2 y) b",
+    "SELECT (mode() WITHIN GROUP (ORDER BY x))::int, (ARRAY(SELECT 2.5))[1]::int FROM (SELECT 2.5 x) a",
+    *("SELECT 1_000, 1_000.5, 1e1_0::bigint, 1_0e-0_1::int, 1_0-1", "SELECT 1_", "SELECT 1_0a"),
     "SELECT min(ARRAY[n]), max(ARRAY[n]) FROM (VALUES (NULL::int), (3)) v(n)",
     "SELECT min(a), max(a) FROM (VALUES (ARRAY[interval '1 month']), (ARRAY[interval '40 days'])) v(a)",
     "SELECT min(a), max(a) FROM (VALUES ('{1.0,5}'::numeric[]), ('{1.00,3}')) v(a)",
