@@ -39,14 +39,14 @@ pub(super) fn add_to(table: &mut Table) {
             Ok(shift(
                 a[0].int(),
                 a[1].interval(),
-                a.get(2).map_or(Ok(cx.zone), |name| zone_named(name, cx))?,
+                a.get(2).map_or(Ok(cx.zone), |name| calendar_named(name, cx))?,
             )?
             .into())
         });
         table.strict(
             &format!("date_subtract(timestamptz, interval{more}) timestamptz"),
             |a, cx| {
-                let zone = a.get(2).map_or(Ok(cx.zone), |name| zone_named(name, cx))?;
+                let zone = a.get(2).map_or(Ok(cx.zone), |name| calendar_named(name, cx))?;
                 Ok(shift(a[0].int(), a[1].interval().negated()?, zone)?.into())
             },
         );
@@ -98,6 +98,13 @@ fn zone_named(name: &Value, cx: &Context) -> Result<Zone> {
         }
         _ => Ok(Zone::named(name.text())?.for_connection(cx.zone)),
     }
+}
+
+/// The zone in which days are counted. As in PostgreSQL, an abbreviation that the connection's zone
+/// has used for several offsets stands for that zone itself.
+fn calendar_named(name: &Value, cx: &Context) -> Result<Zone> {
+    let zone = zone_named(name, cx)?;
+    Ok(if matches!(zone, Zone::Meanings(_)) { cx.zone } else { zone })
 }
 
 /// An infinite time is the same in every zone, so PostgreSQL does not look at the zone's name.
@@ -188,7 +195,7 @@ fn fields(table: &mut Table) {
         },
     );
     table.strict("date_trunc(text, timestamptz, text) timestamptz", |a, cx| {
-        let zone = zone_named(&a[2], cx)?;
+        let zone = calendar_named(&a[2], cx)?;
         Ok(unit_for(a[0].text(), cx.result, |unit| truncate(unit, a[1].int(), zone))??.into())
     });
     table.strict("date_trunc(text, interval) interval", |a, cx| {
