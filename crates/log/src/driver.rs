@@ -292,6 +292,11 @@ impl Driver {
             Input::Fetched(group, Ok(entries)) => {
                 self.with(group, |member, _| member.fetched(entries))
             }
+            // The follower will ask again, and the disk may read by then.
+            Input::Fetched(group, Err(error)) if error.kind == ErrorKind::Io => {
+                tracing::warn!(%group, "cannot read entries for a follower: {error}");
+                self.with(group, |member, _| member.fetched(Vec::new()))
+            }
             Input::Fetched(group, Err(error)) => self.stop_group(group, error),
         }
     }

@@ -41,6 +41,7 @@ mod doubt;
 mod driver;
 mod election;
 mod fences;
+mod files;
 mod followers;
 mod format;
 mod gate;

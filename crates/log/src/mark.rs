@@ -13,6 +13,7 @@ use std::path::Path;
 
 use trefoil_model::{ErrorKind, MemberId, Result};
 
+use crate::format::read_if_present;
 use crate::membership::{member_id, raft_id};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,9 +29,12 @@ impl Mark {
         bytes
     }
 
-    /// A mark that is missing, empty or torn reads as none.
-    pub fn read(path: &Path) -> Option<Self> {
-        let bytes = std::fs::read(path).ok()?;
+    /// A mark that is missing, empty or torn reads as none. One that cannot be read is an error.
+    pub fn read(path: &Path) -> Result<Option<Self>> {
+        Ok(read_if_present(path)?.and_then(|bytes| Self::decode(&bytes)))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
         let number = |at: usize| Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
         let mark = Self { member: member_id(number(0)?), batch: number(8)? };
         (bytes == mark.encode()).then_some(mark)

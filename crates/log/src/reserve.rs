@@ -5,6 +5,7 @@
 //! ballast file holds some room, and gives up only as much at a time as the next batch needs.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use fs2::FileExt;
@@ -50,7 +51,11 @@ impl Reserve {
         let (free, held) = (disk.f_frsize * disk.f_bavail, self.plan.ballast);
         self.plan = self.plan.next(self.size, free, bytes);
         if self.plan.ballast < held {
-            self.file.set_len(self.plan.ballast)?;
+            match self.file.set_len(self.plan.ballast) {
+                // A file system that copies on write needs room even for that.
+                Err(error) if error.kind() == ErrorKind::StorageFull => self.plan.ballast = held,
+                outcome => outcome?,
+            }
         } else if self.plan.ballast > held && self.file.allocate(self.plan.ballast).is_err() {
             // Another writer was quicker, or the file system cannot set room aside.
             self.plan.ballast = held;

@@ -154,7 +154,7 @@ impl Threads {
 
         let (reboots, receipt, lineage) = (wal.reboots()?, wal.receipt()?, wal.lineage()?);
         let outlets = Outlets { transport, batches, reads, bulk, unsent, _purger };
-        let (started, start) = mpsc::channel();
+        let ((started, start), disk) = (mpsc::channel(), wal.clone());
         threads.assist("log-driver", move |_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let _ = started.send(runtime.handle().clone());
@@ -167,6 +167,7 @@ impl Threads {
             }
             report.send_replace(failure.clone());
             driver.stop(&failure.unwrap_or_else(closed));
+            disk.stop_waiting();
             Ok(())
         })?;
         threads.runtime = Some(start.recv().map_err(|_| closed())?);

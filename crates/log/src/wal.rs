@@ -6,9 +6,11 @@
 //! But raft-engine takes any damage in its last file for such a tear, and drops everything after it.
 //! To tell the two apart, batches are numbered, and a log that ends before a [mark](crate::mark) is
 //! refused. If a loss of power takes the marks along, the groups are in doubt as after any reboot.
+//! Each batch also says how far purges had written, since those have a last file of their own.
 
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
@@ -22,14 +24,17 @@ use trefoil_resources::metrics::FSYNC;
 use crate::Options;
 use crate::disk::{Batch, Disk, Record};
 use crate::doubt::Reboots;
+use crate::files::Files;
 use crate::format::{check_alignment, note_format};
 use crate::lineage;
 use crate::mark::Mark;
 use crate::receipt::Receipt;
 use crate::reserve::Reserve;
+use crate::threads::without_panic;
 
 const RECORD: &[u8] = b"record";
 const SEQUENCE: &[u8] = b"sequence";
+const REWRITTEN: &[u8] = b"rewritten";
 const REBOOTS: &[u8] = b"reboots";
 const RECEIPT: &[u8] = b"receipt";
 const LAST_RUN: &[u8] = b"last run";
@@ -53,7 +58,8 @@ impl MessageExt for Entries {
 }
 
 pub(crate) struct Wal {
-    engine: Engine,
+    engine: Engine<Files>,
+    files: Files,
     me: MemberId,
     marks: Vec<File>,
     pub reserve: Mutex<Reserve>,
@@ -62,17 +68,16 @@ pub(crate) struct Wal {
 }
 
 fn failure(error: raft_engine::Error) -> Error {
-    use raft_engine::Error::{Codec, Corruption, Io, Protobuf, TryAgain};
+    use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
     match error {
-        Io(error) => Error::from(error),
-        TryAgain(message) => ErrorKind::DiskFull.error(message),
+        Io(error) => io_failure(error),
         Corruption(_) | Codec(_) | Protobuf(_) => ErrorKind::Corrupt.error(error.to_string()),
         _ => ErrorKind::Io.error(error.to_string()),
     }
     .context("the write-ahead log")
 }
 
-fn get<T: DeserializeOwned>(engine: &Engine, group: u64, key: &[u8]) -> Result<Option<T>> {
+fn get<T: DeserializeOwned>(engine: &Engine<Files>, group: u64, key: &[u8]) -> Result<Option<T>> {
     let unreadable =
         |error| ErrorKind::Corrupt.error(format!("a record of the log is unreadable: {error}"));
     engine.get(group, key).map(|bytes| postcard::from_bytes(&bytes).map_err(unreadable)).transpose()
@@ -88,19 +93,12 @@ fn open_mark(path: &Path) -> Result<File> {
     Ok(File::options().create(true).write(true).truncate(false).open(path)?)
 }
 
-/// After a failed fsync the page cache may hold a batch that the disk never will, and would call it
-/// synced. So the files that were being written are read from the disk itself.
-#[cfg(target_os = "linux")]
-fn uncache_last_files(dir: &Path) -> Result<()> {
-    let files: Vec<_> = std::fs::read_dir(dir)?.flatten().map(|entry| entry.path()).collect();
-    for kind in ["raftlog", "rewrite"] {
-        if let Some(last) =
-            files.iter().filter(|file| file.extension() == Some(kind.as_ref())).max()
-        {
-            let _ = rustix::fs::fadvise(File::open(last)?, 0, None, rustix::fs::Advice::DontNeed);
-        }
+/// For the errors of [`Files`], which has its own word for damage.
+fn io_failure(error: std::io::Error) -> Error {
+    match error.kind() {
+        std::io::ErrorKind::InvalidData => ErrorKind::Corrupt.error(error.to_string()),
+        _ => Error::from(error),
     }
-    Ok(())
 }
 
 impl Wal {
@@ -108,16 +106,14 @@ impl Wal {
         let not_text =
             || ErrorKind::InvalidParameter.error(format!("{} is not valid UTF-8", dir.display()));
         std::fs::create_dir_all(dir)?;
-        note_format(dir);
+        note_format(dir)?;
         check_alignment(dir)?;
-        // raft-engine syncs the directory, but not its name.
         File::open(dir.join(".."))?.sync_all()?;
         let file_bytes = (options.wal_bytes as u64 / FILES).max(4096);
         let mut reserve = Reserve::open(dir, file_bytes)?;
         reserve.make_room(Batch::default().bytes())?;
-        #[cfg(target_os = "linux")]
-        uncache_last_files(dir)?;
-        let engine = Engine::open(Config {
+        let files = Files::list(dir).map_err(|error| failure(error.into()))?;
+        let config = Config {
             dir: dir.to_str().ok_or_else(not_text)?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
             // Entries arrive compressed.
@@ -126,15 +122,29 @@ impl Wal {
             purge_threshold: ReadableSize(file_bytes * FILES),
             enable_log_recycle: false,
             ..Config::default()
-        })
-        .map_err(failure)?;
+        };
+        let engine = without_panic(|| {
+            Engine::open_with_file_system(config, Arc::new(files.clone())).map_err(failure)
+        });
+        // What looks like damage may come of a file that was skipped.
+        let engine = engine.map_err(|error| match (error.kind, files.check_all_read()) {
+            (ErrorKind::Corrupt | ErrorKind::Internal, Err(cause)) => failure(cause.into()),
+            _ => error,
+        })?;
+        files.finish_start().map_err(|error| failure(error.into()))?;
+        if get(&engine, NO_GROUP, REWRITTEN)?.is_some_and(|end| files.rewritten() < end) {
+            return Err(ErrorKind::Corrupt.error(format!(
+                "the write-ahead log in {} has lost entries that it had moved to a newer file",
+                dir.display()
+            )));
+        }
 
         let sequence = get(&engine, NO_GROUP, SEQUENCE)?.unwrap_or(0);
-        let found = options.mark.as_deref().and_then(Mark::read);
+        let found = options.mark.as_deref().map(Mark::read).transpose()?.flatten();
         let is_current =
             Mark { member: me, batch: sequence }.is_current(found, options.new_disk)?;
         let beside = dir.join("mark");
-        let marked = Mark::read(&beside).map_or(0, |mark| mark.batch);
+        let marked = Mark::read(&beside)?.map_or(0, |mark| mark.batch);
         if sequence < marked {
             return Err(ErrorKind::Corrupt.error(format!(
                 "the write-ahead log in {} ends at batch {sequence}, but batch {marked} had been saved",
@@ -143,9 +153,8 @@ impl Wal {
         }
         let marks = options.mark.iter().chain([&beside]).map(|path| open_mark(path));
         let (marks, reserve) = (marks.collect::<Result<_>>()?, reserve.into());
-        let wal = Self { engine, me, marks, reserve, sequence: sequence.into() };
-        // The doubt is on disk before the mark says that there is no new one. And a process that was
-        // killed may have left its last batch readable, but not yet durable.
+        let wal = Self { engine, files, me, marks, reserve, sequence: sequence.into() };
+        // The doubt is on disk before the mark says that there is no new one.
         let reboots = (!is_current).then_some(wal.reboots()?.one_more());
         wal.write(&Batch { reboots, ..Batch::default() })?;
         Ok(wal)
@@ -209,17 +218,21 @@ impl Wal {
 
         let mark = Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1 };
         put(&mut out, NO_GROUP, SEQUENCE, &mark.batch)?;
+        put(&mut out, NO_GROUP, REWRITTEN, &self.files.rewritten())?;
         FSYNC.with(["log"]).time(|| self.engine.write(&mut out, true)).map_err(failure)?;
         self.sequence.store(mark.batch, Ordering::Relaxed);
         self.marks.iter().try_for_each(|file| mark.write(file))
     }
 
-    /// Deletes old files if there are too many, after moving what is still needed out of them.
+    /// Deletes old files if there are too many, after moving what is still needed out of them. It waits
+    /// for room if it must. After an error there may be no other purge.
     pub fn purge(&self) -> Result<()> {
-        match self.engine.purge_expired_files().map_err(failure) {
-            Err(error) if error.kind != ErrorKind::DiskFull => Err(error),
-            _ => Ok(()),
-        }
+        self.engine.purge_expired_files().map(drop).map_err(failure)
+    }
+
+    /// Has a purge or a write that is waiting fail instead.
+    pub fn stop_waiting(&self) {
+        self.files.close();
     }
 }
 
@@ -285,6 +298,47 @@ mod tests {
                 assert!(found.unwrap() == *log, "group {group} differs");
             }
         }
+    }
+
+    /// A log that has purged files, and has lost its marks to a power cut. Returns its files of one kind.
+    fn purged_log(dir: &Path, options: &Options, extension: &str) -> Vec<std::path::PathBuf> {
+        let wal = Wal::open(dir, member_id(1), options).unwrap();
+        let (rng, mut model) = (&mut SmallRng::seed_from_u64(0), Model::new());
+        for term in 0..200 {
+            wal.purge().unwrap();
+            wal.write(&random_batch(rng, &mut model, term)).unwrap();
+        }
+        drop(wal);
+        std::fs::remove_file(dir.join("mark")).unwrap();
+        let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+        let mut paths =
+            Vec::from_iter(paths.filter(|it| it.extension() == Some(extension.as_ref())));
+        paths.sort();
+        paths
+    }
+
+    fn verdict(dir: &Path, options: &Options) -> Result<(), ErrorKind> {
+        Wal::open(dir, member_id(1), options).map(drop).map_err(|error| error.kind)
+    }
+
+    #[test]
+    fn damage_to_the_last_file_of_a_purge_is_not_taken_for_a_tear() {
+        let options = Options { wal_bytes: 1 << 16, ..Options::default() };
+        let dir = tempfile::tempdir().unwrap();
+        let last = purged_log(dir.path(), &options, "rewrite").pop().unwrap();
+        let mut bytes = std::fs::read(&last).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        std::fs::write(&last, bytes).unwrap();
+        assert_eq!(verdict(dir.path(), &options), Err(ErrorKind::Corrupt));
+    }
+
+    #[test]
+    fn a_gap_among_the_files_is_damage_and_not_a_purge() {
+        let options = Options { wal_bytes: 1 << 16, ..Options::default() };
+        let dir = tempfile::tempdir().unwrap();
+        let files = purged_log(dir.path(), &options, "raftlog");
+        std::fs::remove_file(&files[files.len() - 2]).unwrap();
+        assert_eq!(verdict(dir.path(), &options), Err(ErrorKind::Corrupt));
     }
 
     #[test]

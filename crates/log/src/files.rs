@@ -1,0 +1,350 @@
+//! The file system on which raft-engine runs.
+//!
+//! raft-engine is sound on a disk that never fails. This makes up for what it does on one that does:
+//!
+//! - At a start it takes a failed read for a torn tail, and a failed `stat` for a missing file. So it may
+//!   change nothing unless it has opened every file that was listed here, and no read has failed.
+//! - When its own file system finds the disk full, it begins a new file, and may go on in the old one,
+//!   which then ends in zeros and is not the last. It knows that error by its text, which ours lacks.
+//! - A purge writes many batches for one fsync, though a start checks the entries of only the last. So
+//!   each batch of a purge is synced.
+//! - A purge that fails forgets which groups were removed, and their records would come back. So it
+//!   waits for room instead.
+//! - It skips all files before a gap in their numbers. So each deletion is synced, and a gap is damage.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
+use rustix::io::Errno;
+
+use crate::format::ENGINE_HEADER_LEN;
+
+/// The extension of the files that batches are written to.
+const APPENDED: &str = "raftlog";
+/// That of the files to which a purge moves what is still needed.
+const REWRITTEN: &str = "rewrite";
+const READ_ATTEMPTS: usize = 3;
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// The files in one folder.
+#[derive(Clone)]
+pub(crate) struct Files(Arc<Shared>);
+
+struct Shared {
+    dir: File,
+    /// Present until the engine has been opened.
+    start: Mutex<Option<Start>>,
+    /// The number of the last file of a purge, and how much of it is durable.
+    rewritten: Mutex<(u64, u64)>,
+    is_closing: AtomicBool,
+}
+
+/// Why the engine's idea of the log may be wrong.
+struct Start {
+    unopened: BTreeSet<PathBuf>,
+    failed_read: Option<String>,
+}
+
+pub(crate) struct LogFile {
+    file: File,
+    path: PathBuf,
+    permission: Permission,
+    files: Files,
+}
+
+/// A place in a file, to read or write at.
+pub(crate) struct Cursor {
+    file: Arc<LogFile>,
+    offset: u64,
+}
+
+fn number_of(path: &Path, extension: &str) -> Option<u64> {
+    path.extension().filter(|&it| it == extension)?;
+    path.file_stem()?.to_str().filter(|stem| stem.len() == 16)?.parse().ok()
+}
+
+/// Whether a file is named like one of raft-engine's.
+pub(crate) fn is_engines(path: &Path) -> bool {
+    number_of(path, APPENDED).or(number_of(path, REWRITTEN)).is_some()
+}
+
+/// Whether a call failed for want of room or of descriptors, which others may give back.
+fn is_shortage(error: &io::Error) -> bool {
+    let shortages = [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE];
+    Errno::from_io_error(error).is_some_and(|errno| shortages.contains(&errno))
+}
+
+/// A failed fsync must not pass for a full disk, after which the same file is written and synced again.
+fn unsynced(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::other(format!("{} could not be made durable: {error}", path.display()))
+}
+
+impl Files {
+    /// Lists the files in `dir`, and makes what they hold durable. Damage is `InvalidData`.
+    pub fn list(dir: &Path) -> io::Result<Self> {
+        let paths: Vec<_> =
+            fs::read_dir(dir)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
+        let mut unopened = BTreeSet::new();
+        for extension in [APPENDED, REWRITTEN] {
+            let numbered = |path: &PathBuf| Some((number_of(path, extension)?, path.clone()));
+            let queue: BTreeSet<_> = paths.iter().filter_map(numbered).collect();
+            let Some(((first, _), (last, path))) = queue.first().zip(queue.last()) else {
+                continue;
+            };
+            if last - first >= queue.len() as u64 {
+                let message = format!("a file is missing before {}", path.display());
+                return Err(io::Error::new(ErrorKind::InvalidData, message));
+            }
+            settle(path)?;
+            unopened.extend(queue.into_iter().map(|(_, path)| path));
+        }
+        Ok(Self(Arc::new(Shared {
+            dir: File::open(dir)?,
+            start: Mutex::new(Some(Start { unopened, failed_read: None })),
+            rewritten: Mutex::default(),
+            is_closing: AtomicBool::new(false),
+        })))
+    }
+
+    /// Fails if an error has kept the engine from reading the whole log, whatever it has made of that.
+    pub fn check_all_read(&self) -> io::Result<()> {
+        let start = self.0.start.lock();
+        let Some(Start { unopened, failed_read }) = &*start else { return Ok(()) };
+        let skipped = || unopened.first().map(|path| format!("cannot open {}", path.display()));
+        failed_read.clone().or_else(skipped).map_or(Ok(()), |why| Err(io::Error::other(why)))
+    }
+
+    /// To be called once the engine is open. It syncs the folder when it changes files, but not for the first.
+    pub fn finish_start(&self) -> io::Result<()> {
+        self.check_all_read()?;
+        *self.0.start.lock() = None;
+        self.sync_dir()
+    }
+
+    /// How far purges have written. This only grows, unless the files are damaged.
+    pub fn rewritten(&self) -> (u64, u64) {
+        *self.0.rewritten.lock()
+    }
+
+    /// Has whatever waits for room give up.
+    pub fn close(&self) {
+        self.0.is_closing.store(true, SeqCst);
+    }
+
+    fn sync_dir(&self) -> io::Result<()> {
+        self.0.dir.sync_all().map_err(|error| unsynced(Path::new("the log's folder"), &error))
+    }
+
+    /// Repeats a call for as long as it fails with an error that `passes`.
+    fn persist<T>(
+        &self,
+        passes: impl Fn(&io::Error) -> bool,
+        call: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let may_wait = || self.0.start.lock().is_none() && !self.0.is_closing.load(SeqCst);
+        let mut has_waited = false;
+        loop {
+            match call() {
+                Err(error) if passes(&error) && may_wait() => {
+                    if !std::mem::replace(&mut has_waited, true) {
+                        tracing::warn!("the log will keep trying: {error}");
+                    }
+                    std::thread::sleep(RETRY_AFTER);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn adopt(&self, file: File, path: &Path, permission: Permission) -> io::Result<LogFile> {
+        let file = LogFile { file, path: path.to_owned(), permission, files: self.clone() };
+        if permission == Permission::ReadWrite {
+            file.note_length(file.file_size()? as u64);
+        }
+        Ok(file)
+    }
+}
+
+/// A process that was killed may have left its last batch readable, but not durable, and another must not
+/// follow it yet. And after a failed fsync the page cache may hold a batch that the disk never will, and would
+/// call it synced. So the file is then read from the disk itself.
+fn settle(path: &Path) -> io::Result<()> {
+    let file = File::open(path)?;
+    file.sync_data().map_err(|error| unsynced(path, &error))?;
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+    Ok(())
+}
+
+impl FileSystem for Files {
+    type Handle = LogFile;
+    type Reader = Cursor;
+    type Writer = Cursor;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        self.check_all_read()?;
+        let path = path.as_ref();
+        // A batch that finds no room goes back to the writer, which has the reserve to draw on.
+        let is_purging = number_of(path, REWRITTEN).is_some();
+        let passes = |error: &io::Error| {
+            is_shortage(error) && (is_purging || error.kind() != ErrorKind::StorageFull)
+        };
+        let create = || {
+            // The engine opens the folder next, and panics if there is no descriptor for that.
+            let _spare = self.0.dir.try_clone()?;
+            File::options().read(true).write(true).create(true).truncate(false).open(path)
+        };
+        self.adopt(self.persist(passes, create)?, path, Permission::ReadWrite)
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        let path = path.as_ref();
+        let file = File::options().read(true).write(permission == Permission::ReadWrite).open(path);
+        if let Some(start) = &mut *self.0.start.lock() {
+            start.unopened.remove(path);
+            if let Err(error) = &file {
+                start.failed_read = Some(format!("cannot open {}: {error}", path.display()));
+            }
+        }
+        self.adopt(file?, path, permission)
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.check_all_read()?;
+        self.persist(is_shortage, || fs::remove_file(&path))?;
+        self.sync_dir()
+    }
+
+    /// Only files that are recycled are renamed, and none are.
+    fn rename<P: AsRef<Path>>(&self, _: P, _: P) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
+        Ok(Cursor { file, offset: 0 })
+    }
+
+    fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
+        Ok(Cursor { file, offset: 0 })
+    }
+}
+
+impl LogFile {
+    /// Looks again before it gives up, and then keeps a starting engine from acting on the failure.
+    fn look<T>(&self, mut call: impl FnMut(&File) -> io::Result<T>) -> io::Result<T> {
+        let first = call(&self.file);
+        let outcome = (1..READ_ATTEMPTS).fold(first, |last, _| last.or_else(|_| call(&self.file)));
+        outcome.inspect_err(|error| {
+            if let Some(start) = &mut *self.files.0.start.lock() {
+                start.failed_read = Some(format!("cannot read {}: {error}", self.path.display()));
+            }
+        })
+    }
+
+    fn is_rewritten(&self) -> bool {
+        number_of(&self.path, REWRITTEN).is_some()
+    }
+
+    fn note_length(&self, length: u64) {
+        // A new file's name is synced only after its header, so it counts from its first batch.
+        let counts = length > ENGINE_HEADER_LEN as u64 || self.files.0.start.lock().is_some();
+        if let Some(number) = number_of(&self.path, REWRITTEN).filter(|_| counts) {
+            *self.files.0.rewritten.lock() = (number, length);
+        }
+    }
+}
+
+impl Handle for LogFile {
+    fn truncate(&self, length: usize) -> io::Result<()> {
+        self.files.check_all_read()?;
+        if self.permission == Permission::ReadOnly {
+            let message = format!("{} ends in a damaged batch", self.path.display());
+            return Err(io::Error::new(ErrorKind::InvalidData, message));
+        }
+        self.files.persist(is_shortage, || self.file.set_len(length as u64))?;
+        self.note_length(length as u64);
+        Ok(())
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        self.look(|file| Ok(file.metadata()?.len() as usize))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(|error| unsynced(&self.path, &error))
+    }
+}
+
+impl Read for Cursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        // The engine reads until it is given nothing.
+        if buffer.is_empty() {
+            return Ok(0);
+        }
+        let read = self.file.look(|file| file.read_at(buffer, self.offset))?;
+        self.offset += read as u64;
+        Ok(read)
+    }
+}
+
+impl Write for Cursor {
+    /// The engine writes a whole batch at a time.
+    fn write(&mut self, batch: &[u8]) -> io::Result<usize> {
+        let LogFile { file, files, .. } = &*self.file;
+        files.check_all_read()?;
+        let write = || file.write_all_at(batch, self.offset);
+        let end = self.offset + batch.len() as u64;
+        if self.file.is_rewritten() {
+            // While it waits it holds no room, which votes may need.
+            files
+                .persist(is_shortage, || write().inspect_err(|_| _ = file.set_len(self.offset)))?;
+            self.file.sync()?;
+            self.file.note_length(end);
+        } else {
+            write()?;
+        }
+        self.offset = end;
+        Ok(batch.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Seek for Cursor {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.offset = match to {
+            SeekFrom::Start(offset) => offset,
+            SeekFrom::Current(by) => self.offset.saturating_add_signed(by),
+            SeekFrom::End(by) => (self.file.file_size()? as u64).saturating_add_signed(by),
+        };
+        Ok(self.offset)
+    }
+}
+
+impl WriteExt for Cursor {
+    fn truncate(&mut self, length: usize) -> io::Result<()> {
+        self.file.truncate(length)?;
+        self.offset = length as u64;
+        Ok(())
+    }
+
+    /// Only spares fsyncs from recording a new length, so a failure does not matter.
+    fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
+        self.file.files.check_all_read()?;
+        if !self.file.is_rewritten() {
+            let flags = rustix::fs::FallocateFlags::empty();
+            let _ = rustix::fs::fallocate(&self.file.file, flags, offset as u64, bytes as u64);
+        }
+        Ok(())
+    }
+}
