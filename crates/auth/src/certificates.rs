@@ -79,7 +79,7 @@ impl Certificates {
 
     /// Makes an authority, the first password and a folder for each host, which is given by all its names.
     pub fn create(&self, hosts: &[Vec<String>]) -> Result<()> {
-        if self.exists() {
+        if self.dir.join(CURRENT).try_exists()? {
             return Err(ErrorKind::DuplicateObject
                 .error(format!("{} already has an authority", self.dir.display()))
                 .with_hint("Use `trefoil certs add`, `renew` or `rotate-authority`."));
@@ -119,13 +119,13 @@ impl Certificates {
     pub fn rotate_authority(&self) -> Result<Rotation> {
         let current = self.read(CURRENT)?;
         let [next, previous] = [NEXT, PREVIOUS].map(|name| self.dir.join(name));
-        let step = if next.exists() {
+        let step = if next.try_exists()? {
             // Its key is left out, since it is never to sign again.
             write(&previous, certificate_of(&current))?;
             fs::rename(next, self.dir.join(CURRENT))?;
             self.renew()?;
             Rotation::Signed
-        } else if previous.exists() {
+        } else if previous.try_exists()? {
             fs::remove_file(previous)?;
             Rotation::Retired
         } else {
@@ -141,7 +141,7 @@ impl Certificates {
         let mut hosts = Vec::new();
         for entry in fs::read_dir(self.dir.join("hosts"))? {
             let names = entry?.path().join(NAMES);
-            if names.exists() {
+            if names.try_exists()? {
                 hosts.push(read(&names)?.split_whitespace().map(Into::into).collect());
             }
         }
@@ -151,8 +151,10 @@ impl Certificates {
 
     fn publish_authorities(&self) -> Result<()> {
         let mut trusted = String::new();
-        for name in [CURRENT, NEXT, PREVIOUS].into_iter().filter(|it| self.dir.join(it).exists()) {
-            trusted += certificate_of(&self.read(name)?);
+        for name in [CURRENT, NEXT, PREVIOUS] {
+            if self.dir.join(name).try_exists()? {
+                trusted += certificate_of(&self.read(name)?);
+            }
         }
         for names in self.hosts()? {
             write(&self.host_dir(&names[0]).join(AUTHORITIES), &trusted)?;

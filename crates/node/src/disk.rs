@@ -55,6 +55,11 @@ impl Disk {
         for dir in [disk.scratch(), disk.replicas()] {
             fs::create_dir_all(dir).map_err(at_root)?;
         }
+        // A process that was killed may have left a file in place whose name is not yet durable.
+        sync_dir(root).map_err(at_root)?;
+        if !disk.has_log()? {
+            sync_ancestors(root).map_err(at_root)?;
+        }
         Ok(disk)
     }
 
@@ -66,14 +71,20 @@ impl Disk {
         self.root.join("log")
     }
 
+    /// Fails if that cannot be told, since a disk without its log is retired.
+    pub fn has_log(&self) -> Result<bool> {
+        exists(&self.log())
+    }
+
     pub fn replicas(&self) -> PathBuf {
         self.root.join("replicas")
     }
 
     /// The partitions that have a folder here.
     pub fn stored_partitions(&self) -> Result<Vec<PartitionId>> {
-        let dirs = fs::read_dir(self.replicas())?.flatten();
-        let ids = dirs.filter_map(|dir| dir.file_name().to_str()?.parse().ok().map(PartitionId));
+        let dirs: Vec<_> = fs::read_dir(self.replicas())?.collect::<io::Result<_>>()?;
+        let ids =
+            dirs.iter().filter_map(|dir| dir.file_name().to_str()?.parse().ok().map(PartitionId));
         Ok(ids.filter(|&id| id != PartitionId::CATALOG).collect())
     }
 
@@ -91,12 +102,14 @@ impl Disk {
         let body = postcard::to_stdvec(value).expect("small files always serialise");
         let (path, draft) = (self.root.join(name), self.root.join(format!("{name}.new")));
         let write = || {
+            // Opened first, so that only the fsync can fail once the new file is in place.
+            let root = File::open(&self.root)?;
             let mut file = File::create(&draft)?;
             let content = [&format::header_of(version)[..], &recode(version, &body)].concat();
             file.write_all(&[&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat())?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;
-            File::open(&self.root)?.sync_all()
+            root.sync_all()
         };
         write().map_err(|error| Error::from(error).context(path.display()))
     }
@@ -105,7 +118,7 @@ impl Disk {
     pub fn forget(&self, name: &str) -> Result<()> {
         match fs::remove_file(self.root.join(name)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
-            _ => Ok(File::open(&self.root)?.sync_all()?),
+            _ => Ok(sync_dir(&self.root)?),
         }
     }
 
@@ -164,6 +177,29 @@ fn check_formats(root: &Path) -> Result<()> {
     trefoil_log::check_format(&root.join("log"))?;
     let check = |left: usize, dir: PathBuf| Ok(left - trefoil_store::check_format(&dir, left)?);
     entries(&root.join("replicas")).try_fold(HEADERS_READ, check).map(drop)
+}
+
+/// Unlike `Path::exists`, this does not take an error for a no.
+pub(crate) fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().map_err(|error| Error::from(error).context(path.display()))
+}
+
+fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+/// Makes the name of a new folder durable, and those of the folders above it, which may be as new.
+fn sync_ancestors(dir: &Path) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    fs::canonicalize(dir)?.ancestors().skip(1).try_for_each(|above| match sync_dir(above) {
+        // Then it is not one that was made for this node.
+        Err(error)
+            if matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) =>
+        {
+            Ok(())
+        }
+        outcome => outcome,
+    })
 }
 
 pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {

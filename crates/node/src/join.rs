@@ -45,7 +45,7 @@ pub(crate) struct Identity {
 impl Identity {
     pub fn load(disk: &Disk) -> Result<Option<Self>> {
         let identity = disk.load("identity")?;
-        if identity.is_some() && !disk.log().is_dir() {
+        if identity.is_some() && !disk.has_log()? {
             let missing =
                 format!("{} is missing, and with it this node's votes", disk.log().display());
             return Err(ErrorKind::Corrupt.error(missing));

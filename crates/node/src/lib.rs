@@ -169,7 +169,7 @@ async fn assemble(
     upgrade::recall(&disk)?;
     let renewed = renew::renew_if_retired(&config, &disk).await?;
     // A disk that already has an id may be known to the cluster, however little else is on it.
-    let new_disk = renewed || (!join::has_disk_id(&disk)? && !disk.log().exists());
+    let new_disk = renewed || (!join::has_disk_id(&disk)? && !disk.has_log()?);
     let applicant = join::applicant(&config, join::disk_id(&disk)?);
     let known = Identity::load(&disk)?;
     let door = Door::open(

@@ -55,7 +55,7 @@ pub async fn run(options: Options) -> Result<()> {
         Some(dir) => dir.clone(),
         None => temporary.insert(tempfile::TempDir::with_prefix("trefoil-demo-")?).path().into(),
     };
-    let is_new = !dir.join("node-1").exists();
+    let is_new = !dir.join("node-1").try_exists()?;
     let base_port = options.base_port.or_else(|| is_new.then(|| free_ports(options.nodes))?);
     let nodes = Some(options.nodes);
     let plan =

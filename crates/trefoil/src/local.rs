@@ -105,7 +105,10 @@ impl LocalCluster {
             bail!("{} is in use by a cluster that is still running", plan.dir.display());
         };
         let folder = |number: usize| plan.dir.join(format!("node-{number}"));
-        let existing = (1..).take_while(|&number| config_file(&folder(number)).exists()).count();
+        let mut existing = 0;
+        while config_file(&folder(existing + 1)).try_exists()? {
+            existing += 1;
+        }
         let (count, base_port) = plan.reconciled_with(existing, &config_file(&folder(1)))?;
         let certificates = Certificates::at(&std::path::absolute(plan.dir.join(CERTS))?);
         if existing > 0 {
