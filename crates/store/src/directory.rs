@@ -115,6 +115,12 @@ impl Directory {
         Ok((Self { path: path.into(), poison: Mutex::default() }, files))
     }
 
+    /// Keeps the number of a file that is missing from being used again.
+    pub fn retire_number(&self, number: u64) {
+        // No file that was really written has a number that could overflow.
+        HIGHEST_NUMBER.fetch_max(number.min(u64::MAX / 2), Ordering::Relaxed);
+    }
+
     /// Claims a name that no file has.
     pub fn claim(&self, kind: Kind) -> StoredFile {
         let number = HIGHEST_NUMBER.fetch_add(1, Ordering::Relaxed) + 1;
@@ -161,7 +167,11 @@ impl Directory {
             self.sync(&directory, &self.path)?;
         }
         fs::rename(&next, &manifest).map_err(self.full_or_poisoned(&manifest))?;
-        let (synced, note) = (self.sync(&directory, &self.path), self.path.join(UNSYNCED));
+        self.sync_manifests_name(&directory)
+    }
+
+    fn sync_manifests_name(&self, directory: &File) -> Result<()> {
+        let (synced, note) = (self.sync(directory, &self.path), self.path.join(UNSYNCED));
         let _ = if synced.is_ok() { fs::remove_file(note) } else { File::create(note).map(drop) };
         synced
     }
@@ -169,8 +179,8 @@ impl Directory {
     /// Makes the manifest that an earlier process left in place durable. If that process tried and
     /// failed, another fsync would prove nothing, so it is written anew.
     pub fn settle_manifest(&self) -> Result<()> {
-        if !self.path.join(UNSYNCED).exists() {
-            return self.sync(&File::open(&self.path).map_err(failed(&self.path))?, &self.path);
+        if !self.path.join(UNSYNCED).try_exists().map_err(failed(&self.path))? {
+            return self.sync_manifests_name(&File::open(&self.path).map_err(failed(&self.path))?);
         }
         let manifest = self.path.join(MANIFEST);
         self.replace_manifest(&fs::read(&manifest).map_err(unreadable(&manifest))?, false)

@@ -57,17 +57,27 @@ pub struct Replica {
 /// What the disk holds besides the current version's files.
 struct Saved {
     has_manifest: bool,
+    /// Whether the current version only stands in for a manifest that could not be read.
+    is_wreck: bool,
     /// As of the last flush.
     writers: Writers,
     /// The files of a replica that could not be opened. They stay until a checkpoint is installed.
     wreckage: Vec<PathBuf>,
 }
 
+/// What is asked of the files that the manifest names, as a replica is opened.
+#[derive(Clone, Copy, PartialEq)]
+enum Check {
+    Nothing,
+    Presence,
+    Ends,
+}
+
 impl Replica {
     /// Opens the replica in `dir`, as of its last flush, or creates an empty one. Fails if any of
     /// its files does not seem whole.
     pub fn open(dir: &Path, table: Arc<Table>, layout: Layout, options: Options) -> Result<Self> {
-        Self::open_checking(dir, table, layout, options, Version::check_files)
+        Self::open_checking(dir, table, layout, options, Check::Ends)
     }
 
     /// The same, but reads only the manifest. The other files need only be there: damage to them
@@ -78,7 +88,17 @@ impl Replica {
         layout: Layout,
         options: Options,
     ) -> Result<Self> {
-        Self::open_checking(dir, table, layout, options, |_| Ok(()))
+        Self::open_checking(dir, table, layout, options, Check::Presence)
+    }
+
+    /// The same for a replica that is to be [salvaged](Self::salvage). Files may be missing, and none is removed.
+    pub fn open_damaged(
+        dir: &Path,
+        table: Arc<Table>,
+        layout: Layout,
+        options: Options,
+    ) -> Result<Self> {
+        Self::open_checking(dir, table, layout, options, Check::Nothing)
     }
 
     fn open_checking(
@@ -86,7 +106,7 @@ impl Replica {
         table: Arc<Table>,
         layout: Layout,
         options: Options,
-        check: fn(&Version) -> Result<()>,
+        check: Check,
     ) -> Result<Self> {
         assert!(options.block_rows > 0 && options.segment_bytes > 0, "sizes are positive");
         let (directory, files) = Directory::open(dir)?;
@@ -105,25 +125,34 @@ impl Replica {
         };
 
         let present: HashSet<u64> = files.iter().map(|&(number, _)| number).collect();
-        if let Some(file) = version.files().find(|file| !present.contains(&file.number)) {
-            return Err(corrupt(&file.path, "is missing"));
+        for file in version.files().filter(|file| !present.contains(&file.number)) {
+            if check != Check::Nothing {
+                return Err(corrupt(&file.path, "is missing"));
+            }
+            directory.retire_number(file.number);
         }
-        check(&version)?;
+        if check == Check::Ends {
+            version.check_files()?;
+        }
         if has_manifest {
             // Before files are removed or the log is cut on the strength of it.
             directory.settle_manifest()?;
         }
         let listed: HashSet<u64> = version.files().map(|file| file.number).collect();
-        for (_, orphan) in files.iter().filter(|(number, _)| !listed.contains(number)) {
-            fs::remove_file(orphan).map_err(failed(orphan))?;
+        let orphans = files.into_iter().filter(|(number, _)| !listed.contains(number));
+        let mut wreckage: Vec<_> = orphans.map(|(_, path)| path).collect();
+        if check != Check::Nothing {
+            // What cannot be removed now is an orphan for the next open.
+            wreckage.drain(..).for_each(|orphan| _ = fs::remove_file(orphan));
         }
 
-        let saved = Saved { has_manifest, writers, wreckage: Vec::new() };
+        let saved = Saved { has_manifest, is_wreck: false, writers, wreckage };
         Ok(Self::new(directory, layout, options, version, saved))
     }
 
     /// Stands in for a replica that cannot be opened, and touches none of its files. It is empty,
-    /// and good for nothing until a checkpoint has been [installed](Self::install).
+    /// and good for nothing until a checkpoint has been [installed](Self::install), or it has been
+    /// [reopened](Self::reopen).
     pub fn wrecked(
         dir: &Path,
         table: Arc<Table>,
@@ -132,8 +161,28 @@ impl Replica {
     ) -> Result<Self> {
         let (directory, files) = Directory::open(dir)?;
         let wreckage = files.into_iter().map(|(_, path)| path).collect();
-        let saved = Saved { has_manifest: true, writers: Writers::default(), wreckage };
+        let saved =
+            Saved { has_manifest: true, is_wreck: true, writers: Writers::default(), wreckage };
         Ok(Self::new(directory, layout, options, Version::empty(table), saved))
+    }
+
+    /// If it is [wrecked](Self::wrecked), tries again to [open it as damaged](Self::open_damaged), since
+    /// the error may have passed. Says whether it did.
+    pub fn reopen(&self) -> Result<bool> {
+        self.directory.check_healthy()?;
+        let mut saved = self.saved.lock();
+        if !saved.is_wreck {
+            return Ok(false);
+        }
+        let (old, layout, options) = (self.version(), self.layout.clone(), self.options.clone());
+        let new = Self::open_damaged(self.dir(), Arc::clone(&old.table), layout, options)?;
+        let version =
+            Version { time_offset: old.time_offset.clone(), ..Version::clone(&new.version()) };
+        *saved = new.saved.into_inner();
+        let mut applier = self.applier.lock();
+        *applier = new.applier.into_inner();
+        *self.current.write() = Arc::new(version);
+        Ok(true)
     }
 
     fn new(
@@ -453,9 +502,13 @@ impl Replica {
     /// Each of `donors` is a folder with a peer's manifest, and the files that `damage` needs of it.
     ///
     /// It changes nothing unless the whole replica then passes an audit. Nothing may be applied meanwhile.
+    /// If no segment is damaged, that audit and a new manifest are all that it does.
     pub fn salvage(&self, damage: &Damage, donors: &[PathBuf]) -> Result<()> {
         self.directory.check_healthy()?;
         let (_merging, _flushing) = (self.merging.lock(), self.flushing.lock());
+        if self.saved.lock().is_wreck {
+            return Err(corrupt(&self.dir().join(MANIFEST), "could not be read"));
+        }
         let before = self.version().awake()?;
         let (sources, stamp) = (Sources::new(&before, donors), before.flushed.stamp);
         let inputs: Vec<_> = before.segments.iter().filter(|it| damage.touches(it)).collect();
@@ -635,7 +688,7 @@ impl Replica {
             after.files().for_each(|file| file.set_in_manifest(true));
         }
         outcome?;
-        saved.writers = manifest.writers;
+        (saved.writers, saved.is_wreck) = (manifest.writers, false);
         before.files().for_each(|file| file.set_in_manifest(new.contains(&file.number)));
 
         {

@@ -48,7 +48,7 @@ impl Damage {
         Ok(Self { times: damaged_times(segments), rollups })
     }
 
-    /// Whether salvaging would change nothing.
+    /// Whether every segment and rollup is sound.
     pub fn is_empty(&self) -> bool {
         self.times.is_empty() && self.rollups.is_empty()
     }

@@ -14,10 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Error, ErrorKind, PartitionId, ReplicaState};
+use trefoil_model::{Error, ErrorKind, PartitionId, ReplicaState, Result};
 
 use super::Replica;
 use super::host::{Host, Workshop};
+use crate::disk::exists;
 use crate::net::call::{Call, Handlers};
 use crate::threads::blocking;
 
@@ -73,8 +74,22 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
 
 impl Finding {
     /// What an earlier process left in a replica's directory.
-    pub fn load(dir: &Path) -> Option<Self> {
-        postcard::from_bytes(&fs::read(dir.join(FILE)).ok()?).ok()
+    ///
+    /// One that cannot be read may say that the store was outvoted, which no audit would show. At the
+    /// `last_try` it is taken to say that.
+    pub fn load(dir: &Path, last_try: bool) -> Result<Option<Self>> {
+        let path = dir.join(FILE);
+        if !exists(&path)? {
+            return Ok(None);
+        }
+        match fs::read(&path).map_err(|error| Error::from(error).context(path.display())) {
+            Ok(bytes) => Ok(postcard::from_bytes(&bytes).ok()),
+            Err(error) if last_try => {
+                let error = Error { kind: ErrorKind::Mismatch, ..error };
+                Ok(Some(Self { error, is_mended: false, is_reported: false }))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     fn save(finding: Option<&Self>, dir: &Path) -> io::Result<()> {
@@ -93,10 +108,11 @@ impl Replica {
         self.listen_for_damage();
         *self.finding.lock() = earlier.clone().map(|one| Finding { is_mended: true, ..one });
         match (failure, earlier.filter(|finding| !finding.is_mended)) {
-            (Some(failure), _) => self.condemn(Error { kind: ErrorKind::Corrupt, ..failure }),
+            // This comes first, since passing an audit does not undo it.
             (_, Some(Finding { error, .. })) if error.kind == ErrorKind::Mismatch => {
                 self.condemn(error)
             }
+            (Some(failure), _) => self.condemn(Error { kind: ErrorKind::Corrupt, ..failure }),
             // Checksums keep such damage from being served, and the file may have been put back.
             (_, Some(_)) => self.suspicion.notify_one(),
             (None, None) => {}

@@ -1,18 +1,21 @@
 //! The replicas on this node: started when the catalog places them here, and removed once it has
 //! moved them elsewhere or forgotten their window.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Catalog, Partition, PartitionKey, Placement};
 use trefoil_log::{GroupSpec, Log};
 use trefoil_model::{
-    ErrorKind, NodeId, PartitionId, Problem, ReplicaReport, ReplicaState, Result, Table, Task,
+    Error, ErrorKind, NodeId, PartitionId, Problem, ReplicaReport, ReplicaState, Result, Table,
+    Task,
 };
 
 use super::buffers::Buffers;
@@ -36,6 +39,11 @@ const STARTING_AT_ONCE: usize = 16;
 /// After starting so many replicas it looks at the catalog again, so that a new window does not wait for
 /// all the old ones after a restart.
 const HOSTED_IN_A_ROUND: usize = 256;
+const REMOVALS_AT_ONCE: usize = 4;
+/// The pause before a replica that could not be started, or removed, is tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// After so many failures to open a store, it counts as damaged whatever the error.
+const PATIENT_OPENINGS: u32 = 10;
 const COPIES_AT_ONCE: usize = 4;
 /// How long a request waits for a replica that this node has yet to hear of, or to open.
 const START_PATIENCE: Duration = Duration::from_secs(1);
@@ -112,7 +120,9 @@ impl Workshop {
 struct Slot {
     /// The replica, or why it could not be started.
     replica: Result<Arc<Replica>>,
-    placement: Placement,
+    /// How often it has been tried, which only matters while it cannot be started.
+    failures: u32,
+    layout: usize,
     /// The latest revision of the partition that it has been told of.
     revision: u64,
     stop: CancellationToken,
@@ -307,18 +317,28 @@ impl Host {
     }
 
     /// A node may hold tens of thousands of replicas, so this looks only at what has changed.
+    ///
+    /// A replica stops only when its last user lets go, so that is waited for on the side.
     async fn keep_hosting(self: Arc<Self>) -> Result<()> {
         let (mut latest, mut settled) = (self.catalog.copy.watch(), self.catalog.copy.settled());
         let (mut catalog, mut due) = (Arc::<Catalog>::default(), BTreeSet::new());
-        let mut has_strays = true;
+        let removals = Semaphore::new(REMOVALS_AT_ONCE);
+        let (mut stops, mut stopping) = (FuturesUnordered::new(), BTreeSet::new());
+        let (mut awaiting_stop, mut awaiting_retry) = (BTreeSet::new(), BTreeSet::new());
+        let (mut has_strays, mut retry_at) = (true, None);
+        let mut left_at = BTreeMap::new();
         loop {
             let before = std::mem::replace(&mut catalog, latest.borrow_and_update().clone());
             let is_here = |partition: &&Arc<Partition>| self.placement_in(partition).is_some();
             due.extend(
                 catalog.partitions_changed_since(&before).filter(is_here).map(|it| it.key()),
             );
-            let mut were_here = before.partitions_changed_since(&catalog).filter(is_here);
-            has_strays |= were_here.any(|it| catalog.partition(it.key()).filter(is_here).is_none());
+            for old in before.partitions_changed_since(&catalog).filter(is_here) {
+                if catalog.partition(old.key()).filter(is_here).is_none_or(|new| new.id != old.id) {
+                    left_at.insert(old.id, catalog.version);
+                    has_strays = true;
+                }
+            }
             let offset = catalog.time.offset();
             if offset != before.time.offset() {
                 self.running().iter().for_each(|replica| replica.store.set_time_offset(offset));
@@ -326,41 +346,88 @@ impl Host {
 
             // The newest first, since those are the ones that take writes.
             let keys = std::iter::from_fn(|| due.pop_last()).take(HOSTED_IN_A_ROUND);
-            let postings = Vec::from_iter(keys.filter_map(|key| self.posting(&catalog, key)));
-            let host = |posting| self.clone().host(posting);
-            futures::stream::iter(postings).for_each_concurrent(STARTING_AT_ONCE, host).await;
+            let mut postings = Vec::new();
+            for posting in keys.filter_map(|key| self.posting(&catalog, key)) {
+                let id = posting.partition.id;
+                if self.runs_in_another_layout(&posting) {
+                    stopping.insert(id);
+                    stops.push(self.stop(id, None));
+                }
+                match stopping.contains(&id) {
+                    true => _ = awaiting_stop.insert(posting.partition.key()),
+                    false => postings.push(posting),
+                }
+            }
+            let hosted = futures::stream::iter(postings).map(|posting| self.clone().host(posting));
+            let failed = hosted.buffer_unordered(STARTING_AT_ONCE).collect::<Vec<_>>().await;
+            awaiting_retry.extend(failed.into_iter().flatten());
             if !due.is_empty() {
                 tokio::task::yield_now().await;
                 continue;
             }
 
+            let mut must_retry = !awaiting_retry.is_empty();
             let saved = settled.borrow_and_update().clone();
             if let Some(saved) = saved.filter(|_| has_strays) {
-                has_strays = self.remove_strays(&catalog, &saved).await?;
+                left_at.retain(|_, version| saved.version < *version);
+                match self.strays(&catalog, &saved, &left_at) {
+                    Ok((removable, are_others)) => {
+                        has_strays = are_others;
+                        let new = removable.into_iter().filter(|&id| stopping.insert(id));
+                        stops.extend(new.map(|id| self.stop(id, Some(&removals))));
+                    }
+                    Err(error) => {
+                        tracing::warn!("cannot list the replicas: {error}");
+                        must_retry = true;
+                    }
+                }
+            }
+            if must_retry {
+                retry_at.get_or_insert_with(|| Instant::now() + RETRY_AFTER);
             }
             tokio::select! {
                 _ = latest.changed() => {}
                 _ = settled.changed() => {}
+                Some((id, outcome)) = stops.next() => {
+                    stopping.remove(&id);
+                    due.append(&mut awaiting_stop);
+                    has_strays |= stopping.is_empty();
+                    if let Err(error) = outcome {
+                        tracing::warn!("cannot remove the replica of partition {id}: {error}");
+                        has_strays = true;
+                    }
+                }
+                () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {
+                    retry_at = None;
+                    due.append(&mut awaiting_retry);
+                }
             }
         }
     }
 
-    /// Removes the stored replicas that no longer belong here. Says whether any of those are left.
+    /// The replicas that no longer belong here and may be removed, and whether there are others that must wait.
     ///
-    /// A copy of the catalog that is old may not know that a replica has been moved here. And if the
-    /// saved one still had a deleted replica here, a restart would bring it back without its votes.
-    async fn remove_strays(&self, latest: &Catalog, saved: &Catalog) -> Result<bool> {
+    /// A copy of the catalog that is old may not know that a replica has been moved here. And a restart begins
+    /// with the saved one. If that had a removed replica here, or were still to hear of it, the replica would
+    /// come back without its votes. `left_at` has those that left in a version which is not saved yet.
+    fn strays(
+        &self,
+        latest: &Catalog,
+        saved: &Catalog,
+        left_at: &BTreeMap<PartitionId, u64>,
+    ) -> Result<(BTreeSet<PartitionId>, bool)> {
         // A disk that has been written off is about to be set aside whole, and may have the only copies.
         if !latest.is_current(self.workshop.peers.me) {
-            return Ok(true);
+            return Ok((BTreeSet::new(), true));
         }
         let (placed, kept) = (self.placed_here(latest), self.placed_here(saved));
-        let mut strays = self.workshop.disk.stored_partitions()?;
+        let mut strays = BTreeSet::from_iter(self.workshop.disk.stored_partitions()?);
+        strays.extend(self.slots.borrow().keys());
         strays.retain(|id| !placed.contains(id));
-        for &id in strays.iter().filter(|id| !kept.contains(id)) {
-            self.remove(id).await;
-        }
-        Ok(strays.iter().any(|id| self.workshop.disk.replicas().join(id.to_string()).exists()))
+        let all = strays.len();
+        strays.retain(|id| !kept.contains(id) && !left_at.contains_key(id));
+        let are_others = strays.len() < all;
+        Ok((strays, are_others))
     }
 
     fn placement_in(&self, partition: &Partition) -> Option<Placement> {
@@ -388,33 +455,48 @@ impl Host {
         drop(all_started.await);
     }
 
-    /// Starts a replica, or tells the one that is running what has changed.
-    async fn host(self: Arc<Self>, posting: Posting) {
-        let Partition { id, revision, .. } = *posting.partition;
-        let known = self.slots.borrow().get(&id).map(|slot| (slot.placement, slot.revision));
-        match known {
-            Some(known) if known == (posting.placement, revision) => return,
-            Some((placement, _)) if placement == posting.placement => {
-                return self.slots.send_modify(|slots| {
-                    slots.get_mut(&id).expect("only this task removes it").revise(posting.partition)
-                });
-            }
-            // It was moved away and back again before this node heard of either.
-            Some(_) => self.remove(id).await,
-            None => {}
-        }
-        let (placement, stop) = (posting.placement, CancellationToken::new());
-        let replica = self.open(posting, &stop).await;
-        if let Err(error) = &replica {
-            tracing::error!("cannot start the replica of partition {id}: {error}");
-        }
-        let slot = Slot { replica, placement, revision, stop };
-        self.slots.send_modify(|slots| _ = slots.insert(id, slot));
+    /// Whether it was moved away, and back for another layout, before this node had removed it.
+    ///
+    /// It is then opened again, with its log and its files. They may well be the current ones already: after a
+    /// restart, the placement that this node knew first is that of its saved catalog, however old.
+    fn runs_in_another_layout(&self, posting: &Posting) -> bool {
+        let slots = self.slots.borrow();
+        slots.get(&posting.partition.id).is_some_and(|slot| slot.layout != posting.placement.layout)
     }
 
+    /// Starts a replica, or tells the one that is running what has changed. Returns its key if it failed to start.
+    async fn host(self: Arc<Self>, posting: Posting) -> Option<PartitionKey> {
+        let Partition { id, revision, .. } = *posting.partition;
+        let (key, layout) = (posting.partition.key(), posting.placement.layout);
+        let known = |slot: &Slot| (slot.replica.is_ok(), slot.revision, slot.failures);
+        let known = self.slots.borrow().get(&id).map(known);
+        let failures = match known {
+            Some((true, known, _)) if known == revision => return None,
+            Some((true, ..)) => {
+                self.slots.send_modify(|slots| {
+                    slots.get_mut(&id).expect("only this task removes it").revise(posting.partition)
+                });
+                return None;
+            }
+            Some((false, _, failures)) => failures,
+            None => 0,
+        };
+        let stop = CancellationToken::new();
+        let replica = self.open(posting, failures >= PATIENT_OPENINGS, &stop).await;
+        if let (Err(error), 0) = (&replica, failures) {
+            tracing::error!("cannot start the replica of partition {id} yet: {error}");
+        }
+        let (has_failed, failures) = (replica.is_err(), failures + 1);
+        let slot = Slot { replica, failures, layout, revision, stop };
+        self.slots.send_modify(|slots| _ = slots.insert(id, slot));
+        has_failed.then_some(key)
+    }
+
+    /// Unless it is the `last_try`, an error that says nothing about the store's files is only returned.
     async fn open(
         self: &Arc<Self>,
         posting: Posting,
+        last_try: bool,
         stop: &CancellationToken,
     ) -> Result<Arc<Replica>> {
         let Posting { partition, table, placement } = posting;
@@ -428,17 +510,21 @@ impl Host {
         // There may be thousands of sealed ones, and a restart must not read all their files.
         use trefoil_store::Replica as Store;
         let open = if partition.seal().is_some() { Store::open_on_trust } else { Store::open };
-        // A store that cannot be opened is no reason for its member not to vote.
         let open = move || {
-            let finding = Finding::load(&dir);
-            match open(&dir, table.clone(), layout.clone(), sizes.clone()) {
+            let finding = Finding::load(&dir, last_try)?;
+            let open = || open(&dir, table.clone(), layout.clone(), sizes.clone());
+            let is_damage = |error: &Error| error.kind == ErrorKind::Corrupt;
+            // A read that fails once is no reason for a repair.
+            match open().or_else(|error| if is_damage(&error) { open() } else { Err(error) }) {
                 Ok(store) => Ok((store, finding, None)),
+                // A store that cannot be opened is no reason for its member not to vote.
                 // If its manifest is sound, its rows may yet be salvaged.
-                Err(failure) => {
-                    Store::open_on_trust(&dir, table.clone(), layout.clone(), sizes.clone())
+                Err(failure) if is_damage(&failure) || last_try => {
+                    Store::open_damaged(&dir, table.clone(), layout.clone(), sizes.clone())
                         .or_else(|_| Store::wrecked(&dir, table, layout, sizes))
                         .map(|store| (store, finding, Some(failure)))
                 }
+                Err(error) => Err(error),
             }
         };
         let (store, finding, failure) = blocking(open).await?;
@@ -477,6 +563,8 @@ impl Host {
             suspicion: Default::default(),
             is_disputed: Default::default(),
         });
+        // The group is running already if the replica was only stopped for another layout.
+        replica.group.prefer(Some(replica.partition.lock().preferred_leader));
         replica.meter_sorting();
         replica.take_stock(finding, failure);
 
@@ -517,21 +605,33 @@ impl Host {
         tokio::join!(store, replica.keep_readmitting());
     }
 
-    /// The directory goes last, so that a removal which is cut short is taken up again.
-    async fn remove(&self, id: PartitionId) {
+    /// Takes a replica out of its slot at once. The rest is to wait until it has stopped and then, given the
+    /// turns for `removals`, to remove it. The directory goes last, so that a removal which is cut short is
+    /// taken up again.
+    fn stop<'a>(
+        &'a self,
+        id: PartitionId,
+        removals: Option<&'a Semaphore>,
+    ) -> impl Future<Output = (PartitionId, Result<()>)> + use<'a> {
         let mut slot = None;
         self.slots.send_modify(|slots| slot = slots.remove(&id));
-        if let Some(Slot { replica: Ok(replica), stop, .. }) = slot {
-            stop.cancel();
-            replica.wind_up().await;
-        }
-        let dir = self.workshop.disk.replicas().join(id.to_string());
-        let removal = async {
-            self.log.remove(id).await?;
-            Ok::<_, trefoil_model::Error>(blocking(move || remove_dir_if_present(&dir)).await?)
-        };
-        if let Err(error) = removal.await {
-            tracing::warn!("cannot remove the replica of partition {id}: {error}");
+        slot.iter().for_each(|slot| slot.stop.cancel());
+        async move {
+            if let Some(replica) = slot.and_then(|slot| slot.replica.ok()) {
+                replica.wind_up().await;
+            }
+            let Some(removals) = removals else { return (id, Ok(())) };
+            let dir = self.workshop.disk.replicas().join(id.to_string());
+            let removal = async {
+                let _turn = removals.acquire().await;
+                self.log.remove(id).await?;
+                Ok(blocking(move || remove_dir_if_present(&dir)).await?)
+            };
+            let outcome = removal.await;
+            if outcome.is_err() {
+                sleep(RETRY_AFTER).await;
+            }
+            (id, outcome)
         }
     }
 }

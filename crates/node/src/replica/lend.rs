@@ -98,6 +98,10 @@ impl Lender {
     async fn lend(self: Arc<Self>, borrow: Borrow) -> Result<(u64, HashMap<String, u64>)> {
         let replica = self.host.replica(borrow.partition).await?;
         let is_damaged = match borrow.wanted {
+            // The borrower would wait for one that is only unavailable.
+            Wanted::AtLeast(_) if replica.is_condemned() => {
+                return Err(ErrorKind::Corrupt.error("its replica is being repaired too"));
+            }
             Wanted::AtLeast(index) => {
                 replica.wait_until(|applied| applied.index >= index, CATCH_UP_PATIENCE).await?;
                 false

@@ -4,37 +4,61 @@
 //! the store puts together what can be read. Only a peer that has flushed as far can help, so the
 //! replica that is furthest behind succeeds first. It catches up from its log, and the others then
 //! copy it as usual.
+//!
+//! A store may also have been condemned for an error that has passed. Then nothing is found damaged, no
+//! peer is needed, and it is back in service once it has passed the audit with which every salvage ends.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trefoil_model::{ErrorKind, Result};
+use trefoil_model::{LogIndex, Result};
 
 use super::Replica;
 use super::host::Workshop;
+use crate::threads::blocking;
 
 /// An attempt reads the whole store, so a failed one is followed by a pause this many times as long.
 const PAUSE_FACTOR: u32 = 10;
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_RELAPSE_PAUSE: Duration = Duration::from_secs(16);
 
 /// When a replica may next try to salvage its store.
 #[derive(Default)]
 pub(super) struct Salvager {
     not_before: Option<Instant>,
+    /// Where the store was when it was last salvaged, and the pause after that. The pause doubles while it
+    /// gets no further, as when the fault is in an entry of the log.
+    last: Option<(LogIndex, Duration)>,
 }
 
 impl Salvager {
     /// Says whether the store is back in service.
     pub async fn attempt(&mut self, replica: &Arc<Replica>, workshop: &Workshop) -> bool {
         let started = Instant::now();
-        if self.not_before.is_some_and(|moment| started < moment) || !replica.may_salvage() {
+        if self.not_before.is_some_and(|moment| started < moment) {
+            return false;
+        }
+        if let Err(error) = replica.reopen().await {
+            tracing::warn!("cannot open partition {} yet: {error}", replica.id);
+            self.not_before = Some(Instant::now() + LEAST_PAUSE);
+            return false;
+        }
+        if !replica.may_salvage() {
             return false;
         }
         let outcome = replica.salvage(workshop).await;
-        self.not_before = Some(Instant::now() + LEAST_PAUSE.max(PAUSE_FACTOR * started.elapsed()));
+        let mut pause = LEAST_PAUSE;
+        if outcome.is_ok() {
+            let applied = replica.store.applied().index;
+            if let Some((_, last)) = self.last.filter(|&(index, _)| index == applied) {
+                pause = LONGEST_RELAPSE_PAUSE.min(2 * last);
+            }
+            self.last = Some((applied, pause));
+        }
+        self.not_before = Some(Instant::now() + pause.max(PAUSE_FACTOR * started.elapsed()));
         match &outcome {
-            Ok(()) => tracing::info!("salvaged partition {} from its damaged peers", replica.id),
+            Ok(()) => tracing::info!("salvaged partition {}", replica.id),
             Err(error) => tracing::warn!("cannot salvage partition {} yet: {error}", replica.id),
         }
         outcome.is_ok()
@@ -42,6 +66,15 @@ impl Salvager {
 }
 
 impl Replica {
+    /// Tries again to open a store whose manifest could not be read.
+    async fn reopen(self: &Arc<Self>) -> Result<()> {
+        let replica = self.clone();
+        if self.has_corrupt_files() && blocking(move || replica.store.reopen()).await? {
+            self.group.restore(self.store.applied()).await?;
+        }
+        Ok(())
+    }
+
     /// A store that the others have outvoted has a wrong digest, which would vouch for wrong rows.
     /// And one that the log has left behind could not catch up.
     fn may_salvage(&self) -> bool {
@@ -54,10 +87,10 @@ impl Replica {
         let _turn = workshop.copies.acquire().await;
         let replica = self.clone();
         let damage = Arc::new(workshop.installs.run(move || replica.store.damage()).await?);
-        if damage.is_empty() {
-            return Err(ErrorKind::Corrupt.error("the damage is not in its segments"));
-        }
-        let donors = self.fetch_donors(&damage, workshop).await;
+        let donors = match damage.is_empty() {
+            true => Vec::new(),
+            false => self.fetch_donors(&damage, workshop).await,
+        };
         let replica = self.clone();
         workshop.installs.run(move || replica.store.salvage(&damage, &donors)).await?;
         self.remove_staging().await;

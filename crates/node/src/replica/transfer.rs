@@ -9,7 +9,7 @@
 //! catch up with its source before it is installed, by when the log may have moved far on.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -258,7 +258,7 @@ impl<'a> Transfer<'a> {
     async fn fetch(&mut self, loan: u64, name: &str, length: u64) -> Result<()> {
         let Workshop { peers, receiving, .. } = self.workshop;
         let path = self.staging.join(name);
-        let file = Arc::new(blocking(move || File::create(path)).await?);
+        let file = Arc::new(blocking(move || create_anew(&path)).await?);
         let mut offset = 0;
         while offset < length {
             let bytes = (length - offset).min(receiving.chunk_bytes());
@@ -282,6 +282,16 @@ impl Drop for Transfer<'_> {
         let mut sources = self.workshop.sources.lock();
         let at = sources.iter().position(|&source| source == self.peer);
         sources.swap_remove(at.expect("it was added when it was chosen"));
+    }
+}
+
+/// A file that an earlier copy left may have been installed since, as a hard link, and must not be written to.
+fn create_anew(path: &Path) -> io::Result<File> {
+    match File::create_new(path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            fs::remove_file(path).and_then(|()| File::create_new(path))
+        }
+        outcome => outcome,
     }
 }
 
