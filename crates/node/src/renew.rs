@@ -22,7 +22,7 @@ use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
 use crate::catalog::copy::CatalogCopy;
-use crate::disk::Disk;
+use crate::disk::{Disk, exists};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::{Config, former, join, recovery};
@@ -70,7 +70,7 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     fs::create_dir_all(&former)?;
     for name in STATE.into_iter().chain(recovery::FILES) {
         // After a crash in here, what is in place may be the new incarnation's, and still unused.
-        if disk.root().join(name).exists() && !former.join(name).exists() {
+        if exists(&disk.root().join(name))? && !exists(&former.join(name))? {
             fs::rename(disk.root().join(name), former.join(name))?;
         }
     }
@@ -154,7 +154,7 @@ pub(crate) fn mark(config: &Config, disk: &Disk, disk_id: u128) -> Result<Option
     let Some((dir, prefix)) = marks(config)? else { return Ok(None) };
     let mark = dir.join(format!("{prefix}{disk_id:032x}"));
     // An operator has said that the disk is old, so its mark has nothing to tell.
-    if recovery::is_restored(disk)? && mark.exists() {
+    if recovery::is_restored(disk)? && exists(&mark)? {
         fs::remove_file(&mark)?;
     }
     let mut earlier = entries_named(&dir, &prefix);
@@ -192,7 +192,7 @@ fn marks(config: &Config) -> Result<Option<(PathBuf, String)>> {
     };
     let path = fs::canonicalize(&config.data_dir)?;
     let prefix = format!("trefoil-{:08x}-", crc32fast::hash(path.as_os_str().as_encoded_bytes()));
-    Ok(dir.is_dir().then_some((dir, prefix)))
+    Ok(exists(&dir)?.then_some((dir, prefix)))
 }
 
 pub(crate) fn entries_named(dir: &Path, prefix: &str) -> Vec<PathBuf> {
