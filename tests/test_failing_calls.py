@@ -101,7 +101,7 @@ def test_a_power_cut_can_tear_only_the_last_batch_that_the_log_has_moved(unstart
     insert = "INSERT INTO t SELECT now(), i, md5(random()::text) FROM generate_series(1, 30000) AS g(i)"
     with fsyncs.watching("*.rewrite", "write fsync") as calls:
         order = lambda: " ".join(call for call, _ in calls())
-        for _ in range(8):
+        while not calls() and len(list(cluster.node(1).data.glob("log/*.raftlog"))) < 20:
             cluster.sql(insert)
         wait_until(lambda: order().count("write") >= 4, "the log has moved several batches")
     assert "write write" not in order()
@@ -116,8 +116,8 @@ def test_a_log_that_cannot_be_read_is_left_as_it_is(unstarted, fsyncs):
     before = file.read_bytes()
     # The reads that are let through are those of the header, and of the first batches.
     with fsyncs.failing(file, "read", skip=8) as failed:
-        process = node.start(env=fsyncs.env)
-        wait_until(lambda: process.poll() is not None or file.read_bytes() != before, "it has given up")
+        revive(cluster, fsyncs)
+        wait_until(lambda: not node.is_running() or file.read_bytes() != before, "it has given up")
         assert failed() and file.read_bytes() == before
     assert rows_served(cluster, fsyncs) == rows
 

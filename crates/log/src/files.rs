@@ -50,7 +50,7 @@ struct Shared {
 /// Why the engine's idea of the log may be wrong.
 struct Start {
     unopened: BTreeSet<PathBuf>,
-    failed_read: Option<String>,
+    failure: Option<String>,
 }
 
 pub(crate) struct LogFile {
@@ -108,7 +108,7 @@ impl Files {
         }
         Ok(Self(Arc::new(Shared {
             dir: File::open(dir)?,
-            start: Mutex::new(Some(Start { unopened, failed_read: None })),
+            start: Mutex::new(Some(Start { unopened, failure: None })),
             rewritten: Mutex::default(),
             is_closing: AtomicBool::new(false),
         })))
@@ -117,9 +117,9 @@ impl Files {
     /// Fails if an error has kept the engine from reading the whole log, whatever it has made of that.
     pub fn check_all_read(&self) -> io::Result<()> {
         let start = self.0.start.lock();
-        let Some(Start { unopened, failed_read }) = &*start else { return Ok(()) };
+        let Some(Start { unopened, failure }) = &*start else { return Ok(()) };
         let skipped = || unopened.first().map(|path| format!("cannot open {}", path.display()));
-        failed_read.clone().or_else(skipped).map_or(Ok(()), |why| Err(io::Error::other(why)))
+        failure.clone().or_else(skipped).map_or(Ok(()), |why| Err(io::Error::other(why)))
     }
 
     /// To be called once the engine is open. It syncs the folder when it changes files, but not for the first.
@@ -137,6 +137,13 @@ impl Files {
     /// Has whatever waits for room give up.
     pub fn close(&self) {
         self.0.is_closing.store(true, SeqCst);
+    }
+
+    /// Keeps an engine that is starting from acting on a failure.
+    fn note_failure(&self, call: &str, path: &Path, error: &io::Error) {
+        if let Some(start) = &mut *self.0.start.lock() {
+            start.failure = Some(format!("cannot {call} {}: {error}", path.display()));
+        }
     }
 
     fn sync_dir(&self) -> io::Result<()> {
@@ -208,13 +215,9 @@ impl FileSystem for Files {
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         let path = path.as_ref();
         let file = File::options().read(true).write(permission == Permission::ReadWrite).open(path);
-        if let Some(start) = &mut *self.0.start.lock() {
-            start.unopened.remove(path);
-            if let Err(error) = &file {
-                start.failed_read = Some(format!("cannot open {}: {error}", path.display()));
-            }
-        }
-        self.adopt(file?, path, permission)
+        let file = file.inspect_err(|error| self.note_failure("open", path, error))?;
+        self.0.start.lock().iter_mut().for_each(|start| _ = start.unopened.remove(path));
+        self.adopt(file, path, permission)
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -238,15 +241,11 @@ impl FileSystem for Files {
 }
 
 impl LogFile {
-    /// Looks again before it gives up, and then keeps a starting engine from acting on the failure.
+    /// Looks again before it gives up.
     fn look<T>(&self, mut call: impl FnMut(&File) -> io::Result<T>) -> io::Result<T> {
         let first = call(&self.file);
         let outcome = (1..READ_ATTEMPTS).fold(first, |last, _| last.or_else(|_| call(&self.file)));
-        outcome.inspect_err(|error| {
-            if let Some(start) = &mut *self.files.0.start.lock() {
-                start.failed_read = Some(format!("cannot read {}: {error}", self.path.display()));
-            }
-        })
+        outcome.inspect_err(|error| self.files.note_failure("read", &self.path, error))
     }
 
     fn is_rewritten(&self) -> bool {
@@ -254,10 +253,11 @@ impl LogFile {
     }
 
     fn note_length(&self, length: u64) {
+        let has_batches = length > ENGINE_HEADER_LEN as u64;
         // A new file's name is synced only after its header, so it counts from its first batch.
-        let counts = length > ENGINE_HEADER_LEN as u64 || self.files.0.start.lock().is_some();
+        let counts = has_batches || self.files.0.start.lock().is_some();
         if let Some(number) = number_of(&self.path, REWRITTEN).filter(|_| counts) {
-            *self.files.0.rewritten.lock() = (number, length);
+            *self.files.0.rewritten.lock() = (number, if has_batches { length } else { 0 });
         }
     }
 }
@@ -279,7 +279,9 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().map_err(|error| unsynced(&self.path, &error))
+        let synced = self.file.sync_data();
+        let synced = synced.inspect_err(|error| self.files.note_failure("sync", &self.path, error));
+        synced.map_err(|error| unsynced(&self.path, &error))
     }
 }
 

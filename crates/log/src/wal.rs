@@ -126,9 +126,13 @@ impl Wal {
         let engine = without_panic(|| {
             Engine::open_with_file_system(config, Arc::new(files.clone())).map_err(failure)
         });
-        // What looks like damage may come of a file that was skipped.
+        // It panics on some kinds of damage, and if it cannot start its threads. What looks like damage may
+        // also come of a call that failed.
         let engine = engine.map_err(|error| match (error.kind, files.check_all_read()) {
             (ErrorKind::Corrupt | ErrorKind::Internal, Err(cause)) => failure(cause.into()),
+            (ErrorKind::Internal, _) if !error.to_string().contains("ThreadPoolBuildError") => {
+                Error { kind: ErrorKind::Corrupt, ..error }
+            }
             _ => error,
         })?;
         files.finish_start().map_err(|error| failure(error.into()))?;

@@ -74,6 +74,8 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
             fs::rename(disk.root().join(name), former.join(name))?;
         }
     }
+    // Saving the next file makes the old names' removal durable.
+    fs::File::open(&former)?.sync_all()?;
     fs::create_dir_all(disk.replicas())?;
     join::set_disk_id(disk, next_disk_id)?;
     identity.save(disk, &catalog)?;
