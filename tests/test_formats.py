@@ -47,8 +47,8 @@ def test_a_file_of_another_version_stops_the_node_before_it_changes_anything(clu
     for pattern, at in versions_at.items():
         file = max(node.data.glob(pattern))
         original = file.read_bytes()
-        set_version(file, at, NEXT_VERSION + 3)
-        assert_refuses_to_start(node, file, NEXT_VERSION + 3)
+        set_version(file, at, NEXT_VERSION + 6)
+        assert_refuses_to_start(node, file, NEXT_VERSION + 6)
         file.write_bytes(original)
 
     # The first version of the small files was one bit away, but its checksum says that it is whole.
