@@ -1,0 +1,11 @@
+# Salvaging overwrote the last good copy of some rows
+
+**How it showed.** A node was killed between installing a copy and removing `from-node-N`. All three replicas were then damaged, with each
+row sound in one. That node salvaged first, and the rows that only it could read were lost.
+
+**The cause.** An installed segment is a hard link to the one in `from-node-N`. Fetching the peer's file of the same name opened that link
+and truncated it, and so filled the live segment with the peer's damaged bytes.
+
+**The fix.** A fetch only ever writes to a file that it has just created. A name that is taken is unlinked first.
+
+**The test.** `test_salvaging_spares_a_segment_that_an_earlier_copy_left_a_link_to`, in `tests/test_failing_calls.py`. The fix costs nothing.
