@@ -179,7 +179,7 @@ def test_replicas_come_back_by_themselves_after_a_moment_of_failed_reads_on_all(
     def are_all_out():
         with contextlib.suppress(psycopg.Error):
             readings.read(cluster)
-        return all("is damaged" in node.log() for node in cluster.nodes)
+        return {replica.state for replica in cluster.replicas()} == {"repairing"}
 
     with fsyncs.failing("*.segment", "read"):
         wait_until(are_all_out, "every replica is out of service")
