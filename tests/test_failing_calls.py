@@ -111,7 +111,7 @@ def test_a_log_that_cannot_be_read_is_left_as_it_is(unstarted, fsyncs):
     cluster = unstarted(nodes=1)
     power, node = Power(cluster.node(1)), cluster.node(1)
     rows = filled(cluster.start(fsyncs.env))
-    power.cut()
+    power.cut(keeps_names=True)
     [file] = node.data.glob("log/*.raftlog")
     before = file.read_bytes()
     # The reads that are let through are those of the header, and of the first batches.
