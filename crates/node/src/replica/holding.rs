@@ -91,7 +91,10 @@ impl Host {
             for id in host.workshop.disk.stored_partitions()? {
                 let dir = host.workshop.disk.replicas().join(id.to_string());
                 let owner = Owner { cluster: host.workshop.peers.cluster.0, partition: id };
-                let is_sound = || Finding::load(&dir).is_none_or(|finding| finding.is_mended);
+                let is_sound = || {
+                    Finding::load(&dir, true)
+                        .is_ok_and(|it| it.is_none_or(|finding| finding.is_mended))
+                };
                 stores
                     .entry(id)
                     .or_insert_with(|| Stored::new(&dir, is_sound(), || Reach::read(&dir, owner)));
