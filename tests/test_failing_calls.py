@@ -99,9 +99,10 @@ def test_a_power_cut_can_tear_only_the_last_batch_that_the_log_has_moved(unstart
     cluster = unstarted(nodes=1, wal_size="1MiB").start(fsyncs.env)
     cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 4)")
     insert = "INSERT INTO t SELECT now(), i, md5(random()::text) FROM generate_series(1, 30000) AS g(i)"
-    with fsyncs.watching("*.rewrite", "write fsync") as calls:
+    # While no flush ends, the log must keep every entry.
+    with fsyncs.hanging("*.segment"), fsyncs.watching("*.rewrite", "write fsync") as calls:
         order = lambda: " ".join(call for call, _ in calls())
-        while not calls() and len(list(cluster.node(1).data.glob("log/*.raftlog"))) < 20:
+        while order().count("write") < 4 and len(list(cluster.node(1).data.glob("log/*.raftlog"))) < 20:
             cluster.sql(insert)
         wait_until(lambda: order().count("write") >= 4, "the log has moved several batches")
     assert "write write" not in order()
@@ -110,7 +111,12 @@ def test_a_power_cut_can_tear_only_the_last_batch_that_the_log_has_moved(unstart
 def test_a_log_that_cannot_be_read_is_left_as_it_is(unstarted, fsyncs):
     cluster = unstarted(nodes=1)
     power, node = Power(cluster.node(1)), cluster.node(1)
-    rows = filled(cluster.start(fsyncs.env))
+    cluster.start(fsyncs.env).sql(readings.create(shards=1))
+    # Values that do not compress, so that reading the log takes many calls.
+    rng = random.Random(0)
+    rows = sorted(it._replace(value=rng.random()) for it in grid(600))
+    for start in range(0, len(rows), 1920):
+        readings.copy(cluster, rows[start : start + 1920])
     power.cut(keeps_names=True)
     [file] = node.data.glob("log/*.raftlog")
     before = file.read_bytes()
@@ -118,7 +124,8 @@ def test_a_log_that_cannot_be_read_is_left_as_it_is(unstarted, fsyncs):
     with fsyncs.failing(file, "read", skip=8) as failed:
         revive(cluster, fsyncs)
         wait_until(lambda: not node.is_running() or file.read_bytes() != before, "it has given up")
-        assert failed() and file.read_bytes() == before
+        assert failed()
+        assert file.stat().st_size == len(before) and file.read_bytes() == before
     assert rows_served(cluster, fsyncs) == rows
 
 
