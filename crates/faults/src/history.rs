@@ -70,6 +70,20 @@ pub struct Recovery {
     pub end: Micros,
     /// The writes that were saved before this were not to be lost.
     pub kept_before: Micros,
+    /// Except in these windows, a bit for each, where some partition had all its replicas on lost nodes.
+    #[serde(default)]
+    pub emptied: u64,
+}
+
+impl Recovery {
+    /// Stands in [`Self::emptied`] for all windows of the other tables.
+    pub const OTHER_TABLES: u8 = 63;
+
+    /// Whether it was allowed to lose what a call saved in these windows.
+    pub fn may_lose(&self, call: &Call, mut windows: impl Iterator<Item = u8>) -> bool {
+        let is_emptied = |window: u8| self.emptied >> window & 1 == 1;
+        call.start <= self.end && (self.kept_before <= call.end || windows.any(is_emptied))
+    }
 }
 
 /// One request and how it ended.

@@ -106,6 +106,11 @@ impl Table {
         )
     }
 
+    /// The number of the window that begins at this second since 1970.
+    pub fn window_at(&self, second: i64) -> Option<u8> {
+        u8::try_from((self.midnight.timestamp() - second) / 86_400).ok()
+    }
+
     /// Every row lies in the first hour of its day, so that none of today's is too far ahead.
     fn time(&self, lane: Lane, window: u8, second: u32) -> DateTime<Utc> {
         self.midnight - Days::new(window.into()) + TimeDelta::seconds((lane % 3000 + second).into())

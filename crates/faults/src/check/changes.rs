@@ -1,15 +1,18 @@
 //! Holds the looks of `--changes` against their [scripts](crate::changes).
 //!
-//! A forced recovery may lose saved steps, so nothing is checked from the first one on.
+//! A forced recovery may lose some saved steps. From then on a script that had such a step is left out,
+//! and the others are checked as before. If an added column may have been lost, so may the columns' order.
 
 use std::collections::BTreeMap;
 
 use super::{Report, Violation};
 use crate::changes::{Looked, Rows, Sent, Step, Totals};
-use crate::history::{Call, Event, Micros, Outcome, Snapshot};
+use crate::history::{Call, Event, Form, Micros, Outcome, Recovery, Snapshot};
 
 const STEP_ERRORS: [&str; 4] = ["57P03", "53000", "53100", "40003"];
 const LOOK_ERRORS: [&str; 2] = ["57P03", "53000"];
+const UNDEFINED_COLUMN: &str = "42703";
+const SNAPSHOT_TOO_OLD: &str = "72000";
 const NEEDED: [(&str, usize); 4] = [
     ("changes: deletions that removed rows", 20),
     ("changes: columns added", 2),
@@ -25,13 +28,40 @@ struct Script<'a> {
 
 pub fn check(history: &[Event], report: &mut Report) {
     let recovery =
-        |event: &Event| if let Event::ForcedRecovery(it) = event { Some(it.start) } else { None };
-    let until = history.iter().find_map(recovery).unwrap_or(Micros::MAX);
+        |event: &Event| if let Event::ForcedRecovery(it) = event { Some(*it) } else { None };
+    let recoveries = Vec::from_iter(history.iter().filter_map(recovery));
+    // When each script ceases to be known. The columns are that of no number.
+    let mut known_until = BTreeMap::<Option<u32>, Micros>::new();
+    for event in history {
+        let Event::Changed(Sent { step, call, .. }) = event else { continue };
+        let loses = |it: &&Recovery| it.may_lose(call, [Recovery::OTHER_TABLES].into_iter());
+        if let Some(recovery) = recoveries.iter().find(loses) {
+            let until = known_until.entry(step.script()).or_insert(Micros::MAX);
+            *until = recovery.start.min(*until);
+        }
+    }
+    let is_known = |script, at| known_until.get(&script).is_none_or(|&until| at < until);
+    let is_due = |call: &Call| match call.failure.as_ref().and_then(|it| it.code.as_deref()) {
+        Some(UNDEFINED_COLUMN) => !is_known(None, call.end),
+        Some(SNAPSHOT_TOO_OLD) => recoveries.iter().any(|it| it.start < call.end),
+        _ => false,
+    };
+    let is_comparable = |Looked { look, call, .. }: &Looked| {
+        let is_during = |it: &Recovery| it.start <= call.end && call.start <= it.end;
+        let needs_columns = look.form == Form::Rows || look.column.is_some();
+        is_known(Some(look.script), call.end)
+            && (is_known(None, call.end) || !needs_columns)
+            && !recoveries.iter().any(is_during)
+    };
     let (mut steps, mut looks) = (Vec::new(), Vec::new());
     for (line, event) in (1..).zip(history) {
         match event {
-            Event::Changed(sent) if sent.call.start < until => steps.push((line, sent)),
-            Event::Looked(looked) if looked.call.end < until => looks.push((line, looked)),
+            Event::Changed(it)
+                if is_known(it.step.script(), it.call.start) && !is_due(&it.call) =>
+            {
+                steps.push((line, it));
+            }
+            Event::Looked(it) if is_comparable(it) && !is_due(&it.call) => looks.push((line, it)),
             _ => {}
         }
     }
@@ -47,6 +77,9 @@ pub fn check(history: &[Event], report: &mut Report) {
     let scripts = replay(&steps, report);
     let mut at_stamp: BTreeMap<_, (usize, &Looked)> = BTreeMap::new();
     for &(line, looked) in &looks {
+        if recoveries.iter().any(|it| it.end < looked.call.start) {
+            count("changes: looks after a recovery", report);
+        }
         check_state(line, looked, scripts.get(&looked.look.script), report);
         check_columns(line, looked, &steps, report);
         let stamp = match looked.look.snapshot {
@@ -69,7 +102,7 @@ pub fn check(history: &[Event], report: &mut Report) {
     }
     for (kind, needed) in NEEDED {
         let count = report.counts.get(kind).copied().unwrap_or(0);
-        if count < needed && until == Micros::MAX {
+        if count < needed && recoveries.is_empty() {
             report.add(Violation::Vacuous, format_args!("{count} {kind}; {needed} are needed"));
         }
     }
@@ -165,10 +198,20 @@ fn check_columns(line: usize, looked: &Looked, steps: &[(usize, &Sent)], report:
 mod tests {
     use super::*;
     use crate::changes::Look;
-    use crate::history::{Failure, Form};
+    use crate::history::Failure;
 
     /// The violations if, after an insert and a deletion that ended so, a look finds so many rows.
     fn violations(deletion: Option<&str>, said: u64, seconds_found: u32) -> Vec<Violation> {
+        violations_around(None, deletion, said, seconds_found)
+    }
+
+    /// The same, with a recovery before the look.
+    fn violations_around(
+        recovery: Option<Recovery>,
+        deletion: Option<&str>,
+        said: u64,
+        seconds_found: u32,
+    ) -> Vec<Violation> {
         let call = |start, code: Option<&str>| {
             let failure =
                 code.map(|code| Failure { code: Some(code.into()), message: String::new() });
@@ -199,8 +242,19 @@ mod tests {
             }),
         ];
         let mut report = Report::default();
-        check(&history, &mut report);
+        check(
+            &Vec::from_iter(history.into_iter().chain(recovery.map(Event::ForcedRecovery))),
+            &mut report,
+        );
         report.violations.into_keys().filter(|it| *it != Violation::Vacuous).collect()
+    }
+
+    #[test]
+    fn a_deletion_that_a_recovery_had_to_keep_is_missed() {
+        let recovery = |kept_before| Some(Recovery { start: 14, end: 16, kept_before, emptied: 0 });
+        assert_eq!(violations_around(recovery(12), None, 8, 6), []);
+        assert_eq!(violations_around(recovery(12), None, 8, 10), [Violation::MissedWrite]);
+        assert_eq!(violations_around(recovery(5), None, 8, 10), []);
     }
 
     #[test]

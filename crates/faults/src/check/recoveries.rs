@@ -64,8 +64,8 @@ impl<'a> Periods<'a> {
     }
 
     /// Whether some recovery before `period` was allowed to lose a write.
-    fn may_be_lost(&self, call: &Call, period: usize) -> bool {
-        let risks = |it: &Recovery| call.start <= it.end && it.kept_before <= call.end;
+    fn may_be_lost(&self, Write { call, statement, .. }: &Write, period: usize) -> bool {
+        let risks = |it: &Recovery| it.may_lose(call, statement.cells.iter().map(|cell| cell.1));
         self.recoveries[..period].iter().any(risks)
     }
 
@@ -93,8 +93,7 @@ impl<'a> Periods<'a> {
             let seen_from_here = |event: &Event| match event {
                 Event::Read(read) if self.period_of(read) != Some(period) => NOTHING,
                 Event::Write(write)
-                    if write.outcome() == Outcome::Saved
-                        && self.may_be_lost(&write.call, period) =>
+                    if write.outcome() == Outcome::Saved && self.may_be_lost(write, period) =>
                 {
                     let failure = Some(Failure { code: None, message: "perhaps lost".into() });
                     Event::Write(Write {

@@ -225,7 +225,8 @@ fn violations_around_recovery<const W: usize, const R: usize>(
     writes: [Write; W],
     reads: [Read; R],
 ) -> Vec<Violation> {
-    let recovery = Recovery { start: 10 * SECOND, end: 20 * SECOND, kept_before: 3 * SECOND };
+    let recovery =
+        Recovery { start: 10 * SECOND, end: 20 * SECOND, kept_before: 3 * SECOND, emptied: 0 };
     let events = writes.map(Event::Write).into_iter().chain(reads.map(Event::Read));
     violations_among(events.chain([Event::ForcedRecovery(recovery)]))
 }

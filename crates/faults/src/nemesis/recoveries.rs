@@ -51,7 +51,7 @@ impl Nemesis<'_> {
             self.cluster.start(node)?;
             self.wait(0..500).await;
         }
-        self.after_recovery(nodes, start, kept_before).await?;
+        self.after_recovery(nodes, start, kept_before, 0).await?;
         self.check_days(nodes).await
     }
 
@@ -60,16 +60,22 @@ impl Nemesis<'_> {
     pub(super) async fn recover(&mut self, nodes: &[usize]) -> Result<String> {
         let (lost, survivors) = nodes.split_at(nodes.len().div_ceil(2));
         let behind = survivors[0];
+        let ids: Vec<_> = lost.iter().map(|&node| self.cluster.id(node).to_string()).collect();
+        let ids = ids.join(",");
+        // Three lost nodes may have held all of a partition.
+        let mut emptied = if lost.len() < 3 { 0 } else { self.held_only_by(lost[0], &ids).await };
         self.cluster.network.set(&both_ways(&[behind], nodes), Condition::Cut);
         self.add_day(survivors.get(1).copied().unwrap_or(lost[0])).await?;
         self.wait(1_000..3_000).await;
 
         let start = self.before_disaster().await?;
+        if lost.len() >= 3 {
+            emptied |= self.held_only_by(lost[0], &ids).await;
+        }
         self.cluster.end(lost, Signal::KILL).await?;
         self.break_connections(&both_ways(&[behind], nodes)).await;
         self.cluster.network.heal();
-        let ids: Vec<_> = lost.iter().map(|&node| self.cluster.id(node).to_string()).collect();
-        let (ids, url, mut refusal) = (ids.join(","), self.workload.url(behind), None);
+        let (url, mut refusal) = (self.workload.url(behind), None);
         let name_them = async || {
             refusal =
                 self.cluster.command(behind, &["recover", "--lost", &ids, "--url", &url]).await?;
@@ -78,9 +84,7 @@ impl Nemesis<'_> {
         if !persist(self.patience, name_them).await? {
             self.stuck(format!("`trefoil recover` fails: {}", refusal.unwrap_or_default()))?;
         }
-        // Three lost nodes may have held all of a partition.
-        let kept_before = if lost.len() < 3 { self.all_have_before } else { 0 };
-        self.after_recovery(survivors, start, kept_before).await?;
+        self.after_recovery(survivors, start, self.all_have_before, emptied).await?;
 
         let mut wiped = Vec::new();
         for &node in lost {
@@ -92,6 +96,22 @@ impl Nemesis<'_> {
         lost.iter().try_for_each(|&node| self.cluster.start(node))?;
         self.check_days(nodes).await?;
         Ok(format!("{lost:?} lost, {wiped:?} emptied, {behind} behind"))
+    }
+
+    /// The windows in which some partition has no settled replica but on the nodes with these `ids`, as
+    /// [`Recovery::emptied`] has them. All, if that cannot be found out.
+    async fn held_only_by(&self, node: usize, ids: &str) -> u64 {
+        let table = &self.workload.table;
+        let sql = format!(
+            "SELECT CASE WHEN table_name = '{}' THEN extract(epoch FROM window_start)::bigint ELSE 0 END \
+             FROM system.replicas GROUP BY table_name, window_start, partition \
+             HAVING count(*) <> 3 OR count(*) FILTER (WHERE node IN ({ids})) = 3",
+            table.name
+        );
+        let Some(starts) = self.ask(node, &sql).await else { return u64::MAX };
+        let window = |start: &String| table.window_at(start.parse().ok()?);
+        let bit = |start| 1 << window(start).unwrap_or(u8::MAX).min(Recovery::OTHER_TABLES);
+        starts.iter().fold(0, |all, start| all | bit(start))
     }
 
     /// Stops every node, and has it come back at another address.
@@ -120,6 +140,7 @@ impl Nemesis<'_> {
         nodes: &[usize],
         start: Micros,
         kept_before: Micros,
+        emptied: u64,
     ) -> Result<()> {
         let serves = async || Ok(self.ask(nodes[0], "SELECT trefoil_snapshot()").await.is_some());
         if !persist(self.patience, serves).await? {
@@ -130,6 +151,7 @@ impl Nemesis<'_> {
             start,
             end: recorder.now(),
             kept_before,
+            emptied,
         }))
     }
 
