@@ -13,6 +13,9 @@ its list and with other suspended nodes, and suspended nodes pass on no address 
 node has moved forgets the addresses of the absent ones. As a second defence, [a serving majority never gives
 way](bug-cut-off-node-takes-the-cluster.md).
 
+A copy that has to start afresh, because it is damaged or late, used to apply at its catalog's addresses too. It now keeps to its
+list by the same rule, as `test_a_damaged_copy_in_a_rehearsal_does_not_join_the_running_cluster` shows.
+
 **Tests.** `test_a_rehearsal_leaves_the_running_cluster_alone_also_where_an_original_is_absent`.
 
 **Cost.** If some nodes are restored at new addresses while others keep running, a `join` list must name a running one.

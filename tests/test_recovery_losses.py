@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 
@@ -86,6 +87,16 @@ def test_a_rehearsal_leaves_the_running_cluster_alone_also_where_an_original_is_
     for node in original.nodes[:3]:
         assert eventually(lambda: readings.read(node)) == sorted(rows + later)
     assert original.value("SELECT max(incarnation) FROM system.nodes") == 0
+
+
+def test_a_damaged_copy_in_a_rehearsal_does_not_join_the_running_cluster(cluster, unstarted):
+    until_whole(cluster)
+    back_up(cluster.node(3))
+    (cluster.node(3).dir / "copy" / "voter").write_bytes(b"damage")
+    copies = unstarted(3).nodes
+    start_copy(copies[2], cluster.node(3).dir / "copy", [copy.peer_port for copy in copies])
+    wait_until(lambda: re.search("to admit this node|joined as node", copies[2].log()), "it has looked for a cluster")
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM system.nodes")) == 3
 
 
 def test_a_node_that_is_recovered_while_cut_off_takes_neither_rows_nor_users_from_the_majority(cluster):

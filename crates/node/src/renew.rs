@@ -61,6 +61,7 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
         "this disk can neither vote nor answer ({why}), so the node asks to start afresh; \
          if it holds the best copy that is left, stop it and see `trefoil recover --help`"
     );
+    let peers = if recovery::may_be_rehearsal(config, disk).await { Vec::new() } else { peers };
     let seeds = || [&config.join[..], &peers].concat();
     let applicant = join::applicant(config, next_disk_id);
     let (identity, catalog) =

@@ -36,10 +36,13 @@ pub(crate) use self::adopt::prepare;
 use self::party::{Losses, Party};
 use self::plan::Plan;
 use self::survey::Holdings;
+use crate::Config;
 use crate::catalog::client::CatalogClient;
+use crate::catalog::copy::CatalogCopy;
 use crate::catalog::voter::Voter;
 use crate::discovery::{Discovery, Introduction};
 use crate::disk::Disk;
+use crate::join::Identity;
 use crate::net::call::{Call, Handlers};
 use crate::replica::host::Host;
 use crate::threads::{blocking, finish};
@@ -83,6 +86,20 @@ pub(crate) fn suspend(disk: &Disk) -> Result<()> {
 /// Whether [`suspend`] was the last thing to happen to the disk.
 pub(crate) fn is_restored(disk: &Disk) -> Result<bool> {
     Ok(disk.load::<Suspension>(SUSPENSION)?.is_some_and(|it| !it.is_surveyed))
+}
+
+/// Whether the disk may be a copy in a rehearsal, which must keep away from the nodes in its catalog.
+pub(crate) async fn may_be_rehearsal(config: &Config, disk: &Disk) -> bool {
+    if matches!(disk.load(SUSPENSION), Ok(None | Some(Suspension { is_restored: false, .. }))) {
+        return false;
+    }
+    let (Ok(Some(Identity { member, .. })), Ok(copy)) =
+        (disk.load("identity"), CatalogCopy::load(disk))
+    else {
+        return true;
+    };
+    let (me, seeds) = ((member.node, &*config.advertise.peer), config.join.iter().cloned());
+    !waiting::is_in_place(&copy.get(), me, seeds).await
 }
 
 /// Whom a call by address is meant for. One that arrives late must not begin a second recovery.

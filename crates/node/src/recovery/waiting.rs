@@ -12,10 +12,10 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::future::join_all;
 use trefoil_catalog::Catalog;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, NodeId, Result};
 
 use super::party::Party;
-use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Recovery, Stage, Suspension};
+use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Parts, Recovery, Stage, Suspension};
 use crate::discovery::{Introduction, least_pause, superseded_by};
 use crate::report::Report;
 use crate::threads::blocking;
@@ -46,6 +46,26 @@ impl Search {
 /// What a suspended node's clients are told.
 pub(super) fn refusal(why: impl std::fmt::Display) -> Error {
     ErrorKind::Unavailable.error(format!("this node is waiting for a forced recovery: {why}"))
+}
+
+/// Whether a node is at the address that its catalog has for it, and its `seeds` are all nodes of that catalog.
+pub(super) async fn is_in_place(
+    catalog: &Catalog,
+    (node, address): (NodeId, &str),
+    seeds: impl Iterator<Item = String>,
+) -> bool {
+    if catalog.nodes.get(&node).is_none_or(|own| own.addresses.peer != address) {
+        return false;
+    }
+    let listed = BTreeSet::from_iter(catalog.nodes.values().map(|it| it.addresses.peer.clone()));
+    let aliases = Vec::from_iter(seeds.filter(|seed| !listed.contains(seed)));
+    let resolve = |name: &String| name.to_socket_addrs().into_iter().flatten();
+    aliases.is_empty()
+        || blocking(move || {
+            let listed: BTreeSet<SocketAddr> = listed.iter().flat_map(resolve).collect();
+            aliases.iter().all(|alias| resolve(alias).any(|it| listed.contains(&it)))
+        })
+        .await
 }
 
 impl Recovery {
@@ -140,30 +160,13 @@ impl Recovery {
         error
     }
 
-    /// Whether this node is where its catalog has it, and its join list names only nodes of that catalog.
-    async fn is_in_place(&self) -> bool {
-        let (catalog, discovery) = (self.parts.client.copy.get(), &self.parts.discovery);
-        let own = catalog.nodes.get(&discovery.peers.me.node);
-        if own.is_none_or(|own| own.addresses.peer != self.parts.applicant.addresses.peer) {
-            return false;
-        }
-        let listed =
-            BTreeSet::from_iter(catalog.nodes.values().map(|it| it.addresses.peer.clone()));
-        let aliases = Vec::from_iter(discovery.seeds().filter(|seed| !listed.contains(seed)));
-        let resolve = |name: &String| name.to_socket_addrs().into_iter().flatten();
-        aliases.is_empty()
-            || blocking(move || {
-                let listed: BTreeSet<SocketAddr> = listed.iter().flat_map(resolve).collect();
-                aliases.iter().all(|alias| resolve(alias).any(|it| listed.contains(&it)))
-            })
-            .await
-    }
-
     /// Finds the nodes that could take part in a recovery, and the latest catalog among them.
     pub(super) async fn gather(&self, search: &mut Search) -> Result<Party> {
         let discovery = &self.parts.discovery;
         if self.is_confined(search) {
-            search.is_at_home = self.is_in_place().await;
+            let Parts { client, applicant, .. } = &self.parts;
+            let me = (discovery.peers.me.node, &*applicant.addresses.peer);
+            search.is_at_home = is_in_place(&client.copy.get(), me, discovery.seeds()).await;
         }
         let is_confined = self.is_confined(search);
         let listed = search.catalog.nodes.values().map(|entry| entry.addresses.peer.clone());
