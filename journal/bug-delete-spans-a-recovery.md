@@ -8,6 +8,9 @@ then logged. The replica no longer matched its digest, and could never be rebuil
 **Fix.** A leader that has a stamp for a deletion refuses it if it was counted before the last recovery. A restore from a backup
 rests on earlier writes in the same way, so a recovery drops its unfinished tables.
 
+A query or a backup that had its snapshot before the recovery could also read a partition after it, without rows of that snapshot.
+Replicas now refuse both, as `replicas_refuse_a_query_that_had_its_snapshot_before_a_forced_recovery` shows for queries.
+
 **Tests.** The simulation of recoveries sends such a deletion after each one.
 `a_restore_from_a_backup_that_spans_a_recovery_shows_no_table`.
 

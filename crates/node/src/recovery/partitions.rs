@@ -110,6 +110,8 @@ pub(super) async fn recover(
     }
     if !forced.is_empty() {
         client.change(Change::Recover).await?;
+        // Replicas then refuse the queries that began before it.
+        client.spread().await;
     }
     // That has ended any restore from a backup, and its partitions.
     forced.retain(|(partition, ..)| client.copy.get().partition(partition.key()).is_some());

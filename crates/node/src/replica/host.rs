@@ -149,7 +149,7 @@ struct Posting {
 pub(crate) struct Host {
     pub workshop: Workshop,
     pub(super) log: Arc<Log>,
-    catalog: Arc<CatalogClient>,
+    pub(super) catalog: Arc<CatalogClient>,
     inquiry: Arc<Inquiry>,
     vitals: Vitals,
     slots: watch::Sender<HashMap<PartitionId, Slot>>,

@@ -319,7 +319,10 @@ impl Scanner {
             }
         });
         let (mut all, mut failure) = (Vec::new(), None::<Failure>);
-        for (partition, view) in join_all(views).await.into_iter().chain(ready) {
+        let views = join_all(views).await;
+        // A forced recovery since the query began may have taken rows that its snapshot had.
+        let is_intact = self.cluster.catalog().check_not_before_recovery(read.scan.stamp);
+        for (partition, view) in views.into_iter().chain(ready) {
             let view = match view {
                 Ok(view) => view,
                 Err(lag) => {
@@ -333,7 +336,7 @@ impl Scanner {
             if let Ok(view) = &view {
                 tag_tests::evaluate(&read.scan.filter, view).await;
             }
-            match view.and_then(&begin) {
+            match is_intact.clone().and(view).and_then(&begin) {
                 Ok(part) => all.push((partition, part)),
                 Err(error) => failure.get_or_insert(error.into()).partitions.push(partition),
             }

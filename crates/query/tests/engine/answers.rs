@@ -368,3 +368,14 @@ async fn a_window_that_keeps_only_the_latest_rows_reads_only_those() {
         assert_eq!(Ok(cluster.rows(&sql).await), cluster.try_rows(&sql, &staged()).await, "{sql}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn replicas_refuse_a_query_that_had_its_snapshot_before_a_forced_recovery() {
+    let cluster = TestCluster::with_readings(2).await;
+    // This cluster lets any pin pass, as a real one does until the recovery.
+    let snapshot = Some(cluster.engine.cluster().snapshot(None).await.unwrap().stamp);
+    cluster.world.change(trefoil_catalog::Change::Recover).unwrap();
+    let began_before = Settings { snapshot, ..Settings::default() };
+    let refusal = cluster.try_rows("SELECT sum(value) FROM readings", &began_before).await;
+    assert_eq!(refusal.unwrap_err().kind, trefoil_model::ErrorKind::SnapshotTooOld);
+}
