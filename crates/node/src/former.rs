@@ -62,7 +62,8 @@ pub(crate) fn set_aside(disk: &Disk, epoch: u64, replicas: &[PartitionId]) -> Re
     let copy = |from: &Path, to: PathBuf| fs::copy(from, &to).and_then(|_| sync(&to));
     let draft = dir.join("log.new");
     let copy_the_rest = || {
-        for name in ["identity", "disk", "catalog"] {
+        let voter = disk.root().join("voter").try_exists()?.then_some("voter");
+        for name in ["identity", "disk", "catalog"].into_iter().chain(voter) {
             copy(&disk.root().join(name), dir.join(name))?;
         }
         fs::create_dir_all(&draft)?;
