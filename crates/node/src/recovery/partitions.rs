@@ -97,10 +97,15 @@ pub(super) async fn recover(
     let (losses, stuck) = (&party.losses, Vec::new());
     let mut survivors = Survivors { catalog: &catalog, lost: &lost, losses, standings, stuck };
 
+    // Moves go on during the survey.
+    let now = client.copy.get();
+    let has_moved =
+        |old: &Partition| now.partition(old.key()).is_some_and(|it| it.replicas != old.replicas);
     let mut forced = Vec::new();
     for partition in catalog.partitions() {
         match survivors.verdict(partition)? {
             Verdict::Unharmed => {}
+            Verdict::Force(..) if has_moved(partition) => survivors.stuck.push(partition.id),
             Verdict::Force(node, last) => forced.push((partition, node, last)),
             Verdict::NeedsEpoch => survivors.stuck.push(partition.id),
         }
@@ -191,7 +196,9 @@ impl Survivors<'_> {
         let (gone, left): (Vec<_>, Vec<_>) = members.partition(|&member| self.is_gone(member));
         let standing = |node| self.standings.get(&node).map(|all| all.get(&partition.id).copied());
         let left: Vec<_> = left.iter().map(|member| (member.node, standing(member.node))).collect();
-        if gone.is_empty() || left.iter().any(|(_, it)| it.flatten().is_some_and(|it| it.leading)) {
+        // Its leader may be one that has only just joined.
+        let mut all = self.standings.values().filter_map(|all| all.get(&partition.id));
+        if gone.is_empty() || all.any(|it| it.leading) {
             return Ok(Verdict::Unharmed);
         }
         if let Some((silent, _)) = left.iter().find(|(_, standing)| standing.is_none()) {
@@ -219,5 +226,44 @@ impl Survivors<'_> {
                 .with_hint(self.losses.advice([emptied].into_iter())));
         }
         Ok(Verdict::Force(node, best.last))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_catalog::{Phase, Placement};
+    use trefoil_model::{Stamp, TableId, TimeRange};
+
+    use super::*;
+
+    #[test]
+    fn a_group_is_not_forced_while_a_member_that_joined_during_the_survey_leads_it() {
+        let member = |node| MemberId { node: NodeId(node), incarnation: 0 };
+        let place = |node| Placement { member: member(node), layout: 0, newcomer: false };
+        let id = PartitionId(7);
+        let partition = Partition {
+            id,
+            table: TableId(1),
+            time: TimeRange { first: 0, last: 1 },
+            shard: 0,
+            replicas: vec![place(1), place(4)],
+            preferred_leader: NodeId(1),
+            founders: Vec::new(),
+            incoming: None,
+            leaving: Vec::new(),
+            unsettled: false,
+            revision: 0,
+            phase: Phase::Open { since: Stamp(0) },
+            reopenings: 0,
+        };
+        let standing = |leading| {
+            let (last, fitness) = (LogPosition::default(), Fitness::Whole);
+            HashMap::from([(id, Standing { leading, last, fitness })])
+        };
+        let standings = HashMap::from([(NodeId(2), standing(true)), (NodeId(4), standing(false))]);
+        let (catalog, losses) = (&Catalog::default(), &Losses::default());
+        let survivors =
+            Survivors { catalog, lost: &[NodeId(1)], losses, stuck: Vec::new(), standings };
+        assert!(matches!(survivors.verdict(&partition), Ok(Verdict::Unharmed)));
     }
 }
