@@ -4,7 +4,6 @@
 //! a value into another column, leave a replica that fails its audit, or empty the trash.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::cast;
@@ -33,8 +32,21 @@ pub async fn prepare(clients: Clients) {
         node.cluster.change(Change::DropTable(dropped)).await.ok()
     };
     clients.on(NodeId(1), prepare).await.expect("tables can be made in fair weather");
-    // Until every disk has them.
-    sleep(Duration::from_secs(1)).await;
+    // A copy of a disk that had yet to save the table would rightly have an empty trash.
+    for machine in &world().machines {
+        let has_it = |node: Arc<RunningNode>| {
+            node.cluster
+                .catalog
+                .copy
+                .settled()
+                .borrow()
+                .as_ref()
+                .is_some_and(|it| !it.trash().is_empty())
+        };
+        while !machine.node().is_some_and(has_it) {
+            sleep(ms(20)).await;
+        }
+    }
 }
 
 pub async fn keep_altering(clients: Clients) {

@@ -272,7 +272,16 @@ impl Story {
         let (mut absent, mut owed) = (Vec::new(), Vec::new());
         for (machine, &fate) in machines.iter().zip(&fates) {
             if matches!(fate, Untouched | Rebooted) {
-                owed.push(self.receipts_on(machine).await);
+                let mut receipts = self.receipts_on(machine).await;
+                // A node that goes on running may yet remove a replica that has been moved away.
+                let catalog = self.latest_catalog();
+                let readings = catalog.tables.values().filter(|it| it.table.name == clients::TABLE);
+                for partition in readings.flat_map(|entry| entry.partitions()) {
+                    if partition.placements().all(|it| it.member.node != machine.id) {
+                        receipts.remove(&Cell::Partition((partition.time.first, partition.shard)));
+                    }
+                }
+                owed.push(receipts);
             }
         }
         for (machine, &fate) in machines.iter().zip(&fates).filter(|&(_, &it)| it != Untouched) {
