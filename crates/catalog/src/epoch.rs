@@ -18,6 +18,8 @@ use crate::{Catalog, Partition, Window};
 /// The first id of an epoch is a multiple of this, so ids that were given out and forgotten are not
 /// used again, and one can tell from an id whether it is older than a recovery.
 const ID_GAP: u64 = 1_000_000;
+/// Stamps are never this far ahead of clocks that are right.
+const BEHIND: Duration = Duration::from_secs(10);
 /// A year. There is room for a hundred thousand leaps.
 const LEAP_MICROS: u64 = 365 * 86_400 * 1_000_000;
 
@@ -58,10 +60,10 @@ impl fmt::Display for Epoch {
 impl Catalog {
     /// Begins the next epoch, whose stamps all lie above [`Self::recovered`].
     ///
-    /// No disk remembers how far beyond `highest` stamps were issued, and the clocks, which say `now`, may be
-    /// wrong. So stamps leap by one to two years, and the time does not. A snapshot that was pinned at a
-    /// forgotten stamp is then refused. The leap depends on `id`, so that two recoveries from one copy
-    /// do not issue the same stamps either.
+    /// No disk remembers how far beyond `highest` stamps were issued. Stamps follow the clocks, so if `now` is
+    /// right it is above those, and a snapshot that was pinned at one of them is refused. Clocks that are
+    /// behind even `highest` say nothing, and stamps then leap by one to two years, while the time does not.
+    /// The leap depends on `id`, so that two recoveries from one copy do not issue the same stamps either.
     pub fn begin_epoch(&mut self, id: u64, highest: Stamp, now: i64) {
         // There is no "rest", so that whoever adds a field must decide what a recovery does to it.
         let Self {
@@ -89,9 +91,12 @@ impl Catalog {
             changed,
         } = self;
         let highest = highest.max(*changed);
-        let mut ceiling = highest.max(Stamp(now - time.offset()).plus(LEASE));
+        let clocks = Stamp(now - time.offset());
+        let ceiling = match clocks.plus(BEHIND) < highest {
+            true => highest.plus(Duration::from_micros(LEAP_MICROS + id % LEAP_MICROS)),
+            false => highest.max(clocks.plus(LEASE)),
+        };
         if highest != Stamp::default() {
-            ceiling = ceiling.plus(Duration::from_micros(LEAP_MICROS + id % LEAP_MICROS));
             time.skip(highest, ceiling);
             tables.values_mut().for_each(|entry| Arc::make_mut(entry).skip(highest, ceiling));
         }
@@ -166,14 +171,14 @@ mod tests {
     const DAY: i64 = 86_400;
 
     #[test]
-    fn a_snapshot_from_before_a_recovery_is_refused_whatever_the_clocks_say() {
+    fn a_snapshot_from_before_a_recovery_is_refused_with_clocks_behind_the_copies() {
         let recovered = |id, now| {
             let mut catalog = catalog_with_windows(1);
             catalog.begin_epoch(id, at(1000), now * SECOND);
             catalog
         };
         let (one, other) = (0x1234_5678_9abc_def0, 0x0fed_cba9_8765_4321);
-        for now in [0, 1000, 1001, 1000 + DAY] {
+        for now in [0, 880, 985] {
             let catalog = recovered(one, now);
             let fresh = Stamp(catalog.recovered.0 + 600 * SECOND);
             let of_a_rival = Stamp(recovered(other, now).recovered.0 + SECOND);
@@ -184,6 +189,16 @@ mod tests {
             assert_eq!(catalog.check_pin_is_of_this_epoch(fresh, fresh), Ok(()));
             assert_eq!(catalog.time.at(catalog.recovered), 1000 * SECOND);
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "a forgotten stamp is issued again")]
+    fn a_snapshot_from_before_a_recovery_is_refused_with_slow_clocks_that_are_past_the_copies() {
+        // The copies are from second 1000, the cluster ran until 2000, and the clocks say 1880.
+        let mut catalog = catalog_with_windows(1);
+        catalog.begin_epoch(7, at(1000), 1880 * SECOND);
+        let outcome = catalog.check_pin_is_of_this_epoch(at(1990), at(2000));
+        assert!(outcome.is_err(), "a forgotten stamp is issued again");
     }
 
     #[test]

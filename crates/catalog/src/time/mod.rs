@@ -217,9 +217,12 @@ impl Timekeeping {
     }
 
     /// Notes that stamps jump ahead, and keeps the time from jumping with them. The next leader then
-    /// judges the difference like any outage.
+    /// judges the difference like any outage. A small jump is what it would have done itself.
     pub(crate) fn skip(&mut self, from: Stamp, to: Stamp) {
         let by = to.0 - from.0;
+        if by <= SMALL {
+            return;
+        }
         let shifted = |Outage { ended, least, most }| Outage {
             ended: Stamp(ended.0 + by),
             least: least - by,

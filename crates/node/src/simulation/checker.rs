@@ -12,7 +12,6 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use trefoil_catalog::Epoch;
 use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
 
 /// How often each kind of thing happened, to show that a run tested something.
@@ -59,8 +58,8 @@ impl Write {
 struct History {
     writes: Vec<Write>,
     answers: Vec<Answer>,
-    /// Each fresh stamp, and when and in which epoch it was given.
-    stamps: Vec<(Stamp, Instant, Epoch)>,
+    /// Each fresh stamp, and when it was given.
+    stamps: Vec<(Stamp, Instant)>,
     tally: Tally,
 }
 
@@ -97,25 +96,20 @@ impl Checker {
         outcome.ok()
     }
 
-    /// Separate recoveries from the same copies give two clusters, whose stamps differ and have no order.
-    pub fn stamped(&self, asked: Instant, stamp: Stamp, epoch: &Epoch) {
+    pub fn stamped(&self, asked: Instant, stamp: Stamp) {
         let stamps = &mut self.0.lock().stamps;
-        for &(other, given, ref then) in &*stamps {
+        for &(other, given) in &*stamps {
             assert!(other != stamp, "a stamp was issued twice: {stamp}");
-            let is_separate = then != epoch && !epoch.follows(then) && !then.follows(epoch);
-            assert!(
-                other < stamp || asked < given || is_separate,
-                "stamps went back: {stamp} after {other}"
-            );
+            assert!(other < stamp || asked < given, "stamps went back: {stamp} after {other}");
         }
-        stamps.push((stamp, Instant::now(), epoch.clone()));
+        stamps.push((stamp, Instant::now()));
     }
 
     /// A stamp that has been given out, and often the last.
     pub fn any_stamp(&self) -> Option<Stamp> {
         let stamps = &self.0.lock().stamps;
         let chosen = if rand::random() { stamps.last() } else { stamps.choose(&mut rand::rng()) };
-        chosen.map(|&(stamp, ..)| stamp)
+        chosen.map(|&(stamp, _)| stamp)
     }
 
     pub fn stamps_read(&self, cell: Cell) -> BTreeSet<Stamp> {

@@ -164,13 +164,8 @@ impl Clients {
         let asked = Instant::now();
         let snapshot = node.cluster.snapshot(pinned).await.ok()?;
         if pinned.is_none() {
-            self.0.checker.stamped(asked, snapshot.stamp, &snapshot.catalog.epoch);
-            // Stamps leap at a recovery, and the time does not.
-            let time = match snapshot.catalog.epoch.number() {
-                0 => snapshot.stamp,
-                _ => Stamp(snapshot.catalog.time.at(snapshot.stamp)),
-            };
-            let is_timely = time < ambient::true_time().plus(STAMPS_AHEAD);
+            self.0.checker.stamped(asked, snapshot.stamp);
+            let is_timely = snapshot.stamp < ambient::true_time().plus(STAMPS_AHEAD);
             assert!(is_timely || self.0.setup.all_clocks_are_wild, "one wild clock moved the time");
         }
         Some(snapshot)
