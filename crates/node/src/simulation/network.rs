@@ -105,7 +105,7 @@ impl World {
             rand::random_bool(if name == Ping::NAME { weather.loss } else { weather.breakage });
         // A caller that is turned away knows of every copy that it has sent, so no other may be made up.
         let was_granted = Arc::new(AtomicBool::new(false));
-        if name == "petition" && rand::random_bool(weather.straggling) {
+        if name == "petition" && rand::random_bool((4.0 * weather.straggling).min(1.0)) {
             self.spawn(self.deliver_late(to, expected, call.clone(), was_granted.clone()));
         }
         let exchange = async move {
