@@ -22,6 +22,8 @@ from harness.wire import Wire, message, query
 
 TABLE = "CREATE TABLE t (time timestamptz, k int, v float8, note text, PRIMARY KEY (time, k))"
 SYNC = message(b"S")
+#: Kinds of frame in HTTP/2.
+HEADERS, WINDOW_UPDATE = 1, 8
 
 
 def fill(cluster, rows):
@@ -234,21 +236,22 @@ def test_half_sent_calls_have_one_limit_for_the_node(small):
     body = struct.pack("!BI", 0, MIB) + bytes(59_000)
     calls = b"".join(flight._frame(1, 4, call, headers) + flight._frame(0, 0, call, body) for call in range(1, 500, 2))
 
-    def is_answered(peer):
-        """Whether a frame of headers has come, which for such a call can only be a refusal."""
-        with peer.makefile("rb") as frames:
-            while (head := frames.read(9))[3] != 1:
-                frames.read(int.from_bytes(head[:3], "big"))
-        return True
+    def read_until(frames, kind):
+        while True:
+            head = frames.read(9)
+            frames.read(int.from_bytes(head[:3], "big"))
+            if head[3] == kind:
+                return
 
     with contextlib.ExitStack() as peers:
         for _ in range(40):
             peer = peers.enter_context(socket.create_connection(("127.0.0.1", small.node(1).flight_port), 30))
+            frames = peers.enter_context(peer.makefile("rb"))
             peer.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + flight._frame(4, 0, 0))
-            peer.recv(9, socket.MSG_PEEK)
-            with contextlib.suppress(ConnectionError):
-                peer.sendall(flight._frame(4, 1, 0) + calls)
-        assert is_answered(peer)
+            read_until(frames, WINDOW_UPDATE)
+            peer.sendall(flight._frame(4, 1, 0) + calls)
+        # The answer to such a call can only be a refusal.
+        read_until(frames, HEADERS)
         with flight.connect(small.node(1)) as connection, connection.cursor() as cursor:
             cursor.execute("SELECT 1")
             assert cursor.fetchall() == [(1,)]
