@@ -143,3 +143,18 @@ def test_new_series_are_refused_before_they_take_a_nodes_memory(small):
     assert flight.ingest(small.node(1), "t", known) == saved > 100_000
     small.sql("CHECKPOINT")
     assert after_a_restart(small, "SELECT count(*) FROM t") == (2 * saved,)
+
+
+def test_new_series_must_fit_a_follower_too(cluster):
+    cluster.sql(f"CREATE TABLE t ({KEY}); INSERT INTO t VALUES ('2026-06-01', 0)")
+    cluster.settle()
+    follower = cluster.node(cluster.value("SELECT min(node) FROM system.replicas WHERE NOT leader"))
+    follower.kill()
+    follower.start("--config", follower.dir / "config.toml", "--memory", "512MiB")
+    cluster.settle()
+    with pytest.raises(psycopg.Error, match="no room for more series"):
+        for first in range(0, 3_000_000, 50_000):
+            # Reading it back has the follower keep up, and gives the leader time to hear of it.
+            insert = f"INSERT INTO t SELECT '2026-06-01', g FROM generate_series({first}, {first + 49_999}) g"
+            eventually(lambda: follower.sql(insert))
+            eventually(lambda: follower.sql("CHECKPOINT"))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::datatypes::{Int8Type, Int32Type};
+use arrow::datatypes::{DataType, Field, Int8Type, Int32Type};
 use arrow::ipc::CompressionType;
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::FlightData;
@@ -58,6 +58,39 @@ fn fuzz_arrow_streams() {
             // What has been let in must be safe to read, as parameters are.
             for column in batch.columns() {
                 (0..column.len()).for_each(|row| drop(ScalarValue::try_from_array(column, row)));
+            }
+        }
+        Ok(())
+    });
+}
+
+/// Arrays whose values take no bytes, or share them, so that one changed length can stand for gigabytes.
+#[test]
+fn fuzz_arrow_arrays_that_are_larger_than_their_bytes() {
+    let list = |values: ArrayRef| -> ArrayRef {
+        let item = Arc::new(Field::new_list_field(values.data_type().clone(), true));
+        let offsets = arrow::buffer::OffsetBuffer::from_lengths([values.len()]);
+        Arc::new(LargeListArray::new(item, offsets, values, None))
+    };
+    let coded = |values| Arc::new(DictionaryArray::new(Int64Array::from(vec![0; 3]), values));
+    let nulls = || Arc::new(NullArray::new(3));
+    let views = || Arc::new(StringViewArray::from(vec!["a text that is too long to be inlined"]));
+    let columns = [list(nulls()), coded(nulls()), list(coded(nulls())), list(coded(views()))];
+    let compressions = [None, Some(CompressionType::LZ4_FRAME), Some(CompressionType::ZSTD)];
+    let uploads =
+        columns.iter().flat_map(|it| compressions.map(|how| upload(vec![it.clone()], how)));
+
+    Fuzzer::new(50_000).run(&Vec::from_iter(uploads), |_, bytes| -> Result<()> {
+        let upload = Upload::decode(bytes).map_err(|_| ErrorKind::Protocol.error("no protobuf"))?;
+        let mut decoder = Decoder::default();
+        for message in upload.messages {
+            let Decoded::Batch(batch, _) = decoder.decode(message)? else { continue };
+            for row in 0..batch.num_rows() {
+                // As a statement's parameters are, for `= ANY ($1)`.
+                let texts = DataType::new_list(DataType::Utf8, true);
+                super::statement::values(&batch, row)?
+                    .iter()
+                    .for_each(|it| drop(it.cast_to(&texts)));
             }
         }
         Ok(())

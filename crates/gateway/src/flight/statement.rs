@@ -207,7 +207,7 @@ fn check_size(batch: &RecordBatch, row: usize) -> Result<()> {
     Ok(())
 }
 
-fn values(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
+pub(super) fn values(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
     check_size(batch, row)?;
     let value = |(at, array)| {
         let unsupported = |_| {

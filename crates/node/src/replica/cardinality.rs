@@ -1,8 +1,8 @@
 //! Refusing new series that the node has no room for.
 //!
 //! A replica that takes writes keeps all its series in memory, and must apply whatever its log has. So
-//! the leader refuses a write that would add too many. It judges by its own node, since replicas are spread
-//! evenly. Rows of series that a partition has already are never refused.
+//! the leader refuses a write that would add too many. It judges by its own node, and by what its peers'
+//! said at most a second or so ago. Rows of series that a partition has already are never refused.
 
 use trefoil_model::{EncodedRows, ErrorKind, Result};
 use trefoil_resources::Budget;
@@ -19,14 +19,19 @@ const MOST_GROWTH: u64 = 5;
 /// A smaller write is looked at without waiting for a turn.
 const SMALL_BYTES: usize = 1 << 20;
 
+/// How many more bytes this node's series may take.
+pub(super) fn room() -> u64 {
+    (Budget::current().total() / BUDGET_SHARE).saturating_sub(written_series_bytes())
+}
+
 impl Replica {
     pub(super) async fn check_cardinality(
         &self,
         rows: &EncodedRows,
         workshop: &Workshop,
     ) -> Result<()> {
-        let limit = Budget::current().total() / BUDGET_SHARE;
-        if written_series_bytes() + MOST_GROWTH * rows.decoded_bytes() as u64 <= limit {
+        let room = || self.peers_room_for_series().unwrap_or(u64::MAX).min(room());
+        if MOST_GROWTH * rows.decoded_bytes() as u64 <= room() {
             return Ok(());
         }
         let (view, sent) = (self.store.view(), rows.clone());
@@ -36,15 +41,14 @@ impl Replica {
             false => workshop.comparisons.run(measure).await,
         };
         // If that cannot be told, as when the store is damaged, the log goes on without it.
-        let (growth, taken) = (growth.unwrap_or(0), written_series_bytes());
-        if growth == 0 || taken + growth <= limit {
+        if growth.unwrap_or(0) <= room() {
             return Ok(());
         }
-        let (node, limit) = (workshop.peers.me.node, limit >> 20);
         Err(ErrorKind::OutOfMemory
             .error(format!(
-                "node {node} has no room for more series: those of the partitions that are being \
-                 written may take {limit} MiB, a third of its --memory"
+                "a node of partition {} has no room for more series: those of the partitions that \
+                 are being written may take a third of its --memory",
+                self.id
             ))
             .with_hint(
                 "Keep ids that are new in each row out of the primary key, or give the nodes more \

@@ -41,6 +41,8 @@ struct Strain {
     merge_backlog: u64,
     /// Whether it is half way to having more unsaved log than it may keep.
     is_far_behind: bool,
+    /// Its node's [room for series](super::cardinality).
+    room_for_series: u64,
 }
 
 /// What a leader last heard from its peers.
@@ -118,7 +120,13 @@ impl Replica {
             is_out_of_room: self.is_out_of_room(),
             merge_backlog: self.store.merge_backlog(),
             is_far_behind: self.group.status().borrow().wants_release,
+            room_for_series: super::cardinality::room(),
         })
+    }
+
+    /// The least room for series that a peer last had.
+    pub(super) fn peers_room_for_series(&self) -> Option<u64> {
+        self.peer_strains.lock().answers.iter().map(|it| it.room_for_series).min()
     }
 
     /// The latest answers. Nobody waits for new ones.

@@ -6,21 +6,47 @@
 //! However a replica's versions come by its dictionary, there is never more than one copy. Cached
 //! tiles rely on that: none holds a series that a later reader's dictionary lacks.
 
+use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Weak};
 
 use parking_lot::Mutex;
 use trefoil_model::{Result, Table};
-use trefoil_resources::{Cache, Share};
+use trefoil_resources::{Budget, Cache, Share};
 
 use super::Dictionary;
 use crate::version::SeriesFile;
 
 /// Far more than a usual one takes, so that the cache has few shards and the largest fits in one.
 const USUAL_BYTES: u64 = 4 << 20;
-/// A dictionary that does not fit the cache several times over would be read for every query, so it is kept.
+/// A dictionary that does not fit the cache several times over would be read for every query, so it is kept apart.
 const FITS_TIMES: u64 = 4;
+/// Those may take this share of the node's whole budget.
+const LARGE_SHARE: u64 = 6;
+
+static LARGE: Mutex<Large<Arc<Dictionary>>> = Mutex::new(Large(VecDeque::new()));
+
+/// A few large things, each with its key and its bytes. The last was used last.
+struct Large<T>(VecDeque<(u64, T, u64)>);
+
+impl<T> Large<T> {
+    /// Keeps one, however large, and returns those that must make room for it.
+    fn keep(&mut self, (key, thing, bytes): (u64, T, u64), capacity: u64) -> Vec<T> {
+        let mut gone = Vec::from_iter(self.remove(key));
+        let mut held = bytes + self.0.iter().map(|it| it.2).sum::<u64>();
+        while let Some((_, oldest, bytes)) = self.0.pop_front_if(|_| held > capacity) {
+            held -= bytes;
+            gone.push(oldest);
+        }
+        self.0.push_back((key, thing, bytes));
+        gone
+    }
+
+    fn remove(&mut self, key: u64) -> Option<T> {
+        self.0.remove(self.0.iter().position(|it| it.0 == key)?).map(|it| it.1)
+    }
+}
 
 static CACHE: LazyLock<Cache<u64, Arc<Dictionary>>> = LazyLock::new(|| {
     Cache::new("dictionaries", Share::Dictionaries, Share::Dictionaries.bytes(), USUAL_BYTES)
@@ -44,7 +70,7 @@ struct Places {
     copy: Weak<Dictionary>,
     /// Has all its series, and is here only while they cannot change.
     file: Option<Arc<SeriesFile>>,
-    /// Keeps the copy if there is no file, or if it is too large for the cache.
+    /// Keeps the copy if there is no file.
     kept: Option<Arc<Dictionary>>,
 }
 
@@ -79,7 +105,7 @@ impl Handle {
     pub fn take_back(&self) {
         let mut places = self.shared.places.lock();
         (places.file, places.kept) = (None, self.held.clone());
-        CACHE.remove(&self.shared.key);
+        self.shared.forget();
     }
 
     /// Leaves the dictionary to the cache, if `file` has all of it.
@@ -124,11 +150,20 @@ impl Shared {
         Ok(dictionary)
     }
 
+    fn forget(&self) {
+        CACHE.remove(&self.key);
+        let gone = LARGE.lock().remove(self.key);
+        drop(gone);
+    }
+
     fn keep(&self, places: &mut Places, dictionary: Arc<Dictionary>) {
         places.kept = None;
         match dictionary.bytes() {
             bytes if bytes > Share::Dictionaries.bytes() / FITS_TIMES => {
-                places.kept = Some(dictionary)
+                let capacity = Budget::current().total() / LARGE_SHARE;
+                // They are freed once the lock is.
+                let gone = LARGE.lock().keep((self.key, dictionary, bytes), capacity);
+                drop(gone);
             }
             bytes => CACHE.insert(self.key, dictionary, bytes),
         }
@@ -137,6 +172,21 @@ impl Shared {
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        CACHE.remove(&self.key);
+        self.forget();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_dictionaries_make_room_for_one_another_and_the_last_is_always_kept() {
+        let mut large = Large(VecDeque::new());
+        let mut keep = |key, bytes| large.keep((key, key, bytes), 100);
+        assert!(keep(1, 40).is_empty() && keep(2, 40).is_empty());
+        assert_eq!(keep(1, 40), [1], "only its earlier entry");
+        assert_eq!(keep(3, 40), [2]);
+        assert_eq!(keep(4, 500), [1, 3]);
     }
 }
