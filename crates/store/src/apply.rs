@@ -197,10 +197,8 @@ fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
     for (cells, array) in set.values.iter_mut().zip(&rows.values) {
         cells.extend_from_arrow(array);
     }
-    // The write was made before these columns were added.
-    for value in rows.values.len()..table.values.len() {
-        set.values[value] = crate::cells::Cells::nulls(table, value, rows.len());
-    }
+    // Columns that were added since the write was made get no cells, since its size did not count them.
+    set.values.truncate(rows.values.len());
     set
 }
 

@@ -57,9 +57,13 @@ impl Cells {
         Self { value: usize::MAX, ty, bits: Vec::new(), nulls: Vec::new(), text: Vec::new() }
     }
 
-    /// So many nulls.
-    pub fn nulls(table: &Table, value: usize, rows: usize) -> Self {
-        Self { bits: vec![0; rows], nulls: vec![true; rows], ..Self::new(table, value) }
+    /// Appends so many nulls.
+    pub fn push_nulls(&mut self, rows: usize) {
+        if rows > 0 {
+            self.nulls.resize(self.bits.len(), false);
+            self.bits.resize(self.bits.len() + rows, 0);
+            self.nulls.resize(self.bits.len(), true);
+        }
     }
 
     /// An empty column like this one.

@@ -158,7 +158,7 @@ pub fn look_up(
 
 impl Lookup<'_> {
     fn search_buffer(&mut self) {
-        let (mut found, mut sieve) = (self.rows.emptied(), None);
+        let (mut found, mut sieve) = (RowSet::new(&self.version.table), None);
         for (at, chunk) in self.version.buffer.iter().enumerate() {
             let Some(time) = self.index.times_in(chunk.time) else { continue };
             let sieve = sieve.get_or_insert_with(|| self.index.sieve(TimeRange::default()));
@@ -170,7 +170,7 @@ impl Lookup<'_> {
     }
 
     fn search_segments(&mut self) -> Result<()> {
-        let mut found = self.rows.emptied();
+        let mut found = RowSet::new(&self.version.table);
         for (at, segment) in self.version.segments.iter().enumerate() {
             let index = &segment.data.index;
             let Some(time) = self.index.times_in(segment.time) else { continue };

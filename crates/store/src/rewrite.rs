@@ -162,13 +162,15 @@ impl Rewriter<'_> {
             inputs.segments.iter().any(|it| it.data.index.layout.order != layout.order);
         let plot_bytes = self.options.segment_bytes / PLOT_SHARE;
         let plot_bytes = if is_foreign { plot_bytes * FOREIGN_PLOTS } else { plot_bytes };
-        let least_rows = (LEAST_PLOT_BLOCKS * block_rows).min(LEAST_PLOT_BYTES / inputs.row_bytes);
+        // Columns may have been added since the inputs were written.
+        let row_bytes = inputs.row_bytes.max(blank.fixed_bytes(1));
+        let least_rows = (LEAST_PLOT_BLOCKS * block_rows).min(LEAST_PLOT_BYTES / row_bytes);
         let mut plots = Plots {
             rewriter: self,
             inputs,
             ranks: &ranks,
             grain,
-            plot_rows: (plot_bytes / inputs.row_bytes).max(least_rows).max(1),
+            plot_rows: (plot_bytes / row_bytes).max(least_rows).max(1),
             plot_bytes: plot_bytes.max(LEAST_PLOT_BYTES),
             rows: blank,
         };

@@ -203,7 +203,11 @@ impl RowSet {
     /// Whether a row's values are bit for bit those of a row of `other`.
     #[inline]
     pub fn same_values(&self, row: usize, other: &Self, other_row: usize) -> bool {
-        self.values.iter().zip(&other.values).all(|(own, other)| own.same(row, other, other_row))
+        // These rows may lack the last of the other's values, and are then null in them.
+        other.values.iter().enumerate().all(|(at, theirs)| match self.values.get(at) {
+            Some(own) => own.same(row, theirs, other_row),
+            None => theirs.is_null(other_row),
+        })
     }
 }
 

@@ -156,12 +156,8 @@ impl Version {
         Err(ErrorKind::Unavailable.error("the replica has yet to hear of a column that was added"))
     }
 
-    /// Takes another definition of its table, whose other columns are null. Its files stay as they are.
+    /// Takes another definition of its table, whose other columns are null. Its files and its buffer stay as they are.
     pub fn widen(&mut self, table: Table) {
-        for chunk in &mut self.buffer {
-            chunk.data = Arc::new(chunk.data.widened(&table));
-        }
-        self.buffer_bytes = self.buffer.iter().map(|chunk| chunk.data.bytes()).sum();
         self.table = Arc::new(table);
     }
 

@@ -3,6 +3,8 @@
 //! Every panel that ends now reads the latest chunks, and a fleet-wide one picks a row here and there
 //! out of all of them. The first to come condenses a chunk, and the others read a few dozen times less.
 
+use std::sync::LazyLock;
+
 use foldhash::HashMap;
 use trefoil_model::ColumnType;
 
@@ -72,7 +74,8 @@ impl Condensed {
 
     /// Of a cohort, in one of the table's values that is a number.
     pub fn summary(&self, set: usize, value: usize) -> &Summary {
-        &self.summaries[value][set]
+        static OF_NULLS: LazyLock<Summary> = LazyLock::new(Summary::default);
+        self.summaries.get(value).map_or(&OF_NULLS, |all| &all[set])
     }
 }
 

@@ -36,6 +36,7 @@ pub struct Chunk {
     /// The least and the greatest of its series.
     series: [u32; 2],
     keys: Keys,
+    /// It lacks those that were added after its rows were sent, which are null.
     values: Vec<Cells>,
     rows: usize,
     /// By each grain, once a query has wanted that.
@@ -120,19 +121,6 @@ impl Chunk {
         }
     }
 
-    /// The same rows, with nulls in the values that `table` has added.
-    pub fn widened(&self, table: &trefoil_model::Table) -> Self {
-        let added =
-            (self.values.len()..table.values.len()).map(|it| Cells::nulls(table, it, self.rows));
-        Self {
-            shared_codes: self.shared_codes.clone(),
-            keys: self.keys.clone(),
-            values: self.values.iter().cloned().chain(added).collect(),
-            condensed: Default::default(),
-            ..*self
-        }
-    }
-
     pub fn len(&self) -> usize {
         self.rows
     }
@@ -189,7 +177,10 @@ impl Chunk {
             after(instant, out);
         }
         for cells in &mut out.values {
-            cells.extend(&self.values[cells.value], picks.iter().copied());
+            match self.values.get(cells.value) {
+                Some(own) => cells.extend(own, picks.iter().copied()),
+                None => cells.push_nulls(picks.len()),
+            }
         }
     }
 
@@ -217,7 +208,10 @@ impl Chunk {
         out.series.truncate(end);
         out.times.resize(end, time);
         for cells in &mut out.values {
-            cells.extend_by_range(&self.values[cells.value], rows.clone());
+            match self.values.get(cells.value) {
+                Some(own) => cells.extend_by_range(own, rows.clone()),
+                None => cells.push_nulls(rows.len()),
+            }
         }
     }
 }
@@ -269,7 +263,8 @@ impl Marked<Chunk> {
     /// One chunk with the rows of this one and of the next.
     pub fn joined(&self, next: &Chunk) -> Result<Chunk> {
         let own = &self.data;
-        let mut rows = RowSet::of(own.values.iter().map(Cells::emptied).collect());
+        let wider = if own.values.len() < next.values.len() { next } else { own };
+        let mut rows = RowSet::of(wider.values.iter().map(Cells::emptied).collect());
         rows.reserve(own.rows + next.rows);
         self.read_stored(&Sieve::ALL, &mut rows)?;
         next.read_with_lives(&Sieve::ALL, &mut rows);
