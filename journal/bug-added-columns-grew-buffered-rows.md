@@ -1,6 +1,6 @@
 # Columns that were added after a write made it larger
 
-**How it showed.** This was found by reading, while limiting the size of writes. A million buffered rows with no values, and an `ALTER TABLE` that adds 150 columns, take a node of 512 MiB past twice its budget.
+**How it showed.** This was found by reading, while limiting the size of writes. Four million buffered rows with no values, and an `ALTER TABLE` that added 254 columns, took a node of 512 MiB past twice its budget.
 
 **The cause.** A replica gave every row in its buffer a null in each added column, and did the same to a logged write that was narrower than its table. The write's size had not counted those.
 

@@ -161,10 +161,10 @@ def test_new_series_must_fit_a_follower_too(cluster):
 
 
 def test_columns_that_are_added_after_a_write_take_no_memory_in_it(small):
-    rows = 1_000_000
+    rows = 4_000_000
     small.sql(f"CREATE TABLE t ({KEY})")
     with small.connect() as connection:
         connection.execute(f"INSERT INTO t SELECT timestamptz '2026-06-01' + g / 100 * interval '1 ms', g % 100 FROM generate_series(1, {rows}) g")
-        connection.execute(f"ALTER TABLE t {', '.join(f'ADD v{n} float8' for n in range(150))}")
+        connection.execute(f"ALTER TABLE t {', '.join(f'ADD v{n} float8' for n in range(254))}")
         connection.execute("INSERT INTO t (time, k, v149) VALUES ('2026-06-01', 1, 7)")
     assert after_a_restart(small, "SELECT count(*), count(v0), sum(v149) FROM t") == (rows, 0, 7)
