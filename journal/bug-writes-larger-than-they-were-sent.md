@@ -8,7 +8,7 @@ any number of rows share a text. The first write came to 4.3 GB, and LZ4 keeps a
 
 **The fix.** `Rows::bytes` is what rows take in a replica, and `Rows::encode`, which every write passes, refuses over 80 MiB. A load that is larger is checked whole and then
 saved in writes of 16 MiB. To check it without holding it, `COPY` keeps the rest of its batch as it was sent and reads it twice, and an upload does the same with slices of its
-Arrow batches. Columns that are left out share one array, and views are compacted before they are logged. An upload reserves its memory before it is inflated.
+Arrow batches. Columns that are left out share one array, and views are compacted before they are logged. An upload counts what each array costs however short it is, and reserves its memory before it is inflated.
 A leader's allowance counts the decoded size, and a node applies one large write at a time for each GiB of its budget.
 
 A section of a store's file may now have any length, so that a series file of over 4 GiB can be read back. A piece of a segment that is that long is an error, where its length wrapped. Neither has a test, since each needs 4 GiB.

@@ -61,6 +61,14 @@ def test_one_column_of_a_wide_table_is_filled_within_a_nodes_memory(small, way):
     assert after_a_restart(small, "SELECT count(*), sum(v0), count(v253) FROM t") == (ROWS, ROWS, 0)
 
 
+def test_an_upload_of_one_row_at_a_time_is_saved_within_a_nodes_memory(small):
+    small.sql(WIDE)
+    rows = 40_000
+    data = pa.table({"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "v0": np.ones(rows)})
+    assert flight.ingest(small.node(1), "t", pa.Table.from_batches(data.to_batches(1))) == rows
+    assert after_a_restart(small, "SELECT count(*), sum(v0) FROM t") == (rows, rows)
+
+
 def test_many_series_of_a_wide_table_are_summarised_within_a_nodes_memory(small):
     series = 70_000
     small.sql(WIDE)

@@ -53,11 +53,10 @@ impl Ingest {
 
     /// Takes the next batch, which was sent as this many bytes.
     pub async fn append(&mut self, batch: &RecordBatch, bytes: usize) -> Result<()> {
-        let overhead = self.load.table.columns.len() * ARRAY_BYTES;
-        self.sent_bytes += bytes;
+        self.sent_bytes += self.as_sent(bytes);
         for (slice, will_take) in self.slices(batch)? {
             let fits = self.waiting.is_empty() && self.batch_bytes + will_take <= MAX_WRITE_BYTES;
-            self.held_bytes += if fits { will_take + overhead } else { overhead };
+            self.held_bytes += if fits { will_take } else { 0 };
             self.held_bytes = self.held_bytes.max(self.sent_bytes);
             self.make_room(if fits { 0 } else { will_take }).await?;
             let conformed = self.conform(&slice, self.rows, will_take)?;
@@ -102,7 +101,12 @@ impl Ingest {
 
     /// Whether appending this many bytes would save a batch.
     pub(super) fn would_save(&self, bytes: usize) -> bool {
-        self.sent_bytes + bytes > BATCH_BYTES
+        self.sent_bytes + self.as_sent(bytes) > BATCH_BYTES
+    }
+
+    /// A batch of one row takes far more than its buffers.
+    fn as_sent(&self, bytes: usize) -> usize {
+        bytes.max(self.columns.len() * ARRAY_BYTES)
     }
 
     /// Checks a batch in every way, and keeps nothing of it.
@@ -143,7 +147,11 @@ impl Ingest {
         let Load { table, numbering, .. } = &self.load;
         let slices = off_the_reactor(batch.num_rows(), || slices(batch, table, &self.columns))
             .map_err(|(row, error)| numbering.locate(error, self.rows + row))?;
-        Ok(slices.into_iter().map(|(at, bytes)| (batch.slice(at.start, at.len()), bytes)).collect())
+        let overhead = table.columns.len() * ARRAY_BYTES;
+        Ok(slices
+            .into_iter()
+            .map(|(at, bytes)| (batch.slice(at.start, at.len()), bytes + overhead))
+            .collect())
     }
 
     /// A slice that begins at row `first`, with the table's columns, in its order and of its types.
