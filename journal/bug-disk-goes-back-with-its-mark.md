@@ -21,4 +21,4 @@ while a voter is down. An old disk is now nearly always rebuilt, where after a p
 **What no rule can mend.** Take voters A, B and C, and a copy of A that is made after C last heard from it. In one run A restarts honestly while B is down. In another, A and B
 first save a write, and A returns as the copy. A and C hold and hear the same in both, so they either go on in both or wait in both. To wait would stop every cluster in which one node restarts while
 another is down. Likewise, if A and B both go back to such copies, or one does and the other is emptied, all three disks are as an honest power cut leaves them. A pinned stamp is no
-help, since stamps go on from the last ceiling that any disk has. Both cases are in `tests/test_known_issues_disks.py`. If B returns in the first, [the loss is reported](bug-proof-of-a-loss-was-outvoted.md).
+help, since stamps go on from the last ceiling that any disk has. If a survey goes on without an emptied voter, `status` warns of that, which is no fix. Both cases are in `tests/test_known_issues_disks.py`. If B returns in the first, [the loss is reported](bug-proof-of-a-loss-was-outvoted.md).

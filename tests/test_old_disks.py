@@ -125,6 +125,7 @@ def test_after_a_power_cut_the_whole_cluster_comes_back_by_itself(cluster):
         node.start()
     assert_all_there(cluster, grid(10))
     assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
+    assert "unproven_disks" not in [problem.kind for problem in problems(cluster)]
 
 
 def test_a_power_cut_that_empties_one_disk_needs_no_operator(cluster):
@@ -136,6 +137,7 @@ def test_a_power_cut_that_empties_one_disk_needs_no_operator(cluster):
         node.forget_mark()
         node.start()
     assert_all_there(cluster, grid(10))
+    assert "unproven_disks" in [problem.kind for problem in problems(cluster)]
 
 
 def test_an_emptied_node_with_no_live_seed_finds_its_cluster_and_founds_no_rival(up):

@@ -196,6 +196,15 @@ impl Doubt {
         }
     }
 
+    /// An emptied voter whose report the survey needed, had it not taken that for the only bad disk.
+    pub fn passed_over(&self) -> Option<MemberId> {
+        let memberships = self.reports.values().map(|report| &report.membership);
+        let voters = &memberships.max_by_key(|membership| membership.order())?.voters;
+        let silent = || voters.iter().filter(|voter| !self.reports.contains_key(voter));
+        let is_short = voters.len() - silent().count() < enough(voters.len());
+        silent().find(|voter| is_short && self.emptied.contains(voter)).copied()
+    }
+
     /// What it waits for, for an operator.
     pub fn describe(&self, me: MemberId, is_newcomer: bool) -> String {
         const WHY: &str = "its disk may be an old copy";
@@ -209,7 +218,9 @@ impl Doubt {
         let Finding::Missing(missing) = self.finding() else { return WHY.into() };
         let others = missing.iter().filter(|member| **member != me);
         let nodes: Vec<_> = others.map(|member| format!("node {}", member.node)).collect();
-        format!("{WHY}: waiting for a leader, or to hear from {}", nodes.join(" and "))
+        const REMEDY: &str =
+            "`trefoil recover --lost` ends the wait for nodes that are gone for good";
+        format!("{WHY} ({REMEDY}): waiting for a leader, or to hear from {}", nodes.join(" and "))
     }
 }
 

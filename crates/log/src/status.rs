@@ -43,6 +43,9 @@ pub struct Status {
     pub doubt: Option<String>,
     /// Set while it is its group's only voter, and waits for [`Group::hold`](crate::Group::hold) to let it go.
     pub hold: Option<Hold>,
+    /// An emptied voter without which this member's doubt was settled. Had another voter's disk gone back in time too,
+    /// entries could be lost without a trace.
+    pub passed_over: Option<NodeId>,
     /// Whether members have committed different entries. Nothing of the group may then be served, and
     /// `doubt` says what ends that.
     pub is_forked: bool,

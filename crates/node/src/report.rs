@@ -129,7 +129,20 @@ impl Reporter {
         let fork = in_log.map(|why| format!("the catalog has forked: {why}"));
         let fork = fork.or_else(|| Some(self.voter.check_copy().err()?.message));
         let problem = fork.map(|message| Severity::Unavailable.problem("forked", message));
-        problem.into_iter().chain(self.host.conflicts()).collect()
+        problem.into_iter().chain(self.host.conflicts()).chain(self.unproven_disks()).collect()
+    }
+
+    fn unproven_disks(&self) -> Option<Problem> {
+        let groups = self.host.groups().into_iter().map(|(_, group)| group);
+        let mut groups = self.voter.group().into_iter().chain(groups);
+        let emptied = groups.find_map(|group| group.status().borrow().passed_over)?;
+        let me = self.peers.me.node;
+        let message = format!(
+            "node {me} came back from a reboot without the lost disk of node {emptied}; nothing is missing \
+             unless another disk went back in time too, which nobody can now tell; this is said until \
+             node {me} is restarted"
+        );
+        Some(Severity::Warning.problem("unproven_disks", message))
     }
 
     fn report(&self) -> NodeReport {

@@ -110,6 +110,7 @@ impl Member {
                     self.raise_term(term);
                 }
                 Finding::Floor(floor) => {
+                    self.passed_over = doubt.passed_over().map(|emptied| emptied.node);
                     doubt.set_floor(floor);
                     self.is_eager = self.is_first_in_line(context);
                 }

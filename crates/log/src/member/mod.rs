@@ -88,6 +88,7 @@ pub(crate) struct Member {
     awaiting_rival: usize,
     lead: Option<Lead>,
     doubt: Option<Doubt>,
+    passed_over: Option<NodeId>,
     is_calling_roll: bool,
     /// What it waits for, if it is a sole voter that is held.
     hold: Option<String>,
@@ -150,6 +151,7 @@ impl Member {
             awaiting_rival: 0,
             lead: None,
             doubt: is_in_doubt.then(|| Doubt::new(context.rng.random())),
+            passed_over: None,
             is_calling_roll: false,
             hold: None,
             surveyors: BTreeMap::new(),

@@ -36,6 +36,7 @@ impl Member {
             let leading = self.lead.as_ref().is_some_and(|lead| lead.is_established(raft));
             members_changed
                 | set(&mut status.doubt, doubt)
+                | set(&mut status.passed_over, self.passed_over)
                 | set(&mut status.hold, self.hold.is_some().then_some(hold))
                 | set(&mut status.is_forked, self.fork().is_some())
                 | set(&mut status.is_full, !self.condition(context).has_room())
