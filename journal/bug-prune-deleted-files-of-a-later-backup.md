@@ -23,3 +23,9 @@ A file that only an older backup has is sent again. A backup that is killed betw
 
 **What was rejected.** Checking the marker before each deletion leaves a gap, in which a pause can fall. Files' ages say nothing about a
 request that is already on its way. Conditional requests are not in every store that calls itself compatible with S3.
+
+**Review.** An independent review found a gap in the argument, which the random simulation had not hit. A prune is paused between its two listings. A backup
+shares files of the latest, and is paused before its last request. A second prune retires that latest one. The first then sees neither record, and deletes the files,
+and the backup is confirmed without them. A prune now deletes nothing if a later generation has begun by the end of its listings, which costs one request.
+`a_prune_that_another_overtakes_spares_what_a_paused_backup_shares` shows it. Two prunes that begin the same generation were reasoned about, and are safe.
+On real nodes, three overlapping jobs with `--keep 2` held, and so did forty backups in a row among deletes and changes of the table, with a restore after each.

@@ -4,7 +4,8 @@
 //! given up. No lock or lease survives that. So a prune deletes only names that no backup can ever use again:
 //!
 //! 1. It chooses the backups to retire, and then begins a new *generation*, with a record that also retires them.
-//! 2. It reads the records in `finishing`, and then those in `backups`.
+//! 2. It reads the records in `finishing`, and then those in `backups`. If a later generation has begun by then,
+//!    it stops: that prune may have removed the record of a backup whose files a running one shares.
 //! 3. It deletes the files of earlier generations that none of those needs.
 //!
 //! A backup [that began](crate::take) after step 1 sends files under names of the new generation. Of older
@@ -106,6 +107,10 @@ impl Repository {
                 needed.add(&self.read(&name.to_string()).await?, true);
             }
         }
+        let gone = old.iter().map(ToString::to_string).collect();
+        if self.prunes().await?.generation > generation {
+            return Ok(gone);
+        }
 
         for record in &before.records {
             self.delete(record).await?;
@@ -127,7 +132,7 @@ impl Repository {
             }
         }
         stream::iter(sweeps).buffer_unordered(FOLDERS_AT_ONCE).try_collect::<()>().await?;
-        Ok(old.iter().map(ToString::to_string).collect())
+        Ok(gone)
     }
 
     async fn sweep(&self, folder: String, parts: Vec<(Part, bool)>, generation: u64) -> Result<()> {

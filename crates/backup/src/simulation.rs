@@ -18,6 +18,7 @@ use trefoil_model::{
 };
 
 use crate::store::Store;
+use crate::take::FINISHING;
 use crate::{Backup, Location, Part, PartFile, Repository, TableBackup, WindowBackup};
 
 const FILES: u128 = 5;
@@ -40,6 +41,37 @@ struct Actor {
     paused_until: usize,
 }
 
+impl Actor {
+    /// Work whose requests wait for their turns. It may fail, since another may overtake it.
+    fn spawn(work: impl Future<Output = Result<()>> + Send + 'static) -> Self {
+        let (sender, requests) = mpsc::unbounded_channel();
+        let task = tokio::spawn(REQUESTS.scope(sender, async move { drop(work.await) }));
+        Self { task, requests, paused_until: 0 }
+    }
+
+    /// Lets one request be carried out, unless it has ended.
+    async fn step(&mut self) -> bool {
+        let Some(turn) = self.requests.recv().await else { return false };
+        turn.send(()).unwrap();
+        // It has been carried out when the next is made.
+        while self.requests.is_empty() && !self.task.is_finished() {
+            tokio::task::yield_now().await;
+        }
+        true
+    }
+
+    async fn steps(&mut self, count: usize) {
+        for _ in 0..count {
+            self.step().await;
+        }
+    }
+
+    async fn finish(mut self) {
+        while self.step().await {}
+        self.task.await.unwrap();
+    }
+}
+
 struct World {
     repository: Repository,
     sources: tempfile::TempDir,
@@ -59,6 +91,15 @@ fn bytes_of(key: u128) -> u64 {
 }
 
 impl World {
+    fn new(repository: Repository, clock: i64) -> Arc<Self> {
+        let sources = tempfile::tempdir().unwrap();
+        for key in 0..FILES {
+            std::fs::write(sources.path().join(key.to_string()), vec![7; bytes_of(key) as usize])
+                .unwrap();
+        }
+        Arc::new(Self { repository, sources, clock: clock.into(), confirmed: Mutex::default() })
+    }
+
     async fn take(&self, full: bool) -> Result<()> {
         let (repository, at_once) = (&self.repository, |_| std::future::ready(()));
         let (start, earlier, stamp) = loop {
@@ -89,15 +130,7 @@ impl World {
         let windows =
             vec![WindowBackup { first: 0, shards: vec![Some(part)], map: Arc::default() }];
         let tables = vec![TableBackup { table: table(), windows }];
-        let backup = Backup {
-            format: format::active(),
-            stamp,
-            time: 0,
-            tables,
-            users: Vec::new(),
-            decoys: Default::default(),
-        };
-        let name = repository.commit(&start, &backup, "0Z").await?;
+        let name = repository.commit(&start, &record(stamp, tables), "0Z").await?;
         self.confirmed.lock().unwrap().insert(name, stamp);
         Ok(())
     }
@@ -124,6 +157,10 @@ impl World {
     }
 }
 
+fn record(stamp: Stamp, tables: Vec<TableBackup>) -> Backup {
+    Backup { format: format::active(), stamp, time: 0, tables, users: Vec::new(), decoys: None }
+}
+
 fn table() -> Arc<Table> {
     let columns = vec![Column { name: "time".into(), ty: ColumnType::Timestamp }];
     let (name, primary_key) = ("t".into(), vec!["time".into()]);
@@ -132,11 +169,7 @@ fn table() -> Arc<Table> {
 
 /// Returns how many backups were confirmed.
 async fn simulate(seed: u64, repository: Repository) -> usize {
-    let (mut rng, sources) = (StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
-    for key in 0..FILES {
-        std::fs::write(sources.path().join(key.to_string()), vec![7; bytes_of(key) as usize])
-            .unwrap();
-    }
+    let mut rng = StdRng::seed_from_u64(seed);
     let folder = Part::folder_for("t", 0, 0);
     let foreign = [
         "backups/0001-db.dump",
@@ -148,36 +181,27 @@ async fn simulate(seed: u64, repository: Repository) -> usize {
     for name in foreign {
         repository.put(name, &()).await.unwrap();
     }
-    let (clock, confirmed) = (AtomicI64::new(seed as i64 * 1000), Mutex::default());
-    let world = Arc::new(World { repository, sources, clock, confirmed });
+    let world = World::new(repository, seed as i64 * 1000);
     let (keep, mut actors) = (rng.random_range(1..=2), Vec::<Actor>::new());
 
     for step in 0..1500 {
         let awake = Vec::from_iter((0..actors.len()).filter(|&at| actors[at].paused_until <= step));
         if awake.is_empty() || (awake.len() < 3 && rng.random_ratio(1, 30)) {
             let (world, prunes, full) = (world.clone(), rng.random_bool(0.4), rng.random_bool(0.2));
-            let (sender, requests) = mpsc::unbounded_channel();
-            // Either may fail, since another may overtake it.
-            let task = tokio::spawn(REQUESTS.scope(sender, async move {
-                let _ = if prunes {
+            actors.push(Actor::spawn(async move {
+                if prunes {
                     world.repository.prune(keep).await.map(drop)
                 } else {
                     world.take(full).await
-                };
+                }
             }));
-            actors.push(Actor { task, requests, paused_until: 0 });
             continue;
         }
         let at = awake[rng.random_range(0..awake.len())];
         let actor = &mut actors[at];
-        let Some(turn) = actor.requests.recv().await else {
+        if !actor.step().await {
             actors.swap_remove(at).task.await.unwrap();
             continue;
-        };
-        turn.send(()).unwrap();
-        // It has been carried out when the next is made.
-        while actor.requests.is_empty() && !actor.task.is_finished() {
-            tokio::task::yield_now().await;
         }
         match rng.random_range(0..100) {
             0 => actors.swap_remove(at).task.abort(),
@@ -207,13 +231,16 @@ fn location(place: &Path) -> Location {
     Location { place: place.display().to_string(), options: Vec::new() }
 }
 
+fn bucket() -> Repository {
+    let store = Store::Bucket(Arc::new(InMemory::new()));
+    Repository { store, location: location(Path::new("s3://bucket")), id: String::new() }
+}
+
 #[tokio::test]
 async fn every_listed_backup_in_a_bucket_stays_whole() {
     let mut confirmed = 0;
     for seed in 0..100 {
-        let store = Store::Bucket(Arc::new(InMemory::new()));
-        let location = location(Path::new("s3://bucket"));
-        confirmed += simulate(seed, Repository { store, location, id: String::new() }).await;
+        confirmed += simulate(seed, bucket()).await;
     }
     assert!(confirmed > 1000, "{confirmed}");
 }
@@ -223,5 +250,37 @@ async fn every_listed_backup_in_a_folder_stays_whole() {
     for seed in 0..2 {
         let dir = tempfile::tempdir().unwrap();
         simulate(seed, Repository::prepare(&location(dir.path())).await.unwrap()).await;
+    }
+}
+
+/// Chance hardly ever finds this order. The second of four backups has a file that only the third shares.
+#[tokio::test]
+async fn a_prune_that_another_overtakes_spares_what_a_paused_backup_shares() {
+    let is_in = |first: i64| [0, 1, 2].map(|it| keys_at(Stamp(first + it)).contains(&0));
+    let first = (1..).find(|&first| is_in(first) == [true, true, false]).unwrap();
+    for (before, after) in (0..10).flat_map(|before| (0..10).map(move |after| (before, after))) {
+        let world = World::new(bucket(), first);
+        let (repository, pruner, taker) = (&world.repository, world.clone(), world.clone());
+        // The first has no such partition, so the first prune misses none of the files that it keeps.
+        let start = repository.start().await.unwrap();
+        repository.commit(&start, &record(Stamp(0), Vec::new()), "0Z").await.unwrap();
+        let mut prune = Actor::spawn(async move { pruner.repository.prune(1).await.map(drop) });
+        prune.steps(before).await;
+        world.take(false).await.unwrap();
+        prune.steps(after).await;
+
+        // This one is paused when it has looked at the generation for the last time.
+        let mut take = Actor::spawn(async move { taker.take(false).await });
+        while repository.list(FINISHING).await.unwrap().objects.is_empty() {
+            assert!(take.step().await);
+        }
+        take.step().await;
+        world.take(false).await.unwrap();
+        repository.prune(1).await.unwrap();
+
+        prune.finish().await;
+        take.finish().await;
+        assert_eq!(world.confirmed.lock().unwrap().len(), 3);
+        world.check(1).await.unwrap_or_else(|error| panic!("{before}, {after}: {error}"));
     }
 }
