@@ -4,6 +4,7 @@ import gzip
 import itertools
 import math
 import os
+import subprocess
 from datetime import datetime, timezone
 from decimal import Decimal
 
@@ -13,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import trefoil
+from harness.command import BINARY
 
 COLUMNS = """time timestamptz, "the key" text, n smallint, d double precision, r real, b boolean, i integer,
              big bigint, note text, PRIMARY KEY (time, "the key", n)"""
@@ -170,3 +172,17 @@ def test_an_export_replaces_only_a_plain_file_and_keeps_it_as_private(shared_clu
     (file := tmp_path / "private.csv").touch(0o600)
     run(shared_cluster, "export", "SELECT 1 AS n", file)
     assert (file.read_text(), file.stat().st_mode & 0o777) == ("n\n1\n", 0o600)
+
+
+def test_an_export_does_not_replace_a_link_to_its_own_output(shared_cluster, tmp_path):
+    (link := tmp_path / "stdout.csv").symlink_to("/proc/self/fd/1")  # As /dev/stdout is.
+    with open(tmp_path / "out", "w") as out:
+        done = subprocess.run([BINARY, "export", "SELECT 1", link, "--url", shared_cluster.url], stdout=out)
+    assert done.returncode != 0 and link.is_symlink()
+
+
+def test_a_list_is_not_flattened_into_text(shared_cluster, table, tmp_path):
+    into, file = table(), tmp_path / "in.parquet"
+    pq.write_table(pa.table({"time": [TIME], "the key": ["k"], "n": [1], "note": [["a, b", None]]}), file)
+    done = run(shared_cluster, "import", into, file, check=False)
+    assert done.returncode != 0 and 'column "note"' in done.stderr, done

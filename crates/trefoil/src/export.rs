@@ -58,10 +58,13 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
         return write(&client, &query, format, BufWriter::new(std::io::stdout())).await.map(drop);
     }
 
-    // Renaming over a device or a pipe would destroy it, and write nothing to it.
+    // Renaming over a device or a pipe would destroy it, and write nothing to it. So it is with
+    // /dev/stdout, which is a link to a descriptor, and seems a plain file if the output goes to one.
+    let is_descriptor =
+        file.read_link().is_ok_and(|to| to.parent().is_some_and(|it| it.ends_with("self/fd")));
     let replaced = file.metadata().ok();
     ensure!(
-        replaced.as_ref().is_none_or(|it| it.is_file()),
+        !is_descriptor && replaced.as_ref().is_none_or(|it| it.is_file()),
         "{} is not a plain file; - stands for the standard output",
         file.display()
     );

@@ -408,6 +408,8 @@ fn simplified(array: &ArrayRef, to: ColumnType) -> Result<ArrayRef> {
     Ok(match (array.data_type(), to) {
         (Dictionary(_, values), _) => simplified(&cast(array, values)?, to)?,
         (Binary | LargeBinary | BinaryView, _) => cast(&cast(array, &LargeBinary)?, &LargeUtf8)?,
+        // Arrow would write the list ["a, b"] just as it does ["a", "b"].
+        (from, _) if from.is_nested() => bail!("a column holds single values"),
         (_, ColumnType::Text) => cast(array, &Utf8View)?,
         (from, ColumnType::Boolean) if from.is_numeric() => {
             let digits =
