@@ -11,3 +11,6 @@ error of the folder, the partition's files are written again, since a second fsy
 **The test.** `test_no_file_has_its_name_before_it_is_durable` in `tests/test_backup_safety.py`.
 
 **What it cost.** Nothing in the usual case. After an error, one partition is sent again.
+
+**Review.** An independent review cut a node's power, keeping only what had been synced, at over a hundred points of `--keep 1` with and without `--full`. Most were early in
+the backup, and a few at its record, at the prune's record and after its end. The last confirmed backup or a later one was always listed, and each that was listed could be restored.

@@ -17,3 +17,5 @@ that other accounts cannot read. A deletion opens each folder on its way without
 
 **What it cost.** The layout changed, so a place from before format 12 is refused, untouched. A folder of any other name inside a data
 directory is still accepted, since no node touches it, though it is a poor place for a backup.
+
+**Review.** An independent review kept exchanging a partition's folder with a link to a copy of it, during forty runs of `--keep 1`. The copy lost nothing.

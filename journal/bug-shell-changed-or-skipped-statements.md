@@ -11,3 +11,6 @@ and it exited 0. An error that quoted stored text could send commands to the ter
 `test_an_error_that_quotes_stored_text_has_no_command_for_the_terminal`.
 
 **What it cost.** Nothing.
+
+**Review.** An independent review ran twenty scripts with lone carriage returns, nested and open comments, dollar quotes, escapes, zero bytes, and `exit` or `\q` inside
+literals. Each ran whole or failed with an error.

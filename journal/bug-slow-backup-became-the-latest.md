@@ -13,3 +13,6 @@ a cluster that was restored, with another clock, may go on using the same place.
 `backup/src/simulation.rs` checks the order after every request.
 
 **What it cost.** Names are longer, and two can begin with the same number. A slow backup with `--keep` may retire itself, and says so.
+
+**Review.** An independent review restored a backup into a new cluster, and went on with `--keep` from there into the same place. The order held.
+A forced recovery was only reasoned about: the number comes before the stamp, so a leap in stamps changes nothing.
