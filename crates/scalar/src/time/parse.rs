@@ -207,6 +207,8 @@ impl Fields {
             "at" | "on" => Ok(()),
             "am" | "pm" => set(&mut self.is_afternoon, word == "pm"),
             "ad" | "bc" => set(&mut self.is_before_christ, word == "bc"),
+            // ISO 8601's mark for UTC, which is no place's abbreviation.
+            "z" => set(&mut self.zone, Zone::UTC),
             "allballs" => set(&mut self.clock, 0).and(set(&mut self.zone, Zone::UTC)),
             "epoch" => set(&mut self.special, Moment::At(0, 0, Some(Zone::UTC))),
             "infinity" | "+infinity" => set(&mut self.special, Moment::Infinite(LATEST)),
