@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use serde::de::DeserializeOwned;
 use trefoil_catalog::{Catalog, Partition};
-use trefoil_model::{Error, MemberId, PartitionId, Result, Severity};
+use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result, Severity};
 
 use crate::catalog::copy::CatalogCopy;
 use crate::disk::{Disk, remove_dir_if_present};
@@ -134,14 +135,17 @@ async fn discard_unless_in_doubt(
     let note = format!("{folder}/{KEPT}");
     let read = {
         let (disk, note) = (disk.clone(), note.clone());
-        move || {
-            let identity = disk.load(&format!("{folder}/identity")).ok().flatten();
-            let catalog = disk.load(&format!("{folder}/catalog")).ok().flatten();
-            let kept = disk.load(&note).unwrap_or_else(|error| Some(error.to_string()));
-            (Origin { identity, catalog }, disk.load("identity").ok().flatten(), kept)
+        move || -> Result<_> {
+            let identity = load_unless_damaged(&disk, &format!("{folder}/identity"))?;
+            let catalog = load_unless_damaged(&disk, &format!("{folder}/catalog"))?;
+            Ok((Origin { identity, catalog }, disk.load("identity")?, disk.load(&note)?))
         }
     };
-    let (origin, own, kept): (_, _, Option<String>) = blocking(read).await;
+    // That reason is not noted, so the next start looks again.
+    let (origin, own, kept): (_, _, Option<String>) = match blocking(read).await {
+        Ok(found) => found,
+        Err(error) => return Some(format!("it cannot tell where that is from ({error})")),
+    };
     if kept.is_some() {
         return kept;
     }
@@ -173,6 +177,14 @@ async fn discard_unless_in_doubt(
         }
         settled.changed().await.ok()?;
     }
+}
+
+/// A read that fails says nothing about a file, which may yet show that its disk must be kept.
+fn load_unless_damaged<T: DeserializeOwned>(disk: &Disk, name: &str) -> Result<Option<T>> {
+    disk.load(name).or_else(|error| match error.kind {
+        ErrorKind::Corrupt | ErrorKind::UnknownFormat => Ok(None),
+        _ => Err(error),
+    })
 }
 
 /// Deletes the replicas in a former disk's folder that are not `needed`, and the folder if none is.
