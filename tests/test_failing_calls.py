@@ -20,6 +20,7 @@ from harness import Load, eventually, readings, trefoil, wait_until
 from harness.fsync import CALLS, Fsyncs, Power
 from harness.readings import LAYOUTS, grid, row
 from test_corruption import flip
+from test_verify import swap_in_forgery
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOAD and /proc")
 
@@ -206,6 +207,64 @@ def test_replicas_that_none_of_their_nodes_could_open_are_opened_again(unstarted
         wait_until(lambda: all(has_failed(node.log()) for node in cluster.nodes), "all have failed")
     cluster.settle()
     assert readings.read(cluster) == rows
+
+
+def test_a_note_of_damage_that_cannot_be_read_for_a_while_does_not_end_a_replica(unstarted, fsyncs):
+    cluster = unstarted(nodes=1).start(fsyncs.env)
+    rows, node = filled(cluster), cluster.node(1)
+    cluster.sql("CHECKPOINT")
+    note = cluster.folder_of(cluster.replicas()[0]) / "damage"
+
+    def is_noted():
+        with contextlib.suppress(psycopg.Error):
+            readings.read(cluster)
+        return note.exists()
+
+    with fsyncs.failing("*.segment", "read"):
+        wait_until(is_noted, "the replica has noted the error")
+    cluster.settle()
+    node.kill()
+    with fsyncs.failing(note, "read"):
+        node.start(env=fsyncs.env)
+        wait_until(lambda: [it.state for it in cluster.replicas()] == ["repairing"], "it has started without the note")
+    assert rows_served(cluster, fsyncs) == rows
+
+
+def test_a_replica_that_was_outvoted_stays_so_when_it_finds_no_room_to_note_that_again(unstarted, fsyncs, tmp_path):
+    cluster = unstarted().start(fsyncs.env)
+    replica, rows = swap_in_forgery(cluster, tmp_path)
+    victim, folder = cluster.node(replica.node), cluster.folder_of(replica)
+    # No copy can take its place meanwhile.
+    with fsyncs.failing(f"{folder}/from-node-*", "mkdir"):
+        victim.start(env={**fsyncs.env, "TREFOIL_SCRUB_INTERVAL": "200ms"})
+        wait_until(lambda: (folder / "damage").exists() and (folder / "damage").read_bytes(), "it has been outvoted")
+        with fsyncs.failing(f"{folder}/damage*", "write", errno.ENOSPC) as failed:
+            wait_until(failed, "it has tried to note that again")
+            victim.kill()
+        victim.start(env=fsyncs.env)
+
+        def answer():
+            with contextlib.suppress(psycopg.Error):
+                return readings.read(victim, layout=replica.layout)
+            return any(it.node == victim.number and it.state == "repairing" for it in cluster.replicas()) and "none"
+
+        assert wait_until(answer, "it answers, or is out of service") == "none"
+    assert eventually(lambda: readings.read(victim, layout=replica.layout)) == sorted(rows)
+
+
+def test_an_earlier_disk_is_not_deleted_because_it_cannot_be_read(unstarted, fsyncs):
+    other, cluster = unstarted(nodes=1).start(), unstarted(nodes=1).start()
+    filled(other)
+    node = cluster.node(1)
+    for one in other, cluster:
+        one.kill(one.nodes)
+    # Only its identity shows that it is from another cluster, and its catalog that it is ahead.
+    former = shutil.copytree(other.node(1).data, node.data / "former-1")
+    with fsyncs.failing(f"{former}/[ic]*", "read"):
+        node.start(env=fsyncs.env)
+        is_named = lambda: "kept_disk" in [it.kind for it in node.sql("SELECT kind FROM system.problems")]
+        wait_until(lambda: not former.exists() or is_named(), "the node has decided")
+    assert list(former.glob("replicas/*/*.segment"))
 
 
 def test_replicas_that_lack_different_files_mend_one_another_after_a_restart(cluster):

@@ -23,6 +23,7 @@ use crate::net::call::{Call, Handlers};
 use crate::threads::blocking;
 
 const FILE: &str = "damage";
+const DRAFT: &str = "damage.next";
 /// How long the `verify` that first reports damage waits for the repair, so that the next can pass.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -32,6 +33,9 @@ pub(super) struct Finding {
     /// Whether the store has been replaced since, or is trusted again for another reason.
     pub(super) is_mended: bool,
     is_reported: bool,
+    /// Whether it only stands in for one that could not be read, and so must not take its place on disk.
+    #[serde(skip)]
+    is_unread: bool,
 }
 
 /// Tells a replica that the other two agree with each other and not with it.
@@ -76,7 +80,7 @@ impl Finding {
     /// What an earlier process left in a replica's directory.
     ///
     /// One that cannot be read may say that the store was outvoted, which no audit would show. At the
-    /// `last_try` it is taken to say that.
+    /// `last_try` it is taken to say that, until it [can be read](Replica::reread_finding).
     pub fn load(dir: &Path, last_try: bool) -> Result<Option<Self>> {
         let path = dir.join(FILE);
         if !exists(&path)? {
@@ -86,18 +90,23 @@ impl Finding {
             Ok(bytes) => Ok(postcard::from_bytes(&bytes).ok()),
             Err(error) if last_try => {
                 let error = Error { kind: ErrorKind::Mismatch, ..error };
-                Ok(Some(Self { error, is_mended: false, is_reported: false }))
+                Ok(Some(Self { error, is_mended: false, is_reported: false, is_unread: true }))
             }
             Err(error) => Err(error),
         }
     }
 
+    /// The earlier file stands until the new one is whole, since no audit would find again that it was outvoted.
     fn save(finding: Option<&Self>, dir: &Path) -> io::Result<()> {
         let Some(finding) = finding else { return fs::remove_file(dir.join(FILE)) };
+        if finding.is_unread && !finding.is_mended {
+            return Ok(());
+        }
         fs::create_dir_all(dir)?;
-        let mut file = File::create(dir.join(FILE))?;
+        let mut file = File::create(dir.join(DRAFT))?;
         file.write_all(&postcard::to_stdvec(finding).map_err(io::Error::other)?)?;
         file.sync_all()?;
+        fs::rename(dir.join(DRAFT), dir.join(FILE))?;
         File::open(dir)?.sync_all()
     }
 }
@@ -109,8 +118,9 @@ impl Replica {
         *self.finding.lock() = earlier.clone().map(|one| Finding { is_mended: true, ..one });
         match (failure, earlier.filter(|finding| !finding.is_mended)) {
             // This comes first, since passing an audit does not undo it.
-            (_, Some(Finding { error, .. })) if error.kind == ErrorKind::Mismatch => {
-                self.condemn(error)
+            (_, Some(Finding { error, is_unread, .. })) if error.kind == ErrorKind::Mismatch => {
+                self.condemn(error);
+                self.finding.lock().iter_mut().for_each(|finding| finding.is_unread = is_unread);
             }
             (Some(failure), _) => self.condemn(Error { kind: ErrorKind::Corrupt, ..failure }),
             // Checksums keep such damage from being served, and the file may have been put back.
@@ -132,8 +142,24 @@ impl Replica {
                 now.setback = Some(ReplicaState::Repairing(error.to_string()));
             }
         });
-        *finding = Some(Finding { error, is_mended: false, is_reported: false });
+        *finding = Some(Finding { error, is_mended: false, is_reported: false, is_unread: false });
         self.condemned.notify_one();
+    }
+
+    /// Looks again at a finding that could not be read. Unless it was outvoted, the store need only pass an audit.
+    pub(super) async fn reread_finding(&self) -> Result<()> {
+        if !self.finding.lock().as_ref().is_some_and(|finding| finding.is_unread) {
+            return Ok(());
+        }
+        let dir = self.store.dir().to_owned();
+        let read = blocking(move || Finding::load(&dir, false)).await?;
+        let outvoted = read.filter(|it| !it.is_mended && it.error.kind == ErrorKind::Mismatch);
+        if let Some(finding) = self.finding.lock().as_mut().filter(|finding| finding.is_unread) {
+            let suspected = Error { kind: ErrorKind::Corrupt, ..finding.error.clone() };
+            finding.error = outvoted.map_or(suspected, |it| it.error);
+            finding.is_unread = false;
+        }
+        Ok(())
     }
 
     pub(super) fn is_condemned(&self) -> bool {

@@ -66,8 +66,9 @@ impl Salvager {
 }
 
 impl Replica {
-    /// Tries again to open a store whose manifest could not be read.
+    /// Tries again to open a store whose manifest, or note of damage, could not be read.
     async fn reopen(self: &Arc<Self>) -> Result<()> {
+        self.reread_finding().await?;
         let replica = self.clone();
         if self.has_corrupt_files() && blocking(move || replica.store.reopen()).await? {
             self.group.restore(self.store.applied()).await?;
