@@ -6,7 +6,7 @@ import errno
 import psycopg
 import pytest
 
-from harness import readings, wait_until
+from harness import eventually, readings, wait_until
 from harness.readings import grid
 from test_failing_calls import CHURNING, fsyncs, pytestmark, revive
 
@@ -38,3 +38,19 @@ def test_a_node_outlives_one_failed_call_of_its_log(unstarted, fsyncs, files, ca
         wait_until(lambda: failed() or (is_saved() and failed()), "the call has failed")
     wait_until(lambda: not node.is_running() or is_saved(), "it has ended, or saves again")
     assert node.is_running()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a flush that finds no room holds writers back at once")
+def test_queries_go_on_while_no_flush_of_a_partition_ends(unstarted, fsyncs):
+    cluster = unstarted(nodes=1, buffer="16KiB").start(fsyncs.env)
+    cluster.sql(readings.create(shards=1))
+    eventually(lambda: readings.copy(cluster, grid(1)))
+    count = None
+    with fsyncs.hanging("*.segment"):
+        # Each is more than the buffer takes.
+        for start in range(100, 400, 100):
+            with contextlib.suppress(psycopg.errors.InsufficientResources):
+                readings.copy(cluster, grid(range(start, start + 100)))
+        with contextlib.suppress(psycopg.errors.CannotConnectNow):
+            count = cluster.value("SELECT count(*) FROM readings")
+    assert count
