@@ -15,3 +15,6 @@ group, the planner takes a leaving voter as a last resort.
 `test_a_voter_is_taken_back_when_its_only_successor_dies`.
 
 **The cost.** None.
+
+**Review.** An independent review read the fix for a race with the successor's promotion, and found none that does harm. It also removed the
+simulation's excuse for one storm in a hundred: every run must now recover without an operator.

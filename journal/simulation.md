@@ -43,7 +43,7 @@ No wrong answer and no lost write. But three ways for a cluster to stay down for
 And one limit, which stays. A silent voter that is being replaced is demoted before its successor is promoted.
 If one of the other two loses its disk in between, the group waits for an operator, even though the silent node
 has come back. That is a second loss before the first is repaired, and the simulation first took it for a failure.
-It now excuses just that case, which came about once in 3,000 seeds. (The limit has [since](losing-a-node.md) been removed.)
+It now excuses just that case, which came about once in 3,000 seeds. (The limit has [since](losing-a-node.md) been removed, and so has the excuse.)
 
 The simulation was itself wrong once more: the end of a storm could cut a SIGTERM short, and leave a node
 refusing to lead for ever. Faults now run their course.

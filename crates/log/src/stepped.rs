@@ -28,13 +28,6 @@ impl SimulatedDisk {
         disk.reboots = disk.reboots.one_more();
     }
 
-    /// Each group, with a key by which its later memberships are greater, and its voters.
-    pub fn voters(&self) -> Vec<(PartitionId, (u64, u64), Vec<MemberId>)> {
-        let disk = self.0.lock();
-        let groups = disk.groups.iter().map(|(&group, (record, _))| (group, &record.membership));
-        groups.map(|(group, it)| (group, it.order(), it.voters.clone())).collect()
-    }
-
     /// A copy of all that is synced.
     pub fn copy(&self) -> Self {
         Self(self.0.lock().clone().into())

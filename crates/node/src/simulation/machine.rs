@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_catalog::{Addresses, Applicant, Catalog};
 use trefoil_log::{Log, SimulatedDisk, SteppedLog};
-use trefoil_model::{MemberId, NodeId, PartitionId, Result};
+use trefoil_model::{MemberId, NodeId, Result};
 
 use super::checker::Checker;
 use super::network::Socket;
@@ -214,10 +214,6 @@ impl Machine {
         std::fs::rename(self.dir.with_extension("real"), &self.dir).expect("it was taken out");
         *self.log_disk.lock() = log;
         self.condition.lock().may_be_written_off = true;
-    }
-
-    pub(super) fn voters(&self) -> Vec<(PartitionId, (u64, u64), Vec<MemberId>)> {
-        self.log_disk.lock().voters()
     }
 
     async fn boot(&'static self, may_found: bool, vitals: &Vitals) -> Result<()> {

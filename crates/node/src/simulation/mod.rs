@@ -28,7 +28,6 @@ mod ambient;
 mod checker;
 mod clients;
 mod clocks;
-mod excuse;
 mod faults;
 mod laggards;
 mod machine;
@@ -153,10 +152,6 @@ fn the_promises_hold_in_every_storm() {
     let storms = outcomes.len() as u64;
     let total =
         |what: &str| outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum::<u64>();
-    let excused = total("runs left to an operator");
-    println!("{excused:>9} runs left to an operator");
-    // The condition cannot tell why a voter was demoted, so this catches a habit of demoting sound ones.
-    assert!(excused <= storms.div_ceil(100), "so many cannot all have lost a second replica");
     for (what, in_ten) in COVERAGE {
         let times = total(what);
         println!("{times:>9} {what}");

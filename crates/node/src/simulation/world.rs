@@ -126,7 +126,7 @@ impl World {
 
     async fn story(&'static self, weather: Weather, faults: Vec<Strike>) -> Option<()> {
         self.machines.iter().for_each(|machine| machine.start(machine.id == NodeId(1)));
-        self.insist("a catalog with all its voters", || self.has_formed()).await?;
+        self.insist("a catalog with all its voters", || self.has_formed()).await;
         let clients = Clients::create_table(self).await;
         let clock_storm = ClockStorm::prepare(self, clients).await;
 
@@ -154,26 +154,26 @@ impl World {
         *self.weather.lock() = Weather::fair();
         self.cuts.lock().clear();
         self.machines.iter().for_each(|machine| machine.start(false));
-        self.insist("a write to every partition", || clients.write_everywhere()).await?;
+        self.insist("a write to every partition", || clients.write_everywhere()).await;
         if let Some(storm) = clock_storm {
-            self.insist("the right time, and every kept row", || storm.recover()).await?;
+            self.insist("the right time, and every kept row", || storm.recover()).await;
         }
-        self.insist("a read of every replica", || clients.read_everywhere()).await?;
-        self.insist("every earlier snapshot", || clients.read_all_again()).await?;
-        self.insist("equal digests", || self.digests_agree()).await?;
+        self.insist("a read of every replica", || clients.read_everywhere()).await;
+        self.insist("every earlier snapshot", || clients.read_all_again()).await;
+        self.insist("equal digests", || self.digests_agree()).await;
 
         tracing::info!("every node restarts");
         self.machines.iter().for_each(|machine| machine.crash(&self.checker));
         self.machines.iter().for_each(|machine| machine.start(false));
-        self.insist("a write after a restart of all", || clients.write_everywhere()).await?;
-        self.insist("a read after a restart of all", || clients.read_everywhere()).await?;
-        self.insist("the operator's last order", || orders.check()).await?;
+        self.insist("a write after a restart of all", || clients.write_everywhere()).await;
+        self.insist("a read after a restart of all", || clients.read_everywhere()).await;
+        self.insist("the operator's last order", || orders.check()).await;
         self.count_what_the_catalog_shows(&self.machines[0].node()?.cluster.catalog());
         Some(())
     }
 
-    /// Repeats an attempt until it succeeds, unless the cluster has a right to wait for an operator.
-    async fn insist<F>(&self, what: &str, attempt: impl Fn() -> F) -> Option<()>
+    /// Repeats an attempt until it succeeds. No storm may leave the cluster waiting for an operator.
+    async fn insist<F>(&self, what: &str, attempt: impl Fn() -> F)
     where
         F: Future<Output = Option<()>>,
     {
@@ -183,14 +183,12 @@ impl World {
             }
         };
         if timeout(PATIENCE, attempts).await.is_ok() {
-            return Some(());
+            return;
         }
         for machine in &self.machines {
             tracing::info!("node {}: {:#?}", machine.id, self.report(machine).await);
         }
-        self.assert_excused(what).await;
-        self.checker.count("runs left to an operator", 1);
-        None
+        panic!("no recovery: waited for {what}");
     }
 
     pub async fn report(&self, machine: &Machine) -> Option<NodeReport> {
