@@ -15,3 +15,8 @@ things out, or can be made elsewhere.
 
 **The cost.** A long copy that must start over from another sender may be moved to another node. New windows are still placed on a full
 node, where they have two copies until it has room.
+
+**Review.** An independent review read the fix, and found that it gave up sound copies too. A large one gets no further while it installs its
+files, or after it has changed its sender, and could be abandoned just before its end each time. A move now also has as much time again
+as it took to come so far. `a_long_copy_may_start_over_once_and_take_its_time_to_install` shows it. A disk that fills late in a long copy is
+noticed that much later.

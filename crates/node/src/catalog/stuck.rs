@@ -2,6 +2,8 @@
 //!
 //! A node may be full, mute or behind with the catalog. The steward does not ask which. It goes by whether
 //! the new replica has come further than ever before, since a copy that keeps failing keeps starting over.
+//! A sound copy may pause or fall back too, to install its files or to change its sender, and for longer
+//! the larger it is. So it is also given as much time again as it took to come so far.
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
@@ -18,9 +20,16 @@ pub(super) type Headway = [u64; 2];
 
 #[derive(Default)]
 pub(super) struct Stuck {
-    /// For each move: its revision, its furthest, and when it got there.
-    moves: HashMap<PartitionId, (u64, Headway, Instant)>,
+    moves: HashMap<PartitionId, Move>,
     shunned: HashMap<NodeId, Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Move {
+    revision: u64,
+    first_seen: Instant,
+    furthest: Headway,
+    got_there: Instant,
 }
 
 impl Stuck {
@@ -32,13 +41,15 @@ impl Stuck {
         headway: Headway,
         now: Instant,
     ) {
-        let known = self.moves.entry(partition).or_insert((revision, headway, now));
-        let furthest = [0, 1].map(|at| headway[at].max(known.1[at]));
-        if known.0 != revision {
-            *known = (revision, headway, now);
-        } else if furthest != known.1 {
-            *known = (revision, furthest, now);
-        } else if now - known.2 > STUCK_AFTER && self.shunned.insert(node, now).is_none() {
+        let new = Move { revision, first_seen: now, furthest: headway, got_there: now };
+        let known = self.moves.entry(partition).or_insert(new);
+        let furthest = [0, 1].map(|at| headway[at].max(known.furthest[at]));
+        let patience = STUCK_AFTER + (known.got_there - known.first_seen);
+        if known.revision != revision {
+            *known = new;
+        } else if furthest != known.furthest {
+            (known.furthest, known.got_there) = (furthest, now);
+        } else if now - known.got_there > patience && self.shunned.insert(node, now).is_none() {
             tracing::warn!(
                 "node {node} gets nowhere with partition {partition}; trying other nodes"
             );
@@ -69,5 +80,18 @@ mod tests {
         }
         assert_eq!(stuck.nodes(at(100)), [NodeId(2)].into());
         assert_eq!(stuck.nodes(at(1000)), [].into());
+    }
+
+    #[test]
+    fn a_long_copy_may_start_over_once_and_take_its_time_to_install() {
+        let (mut stuck, start) = (Stuck::default(), Instant::now());
+        let at = |second| start + Duration::from_secs(second);
+        let copied = (0..200).chain(0..300).chain([300; 100]);
+        for (second, bytes) in (0..).zip(copied) {
+            stuck.note((PartitionId(1), 0), NodeId(1), [bytes, 0], at(second));
+            assert_eq!(stuck.nodes(at(second)), [].into(), "after {second} s");
+        }
+        stuck.note((PartitionId(1), 0), NodeId(1), [300, 0], at(1100));
+        assert_eq!(stuck.nodes(at(1100)), [NodeId(1)].into());
     }
 }
