@@ -12,3 +12,7 @@ too. If the driver still finds `require` where we saw none, that holds. `PGREQUI
 **The tests.** `test_a_client_that_asks_for_tls_in_keywords_gets_it_or_nothing`, and `tls_is_required_however_it_is_asked_for`.
 
 **The cost.** None.
+
+**Review.** An independent review tried twenty more forms against a node without TLS. `PGCHANNELBINDING=require` and
+`PGSSLNEGOTIATION=direct`, with which `psql` never connects in the clear, were ignored. Both now require TLS, and the first a login that is
+bound to it. `test_a_client_whose_environment_implies_tls_gets_it_or_nothing` shows it.

@@ -19,7 +19,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use tokio::net::TcpStream;
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::{ChannelBinding, Host, SslMode};
 use tokio_rustls::TlsConnector;
 use trefoil_model::{Error, ErrorKind, FIRST_USER, Result};
 
@@ -63,7 +63,14 @@ impl Login {
             }
         }
         let mut take = |name, variable| tls_settings.remove(name).or_else(|| environment(variable));
-        let is_required = environment("PGREQUIRESSL").is_some_and(|it| it.starts_with('1'));
+        let is_set =
+            |variable, value: &str| environment(variable).is_some_and(|it| it.starts_with(value));
+        if is_set("PGCHANNELBINDING", "require")
+            && postgres.get_channel_binding() == ChannelBinding::Prefer
+        {
+            postgres.channel_binding(ChannelBinding::Require);
+        }
+        let is_required = is_set("PGREQUIRESSL", "1") || is_set("PGSSLNEGOTIATION", "direct");
         let default = if is_required { "require" } else { "prefer" };
         let mode = take("sslmode", "PGSSLMODE").unwrap_or(default.into());
         let root = take("sslrootcert", "PGSSLROOTCERT").map(PathBuf::from);
