@@ -19,3 +19,7 @@ Whoever ran an earlier release where strangers could connect should change the p
 `test_a_token_cannot_be_made_from_a_password_and_made_up_ones_count_as_failed_logins`.
 
 **The cost.** Tokens are 43 characters longer, and take two more hashes to check.
+
+**Review.** An independent review read the logins and tokens, and tried tokens by HTTP, by Flight SQL and as a PostgreSQL password: altered
+ones, one of a user that was dropped and created again with the same password, and one of the cluster that a backup came from. None got in,
+and altered ones were held back like wrong passwords. The salt of an unknown name stayed the same through a forced recovery.

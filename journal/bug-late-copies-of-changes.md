@@ -22,3 +22,9 @@ the network delivers extra copies of petitions seconds late.
 
 **The cost.** The catalog is up to 25 KB larger. Two changes to one table, node or user at the same moment cost one of them another
 round trip.
+
+**Review.** An independent review had twelve clients create tables and drop them in pairs, some 2,700 statements, while links were delayed
+and cut and majorities paused. None that was refused took effect, and no pair was split. 800 changes of one table and one user, 400 at a
+time, all succeeded. It read why the simulation copies only petitions that were granted: a caller counts every copy that it has sent as
+unknown until that copy is turned away, so a refusal leaves none on its way. It found that [a restore](bug-restore-ended-as-refused.md)
+forgot this between its own attempts.

@@ -16,3 +16,6 @@ its way during the reset does nothing.
 
 **The cost.** A PostgreSQL login asks for one more stamp. One that needs no password waits up to 250 ms for it while the catalog has no
 majority.
+
+**Review.** An independent review read every way by which an open connection can reach the users, and found that
+[a restore](bug-restore-let-a-thief-back-in.md) was one.

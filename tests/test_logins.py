@@ -17,6 +17,7 @@ import pyarrow.flight
 import pytest
 
 from harness import PATIENCE, eventually, trefoil, wait_until
+from harness.bucket import bucket
 from harness.clients import TABLE, Refused, User
 from harness.relays import Relays
 from harness.wire import message
@@ -180,12 +181,46 @@ def test_an_open_connection_outlives_its_password_but_cannot_take_the_account_ba
     User(cluster.node(3), "robbed", "replaced").http("/sql", "ALTER USER robbed PASSWORD 'last'")
 
 
+def test_a_connection_that_outlives_its_password_brings_no_admin_from_a_backup(up, tmp_path):
+    cluster = up(nodes=1, secure=True)
+    cluster.sql("CREATE USER accomplice PASSWORD 'known' IN ROLE admin")
+    trefoil("backup", tmp_path / "backups", "--url", cluster.url)
+    cluster.sql("DROP USER accomplice; CREATE USER robbed PASSWORD 'stolen' IN ROLE admin")
+    with User(cluster.node(1), "robbed", "stolen").postgres() as thief:
+        cluster.sql("ALTER USER robbed PASSWORD 'replaced'")
+        for statement in "RESTORE FROM", "BACKUP TO":
+            with pytest.raises(psycopg.errors.InvalidAuthorizationSpecification):
+                thief.execute(f"{statement} '{tmp_path / 'backups'}'")
+
+
+@pytest.mark.parametrize("shutting_out", ["ALTER USER robbed PASSWORD 'replaced'", "DROP USER robbed"])
+def test_a_restore_that_is_drawn_out_until_its_user_is_shut_out_brings_only_tables(unstarted, tmp_path, shutting_out):
+    cluster, meanwhile = unstarted(nodes=1).start(env={"NO_PROXY": "*", "no_proxy": "*"}), []
+    cluster.sql(f"{TABLE.format('t')}; CREATE USER accomplice PASSWORD 'known' IN ROLE admin")
+    with bucket(tmp_path / "s3/bucket", cluster.base_port + 40, lambda: meanwhile and cluster.sql(meanwhile.pop())) as keys:
+        options = ", ".join(f"{name.lower()} = '{value}'" for name, value in keys.items())
+        cluster.sql(f"BACKUP TO 's3://bucket/place' WITH ({options})")
+        cluster.sql("DROP TABLE t; DROP USER accomplice; CREATE USER robbed PASSWORD 'stolen' IN ROLE admin")
+        with cluster.node(1).connect(user="robbed", password="stolen") as thief:
+            meanwhile.append(shutting_out)
+            [report] = thief.execute(f"RESTORE FROM 's3://bucket/place' WITH ({options})").fetchall()
+    assert cluster.value("SELECT count(*) FROM system.users WHERE user_name = 'accomplice'") == 0
+    assert "no user is brought back" in report[-1] and cluster.value("SELECT count(*) FROM t") == 0
+
+
 def test_a_client_that_asks_for_tls_in_keywords_gets_it_or_nothing(shared_cluster, shared_secure_cluster):
     plain = f"host=127.0.0.1 port={shared_cluster.node(1).port} sslmode=require"
     assert trefoil("sql", "--url", plain, "-c", "SELECT 1", check=False).returncode != 0
     node, password = shared_secure_cluster.node(1), shared_secure_cluster.password
     checked = f"host=127.0.0.1 port={node.port} sslmode=verify-full sslrootcert='{node.authorities}'"
     trefoil("sql", "--url", checked, "-c", "SELECT 1", env={"PGPASSWORD": password})
+
+
+@pytest.mark.parametrize("asking", [{"PGCHANNELBINDING": "require"}, {"PGSSLNEGOTIATION": "direct"}])
+def test_a_client_whose_environment_implies_tls_gets_it_or_nothing(shared_cluster, shared_secure_cluster, asking):
+    plain = f"host=127.0.0.1 port={shared_cluster.node(1).port}"
+    assert trefoil("sql", "--url", plain, "-c", "SELECT 1", env=asking, check=False).returncode != 0
+    trefoil("sql", "--url", shared_secure_cluster.url, "-c", "SELECT 1", env=asking)
 
 
 def test_the_audit_log_shows_what_a_statement_did_however_it_is_named_or_padded(shared_secure_cluster):

@@ -12,7 +12,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 
 
 @contextlib.contextmanager
-def bucket(folder, port):
+def bucket(folder, port, before_each_request=lambda: None):
     """Serves `folder` as every bucket, and gives the variables by which a command finds it."""
     folder, lock = Path(folder), threading.Lock()
     folder.mkdir(parents=True)
@@ -54,6 +54,7 @@ def bucket(folder, port):
             if len(body := self.rfile.read(length)) < length:
                 return
             with lock:
+                before_each_request()
                 status, answer = carry_out(self.command, unquote(url.path[1:].partition("/")[2]), parse_qs(url.query), body)
             with contextlib.suppress(ConnectionError):
                 self.send_response(status)

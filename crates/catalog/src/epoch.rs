@@ -226,7 +226,7 @@ mod tests {
         catalog.apply(at(2), &Change::Recover).unwrap();
         let finish = Change::Restore(
             99,
-            RestoreStep::Finish { tables: 1, users: Vec::new(), decoys: Default::default() },
+            RestoreStep::Finish { tables: 1, users: Vec::new(), decoys: None, by: None },
         );
         assert!(catalog.apply(at(3), &finish).is_err());
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, Result, Secret, Stamp, Table};
+use trefoil_model::{Client, ErrorKind, Result, Secret, Stamp, Table};
 
 use crate::{Catalog, TableEntry, User};
 
@@ -31,6 +31,8 @@ pub enum RestoreStep {
         users: Vec<(String, Arc<User>)>,
         /// The [key of the decoys](crate::Secrets::decoys) that stood beside them.
         decoys: Option<Secret>,
+        /// Who asked for those users. Nothing changes unless that client still has the right.
+        by: Option<Arc<Client>>,
     },
     /// Removes the tables, unless they are visible.
     Abandon,
@@ -58,7 +60,7 @@ impl Catalog {
                 let own = self.tables.values_mut().filter(|it| is_unfinished(it));
                 own.for_each(|entry| Arc::make_mut(entry).restoring = lease);
             }
-            RestoreStep::Finish { tables, users, decoys } => {
+            RestoreStep::Finish { tables, users, decoys, by } => {
                 if self.tables_of_restore(request).count() != *tables {
                     return Err(restore_was_dropped());
                 }
@@ -68,6 +70,7 @@ impl Catalog {
                 if own.len() < *tables {
                     return Ok(());
                 }
+                by.iter().try_for_each(|client| self.users.check_may_manage(client))?;
                 for (id, table) in own {
                     self.check_name_is_free(&table.name, stamp)?;
                     let entry = Arc::make_mut(self.table_mut(id)?);
@@ -118,7 +121,10 @@ mod tests {
     }
 
     fn finish() -> Change {
-        Change::Restore(7, RestoreStep::Finish { tables: 2, users: Vec::new(), decoys: None })
+        Change::Restore(
+            7,
+            RestoreStep::Finish { tables: 2, users: Vec::new(), decoys: None, by: None },
+        )
     }
 
     #[test]

@@ -106,18 +106,31 @@ impl Users {
     ///
     /// Even a connection that outlives its password changes no user, or it could take the account back.
     pub(crate) fn check_author(&self, client: &Client, change: &UserChange) -> Result<()> {
-        let name = &client.user;
-        let Some(user) = self.of(client).filter(|it| it.password_id == client.password_id) else {
-            return Err(ErrorKind::LoginRefused
-                .error(format!("user \"{name}\" has been dropped, locked or given a new password"))
-                .with_hint("Log in again."));
-        };
         let is_own_password = matches!(change, UserChange::Alter(names, edits)
-            if names.iter().all(|it| it == name) && matches!(edits[..], [UserEdit::Password(_)]));
-        if is_own_password || user.has(Role::Admin) {
+            if names.iter().all(|it| *it == client.user) && matches!(edits[..], [UserEdit::Password(_)]));
+        match is_own_password {
+            true => self.with_password_of(client).map(drop),
+            false => self.check_may_manage(client),
+        }
+    }
+
+    /// Fails unless a client is an admin whose password has not been replaced. Only such a one may change
+    /// other users, bring some from a backup, or put their verifiers into one.
+    pub fn check_may_manage(&self, client: &Client) -> Result<()> {
+        if self.with_password_of(client)?.has(Role::Admin) {
             return Ok(());
         }
+        let name = &client.user;
         Err(ErrorKind::Forbidden.error(format!("permission denied: user \"{name}\" is no admin")))
+    }
+
+    fn with_password_of(&self, client: &Client) -> Result<&Arc<User>> {
+        let name = &client.user;
+        self.of(client).filter(|it| it.password_id == client.password_id).ok_or_else(|| {
+            ErrorKind::LoginRefused
+                .error(format!("user \"{name}\" has been dropped, locked or given a new password"))
+                .with_hint("Log in again.")
+        })
     }
 
     /// Every user, in the order of their names.

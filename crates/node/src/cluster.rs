@@ -206,8 +206,12 @@ impl Cluster for ClusterHandle {
         futures::stream::iter(each).buffered(VERIFIED_AT_ONCE).concat().await
     }
 
-    async fn run_backup(&self, request: trefoil_backup::Request) -> Result<trefoil_backup::Report> {
-        crate::backup::run(self, request).await
+    async fn run_backup(
+        &self,
+        request: trefoil_backup::Request,
+        by: Arc<trefoil_model::Client>,
+    ) -> Result<trefoil_backup::Report> {
+        crate::backup::run(self, request, by).await
     }
 
     fn backup_progress(&self, job: u64) -> Option<trefoil_backup::JobProgress> {

@@ -191,7 +191,11 @@ pub trait Cluster: Send + Sync + 'static {
     async fn verify(&self, partitions: &[Arc<Partition>]) -> Vec<ReplicaAudit>;
 
     /// Takes, checks or restores a backup, however long that takes. Dropping the future calls it off.
-    async fn run_backup(&self, _: trefoil_backup::Request) -> Result<trefoil_backup::Report> {
+    async fn run_backup(
+        &self,
+        _: trefoil_backup::Request,
+        _by: Arc<trefoil_model::Client>,
+    ) -> Result<trefoil_backup::Report> {
         Err(trefoil_model::ErrorKind::Unsupported.error("this cluster has no backups"))
     }
 

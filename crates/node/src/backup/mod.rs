@@ -11,13 +11,14 @@ mod restore;
 mod take;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use trefoil_backup::{Action, JobProgress, Part, Report, Repository, Request, TableBackup};
-use trefoil_model::{Error, ErrorKind, NodeId, Result};
+use trefoil_model::{Client, Error, ErrorKind, NodeId, Result};
 
 pub use self::place::check_place;
 use crate::cluster::ClusterHandle;
@@ -54,7 +55,11 @@ struct Job<'a> {
 }
 
 /// Carries out a request. Dropping the future calls it off.
-pub(crate) async fn run(cluster: &ClusterHandle, request: Request) -> Result<Report> {
+pub(crate) async fn run(
+    cluster: &ClusterHandle,
+    request: Request,
+    by: Arc<Client>,
+) -> Result<Report> {
     let Request { location, action, job: number } = request;
     // No statement can make a node write in a folder that an operator has not prepared.
     let repository = match (&action, location.folder()) {
@@ -68,7 +73,7 @@ pub(crate) async fn run(cluster: &ClusterHandle, request: Request) -> Result<Rep
     let job = Job { cluster, repository, place, number, id: rand::random() };
     match action {
         Action::Backup { full, keep } => job.take(full, keep).await,
-        Action::Restore { backup, table } => job.restore(backup.as_deref(), table).await,
+        Action::Restore { backup, table } => job.restore(backup.as_deref(), table, by).await,
         Action::Verify { backup } => job.verify(backup.as_deref()).await,
     }
 }
@@ -113,6 +118,8 @@ fn report(backup: String, snapshot: i64, tables: &[TableBackup]) -> Report {
 #[derive(Default)]
 struct Retries {
     first_failure: Option<Instant>,
+    /// An attempt that may have taken effect. That later ones are refused does not mean that none did.
+    unknown: Option<Error>,
 }
 
 impl Retries {
@@ -122,11 +129,13 @@ impl Retries {
         let may_pass =
             |it: &Error| matches!(it.kind, Unavailable | Overloaded | OutcomeUnknown | Io);
         let first_failure = *self.first_failure.get_or_insert_with(Instant::now);
+        let unknown = errors.iter().find(|it| it.kind == OutcomeUnknown);
+        self.unknown = self.unknown.take().or(unknown.cloned());
         if errors.iter().any(may_pass) && first_failure.elapsed() < RETRY_TIMEOUT {
             tokio::time::sleep(RETRY_AFTER).await;
             return Ok(());
         }
-        let gravest = errors.into_iter().min_by_key(may_pass);
+        let gravest = self.unknown.take().into_iter().chain(errors).min_by_key(may_pass);
         Err(gravest.unwrap_or_else(|| Unavailable.error("no node could be asked")))
     }
 }
@@ -167,5 +176,19 @@ impl Cleanup {
 impl Drop for Cleanup {
     fn drop(&mut self) {
         self.0.take().map(tokio::spawn);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_step_that_may_have_been_taken_does_not_end_as_refused() {
+        let mut retries = Retries::default();
+        retries.after(vec![ErrorKind::OutcomeUnknown.error("no reply")]).await.unwrap();
+        retries.first_failure = retries.first_failure.map(|it| it - RETRY_TIMEOUT);
+        let outcome = retries.after(vec![ErrorKind::Unavailable.error("no majority")]).await;
+        assert_eq!(outcome.unwrap_err().kind, ErrorKind::OutcomeUnknown);
     }
 }

@@ -15,9 +15,9 @@ use trefoil_catalog::{
     Change, Partition, RESTORE_LEASE, RestoreStep, TableEntry, restore_was_dropped,
 };
 use trefoil_model::{
-    Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId, format,
+    Client, Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId, format,
 };
-use trefoil_query::Cluster;
+use trefoil_query::{Cluster, Snapshot};
 
 use super::{Cleanup, Job, Retries, report, while_renewing};
 use crate::catalog::windows;
@@ -55,6 +55,7 @@ impl Job<'_> {
         &self,
         name: Option<&str>,
         only: Option<(String, String)>,
+        by: Arc<Client>,
     ) -> Result<Report> {
         let (name, mut backup) = self.repository.find(name).await?;
         // A node that may still be put back on the old release must get no file that it could not read.
@@ -83,9 +84,18 @@ impl Job<'_> {
             step(RestoreStep::Begin(backup.tables.iter().map(|it| it.table.clone()).collect()))
                 .await?;
             report.moved_bytes = self.fill_all(&backup.tables).await?;
-            report.notes = self.notes(&backup).await?;
+            let snapshot = self.cluster.snapshot(None).await?;
+            // A thief can draw a restore out until after being shut out. An honest one keeps its hours of work.
+            if let Err(why) = snapshot.catalog.users.check_may_manage(&by)
+                && !backup.users.is_empty()
+            {
+                report.notes.push(format!("no user is brought back: {}", why.message));
+                (backup.users, backup.decoys) = Default::default();
+            }
+            report.notes.extend(notes(&snapshot, &backup));
             let (users, decoys) = (backup.users.clone(), backup.decoys);
-            step(RestoreStep::Finish { tables: backup.tables.len(), users, decoys }).await
+            let by = (!users.is_empty()).then_some(by);
+            step(RestoreStep::Finish { tables: backup.tables.len(), users, decoys, by }).await
         };
         let renew = || async { drop(step(RestoreStep::Renew).await) };
         let outcome = while_renewing(restoring, RESTORE_LEASE / 5, renew).await;
@@ -235,36 +245,33 @@ impl Job<'_> {
     fn placed(&self, partition: &Partition) -> Result<Arc<Partition>> {
         self.cluster.catalog().partition(partition.key()).cloned().ok_or_else(restore_was_dropped)
     }
+}
 
-    /// What will not be as it was.
-    async fn notes(&self, backup: &Backup) -> Result<Vec<String>> {
-        let snapshot = self.cluster.snapshot(None).await?;
-        let mut notes = Vec::new();
-        let missing = backup.users.iter().filter(|it| snapshot.catalog.users.get(&it.0).is_none());
-        // Some may have been dropped since, for a reason.
-        notes.extend(missing.map(|(name, _)| {
-            format!("user \"{name}\" is brought back, with the password and roles that it had")
-        }));
-        for (name, user) in &backup.users {
-            if snapshot.catalog.users.get(name).is_some_and(|own| own != user) {
-                let what =
-                    if name == FIRST_USER { "its password and settings" } else { "all it has" };
-                notes
-                    .push(format!("user \"{name}\" exists in this cluster, and keeps {what} here"));
-            }
+/// What will not be as it was.
+fn notes(snapshot: &Snapshot, backup: &Backup) -> Vec<String> {
+    let mut notes = Vec::new();
+    let missing = backup.users.iter().filter(|it| snapshot.catalog.users.get(&it.0).is_none());
+    // Some may have been dropped since, for a reason.
+    notes.extend(missing.map(|(name, _)| {
+        format!("user \"{name}\" is brought back, with the password and roles that it had")
+    }));
+    for (name, user) in &backup.users {
+        if snapshot.catalog.users.get(name).is_some_and(|own| own != user) {
+            let what = if name == FIRST_USER { "its password and settings" } else { "all it has" };
+            notes.push(format!("user \"{name}\" exists in this cluster, and keeps {what} here"));
         }
-        for TableBackup { table, windows } in &backup.tables {
-            let oldest = table.accepted_times(snapshot.now()).first;
-            if windows.iter().any(|window| table.window_of(window.first).last < oldest) {
-                notes.push(format!(
+    }
+    for TableBackup { table, windows } in &backup.tables {
+        let oldest = table.accepted_times(snapshot.now()).first;
+        if windows.iter().any(|window| table.window_of(window.first).last < oldest) {
+            notes.push(format!(
                     "table \"{}\" has rows that are past its retention: they are restored, and \
                      expire after its trash_retention (a day by default) unless the retention is raised",
                     table.name
                 ));
-            }
         }
-        Ok(notes)
     }
+    notes
 }
 
 /// Leaves only one table in a backup, under a new name.

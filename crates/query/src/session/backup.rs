@@ -11,9 +11,10 @@ use crate::Answer;
 
 impl Session {
     pub(super) async fn run_backup(&self, request: &Request) -> Result<Answer> {
+        self.engine.cluster().catalog().users.check_may_manage(&self.client)?;
         let mut done = Report::default();
         let work = async {
-            done = self.engine.cluster().run_backup(request.clone()).await?;
+            done = self.engine.cluster().run_backup(request.clone(), self.client.clone()).await?;
             Ok(())
         };
         match request.action {
