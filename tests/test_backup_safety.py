@@ -182,15 +182,16 @@ def test_a_paused_prune_spares_a_later_backup(unstarted, tmp_path):
     eventually(lambda: rows(cluster.node(2)))
     backup(cluster, place)
     # Node 1 waits at its marker, and then at its first fsync of `backups`, when it has chosen what to keep.
-    with fsyncs.hanging("*/place/running/pruning-*"):
+    with contextlib.ExitStack() as at_marker:
+        at_marker.enter_context(fsyncs.hanging("*/place/running/pruning-*"))
         pruning = spawn("backup", place, "--url", cluster.node(1).url, "--keep", 1, output=tmp_path / "report")
         wait_until(lambda: list(place.glob("running/pruning-*")), "it begins to prune")
-        (tmp_path / "next").symlink_to("*:*/place/backups")
-        (tmp_path / "next").replace(tmp_path / "hang")
-        wait_until(lambda: has_open(cluster.node(1), place / "backups"), "it has chosen")
-        lapse_markers(place)
-        add(cluster, 100)
-        later = backup(cluster.node(2), place)
+        with fsyncs.hanging("*/place/backups"):
+            at_marker.close()
+            wait_until(lambda: has_open(cluster.node(1), place / "backups"), "it has chosen")
+            lapse_markers(place)
+            add(cluster, 100)
+            later = backup(cluster.node(2), place)
     assert pruning.wait(PATIENCE) == 0
     assert restored(cluster, place, "--backup", later["backup"]) == rows(cluster)
 
