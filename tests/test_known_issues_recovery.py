@@ -1,15 +1,22 @@
-"""Rows that a restore from copies still leaves out, although a copy holds them. It sets them aside."""
+"""What a restore from copies still gets wrong. None of it deletes a disk."""
 
+import re
 import shutil
+import signal
 
 import pytest
 
 from harness import eventually, readings, wait_until
+from harness.command import spawn
 from test_recovery import back_up, day, recover, restore_all, start_with_rows, until_whole, voters_first, write
-from test_recovery_losses import problems, until_listening
+from test_recovery_losses import problems, start_copy, until_listening
 
 
 class RowsLeftOut(AssertionError):
+    pass
+
+
+class GaveWay(AssertionError):
     pass
 
 
@@ -60,3 +67,22 @@ def test_a_recovery_keeps_a_window_that_only_replicas_remember(up):
     if (found := eventually(lambda: survivor.value("SELECT count(*) FROM readings"))) != held:
         wait_until(lambda: problems(survivor, "kept_disk"), "what was left out is kept")
         raise RowsLeftOut(f"{found} of {held} rows")
+
+
+@pytest.mark.xfail(strict=True, raises=GaveWay, reason="a node that starts cannot tell a rehearsal from a restore")
+def test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone(cluster, unstarted):
+    until_whole(cluster)
+    cluster.kill(cluster.nodes, signal.SIGTERM)
+    first, _, away = cluster.nodes
+    rehearsal = unstarted(3)
+    rehearsal.node(3).port, rehearsal.node(3).peer_port = away.port, away.peer_port
+    for node, copy in zip(cluster.nodes, rehearsal.nodes):
+        shutil.copytree(node.data, node.dir / "copy")
+        start_copy(copy, node.dir / "copy", [copy.peer_port for copy in rehearsal.nodes])
+    until_whole(rehearsal)
+
+    # It exits as soon as it has given way, since its number is taken.
+    cluster.processes.append(spawn("node", "--config", first.dir / "config.toml", output=first.dir / "log"))
+    wait_until(lambda: re.search("stay apart|without this disk", first.log()), "it has met the copy")
+    if "without this disk" in first.log():
+        raise GaveWay("the original has retired its disk")

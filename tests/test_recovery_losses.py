@@ -89,6 +89,36 @@ def test_a_rehearsal_leaves_the_running_cluster_alone_also_where_an_original_is_
     assert original.value("SELECT max(incarnation) FROM system.nodes") == 0
 
 
+@pytest.mark.parametrize("guest", [1, 3])
+def test_a_rehearsal_on_a_removed_machine_that_join_lists_still_name_does_not_end_a_restart(up, unstarted, guest):
+    original, rows = start_with_rows(up, 4)
+    until_whole(original)
+    for node in original.nodes:
+        back_up(node)
+    away, *live = original.nodes
+    trefoil("drain", away.number, "--url", live[0].url)
+    away.kill(signal.SIGTERM)
+    trefoil("remove", away.number, "--url", live[0].url)
+    later = write(live[0], day(1))
+    eventually(lambda: live[0].sql("CREATE TABLE IF NOT EXISTS afterwards (time timestamptz, PRIMARY KEY (time))"))
+    for node in live:
+        wait_until(lambda: b"afterwards" in (node.data / "catalog").read_bytes(), f"{node} has saved the removal")
+    original.kill(live, signal.SIGTERM)
+
+    rehearsal = unstarted(4)
+    rehearsal.node(guest).port, rehearsal.node(guest).peer_port = away.port, away.peer_port
+    for node, copy in zip(original.nodes, rehearsal.nodes):
+        start_copy(copy, node.dir / "copy", [copy.peer_port for copy in rehearsal.nodes])
+    assert_everywhere(rehearsal, rows)
+
+    for node in live:
+        node.start()
+        wait_until(lambda: re.search("stay apart|without this disk", node.log()), f"{node} has met the copy")
+        assert "without this disk" not in node.log()
+    for node in live:
+        assert eventually(lambda: readings.read(node)) == sorted(rows + later)
+
+
 def test_a_damaged_copy_in_a_rehearsal_does_not_join_the_running_cluster(cluster, unstarted):
     until_whole(cluster)
     back_up(cluster.node(3))
@@ -203,6 +233,27 @@ def test_a_restore_waits_for_a_node_that_was_drained_when_the_others_were_copied
     assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
 
 
+def test_a_restore_carries_on_from_a_replica_that_its_own_catalog_had_just_moved_away(up):
+    cluster, rows, (*_, ahead) = start_with_one_partition(up, 4, log_tail="1KiB")
+    for node in cluster.nodes:
+        if node is not ahead:
+            back_up(node)
+    # Its log alone no longer has all the rows.
+    for second in range(1, 21):
+        rows += write(cluster, day(0, second=second))
+        eventually(lambda: cluster.sql("CHECKPOINT"))
+    until_whole(cluster)
+    [partition] = {replica.partition for replica in cluster.replicas()}
+    back_up(ahead)
+    trefoil("drain", ahead.number, "--url", cluster.url)
+    wait_until(lambda: not (ahead.data / "replicas" / str(partition)).exists(), "it has removed its replica")
+    # A node saves the catalog first, and then removes what that has moved away.
+    shutil.copy(ahead.data / "catalog", ahead.dir / "copy")
+
+    restore_all(cluster)
+    assert eventually(lambda: readings.read(cluster)) == sorted(rows)
+
+
 def test_a_partition_that_no_copy_holds_begins_empty_only_when_it_is_named(up):
     cluster, _, holders = start_with_one_partition(up, 6)
     partition = cluster.replicas()[0].partition
@@ -300,7 +351,9 @@ def test_a_survivor_whose_manifest_is_damaged_holds_up_no_other_partition_and_is
 
 
 @pytest.mark.parametrize("error", ["-120", "+2d"])
-def test_a_restore_with_wrong_clocks_refuses_earlier_snapshots_and_keeps_the_trash(cluster, error):
+def test_a_restore_with_wrong_clocks_refuses_earlier_snapshots_and_keeps_the_trash(up, error):
+    # On a host whose disk is nearly full, the trash would be given up for room.
+    cluster = up(keep_free="0")
     cluster.sql(readings.create())
     rows = write(cluster, day(0))
     cluster.sql("DROP TABLE readings")

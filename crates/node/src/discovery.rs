@@ -300,7 +300,9 @@ impl Discovery {
             side.retain(|it| it.epoch == catalog.epoch && !it.is_suspended);
             let voting =
                 catalog.voters.iter().filter(|&&voter| side.iter().any(|it| it.member == voter));
-            if voting.count() <= catalog.voters.len() / 2 || !side.iter().any(|it| it.has_served) {
+            let has_served =
+                voting.count() > catalog.voters.len() / 2 && side.iter().any(|it| it.has_served);
+            if !has_served && !self.is_rehearsal(other, catalog).await {
                 return Err(superseded_by(other));
             }
             tracing::error!("{message}");
@@ -312,6 +314,21 @@ impl Discovery {
         }
         self.notices.post(APART, Severity::Unhealthy.problem("recovered_apart", message));
         Ok(())
+    }
+
+    /// Whether a node of a later epoch is one of a set of copies, on a machine that only the join list still
+    /// names. It is if it has been removed from this cluster, or if a copy of this very disk runs beside it.
+    async fn is_rehearsal(&self, other: &Introduction, catalog: &Catalog) -> bool {
+        if catalog.nodes.values().any(|entry| entry.addresses.peer == other.address) {
+            return false;
+        }
+        let me = self.peers.me;
+        if other.member == me || catalog.is_removed(other.member.node) {
+            return true;
+        }
+        let places = other.hints.iter().filter(|(node, _)| *node == me.node);
+        let answers: Vec<_> = self.ask(places.map(|(_, place)| place.clone())).collect().await;
+        answers.iter().any(|(_, it)| it.member == me && it.epoch == other.epoch)
     }
 
     fn knows_only_silent_voters(&self, catalog: &Catalog) -> bool {
