@@ -624,6 +624,8 @@ impl Host {
             let dir = self.workshop.disk.replicas().join(id.to_string());
             let removal = async {
                 let _turn = removals.acquire().await;
+                #[cfg(all(test, target_os = "linux"))]
+                crate::simulation::note_removal(id);
                 self.log.remove(id).await?;
                 Ok(blocking(move || remove_dir_if_present(&dir)).await?)
             };

@@ -50,6 +50,7 @@ use tracing_subscriber::fmt::format::Writer;
 
 use self::checker::Tally;
 pub(crate) use self::machine::here;
+pub(crate) use self::recoveries::note_removal;
 
 /// What the storms must have brought about, and how often in ten of them at the least.
 const COVERAGE: [(&str, u64); 16] = [

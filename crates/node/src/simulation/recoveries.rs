@@ -66,6 +66,13 @@ const COVERAGE: [&str; 11] = [
 /// The machines whose disks may turn out to be of no more use.
 static EXPENDABLE: Mutex<BTreeSet<NodeId>> = Mutex::new(BTreeSet::new());
 
+/// The replicas that their own nodes have begun to remove since the last disaster.
+static REMOVED: Mutex<BTreeSet<(NodeId, PartitionId)>> = Mutex::new(BTreeSet::new());
+
+pub fn note_removal(partition: PartitionId) {
+    REMOVED.lock().extend(super::here().map(|machine| (machine.id, partition)));
+}
+
 pub fn are_wanted() -> bool {
     env::var_os(WANTED).is_some()
 }
@@ -97,6 +104,21 @@ enum Fate {
 
 /// The writes that are known to be in each cell.
 type Receipts = BTreeMap<Cell, BTreeSet<i64>>;
+
+/// What a disk is known to hold at a disaster.
+struct Debt {
+    receipts: Receipts,
+    /// Its replicas that had been moved away. A node that was not restored may yet rightly remove those.
+    moved: BTreeMap<Cell, (NodeId, PartitionId)>,
+}
+
+impl Debt {
+    fn due(mut self) -> Receipts {
+        let removed = REMOVED.lock();
+        self.receipts.retain(|cell, _| self.moved.get(cell).is_none_or(|it| !removed.contains(it)));
+        self.receipts
+    }
+}
 
 /// A copy of a machine's disk, as a power cut would have left it.
 struct Backup {
@@ -149,6 +171,7 @@ pub async fn tell(world: &'static World, clients: Clients, weather: Weather) {
             // Requests that were under way may have ended since.
             world.checker.set_aside(first_write);
             world.laggards.forget();
+            let owed = Vec::from_iter(owed.into_iter().map(Debt::due));
             baseline = Some(story.take_stock(&absent, &owed, pin).await);
             let kept = baseline.iter().flat_map(|it| it.receipts.values().flatten()).collect();
             let lost = history.saved().filter(|number| !BTreeSet::contains(&kept, number));
@@ -244,7 +267,7 @@ impl Story {
     }
 
     /// Returns the absent machines, and the writes that the others' disks are known to hold.
-    async fn disaster(&self, round: usize) -> (Vec<NodeId>, Vec<Receipts>) {
+    async fn disaster(&self, round: usize) -> (Vec<NodeId>, Vec<Debt>) {
         use Fate::*;
         let World { machines, checker, .. } = self.world;
         let fates: &[Fate] = any(&[
@@ -270,18 +293,19 @@ impl Story {
         tracing::info!("a disaster: {fates:?}; all move: {all_move}");
 
         let (mut absent, mut owed) = (Vec::new(), Vec::new());
+        REMOVED.lock().clear();
         for (machine, &fate) in machines.iter().zip(&fates) {
             if matches!(fate, Untouched | Rebooted) {
-                let mut receipts = self.receipts_on(machine).await;
-                // A node that goes on running may yet remove a replica that has been moved away.
+                let (receipts, mut moved) = (self.receipts_on(machine).await, BTreeMap::new());
                 let catalog = self.latest_catalog();
                 let readings = catalog.tables.values().filter(|it| it.table.name == clients::TABLE);
                 for partition in readings.flat_map(|entry| entry.partitions()) {
                     if partition.placements().all(|it| it.member.node != machine.id) {
-                        receipts.remove(&Cell::Partition((partition.time.first, partition.shard)));
+                        let cell = Cell::Partition((partition.time.first, partition.shard));
+                        moved.insert(cell, (machine.id, partition.id));
                     }
                 }
-                owed.push(receipts);
+                owed.push(Debt { receipts, moved });
             }
         }
         for (machine, &fate) in machines.iter().zip(&fates).filter(|&(_, &it)| it != Untouched) {
@@ -291,9 +315,11 @@ impl Story {
                     let backup = self.restore(machine);
                     let old = backup.as_ref().is_some_and(|it| it.epoch != self.epoch_of_all());
                     checker.count_if(old, "copies from an earlier epoch");
-                    owed.extend(
-                        backup.filter(|it| it.round == round).map(|it| it.receipts.clone()),
-                    );
+                    let debt = |it: Arc<Backup>| Debt {
+                        receipts: it.receipts.clone(),
+                        moved: BTreeMap::new(),
+                    };
+                    owed.extend(backup.filter(|it| it.round == round).map(debt));
                 }
                 Absent => absent.push(machine.id),
                 _ => machine.reboot(),
