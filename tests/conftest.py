@@ -61,7 +61,8 @@ def small(up):
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
     """Three nodes for all of a file's tests, which must leave them running."""
-    with _cluster(tmp_path_factory.mktemp("shared"), 3) as cluster:
+    # They keep their trash also on a host whose disk is nearly full.
+    with _cluster(tmp_path_factory.mktemp("shared"), 3, keep_free="0") as cluster:
         yield cluster.start()
 
 

@@ -19,7 +19,7 @@ DELAY = 4
 
 def test_late_copies_of_changes_undo_no_later_ones(unstarted):
     cluster = unstarted()
-    with Relays(cluster) as relays:
+    with Relays(cluster, "--keep-free", 0) as relays:
         for table in "altered", "dropped":
             cluster.sql(TABLE.format(table) + " WITH (retention = '90 days')")
             cluster.sql(f"INSERT INTO {table} VALUES (now() - interval '20 days', 'a', 1)")

@@ -226,6 +226,8 @@ impl Machine {
             buffer_bytes: Some(setup.buffer_bytes),
             seal_after: Some(setup.seal_after),
             grace: Some(setup.grace),
+            // The room on the real disk is no part of a seed.
+            keep_free: Some(0),
             stamp_group: super::proxies::group(),
             ..Config::default()
         };
