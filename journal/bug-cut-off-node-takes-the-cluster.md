@@ -15,3 +15,7 @@ later epoch before it counts as having served.
 **Cost.** Other admins cannot recover a cluster that has no majority. Lost nodes that formed a majority out of the survivors'
 reach now need an operator to empty one side. A majority that is down, or wholly restarting, at the moment when it first meets the
 later epoch cannot be told from lost nodes. It gives way, and keeps its disks.
+
+**Review.** An independent review froze the named nodes, and did not kill them, on three nodes and on five. On three the sides stayed apart and
+said so. On five the disks were kept, and their rows came back by the guide's steps, export and import included. A majority that is
+wholly stopped when a rival appears [still gives way](bug-rehearsal-on-a-removed-machine.md).

@@ -11,3 +11,6 @@ days later.
 `test_a_restore_with_wrong_clocks_refuses_earlier_snapshots_and_keeps_the_trash`.
 
 **Cost.** Nothing.
+
+**Review.** An independent review read the fix and ran its tests. The one on real processes failed on a host whose disk was nearly full, where the
+trash is rightly given up for room. It and the simulation now set `keep_free` to zero.

@@ -19,3 +19,6 @@ list by the same rule, as `test_a_damaged_copy_in_a_rehearsal_does_not_join_the_
 **Tests.** `test_a_rehearsal_leaves_the_running_cluster_alone_also_where_an_original_is_absent`.
 
 **Cost.** If some nodes are restored at new addresses while others keep running, a `join` list must name a running one.
+
+**Review.** An independent review tried `join` lists with aliases and dead addresses, two restores from one set of copies, and restarts of the
+running cluster during a rehearsal. The last [ended the running cluster](bug-rehearsal-on-a-removed-machine.md).

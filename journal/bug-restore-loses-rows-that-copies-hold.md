@@ -16,3 +16,9 @@ copies are from before its first entry, or if it is named in `--lost-partitions`
 `test_a_partition_that_no_copy_holds_begins_empty_only_when_it_is_named`, and the simulation, which has sixty seeds again.
 
 **Cost.** A drained node that is stopped and has not been removed must be named. A restore may wait for one more command.
+
+**Review.** An independent review ran the simulation on several hundred new seeds, and restored copies that lacked their log's files, their
+replicas, their voter's state or their catalog. Each came back whole, or was refused with nothing deleted. It added a directed test for
+seed 1127, `test_a_restore_carries_on_from_a_replica_that_its_own_catalog_had_just_moved_away`, which fails on the old program. After seed
+3301 the simulation had ceased to ask a node that was not restored for any replica that had been moved away. The old check was indeed
+wrong, since such a node rightly removes it. It now excuses only a replica that its node has really begun to remove.
