@@ -374,3 +374,25 @@ def test_a_restore_with_wrong_clocks_refuses_earlier_snapshots_and_keeps_the_tra
     eventually(lambda: cluster.sql("RESTORE TABLE readings"))
     assert eventually(lambda: readings.read(cluster)) == sorted(rows)
     assert_pin_is_refused(cluster, pin)
+
+
+def test_a_lone_node_that_has_stayed_apart_from_a_rehearsal_does_so_after_a_restart(up, unstarted):
+    original, rows = start_with_rows(up, 3)
+    until_whole(original)
+    lone, *lost = original.nodes
+    original.kill(lost)
+    trefoil("recover", "--lost", "2,3", "--url", lone.url)
+    rows += write(lone, day(1))
+    back_up(lone)
+    rows += write(lone, day(2))
+    saved = lambda data: (data / "catalog").read_bytes()
+    wait_until(lambda: saved(lone.data) != saved(lone.dir / "copy"), "it has settled in")
+
+    copy = unstarted(1).node(1)
+    copy.port, copy.peer_port = lost[0].port, lost[0].peer_port
+    start_copy(copy, lone.dir / "copy", [copy.peer_port])
+    wait_until(lambda: problems(lone, "recovered_apart"), "it has met the copy")
+    lone.kill()
+    lone.start()
+    assert eventually(lambda: readings.read(lone)) == sorted(rows)
+    assert "can neither vote nor answer" not in lone.log()

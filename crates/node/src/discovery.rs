@@ -47,6 +47,12 @@ const MOST_HINTS: usize = 4096;
 /// The small file with an epoch of this node's, and a later one that it has refused to give way to.
 const APART: &str = "apart";
 
+/// The later epoch that a node which is in `own` has refused to give way to, if any.
+pub(crate) fn refused_epoch(disk: &Disk, own: &Epoch) -> Result<Option<Epoch>> {
+    let apart: Option<(Epoch, Epoch)> = disk.load(APART)?;
+    Ok(apart.filter(|(then, _)| then == own).map(|(_, refused)| refused))
+}
+
 /// Tells whoever is at an address who is calling, and asks the same.
 #[derive(Serialize, Deserialize)]
 struct Introduce {

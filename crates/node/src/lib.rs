@@ -276,8 +276,8 @@ async fn take_part(
     let group = config.stamp_group.unwrap_or(trefoil_catalog::STAMP_GROUP);
     let catalog =
         CatalogClient::start(copy.clone(), leaders.clone(), refusal, group, &mut handlers, vitals);
-    let inquiry =
-        Inquiry::serve(config, known_peers, (log.clone(), catalog.clone()), &mut handlers);
+    let remembered = (known_peers, discovery::refused_epoch(&disk, &copy.get().epoch)?);
+    let inquiry = Inquiry::serve(config, remembered, (log.clone(), catalog.clone()), &mut handlers);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let workshop =
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);

@@ -43,17 +43,19 @@ pub(crate) struct Inquiry {
     seeds: Vec<String>,
     /// What the node had noted of its cluster when it started.
     known: Option<Acquaintances>,
+    /// A later epoch that it [stays apart](crate::discovery) from.
+    refused: Option<Epoch>,
 }
 
 impl Inquiry {
     pub fn serve(
         config: &Config,
-        known: Option<Acquaintances>,
+        (known, refused): (Option<Acquaintances>, Option<Epoch>),
         (log, client): (Arc<Log>, Arc<CatalogClient>),
         handlers: &mut Handlers,
     ) -> Arc<Self> {
         let (address, seeds) = (config.advertise.peer.clone(), config.join.clone());
-        let inquiry = Arc::new(Self { log, client, address, seeds, known });
+        let inquiry = Arc::new(Self { log, client, address, seeds, known, refused });
         handlers.serve(&inquiry, |it, Recall(member)| async move {
             let (me, epoch) = (it.client.peers().me, it.client.copy.get().epoch.clone());
             Ok((me, epoch, it.log.heard_from(member).await?))
@@ -168,9 +170,10 @@ impl Inquiry {
             return Ok(false);
         };
         let own = &self.client.copy.get().epoch;
+        let is_apart = self.refused.as_ref().is_some_and(|it| epoch == *it || epoch.follows(it));
         if epoch == *own {
             self.log.check_against(peer, heard).await?;
-        } else if epoch.follows(own) && !self.client.is_suspended() {
+        } else if epoch.follows(own) && !is_apart && !self.client.is_suspended() {
             let node = peer.node;
             return Err(ErrorKind::StaleDisk.error(format!(
                 "the cluster has been recovered without this disk: node {node} is in {epoch}"
