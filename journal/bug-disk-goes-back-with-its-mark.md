@@ -22,3 +22,6 @@ while a voter is down. An old disk is now nearly always rebuilt, where after a p
 first save a write, and A returns as the copy. A and C hold and hear the same in both, so they either go on in both or wait in both. To wait would stop every cluster in which one node restarts while
 another is down. Likewise, if A and B both go back to such copies, or one does and the other is emptied, all three disks are as an honest power cut leaves them. A pinned stamp is no
 help, since stamps go on from the last ceiling that any disk has. If a survey goes on without an emptied voter, `status` warns of that, which is no fix. Both cases are in `tests/test_known_issues_disks.py`. If B returns in the first, [the loss is reported](bug-proof-of-a-loss-was-outvoted.md).
+
+**Review.** An independent review tried to have a sound disk accused. It killed, stopped and rebooted any number of one, two and three nodes at random under load, and started an old copy of a disk beside its running original. Only the copy was ever accused.
+It read the paths of a power cut between a write and its fsync, and of a forced recovery. Only one kind of upheaval had run with the marks as they are shipped, so it added one with clogged members, and one in which nobody tells of lost disks.

@@ -12,6 +12,9 @@ asker's gives no stamp.
 
 Retiring the disk on seeing a higher version of the catalog was considered and dropped. A node's file of the catalog trails its log, so an honest founder could have been retired.
 
-**Tests.** `test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone`, and a story in `log/src/simulation/lineage.rs`. The refusal of stamps has no test of its own.
+**Tests.** `test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone`, and a story in `log/src/simulation/lineage.rs`. The refusal of stamps is in `a_leader_whose_catalog_is_older_than_its_askers_gives_no_stamp`.
 
 **The cost.** A node that is alone serves 2 s later after a reboot or a forced recovery. A founder whose seeds have never joined waits for them after a reboot.
+
+**Review.** An independent review killed and rebooted clusters of one and two nodes under load, rebooted the lone survivor of a forced recovery, and killed a founder just as a second node joined.
+Each came back with every row. It found that the fix had caused [a new bug](bug-lone-node-gave-way-to-a-rehearsal.md), and added the test of stamps.

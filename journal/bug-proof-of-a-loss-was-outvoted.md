@@ -15,3 +15,6 @@ that they do not fit refuses requests.
 
 **The cost.** A forked catalog stops the whole cluster until an operator acts. The fork goes unseen if the holder is replaced before it returns, if it never learnt that its entries had committed, if the
 leader's log no longer reaches back to them, or if both sides drew the same term.
+
+**Review.** An independent review forked a cluster, with and without different tables on the two sides, and chose each side in turn. The command that `status` names ended the fork each time, once it also named the node that had gone back, as its refusal advises.
+A fork from before the leader's first entry does go unseen, and `a_fork_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it` is expected to fail. A fix would have every log and checkpoint keep where each earlier term ended, and was not tried.

@@ -11,3 +11,5 @@ whichever replicas answer. If they differ without a majority, none is served, `s
 `test_two_replicas_that_differ_are_not_served_until_the_third_has_decided`. The tests that forge a wrong replica used a folder of another partition, and now forge one of the same.
 
 **The cost.** A manifest is about 20 bytes longer.
+
+**Review.** An independent review ended a dispute with the third node still down, by removing the wrong folder and by a forced recovery. Both gave the true rows. It only read the check of the manifest.

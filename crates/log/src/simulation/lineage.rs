@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 use super::node::{NODES, member};
 use super::weather::Weather;
 use super::world::World;
-use super::{GROWING, SECOND, THREE, endure_all, ms, on_all_cores};
+use super::{GROWING, SECOND, THREE, endure, endure_all, ms, on_all_cores};
 use crate::driver::Input;
 
 const FOR_EVER: Duration = Duration::from_secs(3600);
@@ -48,6 +48,17 @@ fn the_promises_hold_through_every_upheaval_when_peers_remember() {
         ..Weather::upheavals(seed)
     });
     assert!(total.is_none_or(|total| total.covers_upheavals()), "the storms were too mild");
+}
+
+#[test]
+fn the_promises_hold_when_peers_remember_and_members_clog_or_nobody_tells_of_losses() {
+    on_all_cores(0..600, |seed| {
+        let mut weather = Weather { peers_remember: true, ..Weather::upheavals(seed) };
+        if seed.is_multiple_of(2) {
+            weather.options.unreleased_bytes = 1000;
+        }
+        endure(seed, weather).unwrap()
+    });
 }
 
 #[test]

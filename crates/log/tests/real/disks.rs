@@ -176,9 +176,11 @@ async fn a_flipped_bit_in_a_files_unchecked_header_is_damage_and_no_call_for_a_t
 }
 
 /// Node 1 is copied while node 3 is away, so node 3 cannot know better while node 2 is away in turn.
-#[tokio::test]
-async fn a_group_that_has_forked_keeps_both_logs_and_stops_until_it_is_forced() {
-    let (mut cluster, groups, term) = Cluster::of_three(Options::default()).await;
+///
+/// Returns node 3's member, which has committed `rivals` entries since, the last entry that all have, and the
+/// last that only node 2 has.
+async fn fork(options: Options, rivals: usize) -> (Cluster, Group, LogPosition, LogPosition) {
+    let (mut cluster, groups, term) = Cluster::of_three(options).await;
     let common = write(&groups[0], term, 1, 10).await;
     until(&groups[2], |status| status.committed >= common.index).await;
     [3, 1].into_iter().for_each(|node| cluster.stop(node));
@@ -196,10 +198,30 @@ async fn a_group_that_has_forked_keeps_both_logs_and_stops_until_it_is_forced() 
     // Two runs skip to the same term once in some hundred times, and one more election tells them apart.
     cluster.stop(1);
     let old = cluster.start(1).await;
-    let rival = write(&old, until(&old, |status| status.leading).await.term, 1, 10).await;
+    let rival = write(&old, until(&old, |status| status.leading).await.term, rivals, 10).await;
     until(&ignorant, |status| status.committed >= rival.index).await;
     cluster.stop(1);
+    (cluster, ignorant, common, saved)
+}
 
+/// A known issue. A log knows no terms from before its first entry, so there is nothing to compare.
+#[tokio::test]
+#[should_panic(expected = "it is about to give up its entries")]
+async fn a_fork_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it() {
+    let options = Options { tail_entries: 4, ..Options::default() };
+    let (mut cluster, ignorant, _, saved) = fork(options, 100).await;
+    let committed = ignorant.status().borrow().committed;
+    ignorant.release(committed);
+    until(&ignorant, |status| status.first_index.0 > saved.index.0 + 10).await;
+
+    let holder = cluster.start_at(2, saved).await;
+    let status = until(&holder, |it| it.is_forked || it.needs_checkpoint.is_some()).await;
+    assert!(status.is_forked, "it is about to give up its entries");
+}
+
+#[tokio::test]
+async fn a_group_that_has_forked_keeps_both_logs_and_stops_until_it_is_forced() {
+    let (mut cluster, ignorant, common, saved) = fork(Options::default(), 1).await;
     let holder = cluster.start_at(2, saved).await;
     for group in [&holder, &ignorant] {
         let status = until(group, |status| status.is_forked).await;

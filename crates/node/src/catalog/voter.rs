@@ -94,7 +94,7 @@ impl Call for CopyState {
 
 /// This node's seat among the catalog's voters, which stays empty on most nodes.
 pub(crate) struct Voter {
-    group: Mutex<Option<Group>>,
+    pub(super) group: Mutex<Option<Group>>,
     pub state: watch::Sender<State>,
     /// How far the state in the file goes.
     saved: Mutex<LogPosition>,

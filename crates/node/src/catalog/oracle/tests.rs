@@ -110,3 +110,24 @@ async fn a_query_is_told_to_wait_for_the_last_write_of_a_batch() {
     ledger.absorb(read.writes);
     assert_eq!(ledger.threshold(partition, read.first_read), Threshold::Write(Stamp(first.0 + 4)));
 }
+
+#[tokio::test]
+async fn a_leader_whose_catalog_is_older_than_its_askers_gives_no_stamp() {
+    let node = Elected::new().await;
+    let mut reign = node.reign().await;
+    *node.voter.group.lock() = Some(node.group.clone());
+    let (requests, mut queue) = mpsc::channel::<Request>(1);
+    tokio::spawn(async move {
+        while let Some(Request { wish, reply, .. }) = queue.recv().await {
+            let _ = reply.send(Ok(reign.grant(wish, CEILING).await.ok().unwrap()));
+        }
+    });
+    let oracle =
+        Arc::new(Oracle { voter: node.voter.clone(), requests, opening: Default::default() });
+    for (version, is_granted) in [(0, true), (1, false)] {
+        let wish = Wish::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
+        let petition = || Petition { version, wish: wish.clone() };
+        assert_eq!(oracle.clone().petition(petition()).await.is_ok(), is_granted);
+        assert_eq!(oracle.clone().on_trust(OnTrust(petition())).await.is_ok(), is_granted);
+    }
+}
