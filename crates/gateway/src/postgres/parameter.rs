@@ -15,6 +15,18 @@ use super::{numeric, types};
 
 const MAX_ELEMENTS: usize = 1 << 20;
 
+/// Types that we lack, and whose text would be read as another value: the bits `101` are 5.
+const MISLEADING: &[Type] = &[
+    Type::TIMETZ,
+    Type::TIMETZ_ARRAY,
+    Type::BIT,
+    Type::BIT_ARRAY,
+    Type::VARBIT,
+    Type::VARBIT_ARRAY,
+    Type::MONEY,
+    Type::MONEY_ARRAY,
+];
+
 /// Counts the digits of long numerics. `9e16000` is short to send, but takes half a millisecond to read, in the node.
 #[derive(Default)]
 pub(crate) struct LongDigits(usize);
@@ -60,6 +72,9 @@ pub(crate) fn decode(
     let Some(bytes) = bytes else {
         return Ok(ScalarValue::try_from(decoded_type(ty)).unwrap_or(ScalarValue::Null));
     };
+    if MISLEADING.contains(ty) {
+        return Err(ErrorKind::Unsupported.error(format!("the type {ty} is not supported")));
+    }
     // The spaces at the end of a `character(n)` are padding, and are not compared.
     let padding =
         bytes.iter().rev().take_while(|&&byte| byte == b' ' && *ty == Type::BPCHAR).count();

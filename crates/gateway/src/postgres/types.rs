@@ -16,6 +16,7 @@ const ARRAYS: &[(Type, Type)] = &[
     (Type::NUMERIC, Type::NUMERIC_ARRAY),
     (Type::TEXT, Type::TEXT_ARRAY),
     (Type::VARCHAR, Type::VARCHAR_ARRAY),
+    (Type::BPCHAR, Type::BPCHAR_ARRAY),
     (Type::BYTEA, Type::BYTEA_ARRAY),
     (Type::DATE, Type::DATE_ARRAY),
     (Type::TIME, Type::TIME_ARRAY),
