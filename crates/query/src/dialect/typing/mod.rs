@@ -14,7 +14,8 @@ mod labels;
 mod syntax;
 mod type_names;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -70,6 +71,12 @@ impl Typed {
         Ok(Self { held_as: Some(arrow), ..Self::new(expr, ty) })
     }
 
+    /// Its name, if it is a parameter whose type is still to be found.
+    fn untyped_parameter(&self) -> Option<&String> {
+        let Expr::Placeholder(placeholder) = &self.expr else { return None };
+        (self.ty == Type::Unknown && blanks::is_parameter(&self.expr)).then_some(&placeholder.id)
+    }
+
     /// A quoted literal.
     fn unknown(text: &str) -> Self {
         Self::new(lit(text), Type::Unknown)
@@ -89,6 +96,8 @@ pub(crate) struct Typer<'a> {
     functions: &'a dyn ContextProvider,
     /// The types of `$1`, `$2` and so on, as far as they are known.
     parameters: &'a [Option<DataType>],
+    /// The parameters of unknown type that have been used as a date or a timestamp, and as which first.
+    used_as_times: RefCell<HashMap<String, Type>>,
     /// Whether the query's text may have [`blanks`].
     has_blanks: bool,
     /// Who is connected, unless the plan is for every user.
@@ -110,6 +119,7 @@ impl<'a> Typer<'a> {
         Self {
             functions,
             parameters,
+            used_as_times: RefCell::default(),
             has_blanks,
             user,
             zone,
@@ -140,10 +150,28 @@ impl<'a> Typer<'a> {
         Ok(self.cast(value, Type::Bool)?.expr)
     }
 
+    fn note_use(&self, value: &Typed, ty: Type) {
+        if let Some(name) = value.untyped_parameter()
+            && matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz)
+        {
+            self.used_as_times.borrow_mut().entry(name.clone()).or_insert(ty);
+        }
+    }
+
+    /// A parameter that has been used as a time stays one. By itself, `$1 + interval '1 day'` is an interval.
+    fn as_used_before(&self, value: Typed) -> Result<Typed> {
+        let used = |name: &String| self.used_as_times.borrow().get(name).copied();
+        match value.untyped_parameter().and_then(used) {
+            Some(ty) => self.cast(value, ty),
+            None => Ok(value),
+        }
+    }
+
     /// A value as another type, in that type's usual Arrow form.
     pub fn cast(&self, value: Typed, to: Type) -> Result<Typed> {
         use Type::{Decimal, Float4, Float8, Int2, Int4, Int8, Numeric, Text, Unknown, Varchar};
         let (from, arrow) = (value.ty, self.arrow(to));
+        self.note_use(&value, to);
         if !to.is_string() {
             value.check_is_text()?;
         }

@@ -219,7 +219,9 @@ impl Typer<'_> {
                 (self.compare_rows(row(left)?, Operator::IsNotDistinctFrom, row(right)?)?, false)
             }
             E::Between { expr, negated, low, high } => {
-                (self.between(row(expr)?, row(low)?, row(high)?)?, *negated)
+                let (value, low) = (row(expr)?, row(low)?);
+                value.iter().zip(&low).for_each(|(value, low)| self.note_use(low, value.ty));
+                (self.between(value, low, row(high)?)?, *negated)
             }
             E::InList { expr, list, negated } => {
                 return self.in_rows(
@@ -358,6 +360,13 @@ impl Typer<'_> {
             }
             ("~~" | "~~*" | "!~~" | "!~~*", _) => {
                 self.like(bind(left)?, &name, bind(right)?, self.escape(&None)?)?
+            }
+            ("+" | "-", _) => {
+                let (left, right) = (bind(left)?, bind(right)?);
+                return self.operator(
+                    &name,
+                    vec![self.as_used_before(left)?, self.as_used_before(right)?],
+                );
             }
             ("OVERLAPS", _) => self.overlaps(row(left)?, row(right)?)?,
             _ => return self.operator(&name, vec![bind(left)?, bind(right)?]),
