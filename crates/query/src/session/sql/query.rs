@@ -73,6 +73,12 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
         let start = lexer;
         let plain = match lexer.next()? {
             Token::End => break,
+            // After a table's name this is a column, and the parser would take it for the function.
+            Token::Symbol(b'.') if matches!(lexer.peek()?, Token::Word(it) if it.eq_ignore_ascii_case("user")) =>
+            {
+                lexer.next()?;
+                ".\"user\"".into()
+            }
             Token::Text(value) => {
                 let quoted = format!("'{}'", value.replace('\'', "''"));
                 match lexer.since(start) {

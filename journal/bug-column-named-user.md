@@ -1,0 +1,11 @@
+# A column named `user` could not follow its table's name
+
+**How it showed.** `SELECT t.user FROM t` failed with `42883`, as a call of `t.user()`.
+
+**Cause.** The parser takes the word for the function wherever it stands.
+
+**Fix.** After a dot, the word is quoted before the query is parsed.
+
+**Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
+
+**Cost.** Nothing.
