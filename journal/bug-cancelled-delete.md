@@ -9,3 +9,5 @@
 **Tests.** `test_a_cancelled_delete_stops_and_deletes_nothing` and `test_a_cancel_succeeds_only_if_the_delete_removes_nothing` in `tests/test_outcomes.py`.
 
 **Cost.** `system.queries` and the metrics count a `DELETE` once, with all of its time, and show it as a `DELETE`. Replicas finish a count that they have begun.
+
+**Review.** An independent review sent 119 cancels from another node, at random moments of `DELETE`s with a parameter. 93 succeeded and left every row, 15 came while the deletion was being logged, and 11 found no such statement. Each time both clients were told what had happened.

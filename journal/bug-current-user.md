@@ -9,3 +9,5 @@
 **Tests.** `test_current_user_is_whoever_is_connected_whoever_planned_the_query` in `tests/test_values.py`.
 
 **Cost.** A query that names the user is planned by a worker each time.
+
+**Review.** An independent review tried two users in turn on the same prepared queries, in joins, subqueries, recursion, `pg_roles`, `INSERT ... SELECT` and an `EXECUTE` of a `DELETE`. Each got their own name. It found that `t.user` was taken for the function, which is in `bug-column-named-user.md`.

@@ -9,3 +9,5 @@
 **Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
 
 **Cost.** `SELECT 1a` is no longer accepted.
+
+**Review.** An independent review tried escapes, continued strings, comments and numbers in other bases, also in turn in queries of one shape, so that they met cached plans. None was misread.

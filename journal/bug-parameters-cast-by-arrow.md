@@ -9,3 +9,5 @@
 **Tests.** In `tests/test_values.py`: `test_execute_converts_its_arguments_as_postgres_does`, `test_an_unsigned_parameter_is_a_number`, and `test_a_value_is_saved_and_found_again_by_every_way_in`, which is the table of types by ways in.
 
 **Cost.** `EXECUTE` now refuses, with `42804`, arguments that PostgreSQL refuses, such as a `text` expression for an `int`.
+
+**Review.** An independent review compared about 400 pairs of a declared parameter and a condition, and 32 `EXECUTE`s of a `DELETE`, with PostgreSQL in New York's zone. It also tried 24 of Arrow's types through Flight SQL, with lists and dictionaries among them. The casts held. It found two older bugs, which are in `bug-parameters-of-types-that-we-lack.md` and `bug-parameter-in-a-sum-of-times.md`.

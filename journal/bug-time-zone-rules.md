@@ -11,3 +11,5 @@
 **Cost.** Two more dependencies. In the zones that changed, a frame of days across a change of the clocks gets `0A000`.
 
 **Not done.** Patching `chrono-tz` for Arrow too would mean keeping a fork of it.
+
+**Review.** An independent review compared 56 queries with PostgreSQL in Vancouver in November 2026, where the old rules differ: casts, `date_bin`, arrays, unions, joins, frames and pruning. It also looked at `COPY`, CSV and JSON. None used the old rules, and the frame of days was refused. It did not try exports.

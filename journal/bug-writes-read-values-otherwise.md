@@ -9,3 +9,5 @@
 **Tests.** In `tests/test_values.py`: `test_a_value_is_saved_and_found_again_by_every_way_in`, `test_a_bigint_is_saved_and_found_exactly_however_it_is_written` and `test_no_way_in_saves_a_zero_byte`. In Rust: `the_quick_reader_agrees_with_the_general_one` and `a_whole_number_is_read_exactly_however_it_is_written`.
 
 **Cost.** Times in rarer forms, such as a date alone, take the slower reader. Ingest reads each text once more. Literals from 2^53 to 2^63 that have a point or an exponent are now `numeric`s. `007` is saved in a text column as `7`, as in PostgreSQL, and `1e3` is refused there.
+
+**Review.** An independent review compared a `bigint` with decimal literals near 2^53 and near small whole numbers, in turn in queries of one shape, so that they met cached plans. All gave PostgreSQL's answers.

@@ -221,6 +221,44 @@ def test_the_padding_of_a_character_parameter_is_not_compared(both):
     assert ours == theirs == [[b"a"]]
 
 
+def test_the_padding_in_an_array_of_characters_is_not_compared(both):
+    query = "SELECT k FROM (VALUES ('a'), ('a ')) v(k) WHERE k = ANY($1)"
+    ours, theirs = (outcome(it, query, [b'{"a "}'], [1014]) for it in both)
+    assert ours == theirs == [[b"a"]]
+
+
+@pytest.mark.parametrize(
+    "oid, text, use",
+    [(1266, b"01:00+03", "time '01:00' = $1"), (1560, b"101", "$1::int"), (790, b"12.345", "$1::numeric")],
+    ids=["timetz", "bit", "money"],
+)
+def test_a_parameter_of_a_type_that_we_lack_is_not_read_as_another_value(both, oid, text, use):
+    ours, theirs = (outcome(it, f"SELECT {use}", [text], [oid]) for it in both)
+    assert ours == "0A000" and isinstance(theirs, list)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "time >= $1 AND time < $1 + interval '1 day'",
+        "time BETWEEN $1 AND $1 + interval '1 day'",
+        "time <= $1 AND time > $1 - interval '1 day'",
+        "time >= $1::date AND time < $1 + 1",
+    ],
+)
+def test_a_parameter_that_was_used_as_a_time_stays_one_in_a_sum(both, condition):
+    (ours, theirs), table = both, next(_names)
+    rows = "SELECT timestamptz '2020-04-03Z' + k * interval '1 hour' AS time, k FROM generate_series(0, 95) k"
+    run(ours, f"CREATE TABLE {table} (time timestamptz, k int, PRIMARY KEY (time, k))")
+    run(ours, f"INSERT INTO {table} {rows}")
+    query = f"SELECT k FROM {{}} WHERE {condition} ORDER BY k"
+    for day in (b"2020-04-04", b"2020-04-06", b"2020-04-05"):
+        expected = run(theirs, query.format(f"({rows}) x"), [day])
+        assert expected and run(ours, query.format(table), [day]) == expected
+    run(ours, f"DELETE FROM {table} WHERE {condition}", [day])
+    assert run(ours, f"SELECT k FROM {table} ORDER BY k") == [[b"%d" % k] for k in range(96) if [b"%d" % k] not in expected]
+
+
 def test_an_unsigned_parameter_is_a_number(node):
     table = next(_names)
     node.sql(f"CREATE TABLE {table} (time timestamptz, k int, PRIMARY KEY (time, k))")
@@ -324,6 +362,7 @@ QUERIES = [
     "SELECT '-Infinity'::numeric ^ 9007199254740993, '1.00000000000000000001'::numeric ^ 'Infinity', 'Infinity'::numeric ^ '1e-400'",
     "SELECT date '5874897-01-01' > now(), date '5874897-01-01' < timestamp 'infinity', date '300000-01-01' = localtimestamp",
     "SELECT to_char(1e308::float8, '99V99'), to_char(12, '99V99')",
+    'SELECT t.user, t . USER + 1, user::text FROM (SELECT 1 AS "user") t WHERE t.user = 1',
 ]
 
 
