@@ -34,6 +34,7 @@ def test_cbrt_has_the_last_digit_that_postgres_has_on_glibc(shared_cluster):
     "query",
     [
         *("SHOW session_authorization", "SELECT system_user", "SELECT * FROM current_user"),
+        "SELECT pg_catalog.current_user()",
         *("SELECT U&'d!0061t' UESCAPE '!'", "SELECT timestamptz '2020-07-01 00:00 WIB'"),
         "SELECT date '5874897-01-01' IN (now(), localtimestamp)",
     ],
