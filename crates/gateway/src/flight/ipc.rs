@@ -25,6 +25,8 @@ use crate::{MAX_MESSAGE_BYTES, message_too_large};
 const MAX_HEADER_BYTES: usize = 8 << 20;
 /// An array may have so many values however short its message is, since nulls take no bytes.
 const FREE_VALUES: usize = 1 << 12;
+/// The widest binary of a fixed size. A null takes as much once it is written out, and may be sent as one bit.
+const MAX_FIXED_BYTES: i32 = 64;
 
 /// The most text that the views of one message may name. Arrow checks each for UTF-8, in one step.
 const MAX_VIEWED_BYTES: usize = 8 << 30;
@@ -133,8 +135,10 @@ fn header(bytes: &[u8]) -> Result<Message<'_>> {
 /// Whether it is that of a column or of a parameter: a plain value, or an array of them. In other nested
 /// types, a value may stand for any number of values.
 fn is_supported(ty: &DataType) -> bool {
-    let is_plain = |ty: &DataType| {
-        !ty.is_nested() && !matches!(ty, DataType::Dictionary(..) | DataType::RunEndEncoded(..))
+    let is_plain = |ty: &DataType| match ty {
+        DataType::Dictionary(..) | DataType::RunEndEncoded(..) => false,
+        DataType::FixedSizeBinary(width) => (0..=MAX_FIXED_BYTES).contains(width),
+        other => !other.is_nested(),
     };
     match ty {
         DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
