@@ -4,12 +4,15 @@ use arrow::array::{
     Array, ArrayRef, AsArray, RecordBatch, StringViewArray, downcast_dictionary_array,
     new_empty_array,
 };
-use arrow::compute::{cast, concat};
+use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{ArrowNativeType, DataType, Int64Type, TimestampMicrosecondType};
 use foldhash::HashMap;
 
 use super::{Rows, Tag, TagColumn, arrow_failure};
 use crate::{ErrorKind, Result, Table};
+
+/// A dictionary is taken whole unless it has over so many values for each row.
+const MOST_UNUSED: usize = 64;
 
 impl Rows {
     /// Takes the rows of batches that have the table's columns, in its order and of its Arrow
@@ -100,6 +103,10 @@ impl TagCoder {
         }
 
         let dictionary = array.as_any_dictionary_opt();
+        // One large dictionary may serve any number of short batches, and is not gone through for each.
+        if let Some(coded) = dictionary.filter(|it| it.values().len() / MOST_UNUSED > it.len()) {
+            return self.append(&take(coded.values(), coded.keys(), None).map_err(arrow_failure)?);
+        }
         let texts = dictionary.map_or(array, |dictionary| dictionary.values());
         let texts = cast(texts, &DataType::Utf8View).map_err(arrow_failure)?;
         let texts = texts.as_string_view();

@@ -17,6 +17,7 @@ use trefoil_scalar::Zone;
 use trefoil_scalar::time::micros_of_nanos;
 
 use super::builder::{ArrayBuilder, Field, null_key};
+use super::slices::has_few_short_texts;
 use crate::session::literal;
 
 /// An array of any supported type, read as fields.
@@ -140,20 +141,26 @@ pub fn convert(array: &ArrayRef, ty: ColumnType, zone: Tz) -> Result<ArrayRef, (
 
 /// The first row of an array of texts that PostgreSQL's clients could not read back.
 fn row_with_zero_byte(array: &ArrayRef) -> Option<usize> {
-    let has_zero = |text: Option<&str>| text.is_some_and(|it| it.as_bytes().contains(&0));
-    let each = |array: &ArrayRef| -> Vec<bool> {
-        match array.data_type() {
-            DataType::Utf8 => array.as_string::<i32>().iter().map(has_zero).collect(),
-            DataType::LargeUtf8 => array.as_string::<i64>().iter().map(has_zero).collect(),
-            _ => array.as_string_view().iter().map(has_zero).collect(),
-        }
+    let has_zero = |texts: &ArrayRef, at: usize| {
+        let text = match texts.data_type() {
+            DataType::Utf8 => texts.as_string::<i32>().value(at),
+            DataType::LargeUtf8 => texts.as_string::<i64>().value(at),
+            _ => texts.as_string_view().value(at),
+        };
+        text.as_bytes().contains(&0) && texts.is_valid(at)
     };
     let Some(dictionary) = array.as_any_dictionary_opt() else {
-        return each(array).into_iter().position(|is_bad| is_bad);
+        return (0..array.len()).find(|&row| has_zero(array, row));
     };
-    let is_bad = Some(each(dictionary.values())).filter(|it| it.contains(&true))?;
+    // One dictionary may serve any number of batches, so of a large one only what the rows name is read.
+    let texts = dictionary.values();
+    if texts.is_empty()
+        || (has_few_short_texts(array) && !(0..texts.len()).any(|key| has_zero(texts, key)))
+    {
+        return None;
+    }
     let mut keys = dictionary.normalized_keys().into_iter().enumerate();
-    keys.position(|(row, key)| array.is_valid(row) && is_bad[key])
+    keys.position(|(row, key)| array.is_valid(row) && has_zero(texts, key))
 }
 
 #[cfg(test)]

@@ -62,7 +62,7 @@ pub(super) fn slices(
 const MAX_ROW_BYTES: usize = MAX_WRITE_BYTES - (2 << 20);
 
 /// The usual form of a tag, which need not be looked at row by row.
-fn has_few_short_texts(array: &ArrayRef) -> bool {
+pub(super) fn has_few_short_texts(array: &ArrayRef) -> bool {
     const SHORT: usize = 128;
     let Some(values) = array.as_any_dictionary_opt().map(|it| it.values()) else { return false };
     let are_short = |lengths: Lengths| (0..values.len()).all(|at| lengths(at) <= SHORT);
