@@ -8,7 +8,8 @@ use std::fmt::Write;
 use arrow::array::UInt32Array;
 use arrow::compute::take;
 use foldhash::HashMap;
-use trefoil_model::{Error, ErrorKind, Result, Rows, Table};
+use trefoil_model::{Error, ErrorKind, MAX_WRITE_BYTES, Result, Rows, Table};
+use trefoil_resources::Budget;
 
 use super::builder::{Field, RowsBuilder, in_column, null_key};
 use super::line_protocol::{Parser, Point, Precision, Value};
@@ -18,8 +19,12 @@ use crate::session::{Session, off_the_reactor};
 
 /// Memory is reserved for this many lines at a time.
 const LINES_AT_ONCE: usize = 2048;
-/// A short line makes a whole row however wide its table is, so the rows need a limit of their own.
-const MAX_ROW_BYTES: usize = 4 * BATCH_BYTES;
+
+/// A short line makes a whole row however wide its table is, so the rows need a limit of their own. They
+/// are all held at once, and copied on their way, whatever the share of loads has left.
+fn max_row_bytes() -> usize {
+    (Budget::current().total() as usize / 8).clamp(MAX_WRITE_BYTES, 4 * BATCH_BYTES)
+}
 
 /// The rows of one table.
 struct Target {
@@ -61,8 +66,10 @@ impl Session {
             has_point = off_the_reactor(text.len() / 8, gather)?;
 
             let bytes: usize = targets.iter().map(|target| target.rows.fixed_bytes()).sum();
-            if bytes > MAX_ROW_BYTES {
-                let error = ErrorKind::TooLarge.error("the request makes too many rows to hold");
+            if bytes > max_row_bytes() {
+                let most = max_row_bytes() >> 20;
+                let message = format!("the request's rows take over {most} MiB in memory");
+                let error = ErrorKind::TooLarge.error(message);
                 return Err(error.with_hint("Send fewer lines at a time."));
             }
             memory.grow_to(bytes).await?;
