@@ -1,9 +1,16 @@
 //! Refusing new series that the node has no room for.
 //!
 //! A replica that takes writes keeps all its series in memory, and must apply whatever its log has. So
-//! the leader refuses a write that would add too many. It judges by its own node, and by what its peers'
-//! said at most a second or so ago. Rows of series that a partition has already are never refused.
+//! the leader refuses a write that would add too many. It judges by its own node, and by what its peers
+//! last said. Rows of series that a partition has already are never refused.
+//!
+//! Series count only once they are applied, so the room for them is claimed until then. Or else the writes
+//! to many partitions could each take all that is left.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::time::Instant;
 use trefoil_model::{EncodedRows, ErrorKind, Result};
 use trefoil_resources::Budget;
 use trefoil_store::written_series_bytes;
@@ -18,6 +25,29 @@ const BUDGET_SHARE: u64 = 3;
 const MOST_GROWTH: u64 = 5;
 /// A smaller write is looked at without waiting for a turn.
 const SMALL_BYTES: usize = 1 << 20;
+/// How long a write waits for others' claims to be settled, and how often it looks.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// The bytes of all this process's claims.
+static CLAIMED: AtomicU64 = AtomicU64::new(0);
+
+/// Room for the series of a write that this node has admitted, and not applied yet.
+pub(super) struct Claim(u64);
+
+impl Claim {
+    /// The other leaders may be admitting as much for this node, so earlier claims count for each replica.
+    fn within(room: u64, bytes: u64, replicas: u64) -> Option<Self> {
+        let add = |all: u64| (bytes == 0 || bytes + replicas * all <= room).then_some(all + bytes);
+        CLAIMED.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Self(bytes))
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        CLAIMED.fetch_sub(self.0, Relaxed);
+    }
+}
 
 /// How many more bytes this node's series may take.
 pub(super) fn room() -> u64 {
@@ -25,14 +55,16 @@ pub(super) fn room() -> u64 {
 }
 
 impl Replica {
-    pub(super) async fn check_cardinality(
+    pub(super) async fn claim_room_for_series(
         &self,
         rows: &EncodedRows,
         workshop: &Workshop,
-    ) -> Result<()> {
-        let room = || self.peers_room_for_series().unwrap_or(u64::MAX).min(room());
-        if MOST_GROWTH * rows.decoded_bytes() as u64 <= room() {
-            return Ok(());
+    ) -> Result<Claim> {
+        let least_room = || self.peers_room_for_series().unwrap_or(u64::MAX).min(room());
+        let replicas = self.partition.lock().replicas.len() as u64;
+        let claim = |bytes| Claim::within(least_room(), bytes, replicas);
+        if let Some(claim) = claim(MOST_GROWTH * rows.decoded_bytes() as u64) {
+            return Ok(claim);
         }
         let (view, sent) = (self.store.view(), rows.clone());
         let measure = move || view.growth_of_series(&sent.decode()?);
@@ -41,8 +73,19 @@ impl Replica {
             false => workshop.comparisons.run(measure).await,
         };
         // If that cannot be told, as when the store is damaged, the log goes on without it.
-        if growth.unwrap_or(0) <= room() {
-            return Ok(());
+        let growth = growth.unwrap_or(0);
+        if least_room() < growth && growth <= room() {
+            // The peers were last asked at the write before this, which may be long ago.
+            self.ask_peers(&workshop.peers).await;
+        }
+        let began = Instant::now();
+        while growth <= least_room() {
+            if let Some(claim) = claim(growth) {
+                return Ok(claim);
+            } else if began.elapsed() > PATIENCE {
+                return Err(ErrorKind::Overloaded.error("too many new series are coming at once"));
+            }
+            tokio::time::sleep(PAUSE).await;
         }
         Err(ErrorKind::OutOfMemory
             .error(format!(

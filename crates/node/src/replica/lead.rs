@@ -23,6 +23,7 @@ use trefoil_catalog::{Phase, table_was_dropped, window_has_expired};
 use trefoil_log::Failure;
 use trefoil_model::{EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Stamp, Term, WriteId};
 
+use super::cardinality::Claim;
 use super::host::{Host, Workshop};
 use super::{Command, Replica};
 use crate::catalog::client::CatalogClient;
@@ -181,8 +182,8 @@ pub(super) struct Inbox {
     requests: mpsc::Sender<Request>,
     unapplied_bytes: Arc<Semaphore>,
     unapplied_large_bytes: Arc<Semaphore>,
-    /// What each committed write took of those, until it is applied.
-    shares: Mutex<Vec<(LogIndex, OwnedSemaphorePermit)>>,
+    /// What each committed write took of those and of the room for series, until it is applied.
+    shares: Mutex<Vec<(LogIndex, OwnedSemaphorePermit, Claim)>>,
     last_activity: Mutex<Instant>,
 }
 
@@ -226,10 +227,10 @@ impl Replica {
             return Err(Rebuff::Refused(ErrorKind::Overloaded.error(full)));
         };
         // Only now, when the large writes before it have been applied.
-        self.check_cardinality(&rows, workshop).await.map_err(Rebuff::Refused)?;
+        let claim = self.claim_room_for_series(&rows, workshop).await.map_err(Rebuff::Refused)?;
 
         let index = self.append(Payload::Rows(id, rows)).await?;
-        self.inbox.shares.lock().push((index, share));
+        self.inbox.shares.lock().push((index, share, claim));
         self.readmit();
         Ok(())
     }
@@ -242,7 +243,7 @@ impl Replica {
     /// Gives back the shares of the writes that have been applied, or all if the store has stopped.
     fn readmit(&self) {
         let (mut shares, now) = (self.inbox.shares.lock(), self.progress.borrow());
-        shares.retain(|&(index, _)| now.setback.is_none() && now.applied.index < index);
+        shares.retain(|&(index, ..)| now.setback.is_none() && now.applied.index < index);
     }
 
     pub(super) async fn keep_readmitting(&self) {

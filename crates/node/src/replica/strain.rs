@@ -135,27 +135,26 @@ impl Replica {
         if known.asked.is_none_or(|asked| asked.elapsed() > ASK_EVERY) {
             known.asked = Some(Instant::now());
             let (replica, peers) = (self.clone(), peers.clone());
-            tokio::spawn(async move {
-                let (partition, ask) = (replica.partition.lock().clone(), AskStrain(replica.id));
-                let others: Vec<_> =
-                    partition.nodes().filter(|&node| node != peers.me.node).collect();
-                let answers = join_all(others.iter().map(|&node| peers.call(node, &ask))).await;
-                let heard = others
-                    .into_iter()
-                    .zip(answers)
-                    .filter_map(|(node, it)| Some((node, it.ok()??)));
-                let (lagging, mut known) =
-                    (replica.group.status().borrow().lagging.clone(), replica.peer_strains.lock());
-                (known.answers, known.has_straggler) = (Vec::new(), false);
-                for (node, strain) in heard {
-                    let is_behind =
-                        strain.is_far_behind || lagging.iter().any(|it| it.node == node);
-                    known.has_straggler |= is_behind && !strain.is_out_of_room;
-                    known.answers.push(strain);
-                }
-            });
+            tokio::spawn(async move { replica.ask_peers(&peers).await });
         }
         known.answers.clone()
+    }
+
+    /// Replaces the answers with new ones.
+    pub(super) async fn ask_peers(&self, peers: &Arc<Peers>) {
+        let (partition, ask) = (self.partition.lock().clone(), AskStrain(self.id));
+        let others: Vec<_> = partition.nodes().filter(|&node| node != peers.me.node).collect();
+        let answers = join_all(others.iter().map(|&node| peers.call(node, &ask))).await;
+        let heard =
+            others.into_iter().zip(answers).filter_map(|(node, it)| Some((node, it.ok()??)));
+        let (lagging, mut known) =
+            (self.group.status().borrow().lagging.clone(), self.peer_strains.lock());
+        (known.answers, known.has_straggler) = (Vec::new(), false);
+        for (node, strain) in heard {
+            let is_behind = strain.is_far_behind || lagging.iter().any(|it| it.node == node);
+            known.has_straggler |= is_behind && !strain.is_out_of_room;
+            known.answers.push(strain);
+        }
     }
 }
 
