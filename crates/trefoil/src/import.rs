@@ -37,7 +37,8 @@ use crate::file_format::{
 /// Well below the 64 MiB that a `COPY` checks whole, even with the longest row at its end.
 const BATCH_BYTES: usize = 16 << 20;
 const MAX_ROW_BYTES: usize = 16 << 20;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Room for new series comes back only when earlier partitions have rested for over a minute.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(150);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -172,9 +173,9 @@ impl Sender {
                 Ok(rows) => return Ok(rows),
                 Err(error) => error,
             };
-            let may_pass = error
-                .code()
-                .is_none_or(|code| ["57P01", "57P03", "53000", "40003"].contains(&code.code()));
+            let may_pass = error.code().is_none_or(|code| {
+                ["57P01", "57P03", "53000", "53200", "40003"].contains(&code.code())
+            });
             if !may_pass || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT
             {
                 return Err(explain(error));
