@@ -749,6 +749,14 @@ impl Replica {
                 .unwrap_or(i64::MIN)
                 .min(version.time_of(stamp)),
         };
-        Situation { segments, slice, max_bytes: self.options.segment_bytes as u64, front }
+        let budget = trefoil_resources::Budget::current().total();
+        let mark_weight = policy::mark_weight(version.table.values.len(), budget);
+        Situation {
+            segments,
+            slice,
+            max_bytes: self.options.segment_bytes as u64,
+            front,
+            mark_weight,
+        }
     }
 }
