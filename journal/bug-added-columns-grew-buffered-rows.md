@@ -9,3 +9,5 @@
 **The tests.** `test_columns_that_are_added_after_a_write_take_no_memory_in_it`. The store's tests of added columns check the answers against its model.
 
 **The cost.** None.
+
+**Review.** An independent review mixed new columns, overwrites, deletes and checkpoints at random on three nodes, and held aggregates against a model after each step, and after a restart. It found nothing.

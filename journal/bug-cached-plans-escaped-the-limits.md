@@ -12,3 +12,6 @@ A time-out was seen only when the answer was polled.
 `test_a_time_out_stops_a_query_whose_client_has_stopped_reading`.
 
 **The cost.** One more task for each answer by HTTP or Flight SQL.
+
+**Review.** An independent review tried other slow functions. Two hundred calls of `age` for each of 19,000 groups are cached, and run to their end whatever the time-out, which took from 0.6 to 3 s.
+That is still open, and `test_a_time_out_stops_a_cached_plan_in_its_last_steps` shows it.

@@ -11,3 +11,6 @@ bytes too, and a block ends at about 8 MiB. A rollup counts its columns. The rep
 `test_the_versions_of_one_long_row_are_merged_within_a_nodes_memory`. The store's tests against its model use small segments, and so check the second reading's summaries.
 
 **The cost.** Such a segment's inputs are read twice.
+
+**Review.** An independent review compared the answers from summaries that were added up in the second reading with those from before the flush, with replaced and deleted rows and text.
+It also hid 130 versions of a row of 10 MB among short rows. Both held.

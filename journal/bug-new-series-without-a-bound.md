@@ -12,3 +12,12 @@ A dormant replica's dictionary that was too large for the cache was kept for goo
 **The tests.** `test_new_series_are_refused_before_they_take_a_nodes_memory`, `test_new_series_must_fit_a_follower_too` and the one in `series/handle.rs`.
 
 **The cost.** Near the limit, a leader decodes each write once more. It hears of its peers' room once a second, so a follower with far less memory than its leader can be given too much before that.
+
+**Review.** An independent review tried sixteen writers at once, one write to hundreds of partitions, a backfill of sixty days, and late rows. It found four faults, and mended three.
+
+- Series counted only once they were applied, so the writes to many partitions each saw all the room. An upload of 31 MB into 300 days was acknowledged, and took its node past twice its budget, also after a restart.
+  A write now claims its room when it is admitted, and waits if others' claims are in the way (`test_one_write_to_many_partitions_cannot_take_the_room_for_series_in_each`). Other leaders' claims are estimated from its own.
+- A leader refused by what a follower had said at the last write, however long ago. It now asks again before it refuses (the end of `test_new_series_must_fit_a_follower_too`).
+- `trefoil import` gave up at the refusal, which a backfill of many windows meets and which passes in about a minute. It now waits (`test_an_import_waits_for_room_for_its_series`).
+- Still open: a row of a known series wakes a dormant partition and loads all its series, with no limit (`test_late_rows_for_many_partitions_with_many_series_stay_within_the_budget`). Their size is not known
+  until they are loaded, and to refuse by it could shut out a cluster's ordinary writes after a restart.

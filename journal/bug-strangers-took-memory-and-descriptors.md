@@ -10,3 +10,5 @@ The calls that wait for a login, and those that are under way after it, are each
 **The tests.** `test_connections_leave_a_node_the_descriptors_that_it_needs`, `test_little_is_read_from_a_stranger_by_flight` and `test_half_sent_calls_have_one_limit_for_the_node`.
 
 **The cost.** A node with few descriptors takes few connections. A client whose first upload has a wrong password may have to connect again.
+
+**Review.** An independent review read the change, and found nothing. It did not attack it.

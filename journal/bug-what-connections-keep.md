@@ -12,3 +12,5 @@ all but stopped while others wait. Short HTTP bodies reserve nothing. A dropped 
 `test_a_dropped_users_connection_is_closed` and `test_numerics_that_are_short_to_send_and_slow_to_read_are_refused`.
 
 **The cost.** A very slow client can lose its message or its load when the node is busy.
+
+**Review.** An independent review read the change, and found nothing. It did not attack it.

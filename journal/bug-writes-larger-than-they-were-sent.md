@@ -19,3 +19,9 @@ There is still no way to get a partition past an entry that no replica can apply
 **The tests.** `tests/test_large_writes.py`, which kills its node at twice its budget, restarts it and reads the rows back, and the tests in `model/src/rows/size.rs`.
 
 **The cost.** A statement whose rows take over 80 MiB in memory is no longer one write in each partition, although it was sent in under 64 MiB. It is parsed twice. Log entries have one more field.
+
+**Review.** An independent review sent binary and CSV `COPY`s of over 64 MiB into a wide table, with each key repeated across the cuts, and read them back after a restart. The last row won. A load that was refused half way
+gave `40003` and the true count. `DELETE`s with 900,000 keys, or 76 MB of them, did no harm. It found that line protocol still held 256 MiB of rows whatever the budget, so that eight requests of 3 MB took a node of 512 MiB past 1 GiB.
+The limit is now an eighth of the budget, from 80 to 256 MiB (`test_requests_of_line_protocol_for_a_wide_table_are_saved_or_refused_within_a_nodes_memory`). It also found [another bug](bug-replaced-rows-of-wide-tables.md).
+The cost above is a new bug, and is open: such a statement was all or nothing in one partition, and now a query can see part of it, and a failure can leave part of it
+(`test_a_small_copy_into_one_partition_of_a_wide_table_is_all_or_nothing`). The fix stays, since the old bug destroyed partitions, and to refuse such loads would refuse every backfill of a wide table.

@@ -1,12 +1,18 @@
 """Writes that are small on the wire and large in a replica are saved in parts, or refused whole."""
 
+import contextlib
+import http.client
+import re
+import urllib.request
+
 import adbc_driver_manager
 import numpy as np
 import psycopg
 import pyarrow as pa
 import pytest
 
-from harness import eventually, flight
+from harness import PATIENCE, eventually, flight, wait_until
+from harness.command import spawn
 
 START = 1_780_272_000_000_000
 KEY = "time timestamptz, k int, PRIMARY KEY (time, k)"
@@ -167,6 +173,12 @@ def test_new_series_must_fit_a_follower_too(cluster):
             eventually(lambda: follower.sql(insert))
             eventually(lambda: follower.sql("CHECKPOINT"))
 
+    # What it last said no longer counts once it has more memory.
+    follower.kill()
+    follower.start("--config", follower.dir / "config.toml", "--memory", "2GiB")
+    cluster.settle()
+    eventually(lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', -1)"))
+
 
 def test_columns_that_are_added_after_a_write_take_no_memory_in_it(small):
     rows = 4_000_000
@@ -176,3 +188,103 @@ def test_columns_that_are_added_after_a_write_take_no_memory_in_it(small):
         connection.execute(f"ALTER TABLE t {', '.join(f'ADD v{n} float8' for n in range(254))}")
         connection.execute("INSERT INTO t (time, k, v149) VALUES ('2026-06-01', 1, 7)")
     assert after_a_restart(small, "SELECT count(*), count(v0), sum(v149) FROM t") == (rows, 0, 7)
+
+
+def test_requests_of_line_protocol_for_a_wide_table_are_saved_or_refused_within_a_nodes_memory(small):
+    small.sql(WIDE)
+
+    def post(rows):
+        body = "".join(f"t,k={n % 100} v0=1 {(START + n // 100) * 1000}\n" for n in range(rows))
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", small.node(1).http_port, timeout=PATIENCE)) as connection:
+            connection.request("POST", "/api/v2/write", body)
+            response = connection.getresponse()
+            return response.status, response.read()
+
+    status, error = post(120_000)
+    assert 400 <= status < 500 and b"rows take over 80 MiB in memory" in error
+    assert post(20_000) == (204, b"")
+    assert after_a_restart(small, "SELECT count(*), sum(v0) FROM t") == (20_000, 20_000)
+
+
+def test_nulls_of_a_wide_type_are_refused_before_they_are_written_out(small):
+    node, rows = small.node(1), 100_000
+    node.sql(NOTES)
+    nothing = pa.Array.from_buffers(pa.binary(2_000_000_000), 0, [None, pa.py_buffer(b"")])
+    nulls = pa.DictionaryArray.from_arrays(pa.nulls(rows, pa.int8()), nothing)
+    with pytest.raises(adbc_driver_manager.Error, match="a type that SQL lacks"):
+        flight.ingest(node, "t", pa.table({"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "note": nulls}))
+    for parameter in [nulls.slice(0, 1), pa.ListArray.from_arrays([0, rows], nulls)]:
+        with flight.connect(node) as connection, connection.cursor() as cursor:
+            with pytest.raises(adbc_driver_manager.Error, match="a type that SQL lacks"):
+                cursor.execute("SELECT $1 IS NULL", pa.record_batch({"a": parameter}))
+                cursor.fetchall()
+
+
+def test_a_large_dictionary_is_not_read_again_for_each_batch(small):
+    """Reading it 3,000 times would be 3 TB."""
+    node, rows = small.node(1), 3000
+    node.sql(NOTES)
+    texts = pa.concat_arrays([pa.array(["short", "a\0"], pa.string_view()), shared_views("x" * 1_000_000, 1000)])
+
+    def upload(keys):
+        note = pa.DictionaryArray.from_arrays(pa.array(keys, pa.int16()), texts)
+        data = pa.table({"time": times(np.arange(len(keys))), "k": np.zeros(len(keys), "int32"), "note": note})
+        client, writer = flight.begin_upload(node, "t", data.schema, timeout=PATIENCE)
+        with client, writer:
+            writer.write_table(data, 1)
+
+    with pytest.raises(pa.ArrowException, match='row 3, column "note"'):
+        upload([0, None, 1])
+    upload([0] * rows)
+    assert node.value("SELECT count(*) FROM t WHERE note = 'short'") == rows
+
+
+def test_a_large_dictionary_of_tags_is_not_converted_again_for_each_batch(small):
+    node, rows = small.node(1), 20_000
+    node.sql("CREATE TABLE t (time timestamptz, k text, PRIMARY KEY (time, k))")
+    keys = np.arange(rows, dtype="int32") % 100 * 7
+    tags = pa.DictionaryArray.from_arrays(keys, pa.array(np.arange(3_000_000)).cast(pa.string()))
+    data = pa.table({"time": times(np.arange(rows)), "k": tags})
+    client, writer = flight.begin_upload(node, "t", data.schema, timeout=PATIENCE)
+    with client, writer:
+        writer.write_table(data, 1)
+    assert tuple(node.sql("SELECT count(*), sum(k::int) FROM t")[0]) == (rows, keys.sum())
+
+
+def test_an_import_waits_for_room_for_its_series(small, tmp_path):
+    node = small.node(1)
+    node.sql("CREATE TABLE t (time timestamptz, k text, PRIMARY KEY (time, k))")
+    with pytest.raises(psycopg.Error, match="no room for more series"):
+        for day in range(1, 29):
+            node.sql(f"INSERT INTO t SELECT '2026-05-{day:02}', lpad(g::text, 4000) FROM generate_series(1, 1000) g")
+    node.sql("CHECKPOINT")
+    (file := tmp_path / "rows.csv").write_text("time,k\n" + "".join(f"2026-06-01,{k:4000}\n" for k in range(2000)))
+
+    def refusals():
+        with urllib.request.urlopen(f"http://127.0.0.1:{node.http_port}/metrics") as metrics:
+            return float(re.search(r'writes\w*\{outcome="refused"\} (\S+)', metrics.read().decode())[1])
+
+    before = refusals()
+    importer = spawn("import", "t", file, "--url", node.url, output=tmp_path / "output")
+    try:
+        wait_until(lambda: refusals() > before + 1 or importer.poll() is not None, "it is refused twice")
+        # That is quicker than waiting for the partitions to rest.
+        node.kill()
+        node.start()
+        assert importer.wait(PATIENCE) == 0, (tmp_path / "output").read_text()
+    finally:
+        importer.kill()
+    assert eventually(lambda: node.value("SELECT count(*) FROM t WHERE time >= '2026-06-01'")) == 2000
+
+
+def test_one_write_to_many_partitions_cannot_take_the_room_for_series_in_each(small):
+    node, tags, rows = small.node(1), [f"k{n}" for n in range(20)], np.arange(100_000)
+    node.sql(f"CREATE TABLE t (time timestamptz, {', '.join(f'{tag} text' for tag in tags)}, PRIMARY KEY (time, {', '.join(tags)}))")
+    # Each of 100 days gets the same 1,000 series, which take 8 MB in each.
+    texts = pa.DictionaryArray.from_arrays(pa.array(rows % 1000, pa.int16()), pa.array([f"{n:0120}" for n in range(1000)]))
+    data = pa.table({"time": times(rows // 1000 * -86_400_000_000)} | dict.fromkeys(tags, texts))
+    with pytest.raises(adbc_driver_manager.Error, match="40003"):
+        flight.ingest(node, "t", data)
+    saved = node.value("SELECT count(*) FROM t")
+    assert 0 < saved < 30_000
+    assert after_a_restart(small, "SELECT count(*) FROM t") == (saved,)
