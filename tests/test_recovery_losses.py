@@ -233,6 +233,19 @@ def test_a_restore_waits_for_a_node_that_was_drained_when_the_others_were_copied
     assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
 
 
+def test_a_sole_survivor_that_was_drained_opens_new_windows(up):
+    cluster, _ = start_with_rows(up, 4)
+    until_whole(cluster)
+    *lost, survivor = cluster.nodes
+    trefoil("drain", survivor.number, "--url", cluster.url)
+    wait_until(lambda: not os.listdir(survivor.data / "replicas"), "it knows that it is drained")
+    cluster.kill(lost)
+    recover(survivor, *lost)
+
+    rows = write(survivor, day(1))
+    assert eventually(lambda: readings.read(survivor)) == sorted(rows)
+
+
 def test_a_restore_carries_on_from_a_replica_that_its_own_catalog_had_just_moved_away(up):
     cluster, rows, (*_, ahead) = start_with_one_partition(up, 4, log_tail="1KiB")
     for node in cluster.nodes:

@@ -26,8 +26,12 @@ pub(crate) async fn plan(
     time: i64,
 ) -> Result<(Vec<ShardPlan>, ShardMap)> {
     // A node that has been written off has no disk, and may never have one again.
-    let nodes = catalog.nodes.values().filter(|entry| !entry.draining && entry.disk != 0);
-    let nodes: Vec<&NodeEntry> = nodes.map(|entry| &**entry).collect();
+    let nodes = catalog.nodes.values().map(|entry| &**entry).filter(|entry| entry.disk != 0);
+    let (draining, mut nodes): (Vec<&NodeEntry>, Vec<_>) = nodes.partition(|entry| entry.draining);
+    // A forced recovery may have left no others.
+    if nodes.is_empty() {
+        nodes.extend(draining.into_iter().filter(|entry| !catalog.is_removed(entry.member.node)));
+    }
     // In a large cluster the steward's last ping will do. Of a thousand new ones, some would be late.
     let is_large = nodes.len() > SMALL_CLUSTER;
     let answers = async |node| {
