@@ -72,7 +72,7 @@ that moment, five writes are refused, and the cluster recovers.
     TREFOIL_SEEDS=0..300 cargo test --release -p trefoil-node replacing -- --nocapture
 
 The other storms used to excuse any run in which some disk showed a group of two voters with the wiped one, in up to 1% of runs.
-`simulation/excuse.rs` now requires much more of each such run. The bound of 1% was removed with that, and put back after review: the condition
+The excuse, which is gone by now, came to require much more of each such run. The bound of 1% was removed with that, and put back after review: the condition
 cannot tell *why* a voter was demoted, so without the bound it would excuse a leader that demoted sound ones.
 
 It excused 1 run in 2,400. One more (seed 1999, before the last mending shifted its timing) did not recover and is **not** excused. A silent voter's demotion

@@ -132,7 +132,8 @@ impl Peer {
     pub async fn judge(&self, ping: impl Future<Output = Option<Reading>>) {
         let had_failed = self.is_suspect() && self.clock.lock().is_none();
         let timeouts = self.timeouts.load(Relaxed).min(MOST_DOUBLINGS);
-        let ping = tokio::time::timeout(PING_TIMEOUT * (1 << timeouts), ping);
+        let deadline = tokio::time::Instant::now() + PING_TIMEOUT * (1 << timeouts);
+        let ping = tokio::time::timeout_at(deadline, ping);
         let lose_faith = async {
             tokio::time::sleep(LATE_AFTER).await;
             self.late.send_replace(true);
@@ -147,7 +148,12 @@ impl Peer {
         };
         self.timeouts.store(if answer.is_err() { timeouts + 1 } else { 0 }, Relaxed);
         let reading = answer.ok().flatten();
-        *self.clock.lock() = reading.map(|reading| (reading, Instant::now()));
+        let dated = reading.map(|reading| (reading, Instant::now()));
+        // An answer that is found after the deadline has lain here while this process stood still. Its
+        // reading is behind by as long, and would set this node's running clock back.
+        if dated.is_none_or(|(_, found)| found <= deadline.into_std()) {
+            *self.clock.lock() = dated;
+        }
 
         // TCP backs off for a long time on a link that was cut. New connections do not. Packets go to
         // a suspect too, so theirs are renewed only once it is back: a peer that is merely slow to take
@@ -192,5 +198,19 @@ mod tests {
             peer.judge(connecting.map(|()| Some(Reading::default()))).await;
         }
         assert!(!peer.is_suspect());
+    }
+
+    #[tokio::test]
+    async fn a_reading_that_arrived_while_this_process_stood_still_sets_no_clock_back() {
+        let peer = Peer::at(MemberId { node: NodeId(2), incarnation: 0 }, String::new());
+        *peer.clock.lock() = Some((Reading::default(), Instant::now()));
+        let pause = PING_TIMEOUT.mul_f32(1.2);
+        peer.judge(async {
+            std::thread::sleep(pause);
+            Some(Reading::default())
+        })
+        .await;
+        assert!(!peer.is_suspect());
+        assert!(peer.clock().unwrap().wall >= pause.as_micros() as i64);
     }
 }
