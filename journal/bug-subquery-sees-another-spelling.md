@@ -11,4 +11,7 @@ date, or showing them, tells them apart.
 **Test.** `a_subquery_sees_the_outer_value_as_it_was_given` in `tests/test_optimiser.py`.
 
 **Cost.** A subquery with aggregates or limits that is tied by such a column always reads the outer rows a second time.
-A float is not mended so: a group shows -0 as 0, so the subquery still sees 0.
+That holds for a float too. In a recursion's own term, such a subquery is refused with `0A000`.
+
+**Review.** An independent review mended what was left: an outer -0 was seen as 0, since a group shows it so. A float's
+bits are now a key too, and give the value its sign back. `a_subquery_sees_the_sign_of_an_outer_zero` shows it.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, JoinType, Result};
+use datafusion::common::{Column, JoinType, Result, ScalarValue};
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::expr::WindowFunction;
@@ -27,7 +27,7 @@ use super::{
     Binder, columns_of, contains, extend, filter, has_column, join, named, project, refusal,
     replace,
 };
-use crate::dialect::{BYTES, has_spellings};
+use crate::dialect::{BYTES, can_be_raw};
 
 /// The columns of the queries around it that a plan uses.
 pub(super) fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
@@ -75,7 +75,7 @@ impl<'a> Domain<'a> {
         let columns = correlation(plan, rows)?;
         let is_spelt = |column: &&Column| {
             let field = rows.schema().qualified_field_from_column(column);
-            field.is_ok_and(|(_, field)| has_spellings(field.data_type()))
+            field.is_ok_and(|(_, field)| can_be_raw(field.data_type()))
         };
         Ok(Self { spelt: columns.iter().filter(is_spelt).cloned().collect(), columns, rows })
     }
@@ -101,8 +101,23 @@ impl<'a> Domain<'a> {
     fn restate(&self, expr: &Expr, keys: &[Column]) -> Result<Expr> {
         replace(expr.clone(), |expr| {
             let Expr::OuterReferenceColumn(_, column) = expr else { return None };
-            Some(keys[self.columns.iter().position(|it| it == column)?].clone().into())
+            let key = Expr::from(keys[self.columns.iter().position(|it| it == column)?].clone());
+            Some(self.with_sign(column, &key, keys).unwrap_or(key))
         })
+    }
+
+    /// A float's key has been grouped, which makes -0 into 0. Its bits say which it was.
+    fn with_sign(&self, column: &Column, key: &Expr, keys: &[Column]) -> Option<Expr> {
+        let bits = keys.get(self.columns.len() + self.spelt.iter().position(|it| it == column)?)?;
+        let zero =
+            lit(match self.rows.schema().qualified_field_from_column(column).ok()?.1.data_type() {
+                DataType::Float32 => ScalarValue::from(-0f32),
+                DataType::Float64 => ScalarValue::from(-0f64),
+                _ => return None,
+            });
+        let is_negative = Expr::from(bits.clone()).eq(BYTES.call(vec![zero.clone()]));
+        let cases = vec![(Box::new(is_negative), Box::new(zero))];
+        Some(Expr::Case(Case::new(None, cases, Some(Box::new(key.clone())))))
     }
 
     fn restate_all(&self, exprs: &[Expr], keys: &[Column]) -> Result<Vec<Expr>> {
