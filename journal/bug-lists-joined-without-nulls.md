@@ -15,3 +15,7 @@ a function while the simplifier runs, if an expression has two or more. It repla
 
 **Cost.** A chain of `x = 1 OR x = 2` on a column that can be null is no longer made one list. Tags and times cannot be
 null, and prune as before.
+
+**Review.** An independent review tried some forty lists and comparisons over outer joins, subtotals, patterns,
+parameters and subqueries. With cached plans, two lists over a subquery that gives null were still joined, as only
+columns were taken to be nullable. That is mended, and `a_null_from_a_subquery_is_in_no_list_and_outside_none` shows it.

@@ -115,7 +115,8 @@ fn joins_tests(expr: &Expr) -> bool {
 fn tests_nullable(test: &Expr, schema: &DFSchema) -> bool {
     let may_be_null = |it: &Expr| it.any_column_refs() && it.nullable(schema).unwrap_or(true);
     match test {
-        Expr::InList(list) => may_be_null(&list.expr),
+        // In a cached plan, a parameter or a subquery's value is not yet known to be a null.
+        Expr::InList(list) => list.expr.nullable(schema).unwrap_or(true),
         Expr::Like(like) => may_be_null(&like.expr),
         Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }) => {
             may_be_null(left) || may_be_null(right)
