@@ -12,3 +12,6 @@ that has one in its own condition is left alone.
 below 1e-16.
 
 **Cost.** Conditions are not moved through a join that has `random()` in its `ON`.
+
+**Review.** An independent review tried `random()` in some ninety places. Conditions stayed where they were, except on a
+key that is itself random. That and more is in [another entry](bug-random-drawn-twice.md).

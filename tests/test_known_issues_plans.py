@@ -13,7 +13,16 @@ def test_case_protects_a_correlated_subquery(shared_cluster):
     assert shared_cluster.sql(sql) == [(None,), (2,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="outer values are grouped, which makes -0 into 0")
-def test_a_correlated_subquery_sees_the_sign_of_an_outer_zero(shared_cluster):
-    sql = "SELECT (SELECT max(x::text || g) FROM generate_series(1, 2) g) FROM (VALUES ('-0'::float8), (1)) v(x)"
-    assert shared_cluster.sql(sql) == [("-02",), ("12",)]
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.CardinalityViolation, reason="a correlated subquery is run for every outer row"
+)
+def test_coalesce_protects_a_correlated_subquery_of_several_rows(shared_cluster):
+    sql = "SELECT coalesce(known, (SELECT g FROM generate_series(1, 4) g WHERE g <= n)) FROM (VALUES (7, 2), (NULL, 1)) v(known, n)"
+    assert shared_cluster.sql(sql) == [(7,), (1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correlated subquery is run once for each outer value")
+def test_a_correlated_subquery_draws_anew_for_each_outer_row(shared_cluster):
+    sql = """SELECT count(DISTINCT (SELECT max(random()) FROM generate_series(1, 4) g WHERE g > n))
+        FROM (SELECT i % 2 AS n FROM generate_series(1, 100) i) v"""
+    assert shared_cluster.value(sql) > 90

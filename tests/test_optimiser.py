@@ -28,6 +28,9 @@ GROUPS = "(SELECT site, time, max(i) AS i, max(n) AS n FROM many WHERE i < 400 G
 SAME_KEYS = "n = (SELECT max(n) FROM many) DESC, n = (SELECT max(unit) + 1 FROM power) DESC, time DESC"
 SPELT = """(VALUES (1.50::numeric, interval '1 month'), ('1.50', '1 month'), ('2.0', '36 hours'),
     (NULL, NULL)) v(x, y)"""
+ZEROS = "(VALUES ('-0'::float8, '-0'::real), (0, 0), (1, 1), ('NaN', 'NaN'), (NULL, NULL)) v(x, y)"
+NOBODY = "(SELECT max(faults) FROM health WHERE turbine = 'none')"
+COIN = "floor(random() * 2)"
 
 #: Each query ends with a semicolon, and has just one right order.
 CASES = {
@@ -74,6 +77,9 @@ CASES = {
         SELECT (a = faults OR b = faults) AND (faults = 7 OR faults = 8)
           FROM (SELECT faults, 1 AS a, 2 AS b FROM health) x ORDER BY 1;
         SELECT faults IN (1, 2) AND faults IN (3, 4), count(*) FROM health GROUP BY 1 ORDER BY 1""",
+    "a null from a subquery is in no list and outside none": f"""
+        SELECT {NOBODY} NOT IN (1, 2, 3, 4) OR {NOBODY} NOT IN (5, 6, 7, 8) FROM health;
+        SELECT {NOBODY} IN (1, 2, 3, 4) AND {NOBODY} IN (5, 6, 7, 8) FROM health""",
     "distinct rows are distinct": f"""
         {MEANS} SELECT DISTINCT turbine FROM means ORDER BY 1;
         {MEANS} SELECT turbine FROM means EXCEPT SELECT 't1' ORDER BY 1;
@@ -153,6 +159,24 @@ CASES = {
         SELECT count(DISTINCT a.i), count(DISTINCT b.time) FROM many a, power b WHERE a.i < 100 AND random() < 0.8;
         SELECT count(DISTINCT a.i), count(DISTINCT b.i) FROM many a JOIN many b ON a.n = b.n AND random() < 0.8
           WHERE a.i < 700 AND b.i < 700""",
+    "a subquery sees the sign of an outer zero": f"""
+        SELECT (SELECT max(x::text || y::text || turbine) FROM health) FROM {ZEROS} ORDER BY 1;
+        SELECT (SELECT count(*) FROM power WHERE kw * 0 = x AND x::text <> '0') FROM {ZEROS} ORDER BY 1;
+        SELECT l.* FROM {ZEROS}, LATERAL (SELECT atan2(x, -faults) FROM health ORDER BY faults LIMIT 2) l ORDER BY 1""",
+    "a random value in a case is drawn once": f"""
+        SELECT count(CASE {COIN}::int WHEN 0 THEN 'heads' WHEN 1 THEN 'tails' END) FROM many;
+        SELECT count(CASE -{COIN} WHEN 0 THEN i WHEN -1 THEN 10 / 5 END) FROM generate_series(1, 999) i;
+        SELECT count(CASE {COIN}::int * 1.0::numeric WHEN 0 THEN 1 WHEN 1 THEN 2 END) FROM many;
+        SELECT count(*) FROM many WHERE CASE WHEN random() < 0.5 THEN n < 9 ELSE n < 8 END;
+        SELECT count(*) FROM many WHERE CASE WHEN random() < 0.5 THEN 1 WHEN n > 9 THEN 3 ELSE 2 END <> 3;
+        SELECT count(coalesce(CASE WHEN random() < 0.5 THEN 1 END, n + 1)) FROM many""",
+    "a random key is drawn once": f"""
+        SELECT count(*) FROM (SELECT DISTINCT ON (k) i, n FROM many ORDER BY k, random()) x WHERE n <> i % 7;
+        SELECT count(*), count(r) FROM (SELECT DISTINCT ON (k) random() r, i, n FROM many) x WHERE n <> i % 7;
+        SELECT max(r) < 0.1 FROM (SELECT DISTINCT ON (i / 1000) random() r FROM many ORDER BY i / 1000, r) x;
+        SELECT r FROM (SELECT {COIN} r, count(*) FROM many GROUP BY 1) x WHERE r = 1;
+        SELECT {COIN}::numeric, count(*) > 0 FROM many GROUP BY 1 ORDER BY 1;
+        SELECT array_agg(DISTINCT {COIN} ORDER BY {COIN}) FROM many""",
     "a column can be two keys of a join": """
         SELECT count(y.turbine) FROM health x LEFT JOIN health y
           ON x.faults IS NOT DISTINCT FROM y.faults AND x.total IS NOT DISTINCT FROM y.faults;
@@ -197,6 +221,10 @@ def test_first_and_last_values_go_by_all_their_keys(both):
     ours = f"SELECT first_value(i ORDER BY {SAME_KEYS}) AS a, last_value(i ORDER BY {SAME_KEYS}) AS b FROM {GROUPS}"
     theirs = f"SELECT every[1] AS a, every[400] AS b FROM (SELECT array_agg(i ORDER BY {SAME_KEYS}) every FROM {GROUPS}) x"
     assert not differences(both, ours, theirs)
+
+
+def test_a_random_value_that_cannot_be_drawn_once_is_refused(both):
+    assert reply(both[0], f"SELECT nullif({COIN}, 1) FROM health").sqlstate == "0A000"
 
 
 def test_a_subquery_that_a_row_needs_still_fails(both):

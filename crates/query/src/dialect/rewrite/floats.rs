@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, JoinConstraint, Result, ScalarValue};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection,
+    BinaryExpr, Case, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection,
 };
 
 use super::keeping_name;
@@ -90,6 +90,14 @@ pub fn comparison(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>
             if is_correlation(left, right) || is_correlation(right, left) =>
         {
             return Ok(Transformed::no(expr));
+        }
+        Expr::Case(Case { expr: Some(operand), when_then_expr, .. }) => {
+            let mut transformed = false;
+            for side in when_then_expr.iter_mut().map(|branch| &mut branch.0).chain([operand]) {
+                let wrapped = wrap(std::mem::take(side), schema)?;
+                (**side, transformed) = (wrapped.data, transformed || wrapped.transformed);
+            }
+            return Ok(Transformed::new_transformed(expr, transformed));
         }
         Expr::BinaryExpr(BinaryExpr {
             op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,

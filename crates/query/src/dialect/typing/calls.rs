@@ -244,7 +244,9 @@ impl Typer<'_> {
     fn coalesce(&self, arguments: Vec<Typed>) -> Result<Typed> {
         let mut arguments = self.unified("COALESCE", arguments)?;
         let is_plain = |it: &Typed| matches!(it.expr, Expr::Literal(..) | Expr::Column(_));
-        if arguments[1..].iter().all(is_plain) {
+        // Otherwise each is computed twice, and `random()` would be drawn twice.
+        let draws = arguments.iter().rev().skip(1).any(|it| it.expr.is_volatile());
+        if draws || arguments[1..].iter().all(is_plain) {
             return self.call("first_present", arguments);
         }
         let Typed { expr: last, ty, .. } = arguments.remove(arguments.len() - 1);
@@ -258,6 +260,10 @@ impl Typer<'_> {
     /// The result has the type that the first argument has as an operand of `=`. PostgreSQL has that
     /// operator for any two integers, floats or timestamps, and so does not widen those.
     fn null_if(&self, value: Typed, other: Typed) -> Result<Typed> {
+        if value.expr.is_volatile() {
+            let what = "a volatile function such as random() in the first argument of nullif";
+            return Err(refusal(what, "Work it out in a subquery in FROM."));
+        }
         let call = trefoil_scalar::resolve("=", &[value.ty, other.ty]).map_err(into_datafusion)?;
         let keeps_type = match call.arguments[0] {
             Type::Float8 => value.ty == Type::Float4,

@@ -5,7 +5,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::utils::split_binary;
-use datafusion::logical_expr::{Case, Expr, Like, Operator, binary_expr, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, Like, Operator, binary_expr, cast, lit};
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 use trefoil_scalar::Type;
@@ -31,9 +31,36 @@ fn joined(mut tests: Vec<Expr>, operator: Operator) -> Expr {
 
 /// A `CASE` of conditions and their results.
 pub(super) fn first_of(branches: impl IntoIterator<Item = (Expr, Expr)>, otherwise: Expr) -> Expr {
+    let branches = Vec::from_iter(branches);
+    // The optimiser repeats the conditions of a `CASE`, and so would draw twice, unless it has an operand.
+    let operand = branches.iter().any(|(when, _)| when.is_volatile()).then(|| lit(true));
+    case_of(operand, branches, otherwise)
+}
+
+fn case_of(operand: Option<Expr>, branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
     let branches = branches.into_iter().map(|(when, then)| (when.into(), then.into())).collect();
     let is_null = otherwise.as_literal().is_some_and(ScalarValue::is_null);
-    Expr::Case(Case::new(None, branches, (!is_null).then(|| otherwise.into())))
+    Expr::Case(Case::new(operand.map(Box::new), branches, (!is_null).then(|| otherwise.into())))
+}
+
+/// A `CASE` whose tests all equate one value such as `random()` with another. It is drawn only once.
+fn drawing_once(branches: impl Iterator<Item = (Expr, Expr)>, otherwise: Expr) -> Result<Expr> {
+    let (mut operand, mut values) = (None, Vec::new());
+    for (test, result) in branches {
+        match test {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+                if *operand.get_or_insert_with(|| (*left).clone()) == *left =>
+            {
+                values.push((*right, result));
+            }
+            _ => {
+                let what =
+                    "a volatile function such as random() in a CASE over values of several types";
+                return Err(refusal(what, "Cast them to one type."));
+            }
+        }
+    }
+    Ok(case_of(operand, values, otherwise))
 }
 
 /// A `CASE` of booleans whose branches run only on the rows that reach them. The optimiser would turn
@@ -327,6 +354,11 @@ impl Typer<'_> {
             _ => cast(it.expr, self.arrow(ty)),
         };
         let branches = tests.into_iter().zip(results.into_iter().map(result));
+        if let Some([operand]) = operand.as_deref()
+            && operand.expr.is_volatile()
+        {
+            return Ok(Typed::new(drawing_once(branches, otherwise)?, ty));
+        }
         let is_lazy = ty == Type::Bool && self.hazards.get() > hazards;
         let case =
             if is_lazy { lazily(branches, otherwise) } else { first_of(branches, otherwise) };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::{Column, Result, ScalarValue};
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
@@ -18,7 +19,7 @@ use super::query::union;
 use super::scope::{Named, find};
 use super::select::Clauses;
 use super::{
-    Binder, aggregate, contains, error, folded, foreign, named, project, refusal, replace,
+    Binder, aggregate, contains, error, extend, folded, foreign, named, project, refusal, replace,
 };
 
 const MAX_SETS: usize = 64;
@@ -280,6 +281,32 @@ impl Binder<'_> {
         }
     }
 
+    /// Makes a column of each of these expressions that has a function such as `random()`. A key is
+    /// repeated as the query is planned, and each copy would be drawn anew.
+    pub(super) fn draw_once<'a>(
+        &mut self,
+        plan: LogicalPlan,
+        exprs: impl Iterator<Item = &'a mut Expr>,
+    ) -> Result<LogicalPlan> {
+        let (mut drawn, mut columns) = (Vec::<(Expr, Column)>::new(), Vec::new());
+        for expr in exprs.filter(|expr| expr.is_volatile()) {
+            let column = match drawn.iter().find(|known| known.0 == *expr) {
+                Some((_, column)) => column.clone(),
+                None => {
+                    let (column, definition) = self.define("drawn", expr.clone())?;
+                    columns.push(definition);
+                    drawn.push((expr.clone(), column.clone()));
+                    column
+                }
+            };
+            *expr = column.into();
+        }
+        if columns.is_empty() {
+            return Ok(plan);
+        }
+        extend(self.provide(plan, &columns)?, columns)
+    }
+
     /// One aggregate, whose keys and calls have these columns.
     pub(super) fn aggregate(
         &mut self,
@@ -293,7 +320,18 @@ impl Binder<'_> {
         let with_names = |list: &[(Column, Expr)]| {
             Vec::from_iter(list.iter().map(|(to, it)| named(it.clone(), to)))
         };
-        let input = Arc::new(plan);
+        let (mut keys, mut calls) = (keys.to_vec(), calls.to_vec());
+        let mut plan = self.draw_once(plan, keys.iter_mut().map(|key| &mut key.1))?;
+        for (_, call) in &mut calls {
+            if let Expr::AggregateFunction(AggregateFunction { params, .. }) = call
+                && (params.distinct
+                    || params.order_by.iter().any(|it| params.args.contains(&it.expr)))
+            {
+                let order = params.order_by.iter_mut().map(|key| &mut key.expr);
+                plan = self.draw_once(plan, params.args.iter_mut().chain(order))?;
+            }
+        }
+        let (input, keys, calls) = (Arc::new(plan), &keys[..], &calls[..]);
         // The optimiser has a quicker way to count distinct values, but knows a call only without an alias.
         let is_distinct = |(_, call): &(Column, Expr)| matches!(call, Expr::AggregateFunction(call) if call.params.distinct);
         let is_settled = |(_, call): &(Column, Expr)| {

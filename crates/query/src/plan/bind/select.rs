@@ -254,9 +254,18 @@ impl Binder<'_> {
         &mut self,
         plan: LogicalPlan,
         mut outputs: Vec<Named>,
-        on: Vec<Expr>,
+        mut on: Vec<Expr>,
         mut order: Vec<SortExpr>,
     ) -> Result<Relation> {
+        // An output is the same draw as a key that it repeats, but not as another output.
+        let keys = on.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr));
+        let keys = Vec::from_iter(keys);
+        let shown = outputs.iter_mut().map(|output| &mut output.expr);
+        let shown = Vec::from_iter(shown.filter(|expr| keys.iter().any(|key| **key == **expr)));
+        let mut plan = self.draw_once(plan, keys.into_iter().chain(shown))?;
+        for output in &mut outputs {
+            plan = self.draw_once(plan, [&mut output.expr].into_iter())?;
+        }
         let leading = order.iter().take_while(|key| on.contains(&key.expr)).count();
         let mut choice = order.split_off(leading);
         if !choice.is_empty() && !on.iter().all(|on| order.iter().any(|key| key.expr == *on)) {
