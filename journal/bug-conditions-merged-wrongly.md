@@ -15,3 +15,6 @@ turns comparisons round, and replaces a comparison with null by null, in the fil
 `test_a_delete_removes_the_rows_that_it_names`, in `tests/test_optimiser.py`.
 
 **Cost.** None.
+
+**Review.** An independent review tried bounds on floats with NaN and -0, numerics, intervals, casts and null
+parameters, with cached plans on and off and in stages. All held.

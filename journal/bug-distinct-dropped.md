@@ -13,3 +13,6 @@ those notes were already switched off or guarded, so none now acts on them.
 **Test.** `distinct_rows_are_distinct` in `tests/test_optimiser.py`.
 
 **Cost.** A `DISTINCT` over rows that really are unique groups them again.
+
+**Review.** An independent review tried `DISTINCT`, set operations, sorts and windows above `unnest`, grouping sets and
+grouped joins. All held.

@@ -12,3 +12,6 @@ memory.
 **Test.** `test_a_grouping_whose_lanes_crowd_one_another_out_spills_in_one` in `tests/test_optimiser.py`.
 
 **Cost.** Such a query is slow. It still fails if it has already given rows, or if other queries fill the pool.
+
+**Review.** An independent review ran some twenty sorts, groupings and joins of 1.2 million rows with 256 and 64 MiB.
+None was wrong. With 256 MiB only a join failed. With 64 MiB, four sorts and groupings still failed with `53200`.

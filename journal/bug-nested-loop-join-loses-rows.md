@@ -13,3 +13,6 @@ to memory says of joins.
 **Test.** `test_a_join_without_an_equality_loses_no_row_when_memory_is_short` in `tests/test_optimiser.py`.
 
 **Cost.** Such joins no longer spill, so some that were answered rightly are now refused.
+
+**Review.** An independent review tried such joins in a recursive term, where a side is read in every round, and outer,
+semi and anti joins of 1.2 million rows with 64 MiB. None lost a row or was refused wrongly.

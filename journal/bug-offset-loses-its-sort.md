@@ -16,3 +16,7 @@ through it. Giving the sort a huge count was considered and rejected: such a sor
 `tests/test_optimiser.py`.
 
 **Cost.** The rows of a sorted subquery with a limit are sorted again if the query around it needs their order.
+
+**Review.** An independent review tried some twenty limits and offsets on 1.2 million rows, at the top and in
+subqueries, over joins, groups, windows and unions, with cached plans on and off and in stages. Rows and their order
+were PostgreSQL's.

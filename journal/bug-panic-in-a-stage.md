@@ -15,3 +15,6 @@ task. The query is then run again if it has sent no row, in the end on one node,
 `a_panic_where_a_stages_rows_are_received_is_an_error`, both in `stages/ending.rs`.
 
 **Cost.** None.
+
+**Review.** An independent review read the change, and saw both tests fail with "the rows passed for whole" once the two
+checks were taken out.

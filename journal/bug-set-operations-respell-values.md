@@ -13,3 +13,6 @@ rows of a recursion that equal an earlier one. Where equal values meet, their bi
 `tests/test_optimiser.py`.
 
 **Cost.** A recursive `UNION` with floats, numerics or intervals gathers each round before it passes it on.
+
+**Review.** An independent review tried recursive unions of floats, numerics, arrays and nulls, also within another
+recursion's term and read twice. All held.

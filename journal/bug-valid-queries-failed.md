@@ -19,3 +19,7 @@ of the filter. Keys whose names clash get others. The two forms are put in brack
 
 **Cost.** An aggregate's filter is computed twice if its argument is computed. A cached plan whose subquery fails is
 planned again in full.
+
+**Review.** An independent review tried `FILTER` with more kinds of aggregate and with windows, which held. `CASE` and
+`coalesce` still do not protect a *correlated* subquery, from `21000` as well as from `22012`. Nulling the outer values
+of the rows that skip the branch was weighed and not built, since a subquery can fail on a null too.
