@@ -1,5 +1,7 @@
 """Queries whose outcome is still not PostgreSQL's. Each test fails, and will say so once it no longer does."""
 
+import contextlib
+
 import psycopg
 import pytest
 
@@ -26,3 +28,12 @@ def test_a_correlated_subquery_draws_anew_for_each_outer_row(shared_cluster):
     sql = """SELECT count(DISTINCT (SELECT max(random()) FROM generate_series(1, 4) g WHERE g > n))
         FROM (SELECT i % 2 AS n FROM generate_series(1, 100) i) v"""
     assert shared_cluster.value(sql) > 90
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason="each use of a CTE repeats its scans")
+def test_a_query_that_expands_to_too_many_scans_is_answered_or_unsupported(shared_cluster):
+    shared_cluster.sql("CREATE TABLE scanned (time timestamptz, site text, n int, PRIMARY KEY (time, site))")
+    every = " UNION ALL ".join(["SELECT n FROM scanned"] * 101)
+    uses = ", ".join(f"(SELECT max(n) + {n} FROM every)" for n in range(10))
+    with contextlib.suppress(psycopg.errors.FeatureNotSupported):
+        shared_cluster.sql(f"WITH every AS ({every}) SELECT {uses}")

@@ -275,14 +275,6 @@ def test_a_join_without_an_equality_loses_no_row_when_memory_is_short(up):
                 assert is_right, f"{join} {way}: {outcome}"
 
 
-def test_a_query_of_too_many_scans_is_refused_with_advice(both):
-    counts = " UNION ALL ".join(["SELECT faults FROM health"] * 101)
-    sql = "SELECT ARRAY[{}]".format(", ".join(f"(SELECT max(faults) + {n} FROM ({counts}) x)" for n in range(10)))
-    both[0].execute("SET trefoil.distribute = off")
-    outcome = reply(both[0], sql)
-    assert (outcome.sqlstate, outcome.message) == ("0A000", "a query of over 1000 scans is not supported")
-
-
 def test_a_range_over_infinite_times_is_refused(both):
     sql = """SELECT count(*) OVER (ORDER BY t RANGE BETWEEN CURRENT ROW AND interval '1 hour' FOLLOWING)
         FROM (VALUES (timestamptz '2026-01-01Z'), ('2026-01-01 01:00Z'), ('{}'), (NULL)) v(t) ORDER BY t"""

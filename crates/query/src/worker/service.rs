@@ -147,9 +147,8 @@ impl NodeService {
                     .await?;
                 let mut routes = served.routes.lock();
                 if routes.len() >= MAX_SCANS {
-                    let message = format!("a query of over {MAX_SCANS} scans is not supported");
-                    let hint = "Split it into several. Correlated subqueries repeat their scans.";
-                    return Err(ErrorKind::Unsupported.error(message).with_hint(hint));
+                    let message = format!("a query scans tables at most {MAX_SCANS} times");
+                    return Err(ErrorKind::TooLarge.error(message));
                 }
                 let id = self.dispatcher.tallies.share(cluster.node(), &route.tally);
                 one((id, &routes.entry(id).or_insert(route).routing))
