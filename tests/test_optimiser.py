@@ -177,6 +177,9 @@ CASES = {
         SELECT r FROM (SELECT {COIN} r, count(*) FROM many GROUP BY 1) x WHERE r = 1;
         SELECT {COIN}::numeric, count(*) > 0 FROM many GROUP BY 1 ORDER BY 1;
         SELECT array_agg(DISTINCT {COIN} ORDER BY {COIN}) FROM many""",
+    "a bucket needs its origin only for a finite time": """
+        SELECT date_bin('90 minutes', NULL::timestamptz, '-infinity'::timestamptz);
+        SELECT date_bin('1 hour', t, 'infinity'::timestamptz) FROM (VALUES (timestamptz '-infinity'), (NULL)) v(t)""",
     "a column can be two keys of a join": """
         SELECT count(y.turbine) FROM health x LEFT JOIN health y
           ON x.faults IS NOT DISTINCT FROM y.faults AND x.total IS NOT DISTINCT FROM y.faults;
@@ -225,6 +228,12 @@ def test_first_and_last_values_go_by_all_their_keys(both):
 
 def test_a_random_value_that_cannot_be_drawn_once_is_refused(both):
     assert reply(both[0], f"SELECT nullif({COIN}, 1) FROM health").sqlstate == "0A000"
+
+
+def test_a_finite_time_has_no_bucket_from_an_infinite_origin(both):
+    sql = "SELECT date_bin('1 hour', time, '-infinity'::timestamptz), count(*) FROM power GROUP BY 1"
+    for _ in each_way(both[0]):
+        assert reply(both[0], sql).sqlstate == "22008"
 
 
 def test_a_subquery_that_a_row_needs_still_fails(both):

@@ -79,7 +79,9 @@ impl Bucket {
         times: &DataType,
     ) -> Option<(i64, i64)> {
         match self.grid(width, third, times).ok()?? {
-            Grid { width: Width::Micros(width), origin, zone: None } => Some((width, origin)),
+            Grid { width: Width::Micros(width), origin, zone: None } if is_finite(origin) => {
+                Some((width, origin))
+            }
             _ => None,
         }
     }
@@ -115,11 +117,7 @@ impl Bucket {
                 _ => (origin_of(other, times)?, None),
             },
         };
-        Ok(Some(Grid {
-            width,
-            origin: origin.filter(|&it| is_finite(it)).ok_or_else(out_of_range)?,
-            zone,
-        }))
+        Ok(Some(Grid { width, origin: origin.ok_or_else(out_of_range)?, zone }))
     }
 }
 
@@ -218,6 +216,10 @@ impl Grid {
     fn span(&self, time: i64) -> Option<Span<i64>> {
         if !is_finite(time) {
             return Some(Span { start: time, length: 1, value: time });
+        }
+        // As in PostgreSQL, only a time that needs the origin fails for it.
+        if !is_finite(self.origin) {
+            return None;
         }
         let Some(zone) = self.zone else {
             let (start, end) = self.bounds(time)?;
