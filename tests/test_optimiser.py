@@ -180,6 +180,9 @@ CASES = {
     "a bucket needs its origin only for a finite time": """
         SELECT date_bin('90 minutes', NULL::timestamptz, '-infinity'::timestamptz);
         SELECT date_bin('1 hour', t, 'infinity'::timestamptz) FROM (VALUES (timestamptz '-infinity'), (NULL)) v(t)""",
+    "a plan that is rejected for many lanes is made for one": """
+        SELECT count(*) FROM power o WHERE EXISTS (SELECT FROM health a FULL JOIN (SELECT turbine FROM power GROUP BY 1) b
+          ON a.total IS NOT DISTINCT FROM 3 AND o.turbine = b.turbine WHERE b.turbine = o.turbine HAVING max(a.total) > 0)""",
     "a column can be two keys of a join": """
         SELECT count(y.turbine) FROM health x LEFT JOIN health y
           ON x.faults IS NOT DISTINCT FROM y.faults AND x.total IS NOT DISTINCT FROM y.faults;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use datafusion::common::ScalarValue;
+use datafusion::common::{DataFusionError, ScalarValue};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
@@ -275,20 +275,28 @@ impl Execution {
         let stamp = self.snapshot.as_ref().map(|snapshot| snapshot.stamp);
         let kind = Some(kind).filter(|_| self.wanted != Wanted::Plan);
         let class = self.host.proceed(stamp, &routes, kind).await?;
-        let size = if self.one_lane { Size::Narrow } else { size };
+        let mut size = if self.one_lane { Size::Narrow } else { size };
         let nodes = if size == Size::Staged { self.host.stage_nodes().await? } else { Vec::new() };
-        let staging = match nodes.len() {
+        let mut staging = match nodes.len() {
             ..2 => None,
             _ => Some(self.host.staging(nodes, &self.states.zone).await?),
         };
-        let (state, task) = match (&staging, size) {
+        let (state, mut task) = match (&staging, size) {
             (Some(staging), _) => (&staging.state, staging.state.task_ctx()),
             (None, Size::Narrow) => (&self.states.narrow, self.states.task.clone()),
             (None, _) => (&self.states.wide, self.states.task.clone()),
         };
         let plan = joins::with_distinct_keys(plan).map_err(from_datafusion)?;
-        let plan = state.query_planner().create_physical_plan(&plan, state).await;
-        let plan = if staging.is_some() { plan } else { plan.and_then(with_stand_ins) };
+        let mut physical = state.query_planner().create_physical_plan(&plan, state).await;
+        // DataFusion can lose track of how rows are spread over lanes, and then rejects its own plan.
+        let is_rejected =
+            |error: &DataFusionError| matches!(error.find_root(), DataFusionError::Plan(_));
+        if size != Size::Narrow && physical.as_ref().is_err_and(is_rejected) {
+            let state = &self.states.narrow;
+            (size, staging, task) = (Size::Narrow, None, self.states.task.clone());
+            physical = state.query_planner().create_physical_plan(&plan, state).await;
+        }
+        let plan = if staging.is_some() { physical } else { physical.and_then(with_stand_ins) };
         Ok(Attempt { routes, class, size, staging, plan: plan.map_err(from_datafusion)?, task })
     }
 
