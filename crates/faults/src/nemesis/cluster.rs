@@ -121,6 +121,12 @@ impl Cluster {
         self.ids[node - 1]
     }
 
+    /// The ids of the nodes that have been [replaced](Self::replace), and were never removed.
+    pub fn departed(&self) -> Vec<String> {
+        let all = 1..self.ids.iter().copied().max().unwrap_or_default();
+        all.filter(|id| !self.ids.contains(id)).map(|id| id.to_string()).collect()
+    }
+
     pub fn has_false_clocks(&self) -> bool {
         self.plan.faketime.is_some()
     }

@@ -51,6 +51,15 @@ impl Nemesis<'_> {
             self.cluster.start(node)?;
             self.wait(0..500).await;
         }
+        // A new epoch waits for every node that has been neither removed nor named.
+        let (departed, url) = (self.cluster.departed().join(","), self.workload.url(nodes[0]));
+        let name_them = async || {
+            let arguments = ["recover", "--lost", &departed, "--url", &url];
+            Ok(self.cluster.command(nodes[0], &arguments).await?.is_none())
+        };
+        if !departed.is_empty() && !persist(self.patience, name_them).await? {
+            self.stuck(format!("`trefoil recover --lost {departed}` fails after a restore"))?;
+        }
         self.after_recovery(nodes, start, kept_before, 0).await?;
         self.check_days(nodes).await
     }
@@ -75,6 +84,7 @@ impl Nemesis<'_> {
         self.cluster.end(lost, Signal::KILL).await?;
         self.break_connections(&both_ways(&[behind], nodes)).await;
         self.cluster.network.heal();
+        let ids = [vec![ids], self.cluster.departed()].concat().join(",");
         let (url, mut refusal) = (self.workload.url(behind), None);
         let name_them = async || {
             refusal =
