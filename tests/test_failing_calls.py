@@ -8,9 +8,11 @@ import contextlib
 import errno
 import os
 import random
+import resource
 import shutil
 import signal
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -351,6 +353,32 @@ def test_a_replica_that_found_no_descriptor_starts_once_there_are_some(unstarted
         wait_until(lambda: all("cannot start the replica" in it.log() for it in cluster.nodes), "all have failed")
     eventually(lambda: readings.insert(cluster, [row()]))
     cluster.settle()
+
+
+def test_a_query_that_finds_no_descriptors_for_its_stages_may_be_tried_again(cluster):
+    rows, node = filled(cluster, shards=4), cluster.node(1)
+    query = "SELECT count(*) FROM readings AS a JOIN readings AS b USING (time, turbine, sensor)"
+    with node.connect() as connection:
+        connection.execute("SET trefoil.distribute = on")
+        count = lambda: connection.execute(query).fetchone()[0]
+        limits = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+
+        def has_failed_at_its_stages():
+            assert eventually(count) == len(rows)
+            # This leaves a worker idle, as a rule, so that only the stages need descriptors.
+            eventually(lambda: connection.execute("EXPLAIN " + query))
+            time.sleep(0.2)
+            resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+            try:
+                count()
+            except psycopg.Error as error:
+                assert error.sqlstate in ("53000", "57P03"), error
+                return "cannot connect" in str(error)
+            finally:
+                resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
+
+        wait_until(has_failed_at_its_stages, "it has found none")
+        assert eventually(count) == len(rows)
 
 
 def test_a_node_that_cannot_list_or_remove_its_replicas_does_so_later(unstarted, fsyncs):

@@ -84,7 +84,7 @@ impl Relay {
     /// Carries calls to and from the worker at the other end of these connections.
     pub fn link(&self, id: CancellationId, connections: Connections) -> Result<Link> {
         let (Connections { inward, outward }, _runtime) =
-            (connections.try_clone()?, self.runtime.enter());
+            (connections.try_clone().map_err(Connections::failure)?, self.runtime.enter());
         serve(outward, Routes::new(self.clone()))?;
         let channel = channel(inward);
         let way = std::future::ready(Ok(channel.clone())).boxed().shared();

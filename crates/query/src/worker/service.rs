@@ -87,7 +87,8 @@ impl NodeService {
 
     /// Hands the worker the connections for some stages, and returns the node's ends.
     pub fn connect(&self, stages: CancellationId) -> Result<Connections> {
-        let [inward, outward] = sockets::send(&self.control, stages.number)?;
+        let [inward, outward] =
+            sockets::send(&self.control, stages.number).map_err(Connections::failure)?;
         Ok(Connections { inward, outward })
     }
 

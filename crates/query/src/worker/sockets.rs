@@ -30,6 +30,12 @@ pub(crate) struct Connections {
 }
 
 impl Connections {
+    /// They fail to be made when the node is out of descriptors, so the client may try again.
+    pub fn failure(error: io::Error) -> trefoil_model::Error {
+        let message = format!("cannot connect to the process for the query: {error}");
+        trefoil_model::ErrorKind::Overloaded.error(message)
+    }
+
     pub fn try_clone(&self) -> io::Result<Self> {
         Ok(Self { inward: self.inward.try_clone()?, outward: self.outward.try_clone()? })
     }
