@@ -23,3 +23,6 @@ start in turn: two for each file and kind of call, or all with `START_SWEEP=all`
 
 **The cost.** A node whose log has a sector that can never be read now exits at every start, until it is given an empty disk. It
 used to do so for every file but the last. Each batch is about twenty bytes longer.
+
+**Review.** An independent review read this fix, and looked for the same mistake elsewhere. It found that
+[an earlier disk that cannot be read was deleted](bug-unread-disk-was-deleted.md).

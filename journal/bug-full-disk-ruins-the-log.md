@@ -22,3 +22,6 @@ group's records was never reproduced, and has no test of its own.
 **The cost.** A purge that is waiting for room frees none until it has finished. That was so before, too.
 
 **Not done.** Removing headerless files at a start would have mended the symptom, and left the lost list.
+
+**Review.** An independent review kept a purge without room through a clean stop and a kill, under load. The node went on saving and stopped at once,
+and it purged when there was room. `ENOSPC` was also among the faults in [the review of purges](bug-power-cut-in-a-purge.md). It found nothing.

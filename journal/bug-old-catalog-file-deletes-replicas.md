@@ -17,3 +17,7 @@ existed would do, and a restart could then have met its founding again.
 
 **Not done.** Starting replicas only for a saved placement would have put an fsync and a pause before each new window, and stopped all
 repair onto a node that cannot save the file. Starting destroys nothing, so it need not wait.
+
+**Review.** An independent review drained and filled such a node twice under load, so that replicas came back in other layouts, restarted it
+without its mark, and then stopped a peer. Nothing was lost. It read the removal for a way back without votes, and found none: nothing is
+removed before this process has heard from the catalog's leader and saved what it said.

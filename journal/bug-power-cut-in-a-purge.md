@@ -19,3 +19,8 @@ chosen blocks of the rest.
 
 **An attempt that failed.** A test that tore such a batch on a real process took over two minutes, since the log waits nine purges
 before it moves a busy group's entries.
+
+**Review.** An independent review ran the log alone, with random batches and purges, and killed it or failed a call at 1,173 random
+calls on its files and its folder, over half of them in a purge or a change of files. Most were followed by a power cut that tore unsynced
+blocks or lost unsynced names. Every log opened, none was called damaged, and every confirmed batch was there. Twelve such cuts in the purges
+of real nodes, of one and of three, held too.

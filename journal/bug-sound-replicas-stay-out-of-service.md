@@ -18,3 +18,7 @@ borrower used to wait 15 s for it.
 
 **The cost.** A replica whose store cannot be opened for such an error does not vote for up to ten seconds. If the fault is in an entry of the
 log and no peer is sound, the store passes its audit, meets the entry again and leaves service again, every 16 s at length.
+
+**Review.** An independent review ran 127 rounds of `EIO` and `EMFILE` on all replicas at once, on one node and on three, during corrections,
+deletions and restarts, and held each layout against a model. Replicas came back 63 times, and no answer was wrong. It found that
+[the note of damage could be lost or invented](bug-note-of-damage-lost-or-invented.md). It only read how this meets a recovery.
