@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import shutil
 
 import psycopg
 import pytest
@@ -54,3 +55,16 @@ def test_queries_go_on_while_no_flush_of_a_partition_ends(unstarted, fsyncs):
         with contextlib.suppress(psycopg.errors.CannotConnectNow):
             count = cluster.value("SELECT count(*) FROM readings")
     assert count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node that starts afresh does not wait for room")
+def test_a_node_that_starts_afresh_on_a_full_disk_waits_for_room(unstarted, fsyncs):
+    cluster = unstarted().start(fsyncs.env)
+    node = cluster.node(3)
+    node.kill()
+    shutil.rmtree(node.data / "log")
+    with fsyncs.failing(node.data / "disk.new", "create", errno.ENOSPC) as failed:
+        revive(cluster, fsyncs)
+        wait_until(failed, "it has found no room for its new name")
+        wait_until(lambda: not node.is_running() or len(failed()) > 1, "it has ended, or tried again")
+    assert len(failed()) > 1
