@@ -269,6 +269,20 @@ def test_an_earlier_disk_is_not_deleted_because_it_cannot_be_read(unstarted, fsy
     assert list(former.glob("replicas/*/*.segment"))
 
 
+def test_a_node_that_starts_afresh_on_a_full_disk_waits_for_room(unstarted, fsyncs):
+    cluster = unstarted().start(fsyncs.env)
+    node = cluster.node(3)
+    node.kill()
+    shutil.rmtree(node.data / "log")
+    with fsyncs.failing(node.data / "disk.new", "create", errno.ENOSPC) as failed:
+        revive(cluster, fsyncs)
+        wait_until(failed, "it has found no room for its new name")
+        wait_until(lambda: not node.is_running() or len(failed()) > 1, "it has ended, or tried again")
+    assert len(failed()) > 1
+    wait_until(lambda: cluster.value("SELECT incarnation FROM system.nodes WHERE node = 3") == 1, "it has a new name")
+    eventually(lambda: node.value("SELECT trefoil_snapshot()"))
+
+
 def test_replicas_that_lack_different_files_mend_one_another_after_a_restart(cluster):
     cluster.sql(readings.create(shards=1))
     rows = [row(3600 * hour + second, turbine) for hour in range(3) for second in range(60) for turbine in range(8)]

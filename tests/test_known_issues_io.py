@@ -57,14 +57,14 @@ def test_queries_go_on_while_no_flush_of_a_partition_ends(unstarted, fsyncs):
     assert count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node that starts afresh does not wait for room")
-def test_a_node_that_starts_afresh_on_a_full_disk_waits_for_room(unstarted, fsyncs):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node that retires its disk does not wait for room")
+def test_a_node_that_must_retire_a_full_disk_waits_for_room(unstarted, fsyncs):
     cluster = unstarted().start(fsyncs.env)
     node = cluster.node(3)
     node.kill()
     shutil.rmtree(node.data / "log")
-    with fsyncs.failing(node.data / "disk.new", "create", errno.ENOSPC) as failed:
+    with fsyncs.failing(node.data / "retired.new", "create", errno.ENOSPC) as failed:
         revive(cluster, fsyncs)
-        wait_until(failed, "it has found no room for its new name")
+        wait_until(failed, "it has found no room for its note")
         wait_until(lambda: not node.is_running() or len(failed()) > 1, "it has ended, or tried again")
     assert len(failed()) > 1

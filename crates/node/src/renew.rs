@@ -29,6 +29,7 @@ use crate::{Config, former, join, recovery};
 
 const FILE: &str = "retired";
 const DISOWN_EVERY: Duration = Duration::from_millis(500);
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 const MOST_PEERS: usize = 16;
 const STATE: [&str; 6] = ["identity", "disk", "catalog", "voter", "log", "replicas"];
 
@@ -68,19 +69,34 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
         join::find_cluster(seeds, None, None, &applicant, config.tls.as_ref()).await?;
 
     let former = disk.root().join(format!("{}{next_disk_id:032x}", former::PREFIX));
-    fs::create_dir_all(&former)?;
-    for name in STATE.into_iter().chain(recovery::FILES) {
-        // After a crash in here, what is in place may be the new incarnation's, and still unused.
-        if exists(&disk.root().join(name))? && !exists(&former.join(name))? {
-            fs::rename(disk.root().join(name), former.join(name))?;
+    let start_afresh = || -> Result<bool> {
+        fs::create_dir_all(&former)?;
+        for name in STATE.into_iter().chain(recovery::FILES) {
+            // After a crash in here, what is in place may be the new incarnation's, and still unused.
+            if exists(&disk.root().join(name))? && !exists(&former.join(name))? {
+                fs::rename(disk.root().join(name), former.join(name))?;
+            }
+        }
+        // Saving the next file makes the old names' removal durable.
+        fs::File::open(&former)?.sync_all()?;
+        fs::create_dir_all(disk.replicas())?;
+        join::set_disk_id(disk, next_disk_id)?;
+        identity.save(disk, &catalog)?;
+        disk.forget(FILE).map(|()| true)
+    };
+    // Every step can be repeated, as it is after a crash.
+    let mut has_waited = false;
+    loop {
+        match start_afresh() {
+            Err(error) if error.kind == ErrorKind::DiskFull => {
+                if !std::mem::replace(&mut has_waited, true) {
+                    tracing::warn!("the node waits for room to start afresh: {error}");
+                }
+                tokio::time::sleep(LOOK_FOR_ROOM_EVERY).await;
+            }
+            outcome => return outcome,
         }
     }
-    // Saving the next file makes the old names' removal durable.
-    fs::File::open(&former)?.sync_all()?;
-    fs::create_dir_all(disk.replicas())?;
-    join::set_disk_id(disk, next_disk_id)?;
-    identity.save(disk, &catalog)?;
-    disk.forget(FILE).map(|()| true)
 }
 
 /// Tells a voter of the catalog that a member's node has come back with another disk.
