@@ -1,0 +1,85 @@
+# Checking the promises
+
+An independent check, by someone who wrote none of the code, held commit bb10f10 against the [93 promises](../docs/promises.md).
+The program was optimised and had its assertions. No run was repeated, and no limit, workload or seed was changed.
+The checker and its cases are not part of this repository.
+
+## How
+
+Every node ran as its own process, in its own network namespace, on one machine. About 35 clients wrote, corrected, deleted and queried
+by every protocol while nodes were killed, frozen, cut off, drained and given old or empty disks. All that each client sent and got back was recorded, and
+then checked against a model. At the end every row was read back from each layout. To show that the checker can fail,
+30 lies were planted in a sound record, one at a time, and it caught them all.
+
+The machine had 32 cores and was crowded: its load was between 60 and 290 for most of the time. So a stall proves little, and the races differ from a quiet machine's.
+
+## The record
+
+| nodes | seed | faults | number | writes saved | answers checked | load | promises broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 510 | none | 0 | 1,056 | 2,599 | 60 | |
+| 3 | 513 | a mix of kills, cuts, and old and empty disks | 13 | 4,869 | 9,211 | 120 to 221 | |
+| 5 | 515 | the same | 19 | 5,032 | 10,353 | 120 to 224 | P53 |
+| 7 | 517 | the same | 19 | 5,430 | 10,227 | 91 to 225 | P53 |
+| 3 | 523 | mostly old and misplaced disks, and changes of membership | 13 | 9,280 | 22,799 | 99 to 150 | P54 |
+| 5 | 515 | restores, forced recoveries, damage, a wrong clock | 7 | 3,370 | 7,272 | 126 to 205 | |
+| 3 | 524 | the same, and restarts of all nodes without their marks | 10 | 4,323 | 9,740 | 87 to 146 | |
+| 3 | 513 | the founder's early disk | 1 | 1,147 | 2,535 | 182 | |
+| 3 | 513 | a machine resumed with its mark | 1 | 898 | 1,654 | 177 | |
+| 3 | 513 | a folder with another partition's files | 1 | 987 | 1,992 | 196 | |
+| 3 | 513 | two bad disks in one power cut | 1 | 328 | 905 | 179 | none: the cluster refused, as it must |
+| 3 | 513 | one node lost, and the others rebooted | 1 | 206 | 646 | 178 | P47 |
+| 3 | 513 | no file descriptors on two nodes | 1 | 730 | 1,946 | 177 | P19 |
+| 4 | 514 | a disk from before it joined, and a power cut | 1 | 1,731 | 3,645 | 161 | |
+| 4 | 514 | a rolling drain, and a restart of all | 1 | 2,620 | 5,307 | 191 | |
+| 5 | 515 | a disk emptied as soon as a drain allows | 1 | 1,530 | 2,907 | 198 | |
+
+**In these 16 runs, with 90 faults, 43,537 saved writes and 93,738 checked answers, no saved write was lost, no answer was wrong, and no node died.**
+The last nine have the faults behind bugs of 860ddf4. There, three of them lost rows or gave wrong answers.
+
+## The cases of known bugs
+
+Each of the 172 cases that showed a bug at 860ddf4 was run once, and 168 now hold. Some are races, so one run proves little: the case of the link that drops
+large packets held, although the record met that stall. The other four are known issues: a power cut long after a node was lost, the last digit of `cbrt`,
+and a rolling restart during a query in stages or a long answer. A minute of random power cuts, which drop what was not synced, lost nothing.
+
+## The project's fault test
+
+All runs had three nodes.
+
+| faults | seed | number | outcome |
+| --- | --- | --- | --- |
+| `--all-faults`, for 300 s | 510 | 46 | **Failed**: a full disk ended a node. Nothing else was wrong in 108,212 writes and 77,089 answers. |
+| `--all-faults --changes`, for 300 s | 511 | 25 | **Failed**: `recover` was refused after `lose`, and the cluster stayed down. The run was stopped by hand. Its history up to then has no lost write or wrong answer. |
+| `lose,restore` | 514 | 3 | **Failed** in the same way, as it was meant to show, and was stopped. |
+| `--changes`, with kills, cuts and lost replies | 512 | 16 | Passed. |
+| `--changes`, with damage, full and misplaced disks, `recover` and `readdress` | 513 | 11 | Passed. |
+
+The last two were added for the kinds of fault that seed 511 never reached.
+
+## What it found
+
+Beside the known issues above, the check found these at bb10f10. The README's known issues say which are still open.
+
+1. **A write in one partition is no longer all or nothing** (P10). One `COPY` of 5.5 MB gave three columns of a table of 102. A query beside it counted
+   20,560 rows, then 41,120, and so on up to 150,000. At 860ddf4 it counts none or all. This is a cost of [the limit on a write's size](bug-writes-larger-than-they-were-sent.md).
+2. **A full disk ends a node that is replacing its old disk** (P46, P66). The node had retired a disk that went back in time, and the disk filled while it waited to be admitted again.
+   Saving its new id failed, and it exited. Nothing was lost, and it served once it was started again.
+3. **A query in stages fails with `58030` on a node without file descriptors** (P19), where only `57P03` and `53000` are allowed. Other queries get `53000`.
+4. **Fresh queries fail while the flushes of all three replicas hang.** Writes are still saved, and wait in the log. repair.md said that queries go on. 860ddf4 does the same.
+5. **The fault test cannot follow `lose` with `recover` or `restore`.** A new epoch now waits for every node that has not been removed, and the test neither removes nor names
+   the node that it lost. The refusal is sound and names the command that ends it, so the test is what is out of date.
+
+## Direct tests
+
+Twelve promises had never been put to a test by anyone but their authors: P29, P34, P43 to P45, P49, P59, P68, P69, P84, P86 and P93. Each got one short test on real processes,
+and each held. [The list](../docs/promises.md) says what they covered. Two assertions were changed after a trial on 860ddf4. One took a `/health` that never answers for a failure,
+although a node that has yet to be admitted is documented not to serve HTTP. The other became a test of its own, which is finding 4.
+
+## What was not checked
+
+- Any commit after bb10f10, and so no fix of what is listed above.
+- Many faults. There were about 190 in all, where the check of 860ddf4 had 367.
+- Backups, upgrades, TLS, zones, and the limits on memory and access, under faults. Most of their promises were checked only by the cases of their former bugs.
+- Real power cuts and separate machines. In the record `kill -9` leaves the page cache, so it tests no fsync.
+- Large tables. They had a few million rows.
