@@ -1,0 +1,195 @@
+# The journal
+
+Why things are as they are, with what was tried and what failed.
+
+## Decisions and measurements
+
+- [The analysts' queries](analysts.md)
+- [Backups](backups.md)
+- [Failed fsyncs, stuck replicas and forgetful founders](bad-disks.md)
+- [The baseline](baseline.md)
+- [Drivers' batches, and large answers](batches-and-large-answers.md)
+- [A driver that is not the bottleneck, and scenarios that can be compared](benchmark-driver.md)
+- [Binding the structure of a query ourselves](binder.md)
+- [Checking the answers that were timed](checking-answers.md)
+- [Checking the promises](checking-the-promises.md)
+- [Setting up ClickHouse and DuckDB](clickhouse-and-duckdb.md)
+- [The doors: PostgreSQL, Flight SQL, and one way to write](client-protocols.md)
+- [Cohorts: making a cold replica cheap](cohorts.md)
+- [Measuring what the layouts are worth](cold-reads.md)
+- [Where a warm panel's CPU goes](cost-of-a-panel.md)
+- [What the fixes cost](cost-of-the-fixes.md)
+- [Deleting rows, and adding columns](deleting.md)
+- [The differential test](differential-test.md)
+- [Exact sums](exact-sums.md)
+- [Replacing a leader in a third of a second](failover.md)
+- [The fault test](fault-tests.md)
+- [The first and last rows](first-and-last-rows.md)
+- [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
+- [Fuzzing the parsers](fuzzing.md)
+- [Generic plans, and running the small side first](generic-plans.md)
+- [Ninety days: rollups, and replicas that go dormant](history.md)
+- [Every aggregate is incremental](incremental-aggregates.md)
+- [Ingest](ingest.md)
+- [Keeping a client's SQL away from the node](isolation.md)
+- [When can the next node go?](losing-a-node.md)
+- [One budget for memory](memory-budget.md)
+- [A node's memory](memory.md)
+- [Merging](merging.md)
+- [Metrics, slow queries and the console](monitoring.md)
+- [A disk that goes back in time](old-disks.md)
+- [Partitioning](partitioning.md)
+- [Between nodes](peers.md)
+- [Answering queries of pg_catalog](pg-catalog.md)
+- [Planning a panel once](plan-cache.md)
+- [Prices, queues and shedding](prices.md)
+- [What C-Store and heterogeneous replicas teach](prior-work.md)
+- [The leaf of a query plan](query-leaf.md)
+- [The Raft library, and the driver around it](raft-library.md)
+- [Testing on real processes, and what it found first](real-process-tests.md)
+- [Rebuilding](rebuilding.md)
+- [Proving that a stopped disk is current](receipts.md)
+- [Recovery epochs](recovery-epochs.md)
+- [Replacing rows](replacing-rows.md)
+- [The limit on replicas](replica-limit.md)
+- [What a small fresh query pays besides planning and scanning](round-trips.md)
+- [The router](router.md)
+- [Series in runs](runs.md)
+- [Mending three damaged replicas from one another](salvage.md)
+- [Scalar expressions are typed by our own tables](scalar-expressions.md)
+- [A thousand nodes](scale.md)
+- [Sealing, and reading without leaders](sealing.md)
+- [Passwords, roles, TLS and the audit log](security.md)
+- [The segment format](segment-format.md)
+- [Summaries, tiles and the search backwards](shortcuts.md)
+- [Simulating whole nodes](simulation.md)
+- [Snapshots](snapshots.md)
+- [Stalls after losing a leader](stalls.md)
+- [Taking the catalog's leader off the path of each request](stamp-proxies.md)
+- [The tail on small machines](tails.md)
+- [Ties](ties.md)
+- [Rolling upgrades](upgrades.md)
+- [Panels that cannot be tuned to](varied-panels.md)
+- [Wrong clocks, and the trash](wrong-clocks.md)
+
+## Bugs
+
+Each file says how a bug showed, what caused it, how it was fixed and which test shows it. Where it has no paragraph on a review, nobody but its author
+has recorded an attempt to break the fix. The bugs that are still open are in the [README](../README.md#known-issues).
+
+- [Columns that were added after a write made it larger](bug-added-columns-grew-buffered-rows.md)
+- [Aggregates changed or misordered numerics, intervals and arrays](bug-aggregates-of-equal-values.md)
+- [A Flight message of 700 bytes aborted a node](bug-arrows-lengths-were-trusted.md)
+- [A backup's files had their names before they were durable](bug-backup-files-were-named-before-they-were-durable.md)
+- [Backups and restores took away the way back from an upgrade](bug-backups-took-away-the-way-back-from-an-upgrade.md)
+- [date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
+- [Queries from cached plans escaped the limits that workers keep](bug-cached-plans-escaped-the-limits.md)
+- [A cancelled `DELETE` went on and deleted](bug-cancelled-delete.md)
+- [Casts to `"char"` and `name` kept the whole text](bug-casts-to-char-and-name.md)
+- [A column named `user` could not follow its table's name](bug-column-named-user.md)
+- [Conditions on one column were merged wrongly](bug-conditions-merged-wrongly.md)
+- [`current_user` was `trefoil` for everyone](bug-current-user.md)
+- [A failed answer passed for a whole one in HTTP/1.0](bug-cut-answer-in-http-1-0.md)
+- [A recovery on a node that was only cut off took over the cluster](bug-cut-off-node-takes-the-cluster.md)
+- [A damaged file was shared again](bug-damaged-backup-file-was-shared-again.md)
+- [Any local account could read a node's data folder](bug-data-folder-open-to-all.md)
+- [Decimals stopped rounding as a `numeric`](bug-decimals-lose-their-rounding.md)
+- [A DELETE that spanned a recovery ruined its partition](bug-delete-spans-a-recovery.md)
+- [A disk that went back with its mark, and two bad disks, lost saved rows in silence](bug-disk-goes-back-with-its-mark.md)
+- [DISTINCT was dropped above a grouped join](bug-distinct-dropped.md)
+- [After a recovery on a drained node, no new window could be opened](bug-drained-survivor-opens-no-window.md)
+- [An emptied founder founded a rival after a reboot](bug-emptied-founder-founded-a-rival.md)
+- [One failed read or `stat` at a start destroyed the log](bug-failed-read-cuts-off-the-log.md)
+- [Flushes and merges of wide or long rows took gigabytes](bug-flushes-and-merges-outside-the-budget.md)
+- [The founder's early disk split the cluster](bug-founders-early-disk.md)
+- [A full disk ended a node that was starting afresh](bug-full-disk-ends-a-node-that-starts-afresh.md)
+- [A disk that was full for a moment ruined the log](bug-full-disk-ruins-the-log.md)
+- [The audit log could be made to leave things out](bug-gaps-in-the-audit-log.md)
+- [A stranger could test guesses at a password without any limit](bug-guessing-without-a-limit.md)
+- [A leader that answered pings and nothing else stalled everyone](bug-half-dead-leader.md)
+- [The task that hosts replicas gave up after one error, and waited for one replica](bug-hosting-gives-up-or-waits.md)
+- [A batch that an import gave up on can replace a later one](bug-import-batch-lands-after-a-later-one.md)
+- [An import changed values, or skipped a file](bug-import-changed-or-skipped-values.md)
+- [A join of two sorted subqueries was taken for sorted](bug-join-taken-for-sorted.md)
+- [Numbers in JSON were saved as other numbers](bug-json-numbers.md)
+- [`backup --keep` deleted other people's files](bug-keep-deleted-other-peoples-files.md)
+- [Sorts and groupings failed for memory, although they can spill](bug-lanes-too-crowded-to-spill.md)
+- [A late copy of a change to the catalog undid a later one](bug-late-copies-of-changes.md)
+- [Limits in stages were cut to 32 bits](bug-limits-cut-to-32-bits.md)
+- [Two IN lists were joined as if their operand could not be null](bug-lists-joined-without-nulls.md)
+- [A lone node gave its disk up for a rehearsal, at its next start](bug-lone-node-gave-way-to-a-rehearsal.md)
+- [Tags and names had no greatest length](bug-long-tags-and-names.md)
+- [Minutes were cut in UTC](bug-minutes-in-utc.md)
+- [Some literals were misread](bug-misread-literals.md)
+- [A rebuild was sent to a full disk, and waited there](bug-move-to-a-node-that-gets-nowhere.md)
+- [A join without an equality lost rows when memory was short](bug-nested-loop-join-loses-rows.md)
+- [New series took any amount of memory](bug-new-series-without-a-bound.md)
+- [A node that was away while every voter was replaced never served again](bug-node-missed-all-new-voters.md)
+- [The note that a replica was outvoted could be lost, or invented](bug-note-of-damage-lost-or-invented.md)
+- [An OFFSET in a subquery skipped rows in no order](bug-offset-loses-its-sort.md)
+- [An old `catalog` file deleted current replicas, and their votes](bug-old-catalog-file-deletes-replicas.md)
+- [An old disk on one node failed queries on the others](bug-old-disk-failed-others-queries.md)
+- [A node deleted what may have been the only copy](bug-only-copy-deleted.md)
+- [A page without TLS could post to a node that has it](bug-origin-without-its-scheme.md)
+- [A panic in a stage passed for the end of its rows](bug-panic-in-a-stage.md)
+- [A `timestamptz` parameter was cast in UTC](bug-parameter-cast-in-utc.md)
+- [A range of one parameter and an interval was refused](bug-parameter-in-a-sum-of-times.md)
+- [Parameters were converted by Arrow's casts](bug-parameters-cast-by-arrow.md)
+- [A parameter of a type that we lack was read as another value](bug-parameters-of-types-that-we-lack.md)
+- [A voter that had been paused set the cluster's time back](bug-paused-voter-set-the-time-back.md)
+- [DataFusion rejected its own plan for several lanes](bug-plan-rejected-for-many-lanes.md)
+- [A power cut could tear more of the log than a start checks](bug-power-cut-in-a-purge.md)
+- [The only replica with the lost rows was outvoted, and a forked catalog crashed its node](bug-proof-of-a-loss-was-outvoted.md)
+- [A paused prune deleted the files of a later backup](bug-prune-deleted-files-of-a-later-backup.md)
+- [Any user could hold up an admin's new password](bug-queue-for-new-passwords.md)
+- [A condition with random() was moved below groups, windows and joins](bug-random-condition-moved.md)
+- [One call of random() was drawn several times](bug-random-drawn-twice.md)
+- [A RANGE frame whose end overflowed took in the nulls](bug-range-frame-overflows.md)
+- [A receipt was honoured after an earlier copy of the disk had run](bug-receipt-honoured-after-an-earlier-copy.md)
+- [A node whose receipt was held by removed nodes stayed mute](bug-receipt-with-removed-holders.md)
+- [A recovery carried on from a replica that had no rows](bug-recovery-carries-on-from-a-hollow-replica.md)
+- [A recovery emptied the trash](bug-recovery-empties-the-trash.md)
+- [A recovery forced a group that had a leader](bug-recovery-forces-a-working-group.md)
+- [A recovery forgot a column that replicas had](bug-recovery-forgets-a-column.md)
+- [A recovery gave up a disk that nobody had named](bug-recovery-gives-up-an-unnamed-disk.md)
+- [A recovery issued stamps again](bug-recovery-issues-a-stamp-again.md)
+- [A refused upload left its rows](bug-refused-upload-saved-rows.md)
+- [A rehearsal of a restore ended the running cluster](bug-rehearsal-ends-the-running-cluster.md)
+- [A rehearsal on a removed machine ended the running cluster at its next restart](bug-rehearsal-on-a-removed-machine.md)
+- [Sort keys that became equal gave a wrong first_value, or a panic](bug-repeated-sort-keys.md)
+- [A password that had been replaced could take its account back](bug-replaced-password-still-worked.md)
+- [Overwriting a wide table takes a node past its budget](bug-replaced-rows-of-wide-tables.md)
+- [A restarted replica forgot that it had the last write](bug-restarted-replica-forgot-its-last-write.md)
+- [A restore brought users back without a word](bug-restore-brought-users-back-unannounced.md)
+- [A restore that may have finished could end as refused](bug-restore-ended-as-refused.md)
+- [A restore let a thief back in after the password was replaced](bug-restore-let-a-thief-back-in.md)
+- [A restore came back without rows that its copies held](bug-restore-loses-rows-that-copies-hold.md)
+- [Restored nodes took themselves for spare during a move](bug-restored-node-thinks-it-can-be-spared.md)
+- [A restored table could not be queried after a `DELETE`](bug-restored-table-panicked-after-a-delete.md)
+- [Salvaging overwrote the last good copy of some rows](bug-salvage-overwrites-a-live-segment.md)
+- [EXCEPT and INTERSECT changed intervals and numerics, and a recursive UNION kept equal ones](bug-set-operations-respell-values.md)
+- [The shell changed a script, or skipped the rest of it](bug-shell-changed-or-skipped-statements.md)
+- [One address with thousands of silent sockets kept nodes and clients out](bug-silent-sockets.md)
+- [A sleeping partition left a returned node "catching up"](bug-sleeping-leader-left-a-member-behind.md)
+- [A slow backup became the latest](bug-slow-backup-became-the-latest.md)
+- [Small differences in scalar functions](bug-small-scalar-differences.md)
+- [Replicas that could have mended themselves stayed out of service](bug-sound-replicas-stay-out-of-service.md)
+- [The catalog demoted a sound voter and kept a dead one](bug-sound-voter-demoted.md)
+- [`--url 'host=db sslmode=require'` connected without TLS](bug-sslmode-in-keywords.md)
+- [A query that found no descriptors for its stages failed as if a disk had](bug-stages-without-descriptors.md)
+- [A store's keys reached the log, the disk and the shell's history](bug-stores-keys-reached-logs-and-history.md)
+- [Connections took a node's descriptors, and strangers its memory](bug-strangers-took-memory-and-descriptors.md)
+- [A correlated subquery was run for another form of its outer value](bug-subquery-sees-another-spelling.md)
+- [A successor that died before it had a vote left its group short for ever](bug-successor-lost-before-its-vote.md)
+- [Rebooted survivors waited for a lost node, even after its replacement had come](bug-survivors-wait-for-a-lost-node.md)
+- [A folder with another partition's files was served](bug-swapped-folder-was-served.md)
+- [The rules of time zones were out of date](bug-time-zone-rules.md)
+- [A short query can expand to over 1,000 scans, and gets 54000](bug-too-many-scans.md)
+- [An earlier disk was deleted because it could not be read](bug-unread-disk-was-deleted.md)
+- [Five forms of valid query failed with an error other than 0A000](bug-valid-queries-failed.md)
+- [After a rolling drain, a restart of all nodes killed the catalog](bug-voter-took-memory-for-disk.md)
+- [What connections kept was in no share, and a stalled one kept others out](bug-what-connections-keep.md)
+- [An acknowledged upload landed in another table](bug-write-to-a-renamed-table.md)
+- [An acknowledged write destroyed its partition, or ended its nodes](bug-writes-larger-than-they-were-sent.md)
+- [A write read a value otherwise than a query](bug-writes-read-values-otherwise.md)
+- [An abbreviation meant another zone than the connection's](bug-zone-abbreviations.md)

@@ -1,0 +1,21 @@
+# What the fixes cost
+
+860ddf4 against 05637b0, which has the fixes on the path of every write and panel: what peers remember of a disk, the log's file system, the limit on a write's size,
+a fresh stamp for each upload, and the optimiser's rules that are switched off. The smaller fixes that reviews added after it, such as claiming room for new series, are not measured.
+
+Release builds ran in turn, three times each, as six nodes on a 32-core machine that ran nothing else:
+
+    scripts/bench.sh --profile shard --scenario cost --panels varied --seed 7 --history 3m --warmup 15s --duration 15s
+
+| median (range) | 860ddf4 | 05637b0 |
+| --- | --- | --- |
+| panels per CPU-second, beside ingest | 155 (146 to 162) | 139 (139 to 145) |
+| panels per CPU-second, with ingest stopped | 221 (184 to 233) | 221 (210 to 228) |
+| a panel's p99 wait, in ms | 26.7 (25.9 to 28.6) | 28.1 (25.4 to 30.9) |
+| live rows per CPU-second, in thousands | 218 (213 to 229) | 199 (192 to 227) |
+| bulk rows per CPU-second, in thousands | 1,170 (1,134 to 1,245) | 1,180 (1,120 to 1,217) |
+| a write's median wait without panels, in ms | 4.5 (4.5 to 4.6) | 4.9 (4.9 to 5.0) |
+| a write's p99 wait beside panels, in ms | 11.0 (9.9 to 11.4) | 12.0 (11.5 to 13.5) |
+
+Where the ranges do not overlap, the whole load takes about a tenth more CPU, and a write waits 0.4 ms longer. That would fit the stamp that each upload now asks for, but no fix was measured alone.
+The runs are short and have little history. They had no analysts, so the cost to joins, sorts and `DISTINCT` is not known. No checked answer was wrong.
