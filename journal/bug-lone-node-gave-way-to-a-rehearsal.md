@@ -11,3 +11,5 @@ The running node stayed apart from the copy, as it should. At its next start it 
 **Tests.** `test_a_lone_node_that_has_stayed_apart_from_a_rehearsal_does_so_after_a_restart`.
 
 **The cost.** None.
+
+**Review of the fix.** Another independent review found that a lone node which was stopped before the rehearsal began still retires its disk, if the rehearsal has a lost member's address. That is among the README's known issues. From reading, a sole voter does not check for a rehearsal on a removed machine either.

@@ -21,3 +21,5 @@ A dormant replica's dictionary that was too large for the cache was kept for goo
 - `trefoil import` gave up at the refusal, which a backfill of many windows meets and which passes in about a minute. It now waits (`test_an_import_waits_for_room_for_its_series`).
 - Still open: a row of a known series wakes a dormant partition and loads all its series, with no limit (`test_late_rows_for_many_partitions_with_many_series_stay_within_the_budget`). Their size is not known
   until they are loaded, and to refuse by it could shut out a cluster's ordinary writes after a restart.
+
+**Review of the fix.** Another independent review ran six writers on nodes of 512 MiB, and then three with a node down. None was refused, and the counts were right.

@@ -13,3 +13,5 @@ note that cannot be read is taken to say that the replica was outvoted, to be sa
 `test_a_note_of_damage_that_cannot_be_read_for_a_while_does_not_end_a_replica`, in `tests/test_failing_calls.py`.
 
 **The cost.** None. If the very first note finds no room, the replica is still outvoted only by the comparison that follows each start.
+
+**Review of the fix.** Another independent review read the change, and found nothing.

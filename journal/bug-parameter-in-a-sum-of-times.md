@@ -9,3 +9,5 @@
 **Tests.** `test_a_parameter_that_was_used_as_a_time_stays_one_in_a_sum` in `tests/test_values.py`.
 
 **Cost.** Nothing. Other uses are still typed by themselves, and a sum that is bound before the other use still needs a cast.
+
+**Review of the fix.** An independent review tried 22 variants in two zones. The fix does not reach into subqueries, which is open (`test_a_parameter_that_is_a_time_stays_one_in_a_subquery`).

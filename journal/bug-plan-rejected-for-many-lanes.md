@@ -11,3 +11,5 @@ rule had left out the shuffle. Why the two disagree was not traced.
 **Test.** `a_plan_that_is_rejected_for_many_lanes_is_made_for_one` in `tests/test_optimiser.py`.
 
 **Cost.** Such a query runs on one thread.
+
+**Review of the fix.** An independent review tried three variants, which were right.

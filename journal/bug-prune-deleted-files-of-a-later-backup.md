@@ -29,3 +29,5 @@ shares files of the latest, and is paused before its last request. A second prun
 and the backup is confirmed without them. A prune now deletes nothing if a later generation has begun by the end of its listings, which costs one request.
 `a_prune_that_another_overtakes_spares_what_a_paused_backup_shares` shows it. Two prunes that begin the same generation were reasoned about, and are safe.
 On real nodes, three overlapping jobs with `--keep 2` held, and so did forty backups in a row among deletes and changes of the table, with a restore after each.
+
+**Review of the fix.** Another independent review read the last change, and found nothing.

@@ -18,3 +18,5 @@ they stay apart and say so. They used to retire.
 **Still open.** A rehearsal at the address of a member that is only down looks just like a restore in place, to a node that starts
 without its majority. That node retires its disk, and deletes nothing. So does one that finds only some other node's copy on the
 removed machine. `test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone` shows the first.
+
+**Review of the fix.** Another independent review read the change, and found that a group's only voter does not make this check.

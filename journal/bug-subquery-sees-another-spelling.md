@@ -15,3 +15,5 @@ That holds for a float too. In a recursion's own term, such a subquery is refuse
 
 **Review.** An independent review mended what was left: an outer -0 was seen as 0, since a group shows it so. A float's
 bits are now a key too, and give the value its sign back. `a_subquery_sees_the_sign_of_an_outer_zero` shows it.
+
+**Review of the fix.** Another independent review tried 16 variants with floats, and all were right.

@@ -11,3 +11,5 @@ the next start looks again.
 **The test.** `test_an_earlier_disk_is_not_deleted_because_it_cannot_be_read`, in `tests/test_failing_calls.py`.
 
 **The cost.** Such a folder takes room until the next start, or until an operator removes it.
+
+**Review of the fix.** Another independent review read the change, and found nothing.

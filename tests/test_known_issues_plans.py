@@ -37,3 +37,25 @@ def test_a_query_that_expands_to_too_many_scans_is_answered_or_unsupported(share
     uses = ", ".join(f"(SELECT max(n) + {n} FROM every)" for n in range(10))
     with contextlib.suppress(psycopg.errors.FeatureNotSupported):
         shared_cluster.sql(f"WITH every AS ({every}) SELECT {uses}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal keys and equal aggregates are computed once")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT count(*) = 36 FROM
+            (SELECT floor(random() * 6) AS a, floor(random() * 6) AS b FROM generate_series(1, 9999) GROUP BY 1, 2) AS dice""",
+        "SELECT sum(random()) <> sum(random()) FROM generate_series(1, 9999)",
+    ],
+    ids=["keys", "aggregates"],
+)
+def test_random_values_that_are_written_alike_are_drawn_apart(shared_cluster, sql):
+    assert shared_cluster.value(sql)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.UndefinedFunction, reason="a subquery types parameters by itself")
+def test_a_parameter_that_is_a_time_stays_one_in_a_subquery(shared_cluster):
+    sql = """SELECT count(*) FROM (VALUES (now())) v(t)
+        WHERE t >= $1 AND EXISTS (SELECT FROM generate_series(1, 2) WHERE t < $1 + interval '1 day')"""
+    with shared_cluster.connect() as connection:
+        assert psycopg.RawCursor(connection).execute(sql, ["2020-01-01"]).fetchall() == [(0,)]

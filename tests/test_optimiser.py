@@ -229,6 +229,18 @@ def test_first_and_last_values_go_by_all_their_keys(both):
     assert not differences(both, ours, theirs)
 
 
+@pytest.mark.parametrize(
+    "answer",
+    [
+        "abs(corr(DISTINCT random(), random())) < 0.5",
+        "count(DISTINCT floor(random() * 2) + 10 / n * 0) FILTER (WHERE n > 0)",
+        "array_agg(DISTINCT random() < 0.5 ORDER BY random() < 0.5) FILTER (WHERE random() < 0.5)",
+    ],
+)
+def test_each_random_argument_is_its_own_draw_behind_the_filter(both, answer):
+    assert not differences(both, f"SELECT {answer} FROM generate_series(0, 9999) n")
+
+
 def test_a_random_value_that_cannot_be_drawn_once_is_refused(both):
     assert reply(both[0], f"SELECT nullif({COIN}, 1) FROM health").sqlstate == "0A000"
 

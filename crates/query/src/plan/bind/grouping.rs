@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit, when};
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 
@@ -327,8 +327,17 @@ impl Binder<'_> {
                 && (params.distinct
                     || params.order_by.iter().any(|it| params.args.contains(&it.expr)))
             {
-                let order = params.order_by.iter_mut().map(|key| &mut key.expr);
-                plan = self.draw_once(plan, params.args.iter_mut().chain(order))?;
+                plan = self.draw_once(plan, params.filter.as_deref_mut().into_iter())?;
+                // Each argument is a draw of its own, and only for the rows that pass the filter.
+                for argument in params.args.iter_mut().filter(|it| it.is_volatile()) {
+                    let written = argument.clone();
+                    if let Some(filter) = params.filter.as_deref() {
+                        *argument = when(filter.clone(), written.clone()).end()?;
+                    }
+                    plan = self.draw_once(plan, std::iter::once(&mut *argument))?;
+                    let same = params.order_by.iter_mut().filter(|key| key.expr == written);
+                    same.for_each(|key| key.expr = argument.clone());
+                }
             }
         }
         let (input, keys, calls) = (Arc::new(plan), &keys[..], &calls[..]);
