@@ -159,9 +159,10 @@ impl Threads {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let _ = started.send(runtime.handle().clone());
             let mut driver = Driver::new(me, options, reboots, receipt, lineage, rand::random());
-            let failure =
-                without_panic(|| runtime.block_on(drive(&mut driver, events, &outlets, tick)))
-                    .err();
+            // Unanswered requests outlive the report of the failure, where their senders look for its cause.
+            let (mut events, mut round) = (events, Vec::new());
+            let driving = drive(&mut driver, &mut events, &mut round, &outlets, tick);
+            let failure = without_panic(|| runtime.block_on(driving)).err();
             if let Some(error) = &failure {
                 tracing::error!("the log has failed, and all its groups stop: {error}");
             }
@@ -232,19 +233,21 @@ fn write(wal: &Wal, queue: &Receiver<Batch>, inbox: &Inbox, patience: Duration) 
 
 async fn drive(
     driver: &mut Driver,
-    mut events: UnboundedReceiver<Event>,
+    events: &mut UnboundedReceiver<Event>,
+    round: &mut Vec<Event>,
     outlets: &Outlets,
     tick: Duration,
 ) -> Result<()> {
-    let (mut next_tick, mut round) = (pin!(tokio::time::sleep(tick)), Vec::new());
+    let mut next_tick = pin!(tokio::time::sleep(tick));
     loop {
         tokio::select! {
             biased;
-            1.. = events.recv_many(&mut round, INPUTS_PER_ROUND) => {}
+            1.. = events.recv_many(round, INPUTS_PER_ROUND) => {}
             () = &mut next_tick, if driver.needs_ticks() => {}
         }
         let is_flooded = round.len() == INPUTS_PER_ROUND;
-        for event in round.drain(..) {
+        round.reverse();
+        while let Some(event) = round.pop() {
             match event {
                 Event::Input(input, _permit) => driver.handle(input),
                 Event::Failed(error) => return Err(error),

@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::Path;
 
+use futures::FutureExt;
 use futures::future::select_all;
+use tokio::task::unconstrained;
 use trefoil_log::{Failure, Group, GroupSpec, Options, Roster};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId};
 
@@ -64,6 +66,21 @@ async fn an_old_disk_without_its_mark_waits_for_the_other_holder_of_a_saved_entr
     cluster.start(2).await;
     assert_eq!(soon(cluster.logs[&1].failed()).await.kind, ErrorKind::StaleDisk);
     assert_eq!(read(&ignorant, 1, saved.index).await, [0, 1, 2]);
+}
+
+/// A node starts afresh only if it is told that its disk is at fault. Any other error ends it.
+#[tokio::test]
+async fn a_request_that_meets_the_logs_failure_is_told_its_cause() {
+    let far_ahead = postcard::from_bytes(&postcard::to_stdvec(&(1u64, u64::MAX)).unwrap()).unwrap();
+    for _ in 0..20 {
+        let (cluster, ..) = alone(Options::default()).await;
+        let log = &cluster.logs[&1];
+        _ = log.check_against(member(2), far_ahead).now_or_never();
+        let at_once = (0..100_000)
+            .find_map(|_| unconstrained(log.heard_from(member(2))).now_or_never()?.err());
+        assert_eq!(soon(log.failed()).await.kind, ErrorKind::StaleDisk);
+        assert!(at_once.iter().all(|error| error.kind == ErrorKind::StaleDisk), "{at_once:?}");
+    }
 }
 
 #[tokio::test]
