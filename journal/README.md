@@ -118,6 +118,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Limits in stages were cut to 32 bits](bug-limits-cut-to-32-bits.md)
 - [Two IN lists were joined as if their operand could not be null](bug-lists-joined-without-nulls.md)
 - [A lone node gave its disk up for a rehearsal, at its next start](bug-lone-node-gave-way-to-a-rehearsal.md)
+- [A node on an old disk could exit, where it should start afresh](bug-log-failed-without-its-cause.md)
 - [Tags and names had no greatest length](bug-long-tags-and-names.md)
 - [Minutes were cut in UTC](bug-minutes-in-utc.md)
 - [Some literals were misread](bug-misread-literals.md)

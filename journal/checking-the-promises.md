@@ -78,8 +78,27 @@ although a node that has yet to be admitted is documented not to serve HTTP. The
 
 ## What was not checked
 
-- Any commit after bb10f10, and so no fix of what is listed above.
+- Any commit after bb10f10. A second, shorter check of e6783ca follows below.
 - Many faults. There were about 190 in all, where the check of 860ddf4 had 367.
 - Backups, upgrades, TLS, zones, and the limits on memory and access, under faults. Most of their promises were checked only by the cases of their former bugs.
 - Real power cuts and separate machines. In the record `kill -9` leaves the page cache, so it tests no fsync.
 - Large tables. They had a few million rows.
+
+## A second check, of e6783ca
+
+Someone else repeated part of it after the fixes that reviews had led to. Each run was made once, at a load of up to 118.
+
+| run | nodes | seed | faults | writes saved | answers checked | promises broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| the fault test, `--all-faults` | 3 | 510 | 46 | 104,525 | 75,452 | |
+| the same, with `--changes` | 3 | 511 | 44 | 122,864 | 86,982 | |
+| the record, with the mix of faults | 3 | 613 | 20 | 9,828 | 22,857 | |
+| the same | 5 | 615 | 22 | 6,141 | 14,115 | |
+| the same | 7 | 617 | 23 | 7,115 | 15,862 | P53, by two queries in stages |
+| restores, forced recoveries, damage, a wrong clock | 5 | 615 | 10 | 4,641 | 11,698 | |
+| no file descriptors | 3 | 613 | 1 | 1,118 | 3,311 | |
+| a resumed machine | 3 | 613 | 1 | 1,701 | 4,563 | |
+| the founder's early disk | 3 | 613 | 1 | 1,791 | 4,602 | P46 |
+
+No saved write was lost, and no answer was wrong. Findings 2, 3 and 5 above had been fixed, and their runs now pass. The same 168 of the 172 cases hold.
+P46 was broken by [a new finding](bug-log-failed-without-its-cause.md), which was fixed after this check.
