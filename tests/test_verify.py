@@ -1,5 +1,6 @@
 """`trefoil verify` passes when replicas agree, and only when it has seen that they do."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -55,9 +56,21 @@ def forge_the_next_partition(cluster, into):
 
 def swap_in_forgery(cluster, tmp_path):
     """Leaves a stopped node with a replica that is well formed and wrong. Returns it, and the true rows."""
-    forge_the_next_partition(cluster, tmp_path / "forged")
-    replica = load(cluster, ROWS)
-    # The forged files must not claim a later place in the log than the real ones have reached.
+
+    # The forged files must name an entry that the real log has. If the elections went differently, they name
+    # another term, and the node refuses them at its start, before it comes to their rows.
+    def forged_at_the_same_entry():
+        shutil.rmtree(tmp_path / "forged", ignore_errors=True)
+        forge_the_next_partition(cluster, tmp_path / "forged")
+        replica = load(cluster, ROWS)
+        [forged] = json.loads(trefoil("inspect", tmp_path / "forged", "--json").stdout)
+        [real] = cluster.inspect(replica)
+        if forged["flushed"] == real["flushed"]:
+            return replica
+        cluster.sql("DROP TABLE readings")
+
+    replica = next(filter(None, (forged_at_the_same_entry() for _ in range(10))))
+    # The replica has these to replay on top of the forged files.
     for second in range(200, 205):
         readings.copy(cluster, grid(range(second, second + 1)))
     cluster.settle()

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use arrow::util::display::array_value_to_string;
 use serde::Serialize;
-use trefoil_model::{ColumnRole, ErrorKind, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnRole, ErrorKind, LogPosition, Result, Stamp, TimeRange};
 
 use crate::directory::{MANIFEST, StoredFile, failed};
 use crate::manifest::Manifest;
@@ -41,6 +41,8 @@ pub struct SegmentDescription {
     pub bytes: u64,
     /// The earliest and latest time, in microseconds.
     pub time: TimeRange,
+    /// The last entry of the log that the replica's files hold.
+    pub flushed: LogPosition,
     /// Every block.
     pub blocks: Vec<BlockDescription>,
     /// The first rows, in stored order.
@@ -187,6 +189,7 @@ fn describe(
         rows: index.rows,
         series: index.series.ranks.into(),
         bytes: segment.data.index_extent.end(),
+        flushed: version.flushed.position,
         time: index.time,
         blocks,
         stored_rows,
