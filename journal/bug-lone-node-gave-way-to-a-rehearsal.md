@@ -12,4 +12,4 @@ The running node stayed apart from the copy, as it should. At its next start it 
 
 **The cost.** None.
 
-**Review of the fix.** Another independent review found that a lone node which was stopped before the rehearsal began still retires its disk, if the rehearsal has a lost member's address. That is among the README's known issues. From reading, a sole voter does not check for a rehearsal on a removed machine either.
+**Review of the fix.** Another independent review found that a lone node which was stopped before the rehearsal began still retires its disk, if the rehearsal has a lost member's address. From reading, a sole voter did not check for a rehearsal on a removed machine either. [Both are mended](bug-rehearsal-on-a-removed-machine.md).

@@ -13,8 +13,19 @@ recovery. The audit log had taken a join's stamp for its time, and now converts 
 
 **Tests.** `a_snapshot_from_before_a_recovery_is_refused_with_clocks_behind_the_copies`, and `a_survey_takes_in_every_kind_of_entry`.
 
-**Still open.** Clocks that are slow by less than the age of the latest copy look right, and stamps are then issued again.
-`a_snapshot_from_before_a_recovery_is_refused_with_slow_clocks_that_are_past_the_copies` is expected to fail.
+**Review.** An independent review read the survey's match and the leap, and found nothing wrong with them. It then mended what they had left open.
 
-**An attempt that failed.** Leaping at every epoch closed that too. But it broke the promise that stamps do not outrun elapsed time,
-and the fault test failed with `StampsOutranTime`. A complete fix must put the epoch into what a client pins.
+**Clocks that are only a little slow.** Clocks that are slow by less than the age of the latest copy look right, and stamps were issued again. Leaping at every
+epoch closed that, but broke the promise that stamps do not outrun elapsed time: the fault test failed with `StampsOutranTime`. So the stamps to read at now
+name their epoch. The first epoch has the even ones. A later one has every twentieth, with an odd remainder that its random id picks from those that the four
+epochs before it did not have. A pin with another remainder is refused. The leader holds queries back if they would make the stamps outrun time.
+
+The tests are `a_snapshot_from_before_a_recovery_is_refused_with_slow_clocks_that_are_past_the_copies`,
+`test_slow_clocks_that_lead_a_restore_over_forgotten_stamps_bring_back_no_snapshot` and `stamps_do_not_outrun_time_however_many_queries_there_are`.
+
+**Still open.** Two restores of one copy know nothing of each other, and pick the same remainder one time in ten, or at worst in six. If the second has slow
+clocks, it may answer a snapshot of the first. No fix is complete: both must count microseconds from about the same stamp, so they can only share those out by
+chance, and each halving of the chance halves the queries that a cluster can take.
+`a_snapshot_from_a_separate_recovery_of_the_same_copies_is_refused_with_slow_clocks` is expected to fail.
+
+**Cost.** A cluster that has entered a new epoch takes at most 50,000 fresh snapshots a second, and any other 500,000. It used to be a million, beyond which stamps outran time.

@@ -15,8 +15,14 @@ knows as removed, or if a copy of its own disk runs in that epoch.
 **Cost.** If a whole cluster is restored at new addresses and its original disks are then started too, with lists that lead there,
 they stay apart and say so. They used to retire.
 
-**Still open.** A rehearsal at the address of a member that is only down looks just like a restore in place, to a node that starts
-without its majority. That node retires its disk, and deletes nothing. So does one that finds only some other node's copy on the
-removed machine. `test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone` shows the first.
-
 **Review of the fix.** Another independent review read the change, and found that a group's only voter does not make this check.
+
+**At a member's address.** A rehearsal at the address of a member that was only down still stopped the cluster, since the signs were not looked for there. But a
+disk that missed a recovery is written off in it, while one whose copy took part has a place. So a node now asks the later epoch whether it, or a running voter
+of its own side, is a member there at another address, and stays apart if so. A sole voter asks the same. The tests are
+`test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone` and `test_a_rehearsal_at_a_lost_members_address_leaves_a_stopped_lone_node_alone`.
+The cost is that original disks which are started after a real restore on other machines always stay apart, and serve if they are a majority.
+
+**Still open.** A node that the rehearsal has named as lost, and that starts without its majority, retires its disk and deletes nothing. It is told exactly what it
+would be told after a real recovery, where it must give way, so only an operator could say which it is.
+`test_a_rehearsal_at_a_members_address_leaves_alone_a_stopped_node_that_it_names_as_lost` is expected to fail.

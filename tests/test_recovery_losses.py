@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import time
 
 import psycopg
 import pytest
@@ -42,6 +43,30 @@ def problems(node, kind):
 
 def until_listening(node):
     eventually(lambda: node.connect().close())
+
+
+def damage_manifest(data, partition="*"):
+    [manifest] = data.glob(f"replicas/{partition}/manifest")
+    with open(manifest, "r+b") as file:
+        file.seek(40)
+        file.write(b"rot")
+
+
+def damage_segments(data):
+    segments = list(data.glob("replicas/*/*.segment"))
+    assert segments
+    for segment in segments:
+        os.truncate(segment, 20)
+
+
+def until_logs_begin_after(cluster, index):
+    wait_until(lambda: all(it.first_index > index for it in cluster.replicas()), "the logs have been cut short")
+
+
+def stop_and_copy(cluster, nodes):
+    cluster.kill(nodes, signal.SIGTERM)
+    for node in nodes:
+        shutil.copytree(node.data, node.dir / "copy")
 
 
 def start_copy(copy, data, seeds):
@@ -341,6 +366,7 @@ def test_a_survivor_whose_manifest_is_damaged_holds_up_no_other_partition_and_is
     cluster.sql(readings.create(shards=1))
     rows = {ago: write(cluster, readings.grid([-ago * 86_400])) for ago in range(8)}
     cluster.sql("CHECKPOINT")
+    until_logs_begin_after(cluster, 1)
     until_whole(cluster)
     holders = {}
     for replica in sorted(cluster.replicas(), key=lambda replica: replica.partition):
@@ -350,9 +376,7 @@ def test_a_survivor_whose_manifest_is_damaged_holds_up_no_other_partition_and_is
     ago, damaged = next((ago, it) for ago, it in enumerate(holders) if lost <= holders[it])
     [survivor] = holders[damaged] - lost
     cluster.kill([survivor, *lost])
-    with open(survivor.data / "replicas" / str(damaged) / "manifest", "r+b") as file:
-        file.seek(40)
-        file.write(b"rot")
+    damage_manifest(survivor.data, damaged)
     survivor.start()
     eventually(lambda: survivor.value("SELECT trefoil_snapshot()"))
 
@@ -407,5 +431,163 @@ def test_a_lone_node_that_has_stayed_apart_from_a_rehearsal_does_so_after_a_rest
     wait_until(lambda: problems(lone, "recovered_apart"), "it has met the copy")
     lone.kill()
     lone.start()
+    assert eventually(lambda: readings.read(lone)) == sorted(rows)
+    assert "can neither vote nor answer" not in lone.log()
+
+
+@pytest.mark.parametrize("log", ["whole", "cut short"])
+@pytest.mark.parametrize("damage", [damage_manifest, damage_segments])
+def test_a_restore_keeps_the_later_writes_in_the_log_of_a_damaged_replica(up, damage, log):
+    cluster, rows, _ = start_with_one_partition(up, 3, **({} if log == "whole" else {"log_tail": "256KiB"}))
+    if log == "cut short":
+        rows += write(cluster, readings.grid(range(10, 400)))
+    cluster.sql("CHECKPOINT")
+    if log == "cut short":
+        until_logs_begin_after(cluster, 1)
+    until_whole(cluster)
+    first, second, late = cluster.nodes
+    stop_and_copy(cluster, [first, second])
+    second.start()
+    first.start()
+    until_whole(cluster)
+    # The logs keep what a node that is away lacks.
+    first.kill()
+    rows += write(late, day(0, second=1))
+    stop_and_copy(cluster, [late])
+    damage(late.dir / "copy")
+
+    restore_all(cluster)
+    for node in cluster.nodes:
+        assert eventually(lambda: readings.read(node)) == sorted(rows)
+    # The first of these reports the damage.
+    wait_until(lambda: trefoil("verify", "--url", cluster.url, check=False).returncode == 0, "it is repaired")
+    assert_everywhere(cluster, rows)
+
+
+@pytest.mark.parametrize("damage", [damage_manifest, damage_segments])
+def test_a_restore_gives_up_the_later_writes_of_a_damaged_replica_only_when_its_partition_is_named(up, damage):
+    cluster, rows, _ = start_with_one_partition(up, 3, log_tail="1KiB")
+    *early, late = cluster.nodes
+    for node in early:
+        back_up(node)
+    write(cluster, day(0, second=1))
+    until_whole(cluster)
+    partition, lacking = cluster.replicas()[0].partition, max(it.applied_index for it in cluster.replicas())
+    write(cluster, day(0, second=2))
+    until_whole(cluster)
+    cluster.sql("CHECKPOINT")
+    until_logs_begin_after(cluster, lacking)
+    stop_and_copy(cluster, [late])
+    damage(late.dir / "copy")
+
+    restore_all(cluster)
+    assert_refused(early[0], f"node {late.number} has more of {partition} than any sound replica")
+    done = trefoil("recover", "--lost-partitions", partition, "--url", cluster.url)
+    assert f"node {late.number} sets aside a replica of partition {partition}" in done.stdout
+    assert_everywhere(cluster, rows)
+    assert list(late.data.glob(f"former-*/replicas/{partition}/*.segment"))
+
+
+@pytest.mark.parametrize("damage", [damage_manifest, damage_segments])
+def test_a_damaged_sole_survivor_is_rebuilt_from_its_log_if_that_is_whole(up, damage):
+    cluster, rows, (survivor, *lost) = start_with_one_partition(up, 3)
+    cluster.sql("CHECKPOINT")
+    cluster.kill(cluster.nodes)
+    damage(survivor.data)
+    survivor.start()
+    until_listening(survivor)
+    recover(survivor, *lost)
+    assert eventually(lambda: readings.read(survivor)) == sorted(rows)
+
+
+@pytest.mark.parametrize("table", ["readings", "younger"])
+def test_a_recovery_keeps_a_window_that_the_survivors_saved_catalog_lacks(up, table):
+    cluster, _ = start_with_rows(up, 4)
+    until_whole(cluster)
+    *lost, survivor = voters_first(cluster)
+    back_up(survivor)
+    eventually(lambda: table == "readings" or cluster.sql(readings.create(table)))
+    eventually(lambda: readings.copy(cluster, day(1), table))
+    until_whole(cluster)
+    held = sum(it.rows for it in cluster.replicas(table) if it.node == survivor.number)
+    cluster.kill(cluster.nodes)
+    # A node saves its copy of the catalog a little after its log.
+    shutil.copy(survivor.dir / "copy" / "catalog", survivor.data)
+    survivor.start()
+    until_listening(survivor)
+    recover(survivor, *lost)
+    assert eventually(lambda: survivor.value(f"SELECT count(*) FROM {table}")) == held > 0
+
+
+def test_slow_clocks_that_lead_a_restore_over_forgotten_stamps_bring_back_no_snapshot(cluster):
+    cluster.sql(readings.create())
+    rows = write(cluster, day(0))
+    until_whole(cluster)
+    stop_and_copy(cluster, cluster.nodes)
+    for node in cluster.nodes:
+        node.start()
+    write(cluster, day(0, second=1))
+    stamp = lambda: eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+    copied = stamp()
+    wait_until(lambda: stamp() > copied + 6_000_000, "stamps advance")
+    pins = [stamp() for _ in range(50)]
+
+    cluster.kill(cluster.nodes)
+    for node in cluster.nodes:
+        restore(node)
+    # The clocks say that no time has passed since the copies were made.
+    slow = faketime.env(f"-{time.time() - copied / 1e6:.0f}")
+    for node in cluster.nodes:
+        node.start(env=slow)
+    wait_until(lambda: stamp() > pins[-1], "the stamps have come round again")
+    for pin in pins:
+        assert_pin_is_refused(cluster, pin)
+    for node in cluster.nodes:
+        assert eventually(lambda: readings.read(node, snapshot=stamp() - 1000)) == sorted(rows)
+
+
+def assert_stays_apart(node):
+    earlier = len(node.log())
+    node.start()
+    wait_until(lambda: re.search("stay apart|without this disk", node.log()[earlier:]), f"{node} has met the copy")
+    assert "without this disk" not in node.log()[earlier:]
+
+
+@pytest.mark.parametrize("guest", [1, 3])
+def test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone(up, unstarted, guest):
+    original, rows = start_with_rows(up, 3)
+    until_whole(original)
+    stop_and_copy(original, original.nodes)
+    *live, away = original.nodes
+    rehearsal = unstarted(3)
+    rehearsal.node(guest).port, rehearsal.node(guest).peer_port = away.port, away.peer_port
+    for node, copy in zip(original.nodes, rehearsal.nodes):
+        start_copy(copy, node.dir / "copy", [copy.peer_port for copy in rehearsal.nodes])
+    until_whole(rehearsal)
+
+    for node in live:
+        assert_stays_apart(node)
+    later = write(live[0], day(1))
+    assert_everywhere(rehearsal, rows)
+    rehearsal.kill(rehearsal.nodes)
+    away.start()
+    assert_everywhere(original, rows + later)
+
+
+def test_a_rehearsal_at_a_lost_members_address_leaves_a_stopped_lone_node_alone(up, unstarted):
+    original, rows = start_with_rows(up, 3)
+    until_whole(original)
+    lone, *lost = original.nodes
+    original.kill(lost)
+    recover(lone, *lost)
+    back_up(lone)
+    rows += write(lone, day(1))
+    lone.kill()
+
+    copy = unstarted(1).node(1)
+    copy.port, copy.peer_port = lost[0].port, lost[0].peer_port
+    start_copy(copy, lone.dir / "copy", [copy.peer_port])
+    eventually(lambda: copy.value("SELECT trefoil_snapshot()"))
+    assert_stays_apart(lone)
     assert eventually(lambda: readings.read(lone)) == sorted(rows)
     assert "can neither vote nor answer" not in lone.log()

@@ -22,6 +22,33 @@ const ID_GAP: u64 = 1_000_000;
 const BEHIND: Duration = Duration::from_secs(10);
 /// A year. There is room for a hundred thousand leaps.
 const LEAP_MICROS: u64 = 365 * 86_400 * 1_000_000;
+/// After a recovery, stamps to read at are this far apart. It divides a millisecond, so that a stamp which is
+/// some time before another is of the same epoch.
+const READ_STEP: i64 = 20;
+/// An epoch's stamps to read at differ from those of the first, and of so many before it.
+const EPOCHS_AVOIDED: usize = 4;
+
+/// The stamps at which the queries of an epoch read: every `step`th, from `offset` on.
+///
+/// A restored cluster cannot know which stamps it has issued and forgotten, and clocks that are slow lead it
+/// over those again. So the stamps that clients may pin say which epoch they are of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadStamps {
+    /// The distance from each to the next.
+    pub step: i64,
+    offset: i64,
+}
+
+impl ReadStamps {
+    /// The first that is not below `stamp`.
+    pub fn from(self, stamp: Stamp) -> Stamp {
+        Stamp(stamp.0 + (self.offset - stamp.0).rem_euclid(self.step))
+    }
+
+    fn contains(self, stamp: Stamp) -> bool {
+        stamp.0.rem_euclid(self.step) == self.offset
+    }
+}
 
 /// An epoch, as the random ids of the recoveries that led to it. A new cluster has had none.
 ///
@@ -43,6 +70,19 @@ impl Epoch {
     /// Whether one or more recoveries led from the `earlier` epoch to this one.
     pub fn follows(&self, earlier: &Self) -> bool {
         self != earlier && self.0.starts_with(&earlier.0)
+    }
+
+    /// The first epoch has the even stamps, and each later one a share of the odd ones that its id picks.
+    pub fn read_stamps(&self) -> ReadStamps {
+        let mut taken = Vec::new();
+        for &id in &self.0 {
+            let recent = &taken[taken.len().saturating_sub(EPOCHS_AVOIDED)..];
+            let free = || (1..READ_STEP).step_by(2).filter(|it| !recent.contains(it));
+            let chosen = free().nth((id % free().count() as u64) as usize);
+            taken.push(chosen.expect("it is within the count"));
+        }
+        let later = |&offset| ReadStamps { step: READ_STEP, offset };
+        taken.last().map_or(ReadStamps { step: 2, offset: 0 }, later)
     }
 
     /// The epoch that a recovery with this random id begins.
@@ -130,10 +170,11 @@ impl Catalog {
         entry.table = wider.into();
     }
 
-    /// Fails if a pinned snapshot is from before a forced recovery, given a `fresh` stamp. One from a
-    /// separate recovery of the same copies may be far above that.
+    /// Fails if a pinned snapshot is from before a forced recovery, given a `fresh` stamp. One that was
+    /// forgotten, or is from a separate recovery of the same copies, may be above the recovery's own.
     pub fn check_pin_is_of_this_epoch(&self, pinned: Stamp, fresh: Stamp) -> Result<()> {
-        if self.epoch.number() > 0 && pinned.horizon() > fresh {
+        let is_foreign = || !self.epoch.read_stamps().contains(pinned) || pinned.horizon() > fresh;
+        if self.epoch.number() > 0 && is_foreign() {
             let other = format!(
                 "snapshot {pinned} is from before the cluster was recovered, or was never issued"
             );
@@ -170,6 +211,17 @@ mod tests {
 
     const DAY: i64 = 86_400;
 
+    fn read_stamp(catalog: &Catalog, near: Stamp) -> Stamp {
+        catalog.epoch.read_stamps().from(near)
+    }
+
+    /// The copy is from second 1000, and the clocks say 1880.
+    fn restored_with_slow_clocks(copy: &Catalog, id: u64) -> Catalog {
+        let mut catalog = copy.clone();
+        catalog.begin_epoch(id, at(1000), 1880 * SECOND + copy.time.offset());
+        catalog
+    }
+
     #[test]
     fn a_snapshot_from_before_a_recovery_is_refused_with_clocks_behind_the_copies() {
         let recovered = |id, now| {
@@ -180,7 +232,7 @@ mod tests {
         let (one, other) = (0x1234_5678_9abc_def0, 0x0fed_cba9_8765_4321);
         for now in [0, 880, 985] {
             let catalog = recovered(one, now);
-            let fresh = Stamp(catalog.recovered.0 + 600 * SECOND);
+            let fresh = read_stamp(&catalog, Stamp(catalog.recovered.0 + 600 * SECOND));
             let of_a_rival = Stamp(recovered(other, now).recovered.0 + SECOND);
             for pin in [at(1000), at(1060), at(30 * DAY), of_a_rival] {
                 let refusal = catalog.check_pin_is_of_this_epoch(pin, fresh).unwrap_err();
@@ -192,13 +244,31 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a forgotten stamp is issued again")]
     fn a_snapshot_from_before_a_recovery_is_refused_with_slow_clocks_that_are_past_the_copies() {
-        // The copies are from second 1000, the cluster ran until 2000, and the clocks say 1880.
-        let mut catalog = catalog_with_windows(1);
-        catalog.begin_epoch(7, at(1000), 1880 * SECOND);
-        let outcome = catalog.check_pin_is_of_this_epoch(at(1990), at(2000));
-        assert!(outcome.is_err(), "a forgotten stamp is issued again");
+        for id in 0..30 {
+            let mut earlier = vec![catalog_with_windows(1)];
+            for _ in 0..=EPOCHS_AVOIDED {
+                let catalog = restored_with_slow_clocks(earlier.last().unwrap(), id);
+                for near in (0..100).map(|micros| Stamp(at(1990).0 + micros)) {
+                    let check =
+                        |of| catalog.check_pin_is_of_this_epoch(read_stamp(of, near), at(2000));
+                    assert_eq!(check(&catalog), Ok(()));
+                    assert!(earlier.iter().all(|it| check(it).is_err()), "a stamp is issued again");
+                }
+                earlier.push(catalog);
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "two recoveries issue the same stamp")]
+    fn a_snapshot_from_a_separate_recovery_of_the_same_copies_is_refused_with_slow_clocks() {
+        let restored = |id| restored_with_slow_clocks(&catalog_with_windows(1), id);
+        let pin = read_stamp(&restored(0), at(1990));
+        for id in 1..100 {
+            let outcome = restored(id).check_pin_is_of_this_epoch(pin, at(2000));
+            assert!(outcome.is_err(), "two recoveries issue the same stamp");
+        }
     }
 
     #[test]

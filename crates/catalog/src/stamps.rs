@@ -41,6 +41,12 @@ impl StampIssuer {
         })
     }
 
+    /// How far the stamps are further ahead of `time` than a change of leader can have put them.
+    pub fn excess(&self, time: Stamp) -> Duration {
+        let excess = self.last.0.saturating_sub(time.plus(LEASE).0);
+        Duration::from_micros(excess.max(0) as u64)
+    }
+
     /// The ceiling to log next, if the committed one is running out.
     pub fn renewal(&self, time: Stamp, ceiling: Stamp) -> Option<Stamp> {
         // Stamps that are ahead of the clocks advance one by one, and need little room. Giving them

@@ -75,6 +75,35 @@ impl Call for CopyCatalog {
     const NAME: &'static str = "copy-catalog-with-other-voters";
 }
 
+/// Asks whether any of these members is part of the answerer's cluster, at another address than this.
+#[derive(Serialize, Deserialize)]
+struct HasCopies(Vec<(MemberId, String)>);
+
+impl Call for HasCopies {
+    type Reply = bool;
+    const NAME: &'static str = "has-copies";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+}
+
+/// Whether the `other` node, which answers at an address from a later epoch, is one of a set of copies. Nothing
+/// if it has ceased to answer.
+///
+/// It is if a member that is `running` in this epoch has a place in that one too, at another address. Such a
+/// disk has not missed the recovery: a copy of it took part. It also is if the node has been removed from this
+/// cluster, and only a join list still leads there.
+pub(crate) async fn is_rehearsal(
+    peers: &Arc<Peers>,
+    catalog: &Catalog,
+    (other, address): (MemberId, &str),
+    running: Vec<(MemberId, String)>,
+) -> Option<bool> {
+    let is_listed = catalog.nodes.values().any(|entry| entry.addresses.peer == address);
+    if other == peers.me || (!is_listed && catalog.is_removed(other.node)) {
+        return Some(true);
+    }
+    peers.call_at(address, &HasCopies(running)).await.ok()
+}
+
 /// What a node says about itself to any node of its cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Introduction {
@@ -146,6 +175,13 @@ impl Discovery {
         handlers.serve(&discovery, |discovery, CopyCatalog(epoch, voters)| async move {
             let catalog = discovery.client.copy.get();
             (catalog.epoch == epoch && catalog.voters != voters).then(|| catalog.into())
+        });
+        handlers.serve(&discovery, |discovery, HasCopies(members)| async move {
+            let catalog = discovery.client.copy.get();
+            members.iter().any(|(member, address)| {
+                let entry = catalog.nodes.get(&member.node).filter(|it| it.member == *member);
+                entry.is_some_and(|it| it.disk != 0 && it.addresses.peer != *address)
+            })
         });
         Ok(discovery)
     }
@@ -275,7 +311,7 @@ impl Discovery {
             } else if epoch.follows(&catalog.epoch) {
                 // Nor may a cluster that was restored from such copies end the one that they are of.
                 if expected.contains(&address) {
-                    self.give_way_or_stay_apart(&answer, catalog).await?;
+                    self.give_way_or_stay_apart((&answer, &address), catalog).await?;
                     is_split = true;
                 }
             } else if !catalog.epoch.follows(epoch) && rivals.insert(epoch.id()) {
@@ -297,7 +333,11 @@ impl Discovery {
 
     /// Fails if this node must give way to one that is in a later epoch. A refusal is saved, so that it
     /// outlasts an election or a restart.
-    async fn give_way_or_stay_apart(&self, other: &Introduction, catalog: &Catalog) -> Result<()> {
+    async fn give_way_or_stay_apart(
+        &self,
+        (other, address): (&Introduction, &str),
+        catalog: &Catalog,
+    ) -> Result<()> {
         let message = describe_rival(other, &catalog.epoch);
         if !self.stays_apart_from(&other.epoch) {
             let voters = catalog.voters.iter().filter_map(|it| self.peers.address_of(it.node));
@@ -308,8 +348,13 @@ impl Discovery {
                 catalog.voters.iter().filter(|&&voter| side.iter().any(|it| it.member == voter));
             let has_served =
                 voting.count() > catalog.voters.len() / 2 && side.iter().any(|it| it.has_served);
-            if !has_served && !self.is_rehearsal(other, catalog).await {
-                return Err(superseded_by(other));
+            if !has_served {
+                let running = side.into_iter().map(|it| (it.member, it.address)).collect();
+                match is_rehearsal(&self.peers, catalog, (other.member, address), running).await {
+                    Some(true) => {}
+                    Some(false) => return Err(superseded_by(other)),
+                    None => return Ok(()),
+                }
             }
             tracing::error!("{message}");
             let (disk, apart) = (self.disk.clone(), (catalog.epoch.clone(), other.epoch.clone()));
@@ -320,21 +365,6 @@ impl Discovery {
         }
         self.notices.post(APART, Severity::Unhealthy.problem("recovered_apart", message));
         Ok(())
-    }
-
-    /// Whether a node of a later epoch is one of a set of copies, on a machine that only the join list still
-    /// names. It is if it has been removed from this cluster, or if a copy of this very disk runs beside it.
-    async fn is_rehearsal(&self, other: &Introduction, catalog: &Catalog) -> bool {
-        if catalog.nodes.values().any(|entry| entry.addresses.peer == other.address) {
-            return false;
-        }
-        let me = self.peers.me;
-        if other.member == me || catalog.is_removed(other.member.node) {
-            return true;
-        }
-        let places = other.hints.iter().filter(|(node, _)| *node == me.node);
-        let answers: Vec<_> = self.ask(places.map(|(_, place)| place.clone())).collect().await;
-        answers.iter().any(|(_, it)| it.member == me && it.epoch == other.epoch)
     }
 
     fn knows_only_silent_voters(&self, catalog: &Catalog) -> bool {

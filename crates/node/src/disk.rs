@@ -5,6 +5,7 @@
 //! disk          the directory's random id, drawn before the node first joins
 //! identity      its cluster and its name there, once it has joined
 //! catalog       its latest copy of the catalog, to find its peers and replicas after a restart
+//! hosted        a copy that may be later, saved before a replica of a new partition was started
 //! voter         on a voter of the catalog: its state machine, as of a position in its log
 //! format        present once an upgrade is being finished: the version that its program must know
 //! log/          the write-ahead log of all its Raft groups

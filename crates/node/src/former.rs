@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use trefoil_catalog::{Catalog, Partition};
 use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result, Severity};
 
-use crate::catalog::copy::CatalogCopy;
+use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, remove_dir_if_present};
 use crate::join::Identity;
 use crate::renew::entries_named;
@@ -63,9 +63,10 @@ pub(crate) fn set_aside(disk: &Disk, epoch: u64, replicas: &[PartitionId]) -> Re
     let copy = |from: &Path, to: PathBuf| fs::copy(from, &to).and_then(|_| sync(&to));
     let draft = dir.join("log.new");
     let copy_the_rest = || {
-        let voter = disk.root().join("voter").try_exists()?.then_some("voter");
-        for name in ["identity", "disk", "catalog"].into_iter().chain(voter) {
-            copy(&disk.root().join(name), dir.join(name))?;
+        for name in ["identity", "disk", "catalog", HOSTED, "voter"] {
+            if disk.root().join(name).try_exists()? {
+                copy(&disk.root().join(name), dir.join(name))?;
+            }
         }
         fs::create_dir_all(&draft)?;
         for file in fs::read_dir(disk.log())? {

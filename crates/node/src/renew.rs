@@ -21,7 +21,7 @@ use trefoil_catalog::FORMER_DISKS;
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
-use crate::catalog::copy::CatalogCopy;
+use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, exists};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
@@ -31,7 +31,7 @@ const FILE: &str = "retired";
 const DISOWN_EVERY: Duration = Duration::from_millis(500);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 const MOST_PEERS: usize = 16;
-const STATE: [&str; 6] = ["identity", "disk", "catalog", "voter", "log", "replicas"];
+const STATE: [&str; 7] = ["identity", "disk", "catalog", HOSTED, "voter", "log", "replicas"];
 
 #[derive(Serialize, Deserialize)]
 struct Retirement {

@@ -19,7 +19,7 @@ use trefoil_model::{ErrorKind, MemberId, Result};
 use crate::acquaintances::Acquaintances;
 use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
-use crate::{Config, join};
+use crate::{Config, discovery, join};
 
 /// After a reboot, a cluster that has gone on without this disk is given this long to call.
 const LISTEN_FOR: Duration = Duration::from_secs(2);
@@ -169,12 +169,17 @@ impl Inquiry {
         let Ok(Ok((peer, epoch, heard))) = peers.call_at(address, &Recall(peers.me)).await else {
             return Ok(false);
         };
-        let own = &self.client.copy.get().epoch;
+        let catalog = self.client.copy.get();
+        let own = &catalog.epoch;
         let is_apart = self.refused.as_ref().is_some_and(|it| epoch == *it || epoch.follows(it));
         if epoch == *own {
             self.log.check_against(peer, heard).await?;
         } else if epoch.follows(own) && !is_apart && !self.client.is_suspended() {
-            let node = peer.node;
+            let (node, running) = (peer.node, vec![(peers.me, self.address.clone())]);
+            match discovery::is_rehearsal(peers, &catalog, (peer, address), running).await {
+                Some(false) => {}
+                verdict => return Ok(verdict.is_some()),
+            }
             return Err(ErrorKind::StaleDisk.error(format!(
                 "the cluster has been recovered without this disk: node {node} is in {epoch}"
             )));

@@ -103,11 +103,12 @@ impl Batcher {
                 }
                 (grant.first_read, grant.first_write)
             });
+            let step = catalog.epoch.read_stamps().step;
             for (wanted, reply) in batch.drain(..) {
                 let _ = reply.send(next.clone());
                 next = next.map(|(read, write)| {
                     (
-                        Stamp(read.0 + wanted.reads as i64),
+                        Stamp(read.0 + wanted.reads as i64 * step),
                         Stamp(write.0 + wanted.for_writes() as i64),
                     )
                 });

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_catalog::{Catalog, Change};
-use trefoil_model::{ErrorKind, Result, Stamp};
+use trefoil_model::{ErrorKind, PartitionId, Result, Stamp};
 
 use crate::disk::Disk;
 use crate::net::call::encode;
@@ -20,6 +20,9 @@ use crate::threads::blocking;
 /// A node that is further behind than this gets the whole catalog.
 const REMEMBERED_CHANGES: usize = 4096;
 const FILE: &str = "catalog";
+/// The catalog as it was when a replica was last started that neither file knew of. Unlike the other, it is
+/// saved at once, and whether or not the catalog's leader has been heard from. Nothing is deleted by it.
+pub(crate) const HOSTED: &str = "hosted";
 /// For each node of the cluster, the least time between saves: the file grows with the cluster, and so
 /// does the rate of changes. An old file only puts off deleting, unless its voters are not the present ones.
 const SAVING_PAUSE: Duration = Duration::from_millis(10);
@@ -73,9 +76,13 @@ pub(crate) struct CatalogCopy {
     last_sent: Mutex<Whole>,
     /// The version at which it met changes from another history. It takes none from then on.
     forked_at: OnceLock<u64>,
+    /// The last id that either file knows of.
+    saved_id: tokio::sync::Mutex<u64>,
 }
 
+/// Saves the first catalog that a disk has of a cluster, or of an epoch.
 pub(crate) fn save(disk: &Disk, catalog: &Catalog) -> Result<()> {
+    disk.forget(HOSTED)?;
     disk.save(FILE, catalog)
 }
 
@@ -83,12 +90,19 @@ impl CatalogCopy {
     pub fn load(disk: &Disk) -> Result<Arc<Self>> {
         // An empty catalog would make this node take itself for a founder.
         let missing = || ErrorKind::Corrupt.error("the node's copy of the catalog is missing");
-        Ok(Self::new(disk.load(FILE)?.ok_or_else(missing)?))
+        let saved: Catalog = disk.load(FILE)?.ok_or_else(missing)?;
+        let hosted = match disk.load::<Catalog>(HOSTED) {
+            Err(error) if error.kind == ErrorKind::Corrupt => None,
+            outcome => outcome?,
+        };
+        let later = hosted.filter(|it| it.epoch == saved.epoch && it.version > saved.version);
+        Ok(Self::new(later.unwrap_or(saved)))
     }
 
     pub(super) fn new(catalog: Catalog) -> Arc<Self> {
         let (recent, settled, last_sent, forked_at) = Default::default();
         Arc::new(Self {
+            saved_id: catalog.last_id.into(),
             current: watch::Sender::new(catalog.into()),
             recent,
             settled,
@@ -106,9 +120,23 @@ impl CatalogCopy {
     }
 
     /// Takes the first catalog of a new epoch, whatever its version. Nothing may be running yet.
-    pub fn replace(&self, disk: &Disk, catalog: Arc<Catalog>) -> Result<()> {
+    pub async fn replace(&self, disk: &Disk, catalog: Arc<Catalog>) -> Result<()> {
         save(disk, &catalog)?;
+        *self.saved_id.lock().await = catalog.last_id;
         self.current.send_replace(catalog);
+        Ok(())
+    }
+
+    /// Sees to it that the disk knows of a partition, before a replica of it takes any write. A forced recovery
+    /// may have no other catalog to say which table and window its rows belong to.
+    pub async fn save_up_to(&self, disk: &Arc<Disk>, partition: PartitionId) -> Result<()> {
+        let mut saved_id = self.saved_id.lock().await;
+        let settled_id = self.settled.borrow().as_ref().map_or(0, |it| it.last_id);
+        if partition.0 > settled_id.max(*saved_id) {
+            let (disk, catalog) = (disk.clone(), self.get());
+            let save = move || disk.save(HOSTED, &catalog).map(|()| catalog.last_id);
+            *saved_id = blocking(save).await?;
+        }
         Ok(())
     }
 
@@ -202,7 +230,7 @@ impl CatalogCopy {
         changes.mark_changed();
         while changes.changed().await.is_ok() {
             let (disk, catalog) = (disk.clone(), changes.borrow_and_update().clone());
-            match blocking(move || save(&disk, &catalog).map(|()| catalog)).await {
+            match blocking(move || disk.save(FILE, &catalog).map(|()| catalog)).await {
                 Ok(saved) => {
                     self.settled.send_replace(Some(saved.clone()));
                     let mut news = self.watch();

@@ -33,6 +33,7 @@ use crate::net::peers::Ping;
 /// Each node has only a few requests under way at a time.
 const QUEUE: usize = 4096;
 const CHORES_EVERY: Duration = Duration::from_millis(100);
+const TOLERATED_EXCESS: Duration = Duration::from_millis(200);
 const LONGEST_WATCH: Duration = Duration::from_secs(5);
 
 /// A request to the catalog's leader, from a node whose copy is at `version`.
@@ -58,7 +59,8 @@ pub(super) enum Wish {
     AcceptClocks(trefoil_catalog::Request),
 }
 
-/// A request for consecutive stamps: first those to read at, and then those for writes.
+/// A request for stamps: first some of the epoch's [stamps to read at](trefoil_catalog::ReadStamps) in a
+/// row, and then consecutive ones for writes.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct StampsWanted {
     pub reads: u64,
@@ -386,10 +388,18 @@ impl Reign {
     /// The reads come first, so that they need not wait for the writes of their own batch.
     async fn grant_stamps(&mut self, wanted: StampsWanted, time: Stamp) -> Result<Grant, Rebuff> {
         metrics::STAMP_REQUESTS.with(["leader"]).inc();
-        let total = u32::try_from(wanted.reads.saturating_add(wanted.for_writes()));
+        let reads = self.voter.state.borrow().catalog.epoch.read_stamps();
+        let for_reads = wanted.reads.saturating_mul(reads.step as u64);
+        let total = u32::try_from(for_reads.saturating_add(wanted.for_writes()));
         let too_many = |_| Rebuff::Refused(ErrorKind::Overloaded.error("too many stamps at once"));
-        let first_read = self.issue(total.map_err(too_many)?, time).await?;
-        let first_write = Stamp(first_read.0 + wanted.reads as i64);
+        let total = total.map_err(too_many)?;
+        // Stamps must not outrun time, however many queries there are.
+        let excess = self.issuer.excess(self.timekeeper.running());
+        if wanted.reads > 0 && excess > TOLERATED_EXCESS {
+            tokio::time::sleep(Duration::from_micros(total.into()).min(excess)).await;
+        }
+        let first = self.issue(total, time).await?;
+        let (first_read, first_write) = (reads.from(first), Stamp(first.0 + for_reads as i64));
         let writes =
             if wanted.reads > 0 { self.ledger.since(wanted.known) } else { Excerpt::default() };
         self.ledger.note_writes(first_write, &wanted.writes);

@@ -29,7 +29,8 @@ pub(crate) async fn prepare(footing: &Footing) -> Result<Option<Suspension>> {
 async fn adopt(plan: &Plan, Footing { disk, copy, peers, log }: &Footing) -> Result<()> {
     let groups = refoundings(plan, peers.me);
     let is_kept = |it: &&Refounding| matches!(it.origin, Origin::Source | Origin::Follower);
-    let kept: BTreeSet<_> = groups.iter().filter(is_kept).map(|it| it.group).collect();
+    let mut kept: BTreeSet<_> = groups.iter().filter(is_kept).map(|it| it.group).collect();
+    kept.retain(|id| !(plan.partitions[id].replays && plan.partitions[id].source == peers.me.node));
     let stored = disk.stored_partitions()?;
     let mut others: BTreeSet<_> = stored.iter().chain(plan.partitions.keys()).copied().collect();
     others.insert(PartitionId::CATALOG);
@@ -45,7 +46,7 @@ async fn adopt(plan: &Plan, Footing { disk, copy, peers, log }: &Footing) -> Res
     File::open(disk.replicas())?.sync_all()?;
     let (applied, ceiling) = (plan.catalog_position(), plan.catalog.recovered);
     State { applied, ceiling, catalog: plan.catalog.clone() }.save(disk)?;
-    copy.replace(disk, plan.catalog.clone())?;
+    copy.replace(disk, plan.catalog.clone()).await?;
     disk.forget(SUSPENSION)?;
     tracing::info!("this node has entered {}", plan.catalog.epoch);
     Ok(())

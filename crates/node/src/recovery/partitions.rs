@@ -211,8 +211,13 @@ impl Survivors<'_> {
             return Ok(Verdict::NeedsEpoch);
         }
         let standings = left.into_iter().filter_map(|(node, it)| Some((node, it.flatten()?)));
-        let usable = standings.filter(|(_, it)| it.fitness > Fitness::Hollow);
-        let Some((node, best)) = usable.max_by_key(|(_, it)| (it.last.term, it.last.index)) else {
+        let standings = Vec::from_iter(standings);
+        let best = standings.iter().max_by_key(|(_, it)| (it.last.term, it.last.index, it.fitness));
+        // Only a plan can put one replica's log together with another's store.
+        let soundest = standings.iter().map(|(_, it)| it.fitness).max();
+        let is_usable =
+            |it: &Standing| it.fitness > Fitness::Hollow && Some(it.fitness) == soundest;
+        let Some(&(node, best)) = best.filter(|(_, it)| is_usable(it)) else {
             return Ok(Verdict::NeedsEpoch);
         };
         // The real disk of a node that is back with an empty one may only be unmounted.

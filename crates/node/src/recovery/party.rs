@@ -30,11 +30,12 @@ impl Losses {
         self.nodes.contains(&node) || catalog.nodes.get(&node).is_none_or(|entry| entry.disk == 0)
     }
 
-    /// Fails unless all these partitions have been given up.
+    /// Fails unless all these partitions have been given up. `details` follow their list.
     pub fn check_has<'a>(
         &self,
         catalog: &Catalog,
         partitions: impl Iterator<Item = &'a Arc<Partition>>,
+        details: &str,
     ) -> Result<()> {
         let partitions = Vec::from_iter(partitions);
         if partitions.iter().all(|it| self.partitions.contains(&it.id)) {
@@ -48,10 +49,12 @@ impl Losses {
             false => format!(" --lost {}", list(self.nodes.iter())),
         };
         Err(ErrorKind::Unavailable
-            .error(format!("no disk has a whole replica of partitions {ids}, of tables {tables}"))
+            .error(format!(
+                "no disk has a whole replica of partitions {ids}, of tables {tables}{details}"
+            ))
             .with_hint(format!(
-                "Start a node on a disk or a copy that has them, or else give up their rows with \
-                 `trefoil recover{lost} --lost-partitions {ids}`."
+                "Start a node on a disk or a copy that has them, or else give up the rows that no \
+                 sound replica has with `trefoil recover{lost} --lost-partitions {ids}`."
             )))
     }
 

@@ -5,6 +5,9 @@
 //! for each of its partitions, the longest log. Whatever the catalog said about a log is then made
 //! true again: who its voters are, where it is sealed, which columns it has, and that later stamps are
 //! higher than its own.
+//!
+//! The longest log may be that of a replica whose store is damaged. It counts if a sound store reaches to where
+//! it begins, or if it has the partition's whole history. Otherwise an operator must give up what it has.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,6 +50,8 @@ pub(super) struct Beginning {
     pub first: LogIndex,
     /// The nodes that keep their replicas. The partition's other replicas begin empty.
     pub kept: Vec<NodeId>,
+    /// Whether the source keeps only its log, and applies all of that again to an empty store.
+    pub replays: bool,
 }
 
 /// The latest catalog that anyone has. Of two with one version, the one that is known to have been
@@ -62,6 +67,8 @@ impl Plan {
     /// `id` is drawn at random, and names the new epoch. Fails if that would give up more than these `losses`.
     pub fn make(all: &[Holdings], losses: &Losses, id: u64) -> Result<Self> {
         let mut catalog = Catalog::clone(latest_catalog(all));
+        // The end of a restore may be among the changes that were lost, so its replicas are kept.
+        let known = BTreeSet::from_iter(catalog.partitions().map(|it| it.id));
         catalog.abandon_restores();
         let ceiling = all.iter().map(|it| it.ceiling).fold(catalog.changed, Stamp::max);
         let mut clocks: Vec<i64> = all.iter().map(|it| it.clock).collect();
@@ -70,11 +77,26 @@ impl Plan {
         let highest = logs.chain(all.iter().map(|it| it.catalog_term)).max().unwrap_or_default();
         let term = Term(highest.0 + FORCED_TERMS);
 
-        let (holders, widened) = holders(&catalog, all);
-        let lacking =
-            catalog.partitions().filter(|it| is_lacking(it, &catalog, (all, &holders), losses));
-        losses.check_has(&catalog, lacking)?;
-        let left_out = left_out(&catalog, all, &holders);
+        let (mut holders, widened) = holders(&catalog, all);
+        let mut stranded = BTreeMap::new();
+        for partition in catalog.partitions() {
+            let Some(holders) = holders.get_mut(&partition.id) else { continue };
+            let further = rank(holders);
+            // Naming most of its nodes gives up a partition whose survivors have no rows to read.
+            let named = partition.nodes().filter(|&it| losses.has_disk_of(it, &catalog)).count();
+            let is_given_up = named * 2 >= partition.replicas.len()
+                && !holders.iter().any(|(_, it)| it.has_entries());
+            stranded.extend(further.filter(|_| !is_given_up).map(|node| (partition.id, node)));
+        }
+        holders.retain(|_, holders| !holders.is_empty());
+        let lacking = catalog.partitions().filter(|it| {
+            stranded.contains_key(&it.id) || is_lacking(it, &catalog, (all, &holders), losses)
+        });
+        let details = String::from_iter(stranded.iter().map(|(id, node)| {
+            format!("; node {node} has more of {id} than any sound replica, but is damaged")
+        }));
+        losses.check_has(&catalog, lacking, &details)?;
+        let left_out = left_out((&catalog, &known), all, &holders);
         let written_off = seat(&mut catalog, all, ceiling);
         let mut recalled = Vec::new();
         for (id, wider) in widened {
@@ -99,6 +121,9 @@ impl Plan {
             last => format!("partition {id} carries on from node {}, at entry {last}", it.source),
         }));
         summary.extend(recalled);
+        summary.extend(left_out.iter().map(|(node, id)| {
+            format!("node {node} sets aside a replica of partition {id}, which may have more rows")
+        }));
         let tickets = all.iter().map(|it| it.ticket).collect();
         Ok(Self { catalog: catalog.into(), term, partitions, left_out, tickets, summary })
     }
@@ -143,8 +168,8 @@ type Holder<'a> = (NodeId, &'a Holding);
 
 type Holders<'a> = BTreeMap<PartitionId, Vec<Holder<'a>>>;
 
-/// Who holds each of the catalog's partitions, the most advanced first, and the tables that have more
-/// columns there than the catalog knows of.
+/// Who holds each of the catalog's partitions, and the tables that have more columns there than the catalog
+/// knows of.
 fn holders<'a>(catalog: &Catalog, all: &'a [Holdings]) -> (Holders<'a>, BTreeMap<TableId, Table>) {
     let place = |it: &Arc<Partition>| (it.id, (it.table, it.time, it.shard));
     let wanted: BTreeMap<_, _> = catalog.partitions().map(place).collect();
@@ -167,18 +192,43 @@ fn holders<'a>(catalog: &Catalog, all: &'a [Holdings]) -> (Holders<'a>, BTreeMap
             if wider != *known {
                 widened.insert(*table, wider);
             }
-            if holding.fitness > Fitness::Hollow {
-                holders.entry(*id).or_default().push((node.member.node, holding));
-            }
+            holders.entry(*id).or_default().push((node.member.node, holding));
         }
-    }
-    for holders in holders.values_mut() {
-        holders.sort_by_key(|(_, it)| Reverse((it.fitness, it.end())));
     }
     (holders, widened)
 }
 
+/// Puts first the holder whose log a partition carries on from, and then the others that are of use, the best
+/// first. Returns a node whose log is longer still, if there is one that no store can be brought up to.
+fn rank(holders: &mut Vec<Holder>) -> Option<NodeId> {
+    holders.sort_by_key(|(_, it)| Reverse((it.end(), it.fitness)));
+    let furthest = *holders.first()?;
+    let is_usable = |(_, it): &Holder| {
+        it.fitness == Fitness::Whole
+            || it.has_whole_history()
+            || holders.iter().any(|(_, other)| other.can_supply(it))
+    };
+    let source = holders.iter().position(is_usable).map(|at| holders.remove(at));
+    holders.retain(|(_, it)| it.fitness > Fitness::Hollow);
+    holders.sort_by_key(|(_, it)| Reverse(it.fitness));
+    holders.splice(..0, source);
+    let end = holders.first().map(|(_, it)| it.end()).unwrap_or_default();
+    (furthest.1.has_entries() && furthest.1.end() > end).then_some(furthest.0)
+}
+
 impl Holding {
+    /// Whether its log alone gives all its rows.
+    fn has_whole_history(&self) -> bool {
+        self.has_entries() && self.rests_on == LogIndex::default()
+    }
+
+    /// Whether its store and the log of a `damaged` one together give all the rows of that one.
+    fn can_supply(&self, damaged: &Self) -> bool {
+        self.fitness == Fitness::Whole
+            && self.reaches >= damaged.rests_on
+            && self.log.can_follow(&damaged.log)
+    }
+
     /// The end of its log, in the order in which logs are more advanced.
     fn end(&self) -> (Term, LogIndex) {
         (self.log.last().term, self.log.last().index)
@@ -234,11 +284,10 @@ fn is_lacking(
 
 /// The replicas that may have entries which no partition carries on with.
 fn left_out(
-    catalog: &Catalog,
+    (catalog, known): (&Catalog, &BTreeSet<PartitionId>),
     all: &[Holdings],
     holders: &Holders,
 ) -> BTreeSet<(NodeId, PartitionId)> {
-    let known = BTreeSet::from_iter(catalog.partitions().map(|it| it.id));
     let is_covered = |node: &Holdings, id: &PartitionId, own: &Holding| match holders.get(id) {
         Some(holders) => own.log.can_follow(&holders[0].1.log) && own.end() <= holders[0].1.end(),
         // It has expired, or been dropped.
@@ -268,12 +317,15 @@ fn refound(
     let longest =
         holders.iter().filter(|(_, it)| it.log.last() == last && it.fitness == Fitness::Whole);
     let source = longest.clone().find(|(node, _)| placed(*node).is_some()).or(holders.first());
+    let damaged = source.map(|&(_, it)| it).filter(|it| it.fitness != Fitness::Whole);
+    let supplier = damaged.and_then(|damaged| holders.iter().find(|it| it.1.can_supply(damaged)));
+    let replays = supplier.is_none() && damaged.is_some_and(Holding::has_whole_history);
 
     let (old, others): (Vec<_>, Vec<_>) =
         holders.iter().map(|&(node, _)| node).partition(|&node| placed(node).is_some());
     let mut nodes: Vec<NodeId> = Vec::new();
-    let first = source.map(|&(node, _)| node);
-    for node in first.into_iter().chain(old).chain(partition.nodes()).chain(others) {
+    let first = source.into_iter().chain(supplier).map(|&(node, _)| node);
+    for node in first.chain(old).chain(partition.nodes()).chain(others) {
         if nodes.len() < REPLICAS && !nodes.contains(&node) && member(node).is_some() {
             nodes.push(node);
         }
@@ -305,5 +357,5 @@ fn refound(
         nodes.contains(node) && source.is_some_and(|(_, source)| it.log.can_follow(&source.log))
     };
     let kept = holders.iter().filter(can_follow).map(|&(node, _)| node).collect();
-    Beginning { source: nodes[0], first, kept }
+    Beginning { source: nodes[0], first, kept, replays }
 }

@@ -10,7 +10,7 @@ use trefoil_model::{Column, LogIndex, MemberId, PartitionId, Result, Stamp, Term
 
 use super::Parts;
 use crate::catalog::voter::State;
-use crate::replica::holding::{Fitness, Stored};
+use crate::replica::holding::{Fitness, Stored, needs_files};
 use crate::threads::blocking;
 
 /// All that a node could contribute to a recovery.
@@ -37,6 +37,10 @@ pub(super) struct Holdings {
 pub(super) struct Holding {
     pub log: Outline,
     pub fitness: Fitness,
+    /// How far its store will have got after a restart, even without a leader.
+    pub reaches: LogIndex,
+    /// If its store is not whole: how far another must have got, for this log to supply all the rest.
+    pub rests_on: LogIndex,
     /// The value columns that its store and its log have, some perhaps without names.
     pub values: Vec<Column>,
 }
@@ -93,14 +97,25 @@ impl Holdings {
     fn add_replica(&mut self, log: &Log, id: PartitionId, mut store: Stored) -> Result<()> {
         let Some(mut outline) = log.outline(id)? else { return Ok(()) };
         let last = outline.last().index;
+        let reaches = outline.committed.max(store.flushed);
         let applied = store.committed.unwrap_or(last).max(store.reach.position.index);
         outline.committed = outline.committed.max(applied);
         for index in (store.meet_log(outline.base.index).0..=last.0).map(LogIndex) {
             store.foresee(&log.saved_entry(id, index)?);
         }
         let Stored { reach, fitness, .. } = store;
+        let mut rests_on = outline.base.index;
+        if fitness != Fitness::Whole {
+            for index in (rests_on.0 + 1..=last.0).map(LogIndex) {
+                if needs_files(&log.saved_entry(id, index)?) {
+                    rests_on = index;
+                    break;
+                }
+            }
+        }
         self.ceiling = self.ceiling.max(reach.last_write.unwrap_or_default());
-        self.replicas.insert(id, Holding { log: outline, fitness, values: reach.values });
+        let holding = Holding { log: outline, fitness, reaches, rests_on, values: reach.values };
+        self.replicas.insert(id, holding);
         Ok(())
     }
 }

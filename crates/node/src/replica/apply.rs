@@ -59,7 +59,9 @@ impl Replica {
                 let dir = self.store.dir().to_owned();
                 blocking(move || trefoil_store::check_format(&dir, usize::MAX)).await?;
                 self.save_finding().await;
-                let at_least = now.committed.max(now.needs_checkpoint.unwrap_or_default());
+                // A member that needs a checkpoint cannot lead, and its log may be the only one with the last
+                // entries. No peer could then ever have applied those.
+                let at_least = now.needs_checkpoint.unwrap_or(now.committed);
                 match self.copy_checkpoint(at_least, workshop).await {
                     Err(_) if salvager.attempt(self, workshop).await => Ok(()),
                     outcome => outcome,

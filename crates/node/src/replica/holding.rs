@@ -28,6 +28,8 @@ pub(crate) enum Fitness {
 /// A replica's store, as it will be once it has applied the entries that it has been shown.
 pub(crate) struct Stored {
     pub reach: Reach,
+    /// The last entry that its files hold.
+    pub flushed: LogIndex,
     /// If it runs, it will go on applying up to here.
     pub committed: Option<LogIndex>,
     pub fitness: Fitness,
@@ -45,7 +47,7 @@ impl Stored {
             (false, Some(_)) => Fitness::Damaged,
             (false, None) => Fitness::Hollow,
         };
-        Self { reach, committed: None, fitness, has_staged }
+        Self { flushed: reach.position.index, reach, committed: None, fitness, has_staged }
     }
 
     /// Notes that its log begins after `base`, and returns the first entry that it has yet to be shown.
@@ -129,7 +131,16 @@ impl Host {
 impl Replica {
     fn stored(&self) -> Stored {
         let stored = Stored::new(self.store.dir(), !self.is_condemned(), || Ok(self.store.reach()));
-        Stored { committed: Some(self.group.status().borrow().committed), ..stored }
+        let committed = Some(self.group.status().borrow().committed);
+        Stored { committed, flushed: self.store.stats().flushed, ..stored }
+    }
+}
+
+/// Whether it takes more than the entry and those before it to apply it.
+pub(crate) fn needs_files(entry: &Entry) -> bool {
+    match postcard::from_bytes(&entry.data) {
+        Ok(Command::Install { .. }) => true,
+        Ok(Command::Write { .. } | Command::Delete { .. } | Command::Verify) | Err(_) => false,
     }
 }
 
@@ -152,7 +163,8 @@ mod tests {
             (Command::Install { stamp, content }, false, (Some(stamp), Fitness::Hollow)),
         ] {
             let (reach, fitness) = (Reach::default(), Fitness::Whole);
-            let mut stored = Stored { reach, committed: None, fitness, has_staged };
+            let flushed = LogIndex::default();
+            let mut stored = Stored { reach, flushed, committed: None, fitness, has_staged };
             stored.foresee(&Entry { position: Default::default(), data: command.encode() });
             assert_eq!((stored.reach.last_write, stored.fitness), expected);
         }

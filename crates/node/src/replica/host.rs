@@ -500,6 +500,7 @@ impl Host {
         stop: &CancellationToken,
     ) -> Result<Arc<Replica>> {
         let Posting { partition, table, placement } = posting;
+        self.catalog.copy.save_up_to(&self.workshop.disk, partition.id).await?;
         let dir = self.workshop.disk.replicas().join(partition.id.to_string());
         let layout = table.layouts[placement.layout].clone();
         let owner = trefoil_store::Owner {

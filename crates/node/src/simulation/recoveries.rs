@@ -249,12 +249,13 @@ impl Story {
         self.backups.lock().entry(machine.id).or_default().push(backup.into());
     }
 
-    /// What a machine's replicas have applied, and so its log holds, in windows that its disk knows of.
+    /// What a machine's replicas have applied, and so its log holds, and the tables that its disk knows of.
     async fn receipts_on(&self, machine: &Machine) -> Receipts {
         let look = |node: Arc<RunningNode>| async move {
             let catalog = node.cluster.catalog.copy.settled().borrow().clone()?;
             let tables = catalog.tables.values().filter_map(|it| it.table.name.parse().ok());
             let mut receipts = Receipts::from([(Cell::Catalog, tables.collect())]);
+            let catalog = node.cluster.catalog();
             let readings = catalog.tables.values().filter(|it| it.table.name == clients::TABLE);
             for partition in readings.flat_map(|entry| entry.partitions()) {
                 let Some(view) = node.cluster.host.view_now(partition.id) else { continue };

@@ -131,3 +131,15 @@ async fn a_leader_whose_catalog_is_older_than_its_askers_gives_no_stamp() {
         assert_eq!(oracle.clone().on_trust(OnTrust(petition())).await.is_ok(), is_granted);
     }
 }
+
+#[tokio::test]
+async fn stamps_do_not_outrun_time_however_many_queries_there_are() {
+    let node = Elected::new().await;
+    let mut reign = node.reign().await;
+    node.apply(node.term, CEILING.plus(Duration::from_secs(3600)));
+    for _ in 0..10 {
+        let wish = Wish::Stamps(StampsWanted { reads: 50_000, ..StampsWanted::default() });
+        let last = reign.grant(wish, reign.timekeeper.running()).await.ok().unwrap().first_write;
+        assert!(last < reign.timekeeper.running().plus(Duration::from_secs(2)));
+    }
+}
