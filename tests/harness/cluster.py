@@ -126,8 +126,11 @@ class Node:
     @contextlib.contextmanager
     def paused(self):
         """Freezes the process. Unlike a dead one, it keeps its sockets open and never answers."""
-        os.kill(self.pid, signal.SIGSTOP)
+        pid = self.pid
+        os.kill(pid, signal.SIGSTOP)
         try:
+            # One thread takes the signal, and the others run on until that one has had its turn on a core.
+            wait_until(lambda: _states_of_threads(pid) <= set("TtZX"), f"every thread of {self} has stopped")
             yield
         finally:
             os.kill(self.pid, signal.SIGCONT)
@@ -176,7 +179,7 @@ class Cluster:
         return self
 
     def add_node(self, *arguments):
-        """Starts one more node by hand, with the settings of the first, and has it join."""
+        """Starts one more node by hand, with the settings of the first, and waits until it has joined."""
         node = Node(self, len(self.nodes) + 1)
         seeds = ",".join(f"127.0.0.1:{seed.peer_port}" for seed in self.nodes[:MOST_SEEDS])
         node.start(
@@ -185,6 +188,7 @@ class Cluster:
             *("--pid-file", node.dir / "pid", "--log-file", node.dir / "log"),
         )
         self.nodes.append(node)
+        wait_until(lambda: "joined as node" in node.log(), f"{node} has joined")
         return node
 
     def stop(self, how=signal.SIGTERM):
@@ -282,6 +286,14 @@ def processes():
             state, parent = file.read_text().rpartition(") ")[2].split()[:2]
             if state != "Z":
                 yield int(file.parent.name), int(parent)
+
+
+def _states_of_threads(pid):
+    states = set()
+    for file in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(OSError, IndexError):
+            states.add(file.read_text().rpartition(") ")[2][0])
+    return states
 
 
 def text_of(file):

@@ -1,0 +1,10 @@
+# Two tests failed on a busy host, because the harness did not wait
+
+**How it showed.** At a load of about 100, `test_a_frozen_node_begins_no_write_whose_client_has_hung_up` found its first write saved, and a test of TLS was refused a drain for want of a fourth node.
+
+**The cause.** `paused()` returned as soon as it had sent `SIGSTOP`. One thread takes that signal, and the others run on until it has had its turn on a core, so a node that was not yet frozen
+could save a write whose client was still connected. That cause is reasoned: the write that was saved was the first that the test sent. `add_node()` returned once the process had started, 50 ms before it joined, as its log shows.
+
+**The fix.** The [harness](../tests/harness/cluster.py) waits until every thread has stopped, and until the new node has joined. No assertion has changed.
+
+**The cost.** None.
