@@ -26,6 +26,8 @@ type Key = (IpAddr, Option<String>);
 pub struct Throttle {
     /// When each bucket will be empty.
     empty_at: HashMap<Key, Instant>,
+    /// How many passwords of each user at each address may be wrong, and have not been counted yet.
+    undecided: HashMap<Key, usize>,
 }
 
 impl Throttle {
@@ -52,6 +54,25 @@ impl Throttle {
         }
     }
 
+    /// Whether this user has a password from this address that may yet be counted.
+    pub fn is_undecided(&self, address: IpAddr, user: &str) -> bool {
+        !self.undecided.is_empty() && self.undecided.contains_key(&user_at(address, user))
+    }
+
+    /// Notes such a password, until [`decide`](Self::decide) is called.
+    pub fn defer(&mut self, address: IpAddr, user: &str) {
+        *self.undecided.entry(user_at(address, user)).or_default() += 1;
+    }
+
+    /// Notes that it was right, or has been counted.
+    pub fn decide(&mut self, address: IpAddr, user: &str) {
+        let key = user_at(address, user);
+        match self.undecided.get_mut(&key) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.undecided.remove(&key),
+        }
+    }
+
     fn forget_emptiest_half(&mut self) {
         let mut times: Vec<Instant> = self.empty_at.values().copied().collect();
         let median = *times.select_nth_unstable(MAX_BUCKETS / 2).1;
@@ -60,8 +81,11 @@ impl Throttle {
 }
 
 fn buckets(address: IpAddr, user: &str) -> [(Key, Bucket); 2] {
-    let source = source(address);
-    [((source, Some(user.to_owned())), USER_AT_ADDRESS), ((source, None), ADDRESS)]
+    [(user_at(address, user), USER_AT_ADDRESS), ((source(address), None), ADDRESS)]
+}
+
+fn user_at(address: IpAddr, user: &str) -> Key {
+    (source(address), Some(user.to_owned()))
 }
 
 /// The address by which a stranger is counted. With IPv6, one host usually has a whole /64 to choose from.

@@ -62,6 +62,18 @@ pub(crate) struct Attempt<'a> {
     is_current: bool,
 }
 
+/// A password that is not the one which the node remembers, and whose key has yet to be derived.
+///
+/// The remembered one is answered at once, so the delay already tells the client that this one is wrong. It
+/// therefore counts as a failure if the client hangs up, and until it is judged no other gets the quick answer.
+struct Guess<'a> {
+    logins: &'a Logins,
+    slot: &'a Slot,
+    protocol: Protocol,
+    name: &'a str,
+    is_judged: bool,
+}
+
 /// A request that has shown who made it.
 pub(crate) struct Login {
     pub client: Arc<Client>,
@@ -131,17 +143,11 @@ impl Logins {
             }
             None => FIRST_USER,
         };
-        let mut attempt = self.attempt(slot, protocol, name);
+        let attempt = self.attempt(slot, protocol, name);
         let login = match (attempt.without_password(), &credentials) {
             (Some(client), _) => Login { client, keys: None, is_aging: false },
             (None, Some(Credentials::Password { password, .. })) => {
-                let key = attempt.key_of(password).await?;
-                let client = attempt.conclude(&key)?;
-                Login {
-                    client,
-                    keys: Some((key, attempt.verifier, self.secrets().tokens)),
-                    is_aging: false,
-                }
+                attempt.by_password(password).await?
             }
             (None, Some(Credentials::Token(token))) => attempt.by_token(token).await?,
             (None, None) => {
@@ -164,7 +170,7 @@ impl Logins {
     }
 }
 
-impl Attempt<'_> {
+impl<'a> Attempt<'a> {
     pub fn verifier(&self) -> &Verifier {
         &self.verifier
     }
@@ -238,36 +244,58 @@ impl Attempt<'_> {
         Err(self.refuse(ErrorKind::TooManyLogins.error("too many failed logins").with_hint(hint)))
     }
 
-    /// The key of a password that was sent as it is.
-    async fn key_of(&mut self, password: &[u8]) -> Result<ClientKey> {
-        let logins = self.logins;
-        let fingerprint =
-            |verifier: &Verifier| password::fingerprint(&logins.secret, password, verifier);
-        let known = |attempt: &Self| {
-            // First, since how quickly a refusal comes must not tell whether the password was right.
-            attempt.check_pace(&logins.throttle.lock())?;
-            let wanted = fingerprint(&attempt.verifier);
-            let known = logins.known.lock().get(attempt.name).copied();
-            Ok::<_, Error>(known.filter(|(found, _)| *found == wanted).map(|(_, key)| key))
-        };
-        if let Some(key) = known(self)? {
-            return Ok(key);
+    /// Logs in with a password that was sent as it is.
+    async fn by_password(mut self, password: &[u8]) -> Result<Login> {
+        let (logins, mut guess) = (self.logins, None);
+        if let Some(key) = self.recall(password, &mut guess, false)? {
+            return self.with_key(key, guess);
         }
         self.refresh().await;
         let turn = logins.derivations.clone().acquire_owned().await.expect("it is never closed");
         // Much may have happened during the wait, such as the same login on another connection.
-        if let Some(key) = known(self)? {
-            return Ok(key);
+        if let Some(key) = self.recall(password, &mut guess, true)? {
+            return self.with_key(key, guess);
         }
+        let fingerprint = password::fingerprint(&logins.secret, password, &self.verifier);
         let (verifier, password) = (self.verifier.clone(), password.to_vec());
         let derive = move || (ClientKey::derive(&password, &verifier), turn);
         let (key, _turn) = tokio::task::spawn_blocking(derive).await.map_err(stopped)?;
         if key.fits(&self.verifier) {
             let (mut known, catalog) = (logins.known.lock(), logins.engine.cluster().catalog());
             known.retain(|name, _| catalog.users.get(name).is_some());
-            known.insert(self.name.to_owned(), (fingerprint(&self.verifier), key));
+            known.insert(self.name.to_owned(), (fingerprint, key));
         }
-        Ok(key)
+        self.with_key(key, guess)
+    }
+
+    /// The key of a password, if that is the one which last fitted. Otherwise it has become a `guess`, unless
+    /// it must wait for its turn to be looked at.
+    fn recall(
+        &self,
+        password: &[u8],
+        guess: &mut Option<Guess<'a>>,
+        has_turn: bool,
+    ) -> Result<Option<ClientKey>> {
+        let &Self { logins, slot, protocol, name, .. } = self;
+        let wanted = password::fingerprint(&logins.secret, password, &self.verifier);
+        let mut throttle = logins.throttle.lock();
+        // First, since how quickly a refusal comes must not tell whether the password was right.
+        self.check_pace(&throttle)?;
+        if !has_turn && throttle.is_undecided(slot.address.ip(), name) {
+            return Ok(None);
+        }
+        let known = logins.known.lock().get(name).copied().filter(|(found, _)| *found == wanted);
+        if known.is_none() && guess.is_none() {
+            throttle.defer(slot.address.ip(), name);
+            *guess = Some(Guess { logins, slot, protocol, name, is_judged: false });
+        }
+        Ok(known.map(|(_, key)| key))
+    }
+
+    fn with_key(self, key: ClientKey, mut guess: Option<Guess>) -> Result<Login> {
+        guess.iter_mut().for_each(|guess| guess.is_judged = true);
+        let (client, secret) = (self.conclude(&key)?, self.logins.secrets().tokens);
+        Ok(Login { client, keys: Some((key, self.verifier, secret)), is_aging: false })
     }
 
     /// A token that the cluster has sealed is no guess, so it is taken even from an address that has to wait.
@@ -307,6 +335,19 @@ impl Attempt<'_> {
     fn record(&self, why: &str) {
         let audit = self.logins.engine.audit();
         audit.failed_login(Some(self.name), self.slot.address, self.protocol, why);
+    }
+}
+
+impl Drop for Guess<'_> {
+    fn drop(&mut self) {
+        let (mut throttle, address) = (self.logins.throttle.lock(), self.slot.address);
+        throttle.decide(address.ip(), self.name);
+        if !self.is_judged {
+            throttle.note_failure(address.ip(), self.name, Instant::now());
+            let (audit, why) =
+                (self.logins.engine.audit(), "it ended before its password was checked");
+            audit.failed_login(Some(self.name), address, self.protocol, why);
+        }
     }
 }
 
