@@ -13,3 +13,7 @@ to 32 KiB, and a longer one is refused, except `CREATE TABLE`, whose table shows
 `test_a_refused_read_of_the_audit_log_is_recorded`.
 
 **The cost.** Long statements push older ones out of the log sooner.
+
+**Review.** An independent review changed tables and users that were named `password` and `aws_region`, and padded statements with spaces and comments. Each was recorded whole.
+It found that a user without a role could push an admin's change of its own password out of the log, with about sixty padded changes of its own. An admin's is now kept with the
+statements, as `test_no_other_user_can_push_an_admins_new_password_out_of_the_audit_log` shows. A writer's `TRUNCATE` leaves no event, like its other deletions, since the log is for changes of the cluster.

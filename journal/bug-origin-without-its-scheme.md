@@ -9,3 +9,5 @@
 **The test.** `test_a_page_without_tls_cannot_post_to_a_node_that_has_it`.
 
 **The cost.** None.
+
+**Review.** An independent review posted with eleven origins, among them `null`, an empty one, another port, a longer name and one with a user in it. Only the node's own was taken. `GET` runs no statement.

@@ -9,3 +9,5 @@
 **The test.** `test_a_user_cannot_fill_the_queue_for_new_passwords`.
 
 **The cost.** None.
+
+**Review.** An independent review read the change. A place is given up however its request ends, and the catalog refuses a change that has waited while an admin replaced the password. It found nothing.

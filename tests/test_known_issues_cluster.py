@@ -50,15 +50,6 @@ def test_a_rolling_restart_fails_no_query_in_stages_on_another_node(up):
     fetch_through_a_rolling_restart(up(nodes=4), "SELECT a.v, b.v FROM t a JOIN t b USING (time, k)", "on")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all that follows the word password is hidden")
-def test_a_comment_does_not_hide_a_query_from_the_admins(up):
-    cluster = up(nodes=1)
-    cluster.sql("SELECT /* password */ 4711")
-    recorded = "SELECT sql FROM system.queries WHERE sql LIKE 'SELECT /* pass%'"
-    [query] = wait_until(lambda: cluster.sql(recorded), "the query is listed")
-    assert "4711" in query.sql
-
-
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.StatementCompletionUnknown, reason="its heartbeats are small")
 def test_a_leader_that_gets_no_large_message_is_replaced(unstarted):
     insert = "INSERT INTO t SELECT '2026-01-01', md5(n::text), n FROM generate_series(1, 3000) AS g(n)"

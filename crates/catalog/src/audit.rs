@@ -59,6 +59,8 @@ pub enum EventKind {
     Statement,
     /// A user has changed its own password.
     Password,
+    /// An admin has. It is kept with the changes, where other users cannot push it out.
+    AdminsPassword,
     /// A node has joined, or has a new disk or address.
     Node,
     /// A client or a node could not show who it is.
@@ -77,7 +79,7 @@ impl EventKind {
     pub fn name(self) -> &'static str {
         match self {
             Self::Statement => "statement",
-            Self::Password => "password",
+            Self::Password | Self::AdminsPassword => "password",
             Self::Node => "node",
             Self::FailedLogin => "failed_login",
             Self::Denied => "denied",
@@ -95,7 +97,9 @@ impl AuditLog {
 
     pub(crate) fn record(&mut self, event: Arc<Event>) {
         let (events, limit) = match event.kind {
-            EventKind::Statement | EventKind::Node => (&mut self.changes, CHANGES_BYTES),
+            EventKind::Statement | EventKind::AdminsPassword | EventKind::Node => {
+                (&mut self.changes, CHANGES_BYTES)
+            }
             EventKind::Password => (&mut self.passwords, PASSWORDS_BYTES),
             EventKind::FailedLogin | EventKind::Denied => (&mut self.refusals, REFUSALS_BYTES),
         };

@@ -14,7 +14,7 @@ use chrono::Utc;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use trefoil_catalog::{Change, Event, EventKind};
-use trefoil_model::{Client, Error, ErrorKind, Protocol, Result, Role, UserId};
+use trefoil_model::{Client, Error, ErrorKind, Protocol, Result, UserId};
 
 use crate::Cluster;
 
@@ -102,7 +102,7 @@ impl Audit {
     }
 
     /// Anyone may change its password, so that is paced like the refusals. Each user has one place in the
-    /// queue, and an admin, who may be shutting a thief out, needs none.
+    /// queue. An admin, who may be shutting a thief out, does not come here.
     async fn wait_to_change_password(&self, client: &Client) -> Result<()> {
         struct Place<'a>(&'a Audit, UserId);
 
@@ -112,9 +112,6 @@ impl Audit {
             }
         }
 
-        if self.cluster.catalog().users.of(client).is_some_and(|user| user.has(Role::Admin)) {
-            return Ok(());
-        }
         if !self.changing_passwords.lock().insert(client.user_id) {
             return Err(ErrorKind::Overloaded.error("this user is changing its password already"));
         }

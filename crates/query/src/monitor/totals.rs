@@ -7,6 +7,7 @@
 //! that took the most time, were refused most or had the longest wait are kept. The rest become one row for each
 //! class, so the rows of a minute always add up to all its queries.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -65,6 +66,8 @@ impl Outcome {
 /// What is known of a query when it ends.
 pub(crate) struct Ending<'a> {
     pub sql: &'a str,
+    /// What may be shown of a text such as this.
+    pub censor: fn(&str) -> Cow<'_, str>,
     pub client: Option<&'a Arc<Client>>,
     pub class: Class,
     pub outcome: Outcome,
@@ -189,7 +192,7 @@ impl Totals {
         let new_row = || TotalsRow {
             minute,
             class,
-            kind: has_room.then(|| crate::session::redact(&kind).into()),
+            kind: has_room.then(|| (ending.censor)(&kind).into()),
             client: ending.client.filter(|_| has_room).cloned(),
             sums: Sums::default(),
         };
@@ -254,7 +257,9 @@ mod tests {
         let start = Instant::now();
         let phases = Stopwatch::start(start).read(start + Duration::from_millis(millis));
         let (client, class, replica_cpu, blocks, rows) = Default::default();
-        let ending = Ending { sql, client, class, outcome, phases, replica_cpu, blocks, rows };
+        let censor = crate::session::redact;
+        let ending =
+            Ending { sql, censor, client, class, outcome, phases, replica_cpu, blocks, rows };
         totals.add_at(minute * MINUTE_MICROS, &ending, false);
     }
 

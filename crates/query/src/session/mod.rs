@@ -37,7 +37,7 @@ pub use sql::{
     number_placeholders,
 };
 use sql::{Command, Target, Values};
-pub(crate) use sql::{Lexer, Token, discreet, parse_query, redact};
+pub(crate) use sql::{Lexer, Token, discreet, parse_query, redact, without_secrets};
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use variables::Variables;
@@ -346,7 +346,13 @@ impl Session {
                 audit.begin(EventKind::Statement, &self.client, &statement.summary()).await?
             }
             Access::Own => {
-                audit.begin(EventKind::Password, &self.client, &statement.summary()).await?
+                let catalog = self.engine.cluster().catalog();
+                let is_admin = catalog
+                    .users
+                    .of(&self.client)
+                    .is_some_and(|it| it.has(trefoil_model::Role::Admin));
+                let kind = if is_admin { EventKind::AdminsPassword } else { EventKind::Password };
+                audit.begin(kind, &self.client, &statement.summary()).await?
             }
             Access::Rescue => audit.begin_unrecorded(&self.client, &statement.summary()),
         };

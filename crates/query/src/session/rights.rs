@@ -98,7 +98,9 @@ impl Session {
             self.engine.audit().denied(&self.client, "RECOVER", &refusal);
             return Err(refusal);
         }
-        self.require(Access::Rescue, || "RECOVER".into())
+        self.require(Access::Rescue, || "RECOVER".into())?;
+        // A recovery may go back to an earlier list of users, so it is a change of users too.
+        self.engine.cluster().catalog().users.check_may_manage(&self.client)
     }
 
     /// Fails unless the user may run this statement now.

@@ -1,5 +1,6 @@
 //! `system.queries`: the queries that the cluster is running, and the last ones that this node ran.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,7 +19,7 @@ use super::computed::Columns;
 use super::monitoring::millis;
 use crate::leaf::{Route, Tally};
 use crate::monitor::{Ending, Monitor, Outcome, Phase, PhaseTimes, Stopwatch};
-use crate::session::{discreet, redact};
+use crate::session::{discreet, redact, without_secrets};
 use crate::{Answer, Cluster, Engine};
 
 const MAX_RECENT: usize = 1000;
@@ -198,9 +199,11 @@ impl Queries {
             progress.work(|table, layout| _ = metrics::LAYOUT_SCANS.with([table, layout]).inc());
         let (sql, client, class, rows) =
             (&record.sql, record.client.as_ref(), progress.class, progress.rows);
+        let censor = progress.censor();
         drop(progress);
 
-        let ending = Ending { sql, client, class, outcome, phases, replica_cpu, blocks, rows };
+        let ending =
+            Ending { sql, censor, client, class, outcome, phases, replica_cpu, blocks, rows };
         self.monitor.record(&ending, || record.report());
         let mut records = self.records.lock();
         records.running.remove(&record.id);
@@ -276,6 +279,14 @@ impl Drop for Running {
 }
 
 impl Progress {
+    /// What may be shown of its text. One that does not parse has done nothing, and anything in it may be a secret.
+    fn censor(&self) -> fn(&str) -> Cow<'_, str> {
+        let error = self.end.as_ref().and_then(|(_, _, error)| error.as_ref());
+        let is_malformed =
+            self.scans.is_empty() && error.is_some_and(|it| it.kind == ErrorKind::Syntax);
+        if is_malformed { redact } else { without_secrets }
+    }
+
     /// The blocks and the processor time of its scans so far. `visit` is told each table and layout that was read.
     fn work<'a>(&'a self, mut visit: impl FnMut(&'a str, &'a str)) -> (u64, Duration) {
         self.scans.iter().fold(Default::default(), |(blocks, cpu), (table, tally)| {
@@ -306,7 +317,7 @@ impl Record {
             id: self.id,
             node: self.node,
             client: self.client.clone(),
-            sql: redact(&self.sql).into_owned(),
+            sql: progress.censor()(&self.sql).into_owned(),
             cached: progress.cached,
             class: progress.class,
             state: state.into(),

@@ -25,7 +25,7 @@ pub(crate) use lexer::{Lexer, Token};
 pub use named::{Arguments, Declaration, Direction, Named};
 pub use placeholders::number_placeholders;
 pub(crate) use query::parse as parse_query;
-pub(crate) use secrets::{discreet, redact};
+pub(crate) use secrets::{discreet, redact, without_secrets};
 pub(super) use values::{Cell, Plain, Values};
 
 use self::backup::Verb;
@@ -584,6 +584,7 @@ mod tests {
         trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {
             let sql = String::from_utf8_lossy(bytes);
             redact(&sql);
+            without_secrets(&sql);
             Statement::parse_all(&sql)
         });
     }

@@ -3,6 +3,8 @@
 //! The hard case is a statement that does not parse, where nothing says which part was meant as the
 //! password: it may lack its quotes, or follow a misspelt keyword. So the rule is coarse. From the first
 //! sign that a text is about users or holds a password, the rest of it is never shown.
+//!
+//! A query that runs must not be able to hide behind such a sign. Of that, only what may be a secret is left out.
 
 use std::borrow::Cow;
 
@@ -17,6 +19,51 @@ pub(crate) fn redact(sql: &str) -> Cow<'_, str> {
     match first_sign(sql) {
         Some(end) => format!("{} {HIDDEN}", &sql[..end]).into(),
         None => sql.into(),
+    }
+}
+
+/// A query, or its beginning, without the comments and the values that may hold a secret. All that says what
+/// it reads and computes is shown.
+pub(crate) fn without_secrets(sql: &str) -> Cow<'_, str> {
+    if first_sign(sql).is_none() {
+        return sql.into();
+    }
+    let (mut lexer, mut shown) = (Lexer::new(sql), String::new());
+    // A statement about users gets into a query for want of a semicolon, or as a text for `format`.
+    let (mut is_about_users, mut follows_sign, mut previous) = (false, false, "");
+    loop {
+        let before = lexer;
+        let Ok(rest) = lexer.next_start() else { return (shown + &redact(before.rest())).into() };
+        let comments = lexer.since(before);
+        shown += &redact(comments);
+        if first_sign(comments).is_some() {
+            shown += if comments.trim_end().ends_with("*/") { " */ " } else { "\n" };
+        }
+        let start = lexer;
+        let (token, written) = match lexer.next() {
+            Ok(Token::End) => return shown.into(),
+            Ok(token) => (token, lexer.since(start)),
+            // It has been cut off inside a quotation.
+            Err(_) if follows_sign || is_about_users => return (shown + HIDDEN).into(),
+            Err(_) => return (shown + &redact(rest)).into(),
+        };
+        match token {
+            Token::Text(_) if follows_sign || is_about_users => shown += HIDDEN,
+            Token::Text(_) => {
+                shown += &redact(written);
+                is_about_users = words(written).zip(words(written).skip(1)).any(names_a_user);
+            }
+            Token::Word(_) | Token::Quoted(_) | Token::Number(_)
+                if follows_sign && is_about_users =>
+            {
+                shown += HIDDEN
+            }
+            _ => shown += written,
+        }
+        is_about_users |= names_a_user((previous, written));
+        let links = ["=", "by", "to"].iter().any(|it| written.eq_ignore_ascii_case(it));
+        follows_sign = (follows_sign && links) || comes_before_a_secret(written.trim_matches('"'));
+        previous = written;
     }
 }
 
@@ -80,22 +127,32 @@ fn names_a_store_setting(word: &str) -> bool {
 /// Where the first sign of a secret ends. This looks at words and not at tokens, because a misplaced quote
 /// turns the text inside out.
 fn first_sign(sql: &str) -> Option<usize> {
-    let is_any = |word: &str, these: &[&str]| these.iter().any(|it| word.eq_ignore_ascii_case(it));
     let (mut previous, mut end) = ("", 0);
-    for word in sql.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_') {
-        if word.is_empty() {
-            continue;
-        }
+    for word in words(sql) {
         end += sql[end..].find(word)? + word.len();
-        let names_a_user =
-            is_any(word, &["user", "role"]) && is_any(previous, &["create", "alter"]);
-        if names_a_user || names_a_store_setting(word) || is_any(word, &["password", "identified"])
-        {
+        if names_a_user((previous, word)) || comes_before_a_secret(word) {
             return Some(end);
         }
         previous = word;
     }
     None
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    let parts = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    parts.filter(|word| !word.is_empty())
+}
+
+fn names_a_user((first, second): (&str, &str)) -> bool {
+    is_any(second, &["user", "role"]) && is_any(first, &["create", "alter"])
+}
+
+fn comes_before_a_secret(word: &str) -> bool {
+    names_a_store_setting(word) || is_any(word, &["password", "identified"])
+}
+
+fn is_any(word: &str, these: &[&str]) -> bool {
+    these.iter().any(|it| word.eq_ignore_ascii_case(it))
 }
 
 #[cfg(test)]
@@ -124,6 +181,31 @@ mod tests {
                 assert!(!format!("{error:?}").contains("hunter2"), "{sql}: {error}");
             }
             assert!(!redact(sql).contains("hunter2"), "{sql}");
+        }
+    }
+
+    #[test]
+    fn a_query_loses_only_what_may_be_a_secret() {
+        for (sql, shown) in [
+            ("SELECT /* password hunter2 */ 1 FROM t", "SELECT /* password [hidden] */ 1 FROM t"),
+            ("SELECT -- alter user a\n-- hunter2\n'x'", "SELECT -- alter user [hidden]\n'x'"),
+            (
+                "SELECT password, 'x' AS identified FROM t",
+                "SELECT password, 'x' AS identified FROM t",
+            ),
+            ("SELECT 'password=hunter2', 'x'", "SELECT 'password [hidden], 'x'"),
+            ("SELECT password = 'hunter2', 'x'", "SELECT password = [hidden], 'x'"),
+            ("SELECT * FROM alter role, t WHERE v = 1", "SELECT * FROM alter role, t WHERE v = 1"),
+            (
+                "SELECT f('ALTER USER a %L', 'hunter2') FROM t",
+                "SELECT f('ALTER USER [hidden], [hidden]) FROM t",
+            ),
+            ("SELECT 1 ALTER USER a PASSWORD hunter2", "SELECT 1 ALTER USER a PASSWORD [hidden]"),
+            ("SELECT 1 ALTER USER a PASSWROD 'hunter2'", "SELECT 1 ALTER USER a PASSWROD [hidden]"),
+            ("SELECT 1, password = 'hunter2", "SELECT 1, password = [hidden]"),
+            ("SELECT 1 /* password hunter2", "SELECT 1 /* password [hidden]"),
+        ] {
+            assert_eq!(without_secrets(sql), shown);
         }
     }
 
