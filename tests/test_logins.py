@@ -6,6 +6,7 @@ import hashlib
 import hmac
 import http.client
 import os
+import select
 import socket
 import ssl
 import struct
@@ -114,6 +115,50 @@ def test_a_token_cannot_be_made_from_a_password_and_made_up_ones_count_as_failed
     assert "sqlstate" not in answer_to(genuine)
 
 
+def request_with(node, credentials):
+    connection = http.client.HTTPSConnection("localhost", node.http_port, context=trusting(node), timeout=PATIENCE)
+    connection.request("GET", "/metrics", headers={"Authorization": f"Token {credentials}"})
+    return connection
+
+
+@pytest.fixture
+def slow_to_refuse(up):
+    """A node that remembers ada's password. Before it refuses another, it waits in vain for the catalog."""
+    cluster = up(secure=True)
+    cluster.sql("CREATE USER ada PASSWORD 'secret' IN ROLE reader")
+    assert request_with(cluster.node(1), "ada:secret").getresponse().status == 200
+    with cluster.node(2).paused(), cluster.node(3).paused():
+        yield cluster.node(1)
+
+
+def test_a_guess_counts_although_its_client_does_not_wait_to_be_refused(slow_to_refuse):
+    def is_held_back():
+        with contextlib.closing(request_with(slow_to_refuse, "ada:guess")) as guess:
+            select.select([guess.sock], [], [], 0.05)
+        with contextlib.closing(request_with(slow_to_refuse, "ada:secret")) as right:
+            return right.getresponse().status == 429
+
+    wait_until(is_held_back, "guesses are held back")
+
+
+def test_guesses_that_are_sent_together_do_not_outrun_the_limit(slow_to_refuse):
+    node, addresses = slow_to_refuse, (f"127.0.0.{number}" for number in range(2, 255))
+
+    def is_held_back():
+        """The right password may by chance be among the first ten that the node looks at."""
+        options = {"context": trusting(node), "timeout": PATIENCE, "source_address": (next(addresses), 0)}
+        with contextlib.ExitStack() as held:
+            connections = [http.client.HTTPSConnection("127.0.0.1", node.http_port, **options) for _ in range(40)]
+            for connection in connections:
+                held.enter_context(contextlib.closing(connection)).connect()
+            for number, connection in enumerate(connections):
+                password = "secret" if connection is connections[-1] else f"guess-{number}"
+                connection.request("GET", "/metrics", headers={"Authorization": f"Token ada:{password}"})
+            return [connection.getresponse().status for connection in connections][-1] == 429
+
+    wait_until(is_held_back, "the fortieth guess is held back")
+
+
 def test_a_replaced_password_changes_nothing_through_a_node_that_has_been_away(up):
     cluster = up(secure=True)
     away = cluster.node(3)
@@ -191,6 +236,8 @@ def test_a_connection_that_outlives_its_password_brings_no_admin_from_a_backup(u
         for statement in "RESTORE FROM", "BACKUP TO":
             with pytest.raises(psycopg.errors.InvalidAuthorizationSpecification):
                 thief.execute(f"{statement} '{tmp_path / 'backups'}'")
+        with pytest.raises(psycopg.errors.InvalidAuthorizationSpecification):
+            thief.execute("RECOVER WITHOUT NODE 2")
 
 
 @pytest.mark.parametrize("shutting_out", ["ALTER USER robbed PASSWORD 'replaced'", "DROP USER robbed"])
@@ -261,6 +308,33 @@ def test_a_user_cannot_fill_the_queue_for_new_passwords(shared_secure_cluster):
         wait_until(lambda: "53000" in list(threads.map(change, connections)), "one is turned away", 30)
 
 
+def test_no_other_user_can_push_an_admins_new_password_out_of_the_audit_log(up):
+    cluster = up(secure=True)
+    cluster.sql("CREATE USER boss PASSWORD 'first' IN ROLE admin; CREATE USER pushy PASSWORD 'secret'")
+    User(cluster.node(1), "boss", "first").run("postgres", "ALTER USER boss PASSWORD 'second'")
+    events = "SELECT time FROM system.audit WHERE kind = 'password' AND user_name = '{}'"
+    padded = "ALTER USER pushy " + "INHERIT " * 300 + "PASSWORD 'secret'"
+
+    def push(node):
+        with contextlib.suppress(Refused):
+            User(node, "pushy", "secret").run("postgres", padded)
+
+    push(cluster.node(1))
+    [first] = wait_until(lambda: cluster.sql(events.format("pushy")), "it is recorded")
+    with ThreadPoolExecutor(3) as threads:
+        is_gone = lambda: list(threads.map(push, cluster.nodes)) and first not in cluster.sql(events.format("pushy"))
+        wait_until(is_gone, "the user has pushed out its own first change", 3 * PATIENCE)
+    assert len(eventually(lambda: cluster.sql(events.format("boss")))) == 1
+
+
+@pytest.mark.parametrize("sign", ["/* password */", "-- create user\n", "'password',", "1 AS identified,", '1 AS "aws_region",'])
+def test_no_word_hides_a_query_from_the_admins(shared_secure_cluster, sign):
+    node, name = shared_secure_cluster.node(1), f"found_{os.urandom(4).hex()}"
+    node.sql(f"SELECT {sign} 4711 AS {name}")
+    listed = f"SELECT sql FROM system.queries WHERE sql LIKE '%' || 4711 || ' AS {name}'"
+    wait_until(lambda: node.sql(listed), "the query is listed whole")
+
+
 def test_a_page_without_tls_cannot_post_to_a_node_that_has_it(shared_secure_cluster):
     node, password = shared_secure_cluster.node(1), shared_secure_cluster.password
 
@@ -275,3 +349,17 @@ def test_a_page_without_tls_cannot_post_to_a_node_that_has_it(shared_secure_clus
 
 def test_other_local_accounts_cannot_read_a_data_folder(shared_cluster):
     assert shared_cluster.node(1).data.stat().st_mode & 0o077 == 0
+
+
+def test_other_local_accounts_cannot_read_what_a_node_keeps_in_a_folder_that_held_something(unstarted):
+    cluster = unstarted(nodes=1)
+    data = cluster.node(1).data
+    data.mkdir(parents=True, exist_ok=True)
+    data.chmod(0o755)
+    (data / "notes.txt").write_text("somebody else's")
+    cluster.start()
+    cluster.sql(f"{TABLE.format('t')}; INSERT INTO t VALUES (now(), 'a', 1); CHECKPOINT")
+    cluster.stop()
+    assert "other accounts may be able to read" in "".join(cluster.logs().values())
+    own = [it for it in data.rglob("*") if it.name != "notes.txt"]
+    assert own and [it for it in own if it.stat().st_mode & 0o007] == []

@@ -77,6 +77,14 @@ pub fn keep_private(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Closes all that this process makes from now on to other accounts. Its group is left, which backups may need.
+pub fn keep_new_files_private() {
+    use rustix::fs::Mode;
+    use rustix::process::umask;
+
+    umask(umask(Mode::RWXO) | Mode::RWXO);
+}
+
 /// Listens on a node's port for `service`.
 pub async fn port(ports: Ports, service: Service) -> Result<TcpListener> {
     let address = ports.of(service);

@@ -56,9 +56,7 @@ pub async fn run(options: Options) -> Result<()> {
     let Some(data_dir) = claim::directory(&config.data_dir).await? else {
         bail!("{} is in use by a node that is still running", config.data_dir.display());
     };
-    if let Err(error) = claim::keep_private(&config.data_dir) {
-        warn!("other accounts may be able to read {}: {error}", config.data_dir.display());
-    }
+    let privacy = claim::keep_private(&config.data_dir);
     let peers = claim::port(ports, Service::Peer).await?;
     let clients = Listeners {
         postgres: claim::port(ports, Service::Postgres).await?,
@@ -70,6 +68,10 @@ pub async fn run(options: Options) -> Result<()> {
     }
     logging::start(settings.log_file.as_deref(), settings.tuning.log_format.unwrap_or_default())?;
     announce(&config, ports);
+    if let Err(error) = privacy {
+        warn!("other accounts may be able to read {}: {error}", config.data_dir.display());
+        claim::keep_new_files_private();
+    }
     if let Some(tls) = security.tls.clone() {
         std::thread::Builder::new()
             .name("certificates".into())
