@@ -36,7 +36,7 @@ replica sends.
 
 ## What has changed
 
-A partition whose digest is that of the last backup needs nothing, whichever replica says so. In any other, a segment is named
+A partition whose digest is that of the last backup needs nothing sent, whichever replica says so. In any other, a segment is named
 by a hash of its index, which has the digest of its rows and checksums that lead to every byte. So a node finds out what the store
 lacks from its manifest and one listing, without reading a segment. In the test, a correction and a new series in a table of 18,000 rows
 send under 5% of the first backup.
@@ -74,6 +74,8 @@ On one partition of 55 million rows, on three nodes of one host, with a folder i
 | restore on one node, checking every row | 38.8 MB | 1.2 |
 | for comparison, `export` of 7 million of the rows to Parquet | 11.7 MB | 5.0, and the client's |
 | and `import` of those on one node | | 3.2, and the client's |
+
+Those were measured before a backup [read the files that it shares](bug-damaged-backup-file-was-shared-again.md), so the second and the third now also read up to 38.8 MB.
 
 So for each row, a backup costs about a two-hundredth of an export. Its effect on panels' waits has not been measured.
 

@@ -10,3 +10,5 @@ no longer restore it. And a cluster that had not finished its upgrade restored a
 **The test.** `test_backups_and_restores_keep_the_way_back_from_an_upgrade` in `tests/test_backup_safety.py`.
 
 **What it cost.** Eight bytes are read of each segment of a partition that has changed.
+
+**Review.** An independent review read the change, for a backup that spans `FINISH UPGRADE` and for parts that are carried over from an earlier one. The record's version covers both. It found nothing.

@@ -5,12 +5,21 @@ replica shared it, said "ok", and could not be restored. An ordinary backup righ
 
 **The cause.** Any object with the right name and length was trusted, and nothing remembered what `--verify` had found.
 
-**The fix.** Only files that the latest backup lists are shared unread. One that an interrupted backup left is read against its checksum
-first. A `--verify` or a restore that meets a damaged file leaves a note in the place, and the next backup sends that partition again. It writes
-over the latest backup's names where the contents are the same, which mends the earlier backups too.
+**The first fix** had a `--verify` or a restore that meets a damaged file leave a note in the place, so that the next backup sends that partition
+again. Files that the latest backup listed were still shared unread.
 
-**Tests.** `test_a_file_that_was_found_damaged_is_not_shared_again` and `test_a_file_that_an_interrupted_backup_left_is_read_before_it_is_shared`
-in `tests/test_backup_safety.py`.
+**Review.** An independent review found that this was not enough. A check that cannot write leaves no note, and damage that nobody has read was shared
+too, so a new backup said "ok" and could not be restored, and its `--keep 1` deleted what might have been.
 
-**What it cost.** A backup that is run again reads what it had sent. Damage that nobody has read is still not known, and a check
-with credentials that cannot write leaves no note. `tests/test_known_issues_backups.py` shows that. Reading every shared file would end it, but a backup would then cost all that it holds.
+**The fix.** No file is shared unread. A node reads each against its checksum, past the page cache if the place is a folder, and sends it again if it is damaged or
+cannot be read. That mends the earlier backups too. A partition that has not changed is checked after the snapshot, by a node that has it, and is held and sent
+if the check fails. If it can no longer be read at the snapshot by then, the backup fails. The notes stay, since two readers can get different bytes from caches.
+
+**Tests.** In `tests/test_backup_safety.py`, the five from `test_a_file_that_an_interrupted_backup_left_is_read_before_it_is_shared` on. By hand, eighty rounds of
+random writes and deletes had a bit flipped in up to two stored files before each `--keep 1`, and every restore gave the table's rows.
+
+**What it cost.** A backup still sends only what has changed, but it reads all that it shares, at `copy_rate`. So it takes about as long as `--verify`, and a bucket's
+owner may charge for that.
+
+**What was rejected.** A store's ETag and a file's time say what was written, and not what can be read now. Reading only a sample leaves most backups unchecked.
+Checking before the snapshot would put the snapshot off for hours, and holding every partition beforehand would wake all the dormant ones.

@@ -15,7 +15,12 @@ that other accounts cannot read. A deletion opens each folder on its way without
 **Tests.** In `tests/test_backup_safety.py`: `test_a_place_that_holds_other_things_is_refused_untouched`,
 `test_a_prune_deletes_only_its_own_files_and_follows_no_link` and `test_a_place_of_an_earlier_format_is_refused_untouched`.
 
-**What it cost.** The layout changed, so a place from before format 12 is refused, untouched. A folder of any other name inside a data
-directory is still accepted, since no node touches it, though it is a poor place for a backup.
+**What it cost.** The layout changed, so a place from before format 12 is refused, untouched.
 
 **Review.** An independent review kept exchanging a partition's folder with a link to a copy of it, during forty runs of `--keep 1`. The copy lost nothing.
+
+**A place inside a data directory.** Another independent review found that any such folder was still accepted, unless a node deletes in it. Operators are told to empty a node's
+disk, and a place named like one of the node's small files, such as `recovery`, would stand in that file's way. A folder that one of the node's folders was a link to was not noticed either.
+All of those are now refused. One case is kept, with a warning: a cluster of one node may have a place of another name beside that node's files. Its disk is never replaced as a matter of course, and the
+shipped service can write nowhere else. From reading, neither a retired disk, a recovery nor a prune touches the other's files there. The tests are
+`test_a_place_inside_the_data_directory_of_a_clusters_node_is_refused_untouched` and the one after it.

@@ -31,3 +31,5 @@ and the backup is confirmed without them. A prune now deletes nothing if a later
 On real nodes, three overlapping jobs with `--keep 2` held, and so did forty backups in a row among deletes and changes of the table, with a restore after each.
 
 **Review of the fix.** Another independent review read the last change, and found nothing.
+
+**New seeds.** Once backups read what they share, the simulation passed 500 more seeds in a bucket and ten in a folder, and the test with real nodes ten more in each. `BACKUP_SEED` chooses them for both.

@@ -10,3 +10,5 @@ Beside that, `--as ''` made a table that no statement could name.
 **The test.** `test_a_restore_names_the_users_that_it_brings_back` in `tests/test_backup_safety.py`.
 
 **What it cost.** Nothing.
+
+**Review.** An independent review restored a dropped admin, a user with a quote in its name, and a user whose password had been replaced since. The first two were named, and the third kept its new password.

@@ -10,3 +10,6 @@ over the restored table failed with "index out of bounds".
 **The test.** `test_a_table_whose_new_series_were_deleted_can_be_queried_when_restored` in `tests/test_backup_safety.py`.
 
 **What it cost.** Nothing to speak of.
+
+**Review.** An independent review ran eighty rounds of writes of new series, deletions by time and by tag, `TRUNCATE` and `CHECKPOINT` in random order, on one node and on three.
+Each was backed up and restored, compared by rows and by aggregates, and written to. All held.

@@ -12,3 +12,7 @@ create or alter a user, however they are mistyped.
 **Tests.** `test_a_stores_error_is_repeated_without_the_request_that_it_quotes` in `tests/test_backup_safety.py`, and the test at a terminal in `tests/test_shell.py`.
 
 **What it cost.** A store's own explanation of an error is no longer shown.
+
+**Review.** An independent review sent a dozen mistyped statements with keys, and searched the errors, the log and the `system` tables. Keys inside a URL, where other tools take them
+(`s3://KEY:SECRET@bucket`, or in the endpoint), reached the log and the audit log. Such a URL is now refused before the statement is recorded, and is not quoted or kept in the history.
+`test_keys_in_a_url_are_refused_and_kept_nowhere` shows it. A key that is given to a setting which is no secret, or in a statement with no sign of one, can still be quoted in the error.

@@ -5,6 +5,7 @@ import http.server
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import threading
@@ -124,6 +125,37 @@ def test_a_place_that_holds_other_things_is_refused_untouched(up, tmp_path):
         backup(cluster, place, "--keep", 1)
         own = [it for it in place.rglob("*") if it.name not in ["trefoil-backups", "lost+found"]]
         assert [it for it in own if it.stat().st_mode & 0o007] == []
+
+
+def test_a_place_inside_the_data_directory_of_a_clusters_node_is_refused_untouched(up, tmp_path):
+    cluster = with_table(up())
+    for node in cluster.nodes[:2]:
+        assert "overlaps" in refusal(cluster.node(1), "backup", node.data / "place")
+        assert not (node.data / "place").exists()
+    backup(cluster, tmp_path / "place")
+    moved = (tmp_path / "place").rename(cluster.node(2).data / "place")
+    with pytest.raises(psycopg.Error, match="overlaps"):
+        cluster.node(1).sql(f"BACKUP TO '{moved}'")
+    assert restored(cluster, moved) == rows(cluster)
+
+
+def test_a_lone_node_takes_a_place_in_its_data_directory_only_where_neither_can_harm_the_other(up, tmp_path):
+    cluster = with_table(up(nodes=1))
+    node = cluster.node(1)
+    for name in ["recovery", "retired", "suspended/x", "apart", "catalog.new"]:
+        assert "overlaps" in refusal(cluster, "backup", node.data / name)
+    assert "would be lost with it" in backup(cluster, node.data / "place")["notes"]
+
+    # The node empties this folder by itself.
+    (tmp_path / "other-disk").mkdir()
+    shutil.rmtree(node.data / "backups")
+    (node.data / "backups").symlink_to(tmp_path / "other-disk")
+    assert "overlaps" in refusal(cluster, "backup", tmp_path / "other-disk/place")
+
+    node.kill()
+    node.start()
+    expected = rows(cluster)
+    assert restored(cluster, node.data / "place") == expected
 
 
 def test_a_place_of_an_earlier_format_is_refused_untouched(shared_cluster, tmp_path):
@@ -253,6 +285,48 @@ def test_a_file_that_was_found_damaged_is_not_shared_again(up, tmp_path):
         assert backup(cluster, place)["moved_bytes"] == 0
 
 
+def test_damage_that_was_found_while_the_place_could_not_be_written_is_not_shared_again(unstarted, tmp_path):
+    fsyncs, place = Fsyncs(tmp_path), tmp_path / "place"
+    cluster = with_table(unstarted(nodes=1).start(env=fsyncs.env), 1000)
+    backup(cluster, place)
+    damage_largest(place)
+    with fsyncs.failing("*/place/*"):
+        assert "is damaged" in refusal(cluster, "backup", place, "--verify")
+    backup(cluster, place)
+    backup(cluster, place, "--verify")
+
+
+@pytest.mark.parametrize("kind", ["folder", "bucket"])
+def test_damage_that_nobody_has_read_is_not_shared(unstarted, tmp_path, kind):
+    cluster, folder = with_table(unstarted().start(env=DIRECT), 1000), tmp_path / "s3/bucket/place"
+    with contextlib.ExitStack() as stack:
+        place, env = folder, DIRECT
+        if kind == "bucket":
+            place, env = "s3://bucket/place", DIRECT | stack.enter_context(bucket(folder.parent, cluster.base_port + 40))
+        backup(cluster, place, env=env)
+        for has_changed in [False, True]:
+            for file in folder.glob("data/*/*/*"):
+                if file.stat().st_size > 10_000:
+                    file.write_bytes(file.read_bytes()[:200] + b"rot" + file.read_bytes()[203:])
+            if has_changed:
+                add(cluster, 1000)
+            backup(cluster, place, "--keep", 1, env=env)
+            assert restored(cluster, place, env=env) == rows(cluster)
+
+
+def test_a_file_that_cannot_be_read_is_sent_again(unstarted, tmp_path):
+    fsyncs, place = Fsyncs(tmp_path), tmp_path / "place"
+    cluster = with_table(unstarted(nodes=1).start(env=fsyncs.env), 1000)
+    first = backup(cluster, place)
+    largest = max(place.glob("data/*/*/*"), key=lambda it: it.stat().st_size)
+    with fsyncs.failing(f"*/{largest.name}", calls="read"):
+        assert backup(cluster, place)["moved_bytes"] > 10_000
+    damage_largest(place)
+    assert backup(cluster, place)["moved_bytes"] > 10_000
+    assert backup(cluster, place)["moved_bytes"] == 0
+    assert restored(cluster, place, "--backup", first["backup"]) == rows(cluster)
+
+
 def test_backups_and_restores_keep_the_way_back_from_an_upgrade(up, tmp_path):
     cluster, other, place = up(nodes=1), up(nodes=1), tmp_path / "place"
     for node in [cluster.node(1), other.node(1)]:
@@ -317,6 +391,22 @@ def test_a_stores_error_is_repeated_without_the_request_that_it_quotes(unstarted
         store.shutdown()
     shown = f"{failure.value} {cluster.sql('SELECT * FROM system.audit')} {cluster.logs()}"
     assert "BadSignature" in str(failure.value) and "THETOKEN" not in shown and b"THETOKEN".hex(" ") not in shown
+
+
+def test_keys_in_a_url_are_refused_and_kept_nowhere(unstarted):
+    cluster, errors = unstarted(nodes=1).start(env=DIRECT), []
+    keys = "aws_access_key_id = 'key', aws_secret_access_key = 'very-secret'"
+    for place, endpoint in [
+        ("s3://key:hunter2@bucket/place", "http://127.0.0.1:1"),
+        ("s3://key:a/hunter2@bucket/place", "http://127.0.0.1:1"),
+        ("s3://bucket/place?AWS_SECRET_ACCESS_KEY=hunter2", "http://127.0.0.1:1"),
+        ("s3://bucket/place", "http://key:hunter2@127.0.0.1:1"),
+    ]:
+        with pytest.raises(psycopg.errors.InvalidParameterValue) as failure:
+            cluster.sql(f"BACKUP TO '{place}' WITH ({keys}, aws_endpoint = '{endpoint}')")
+        errors.append(str(failure.value))
+    errors.append(refusal(cluster, "backup", "s3://key:hunter2@bucket/place", "--list"))
+    assert "hunter2" not in f"{errors} {cluster.sql('SELECT * FROM system.audit')} {cluster.logs()}"
 
 
 @pytest.mark.parametrize("kind", ["folder", "bucket"])

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use nix::fcntl::{OFlag, openat};
+use nix::fcntl::{OFlag, PosixFadviseAdvice, openat, posix_fadvise};
 use nix::sys::stat::Mode;
 use nix::unistd::{UnlinkatFlags, unlinkat};
 
@@ -85,7 +85,11 @@ impl Folder {
 
     pub fn open(&self, name: &str) -> io::Result<File> {
         let flags = (OFlag::O_NOFOLLOW | OFlag::O_NONBLOCK).bits();
-        OpenOptions::new().read(true).custom_flags(flags).open(self.locate(name, false)?)
+        let file =
+            OpenOptions::new().read(true).custom_flags(flags).open(self.locate(name, false)?)?;
+        // What counts is what the disk holds, and not what this machine remembers having written.
+        let _ = posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+        Ok(file)
     }
 
     pub fn create(&self, name: &str) -> io::Result<Draft> {

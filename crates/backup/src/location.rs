@@ -59,7 +59,28 @@ impl Location {
         Some(PathBuf::from(&self.place)).filter(|path| path.is_absolute())
     }
 
+    /// Fails, without quoting it, if a URL has credentials in it, as other tools take them. URLs are shown in
+    /// errors and in the audit log.
+    pub fn check_urls(&self) -> Result<()> {
+        let has_keys = |url: &str, signs: &[char]| {
+            url.split_once("://").is_some_and(|(_, rest)| {
+                rest.split('/').next().is_some_and(|host| host.contains(signs))
+                    || rest.split_once('?').is_some_and(|(_, query)| query.contains('='))
+            })
+        };
+        let mut endpoints = self.options.iter().filter(|it| it.0.starts_with("aws_endpoint"));
+        if has_keys(&self.place, &[':', '@']) || endpoints.any(|it| has_keys(&it.1, &['@'])) {
+            return Err(ErrorKind::InvalidParameter
+                .error("a URL of a store can have no credentials or settings in it")
+                .with_hint(
+                    "Give them as aws_access_key_id, aws_secret_access_key and aws_endpoint.",
+                ));
+        }
+        Ok(())
+    }
+
     pub(crate) fn connect(&self) -> Result<Store> {
+        self.check_urls()?;
         let invalid = |why: &dyn fmt::Display| {
             let why = self.without_secrets(&why.to_string());
             ErrorKind::InvalidParameter.error(format!("cannot use {}: {why}", self.place))

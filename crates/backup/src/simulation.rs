@@ -231,6 +231,12 @@ fn location(place: &Path) -> Location {
     Location { place: place.display().to_string(), options: Vec::new() }
 }
 
+/// `BACKUP_SEED=n` chooses another batch of as many.
+fn seeds(count: u64) -> std::ops::Range<u64> {
+    let batch: u64 = std::env::var("BACKUP_SEED").map_or(0, |it| it.parse().unwrap());
+    batch * count..(batch + 1) * count
+}
+
 fn bucket() -> Repository {
     let store = Store::Bucket(Arc::new(InMemory::new()));
     Repository { store, location: location(Path::new("s3://bucket")), id: String::new() }
@@ -239,7 +245,7 @@ fn bucket() -> Repository {
 #[tokio::test]
 async fn every_listed_backup_in_a_bucket_stays_whole() {
     let mut confirmed = 0;
-    for seed in 0..100 {
+    for seed in seeds(100) {
         confirmed += simulate(seed, bucket()).await;
     }
     assert!(confirmed > 1000, "{confirmed}");
@@ -247,7 +253,7 @@ async fn every_listed_backup_in_a_bucket_stays_whole() {
 
 #[tokio::test]
 async fn every_listed_backup_in_a_folder_stays_whole() {
-    for seed in 0..2 {
+    for seed in seeds(2) {
         let dir = tempfile::tempdir().unwrap();
         simulate(seed, Repository::prepare(&location(dir.path())).await.unwrap()).await;
     }

@@ -1,8 +1,8 @@
 //! Adding a backup to a place: which files it may share, what it calls the others, and when it exists.
 //!
-//! A file is shared unread only if the latest backup lists it and nobody has found it damaged. A file that an
-//! interrupted backup of the same generation has sent is read first. Any other is sent.
-//! [`prune`](crate::prune) says why no prune can delete one of them.
+//! A file may be shared if the latest backup lists it, or an interrupted backup of the same generation has sent
+//! it. [`prune`](crate::prune) says why no prune can delete one of those. Each is read against its checksum first,
+//! and none is shared that anybody has found damaged, since another reader may get other bytes from a cache.
 
 use std::collections::HashMap;
 
@@ -78,7 +78,7 @@ impl Shelf<'_> {
         self.listed.get(&key).cloned().unwrap_or_else(|| self.to.name(key))
     }
 
-    /// Whether a file is there and durable, so that it need not be sent. `pace` is told of what is read.
+    /// Whether a file is there, whole and durable, so that it need not be sent. `pace` is told of what is read.
     pub async fn has<Turn: Future<Output = ()>>(
         &self,
         PartFile { object, bytes, .. }: &PartFile,
@@ -87,14 +87,14 @@ impl Shelf<'_> {
         if self.to.full || self.sizes.get(object) != Some(bytes) {
             return Ok(false);
         }
-        if FileName::parse(object).is_some_and(|name| self.listed.contains_key(&name.key)) {
-            return Ok(true);
+        // A sector that cannot be read is as bad as one that has changed, and sending does no harm.
+        if self.repository.download((object, *bytes), None, pace).await.is_err() {
+            return Ok(false);
         }
-        match self.repository.download((object, *bytes), None, pace).await {
-            Ok(()) => self.repository.sync_name(object).await.map(|()| true),
-            Err(error) if error.kind == ErrorKind::Corrupt => Ok(false),
-            Err(error) => Err(error),
+        if !FileName::parse(object).is_some_and(|name| self.listed.contains_key(&name.key)) {
+            self.repository.sync_name(object).await?;
         }
+        Ok(true)
     }
 
     /// Writes the list of the part's files, and returns the object's name.
@@ -139,7 +139,7 @@ impl Repository {
 
     /// Adds a backup whose parts are all there, and returns its name, which shows `time`.
     pub async fn commit(&self, start: &Start, backup: &Backup, time: &str) -> Result<String> {
-        self.check_new_damage(start, backup).await?;
+        let mended = self.check_new_damage(start, backup).await?;
         let name = BackupName::new(start.number, backup.stamp, time);
         let intent = format!("{FINISHING}/{name}");
         self.put(&intent, backup).await?;
@@ -149,7 +149,7 @@ impl Repository {
         }
         // If this fails it may still arrive, so the intent stays until a prune retires its name.
         self.put(&format!("{BACKUPS}/{name}"), backup).await?;
-        for done in start.damage.keys().chain([&intent]) {
+        for done in start.damage.keys().chain(&mended).chain([&intent]) {
             let _ = self.delete(done).await;
         }
         Ok(name.to_string())
@@ -185,17 +185,19 @@ impl Repository {
     }
 
     /// Fails if a backup has a file that was found damaged while it was being taken, and still is.
-    async fn check_new_damage(&self, start: &Start, backup: &Backup) -> Result<()> {
-        let mut damage = self.damage().await?;
+    /// Returns the notes on those that it has mended.
+    async fn check_new_damage(&self, start: &Start, backup: &Backup) -> Result<Vec<String>> {
+        let (mut damage, mut mended) = (self.damage().await?, Vec::new());
         damage.retain(|note, _| !start.damage.contains_key(note));
-        for object in damage.values() {
+        for (note, object) in &damage {
             for part in backup.parts().filter(|part| part.folder() == folder_of(object)) {
                 for file in self.files_of(part).await?.iter().filter(|it| it.object == *object) {
                     self.download((object, file.bytes), None, |_| std::future::ready(())).await?;
+                    mended.push(note.clone());
                 }
             }
         }
-        Ok(())
+        Ok(mended)
     }
 }
 

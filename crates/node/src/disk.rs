@@ -93,7 +93,7 @@ impl Disk {
         self.root.join("scratch")
     }
 
-    /// Replaces a small file, atomically and durably.
+    /// Replaces a small file, atomically and durably. `backup/place.rs` must know its name.
     pub fn save(&self, name: &str, value: &impl Serialize) -> Result<()> {
         self.save_as(format::active(), name, value)
     }

@@ -86,7 +86,14 @@ pub async fn backup(options: BackupOptions) -> Result<()> {
         return run("VERIFY BACKUP FROM", &location, [("backup", name)], &client, outcome).await;
     }
     if location.folder().is_some() {
-        trefoil_node::check_place(&location, None)?;
+        // The nodes look too, but by then the folder would have been made.
+        if trefoil_node::check_place(&location, None, true)? {
+            let nodes = Client::connect(&client.url)
+                .await?
+                .records("SELECT node FROM system.nodes")
+                .await?;
+            trefoil_node::check_place(&location, None, nodes.len() == 1)?;
+        }
         Repository::prepare(&location).await?;
     }
     let options = [("full", Some(full.to_string())), ("keep", keep.map(|it| it.to_string()))];

@@ -66,13 +66,18 @@ pub(crate) async fn run(
         (Action::Backup { .. }, None) => Repository::prepare(&location).await?,
         _ => Repository::open(&location).await?,
     };
-    if let Action::Backup { .. } = action {
-        check_place(&location, Some(cluster.host.workshop.disk.root()))?;
-    }
+    let is_in_data_dir =
+        matches!(action, Action::Backup { .. }) && cluster.host.check_place(&location)?;
     let place = Place { location, id: repository.id.clone() };
     let job = Job { cluster, repository, place, number, id: rand::random() };
     match action {
-        Action::Backup { full, keep } => job.take(full, keep).await,
+        Action::Backup { full, keep } => {
+            let mut report = job.take(full, keep).await?;
+            let warning =
+                "the place is inside the node's data directory, and would be lost with it";
+            report.notes.extend(is_in_data_dir.then(|| warning.into()));
+            Ok(report)
+        }
         Action::Restore { backup, table } => job.restore(backup.as_deref(), table, by).await,
         Action::Verify { backup } => job.verify(backup.as_deref()).await,
     }

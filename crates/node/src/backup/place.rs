@@ -6,25 +6,60 @@ use trefoil_backup::Location;
 use trefoil_model::{ErrorKind, Result};
 
 /// The folders of a data directory in which a node deletes what it does not know, by how their names begin.
-const NODES_OWN: [&str; 5] = ["log", "replicas", "backups", "scratch", "former-"];
+const NODES_FOLDERS: [&str; 5] = ["log", "replicas", "backups", "scratch", "former-"];
+/// The small files that it may come to have. A folder in the place of one would keep the node from starting.
+const NODES_FILES: [&str; 12] = [
+    "apart",
+    "apply-delay",
+    "catalog",
+    "disk",
+    "format",
+    "hosted",
+    "identity",
+    "lock",
+    "recovery",
+    "retired",
+    "suspended",
+    "voter",
+];
 
-/// Fails if a folder for backups holds `data_dir`, or is any node's data directory, or lies among its files.
-pub fn check_place(location: &Location, data_dir: Option<&Path>) -> Result<()> {
-    let Some(place) = location.folder().as_deref().map(resolved) else { return Ok(()) };
-    let is_among_its_files = |dir: &&Path| {
-        let first = place.strip_prefix(dir).ok().and_then(|inside| inside.iter().next());
-        let is_own = |name: &str| NODES_OWN.iter().any(|own| name.starts_with(own));
-        first.is_none_or(|name| is_own(&name.to_string_lossy()))
-            && dir.join("lock").is_file()
-            && dir.join("replicas").is_dir()
+/// Fails if a folder for backups overlaps any node's data directory, or `data_dir`.
+///
+/// The data directories of a cluster are emptied and replaced as a matter of course. That of a node which
+/// `is_alone` is not, and may be the only volume that its service or container can write. So it may have a place
+/// beside the node's files, and then this returns true.
+pub fn check_place(location: &Location, data_dir: Option<&Path>, is_alone: bool) -> Result<bool> {
+    let Some(place) = location.folder().as_deref().map(resolved) else { return Ok(false) };
+    let refusal = |dir: &Path| {
+        Err(ErrorKind::InvalidParameter
+            .error(format!(
+                "{} overlaps a node's data directory, {}",
+                location.place,
+                dir.display()
+            ))
+            .with_hint("Give backups a folder of their own, on another disk."))
     };
-    let within = data_dir.map(resolved).filter(|dir| dir.starts_with(&place));
-    let Some(dir) = within.as_deref().or(place.ancestors().find(is_among_its_files)) else {
-        return Ok(());
+    // Any of a node's folders may be a link to another disk.
+    let overlaps = |own: PathBuf| own.starts_with(&place) || place.starts_with(own);
+    let data_dir = data_dir.map(resolved);
+    if let Some(dir) = &data_dir
+        && (dir.starts_with(&place)
+            || NODES_FOLDERS.iter().any(|it| overlaps(resolved(&dir.join(it)))))
+    {
+        return refusal(dir);
+    }
+    let is_data_dir = |dir: &&Path| dir.join("lock").is_file() && dir.join("replicas").is_dir();
+    let Some(dir) = place.ancestors().find(is_data_dir) else { return Ok(false) };
+    let is_free = |name: &str| {
+        !NODES_FOLDERS.iter().any(|own| name.starts_with(own))
+            && !NODES_FILES.contains(&name.trim_end_matches(".new"))
     };
-    Err(ErrorKind::InvalidParameter
-        .error(format!("{} overlaps a node's data directory, {}", location.place, dir.display()))
-        .with_hint("Give backups a folder of their own, on another disk."))
+    let first = place.strip_prefix(dir).ok().and_then(|inside| inside.iter().next());
+    let is_beside = first.is_some_and(|name| is_free(&name.to_string_lossy()));
+    match is_alone && is_beside && data_dir.as_deref().is_none_or(|own| own == dir) {
+        true => Ok(true),
+        false => refusal(dir),
+    }
 }
 
 /// A path without links or `..`, of which the end need not exist yet.

@@ -4,8 +4,9 @@
 //! replica *hold* its files as of the stamp, which takes a moment. From then on any one of a partition's
 //! holders can send them, whatever is merged, moved, deleted or restarted meanwhile.
 //!
-//! A partition that has the digest which it had in the last backup is neither held nor sent. Of any other,
-//! only the files that the store lacks are sent, by the same node as last time if it is there.
+//! A partition that has the digest which it had in the last backup is neither held nor sent, unless the store
+//! turns out to have damaged it. Of any other, only the files that the store lacks are sent, by the same node as
+//! last time if it is there.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ use trefoil_query::{Cluster, Snapshot};
 
 use super::{Cleanup, Job, REQUESTS_AT_ONCE, Retries, report, while_renewing};
 use crate::net::peers::Peers;
-use crate::replica::backup::{Held, Hold, Release, RenewHolds, Upload};
+use crate::replica::backup::{Download, Held, Hold, Release, RenewHolds, Upload};
 
 const HOLDS_PER_NODE: usize = 4;
 const PRUNE_RETRIES: usize = 2;
@@ -44,8 +45,9 @@ struct Wanted {
 
 /// What holding a partition has found.
 enum Found {
-    /// There is nothing to send: it has no rows, or those of the earlier part.
-    Settled(Option<Part>),
+    Empty,
+    /// It has the rows of the earlier part, as these nodes have said.
+    Unchanged(Part, Vec<NodeId>),
     Held {
         content: Content,
         bytes: u64,
@@ -232,9 +234,11 @@ impl Taking<'_> {
     async fn hold_at_first(&self, wanted: &Wanted) -> Result<Found> {
         let mut retries = Retries::default();
         loop {
-            match self.hold(wanted).await {
+            match self.hold(wanted, wanted.earlier.as_ref()).await {
                 Ok(found) => {
-                    if let Found::Held { bytes, .. } = found {
+                    if let Found::Held { bytes, .. } | Found::Unchanged(Part { bytes, .. }, _) =
+                        found
+                    {
                         self.job.note(0, bytes);
                     }
                     return Ok(found);
@@ -246,9 +250,13 @@ impl Taking<'_> {
         }
     }
 
-    /// Has all the replicas that can hold a partition. Fails if none does.
-    async fn hold(&self, wanted: &Wanted) -> Result<Found, Vec<trefoil_model::Error>> {
-        let (job, Wanted { partition, threshold, earlier, .. }) = (self.job, wanted);
+    /// Has all the replicas that can hold a partition, unless it has the rows of `earlier`. Fails if none does.
+    async fn hold(
+        &self,
+        wanted: &Wanted,
+        earlier: Option<&Part>,
+    ) -> Result<Found, Vec<trefoil_model::Error>> {
+        let (job, Wanted { partition, threshold, .. }) = (self.job, wanted);
         let catalog = job.cluster.catalog();
         let nodes = Vec::from_iter(catalog.partition(partition.key()).unwrap_or(partition).nodes());
         let call = Hold {
@@ -257,7 +265,7 @@ impl Taking<'_> {
             stamp: self.stamp,
             table: wanted.table.clone(),
             threshold: *threshold,
-            unless: earlier.as_ref().map(|part| part.content),
+            unless: earlier.map(|part| part.content),
         };
         let (mut held, mut errors) = (Vec::<(NodeId, Held)>::new(), Vec::new());
         let replies = join_all(nodes.iter().map(|&node| job.call(node, &call))).await;
@@ -272,19 +280,69 @@ impl Taking<'_> {
             let error = ErrorKind::Mismatch.error("its replicas hold different rows");
             return Err(vec![error.with_hint("`trefoil verify` has the odd one out repaired.")]);
         }
-        Ok(match bytes {
-            None => Found::Settled(earlier.clone().filter(|_| content.rows > 0)),
-            Some(bytes) => {
-                Found::Held { content, bytes, holders: held.iter().map(|it| it.0).collect() }
-            }
+        let holders = held.iter().map(|it| it.0).collect();
+        Ok(match (bytes, earlier.filter(|_| content.rows > 0)) {
+            (Some(bytes), _) => Found::Held { content, bytes, holders },
+            (None, Some(part)) => Found::Unchanged(part.clone(), holders),
+            (None, None) => Found::Empty,
         })
+    }
+
+    /// Has one of `readers` read every byte of an earlier part. Fails unless it is whole.
+    async fn check(&self, wanted: &Wanted, part: &Part, mut readers: Vec<NodeId>) -> Result<()> {
+        let call = Download { place: self.job.place.clone(), part: part.clone(), partition: None };
+        while let Some(reader) = self.choose(wanted, &mut readers) {
+            let outcome = self.job.call(reader, &call).await;
+            self.sending.lock().entry(reader).and_modify(|count| *count -= 1);
+            match outcome {
+                // If it is the store that fails, the next might only find the files in a cache.
+                Err(error) if !matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Io) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+        Err(ErrorKind::Unavailable.error("no node could read the last backup's files"))
+    }
+
+    /// Returns the holders of a partition that has to be sent after all, since its earlier part is not whole.
+    async fn hold_unless_whole(
+        &self,
+        wanted: &Wanted,
+        part: &Part,
+        readers: Vec<NodeId>,
+    ) -> Result<Option<Vec<NodeId>>> {
+        let (mut retries, mut verdict) =
+            (Retries::default(), self.check(wanted, part, readers.clone()).await);
+        while let Err(why) = verdict {
+            let mut errors = match self.hold(wanted, None).await {
+                Ok(Found::Held { content, holders, .. }) if content == part.content => {
+                    return Ok(Some(holders));
+                }
+                Ok(_) => Vec::new(),
+                Err(errors) => errors,
+            };
+            errors.insert(0, why.clone());
+            retries.after(errors).await.map_err(|it| it.context(wanted.to.folder()))?;
+            // The partition may be gone by now, and then only the earlier part can stand for it.
+            verdict = match why.kind {
+                ErrorKind::Corrupt => Err(why),
+                _ => self.check(wanted, part, readers.clone()).await,
+            };
+        }
+        Ok(None)
     }
 
     /// Has one holder send a partition. If none can, it is held again, which works for as long as it can be
     /// read at the stamp: for ever, unless it has been written to since.
     async fn send(&self, wanted: &Wanted, found: Found) -> Result<Option<Part>> {
         let (content, bytes, mut holders) = match found {
-            Found::Settled(part) => return Ok(part),
+            Found::Empty => return Ok(None),
+            Found::Unchanged(part, readers) => {
+                let Some(holders) = self.hold_unless_whole(wanted, &part, readers).await? else {
+                    self.job.note(part.bytes, 0);
+                    return Ok(Some(part));
+                };
+                (part.content, part.bytes, holders)
+            }
             Found::Held { content, bytes, holders } => (content, bytes, holders),
         };
         let (mut retries, mut to) = (Retries::default(), wanted.to.clone());
@@ -302,7 +360,7 @@ impl Taking<'_> {
                 };
             // That would not help if it is the store that fails.
             if errors.iter().all(|error| error.kind == ErrorKind::Unavailable) {
-                match self.hold(wanted).await {
+                match self.hold(wanted, None).await {
                     Ok(Found::Held { content: again, holders: more, .. }) if again == content => {
                         holders.retain(|node| !more.contains(node));
                         holders.extend(more);

@@ -223,6 +223,14 @@ impl Place {
     }
 }
 
+impl Host {
+    /// [`check_place`], as this node sees it.
+    pub(crate) fn check_place(&self, location: &Location) -> Result<bool> {
+        let is_alone = self.catalog.copy.get().nodes.len() == 1;
+        check_place(location, Some(self.workshop.disk.root()), is_alone)
+    }
+}
+
 impl Service {
     async fn aside<T: Send + 'static>(
         self: Arc<Self>,
@@ -281,7 +289,7 @@ impl Service {
 
     async fn upload(self: Arc<Self>, upload: Upload) -> Result<Uploaded> {
         let Upload { job, partition, place, to } = upload;
-        check_place(&place.location, Some(self.host.workshop.disk.root()))?;
+        self.host.check_place(&place.location)?;
         let (repository, dir) =
             (place.open().await?, self.holds_of(job).join(partition.to_string()));
         let held = dir.clone();

@@ -85,7 +85,8 @@ pub fn may_hold_secret(text: &str) -> bool {
         "alter user",
         "alter role",
     ];
-    signs.iter().any(|sign| words.contains(sign))
+    let has_keys_in_a_url = words.split_once("s3://").is_some_and(|(_, rest)| rest.contains('@'));
+    has_keys_in_a_url || signs.iter().any(|sign| words.contains(sign))
 }
 
 /// Without spaces and comments. None inside a quotation or a comment that is still open.

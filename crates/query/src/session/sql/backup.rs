@@ -53,6 +53,7 @@ pub(super) fn parse(verb: Verb, lexer: &mut Lexer) -> Result<Request> {
         Some(name) => Err(invalid(name)),
         None => {
             let location = Location { place, options: options.into_iter().collect() };
+            location.check_urls()?;
             Ok(Request { location, action, job })
         }
     }
