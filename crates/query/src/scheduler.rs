@@ -60,7 +60,9 @@ impl Scheduler {
     }
 
     pub fn load(&self) -> Load {
-        self.state.lock().queue.load()
+        let queue = &mut self.state.lock().queue;
+        queue.note_stalls(Instant::now());
+        queue.load()
     }
 
     fn push(self: &Arc<Self>, id: RequestId, task: Runnable, meter: Duration) {

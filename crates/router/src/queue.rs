@@ -35,6 +35,8 @@ const MAX_REQUESTS_PER_THREAD: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(30);
 /// With so much of panels' work for each thread, a node has no processor to spare.
 const SATURATED: Duration = Duration::from_millis(25);
+/// A request that has wanted no thread for so long is waiting for its client, and is in nobody's way.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// The work that a node has yet to do. The default is an idle node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +90,9 @@ struct Request<Task> {
     /// For how long it has wanted a thread and had none: before the present wait, and since when.
     waited: Duration,
     waiting_since: Option<Instant>,
+    /// Since when it has neither had a thread nor wanted one, and whether that has been found too long.
+    idle_since: Option<Instant>,
+    is_stalled: bool,
 }
 
 impl<Task> Request<Task> {
@@ -106,7 +111,7 @@ impl<Task> Request<Task> {
 
     /// What has outrun its price will, on average, go on for about as long again.
     fn work_left(&self) -> Duration {
-        self.price.abs_diff(self.done)
+        if self.is_stalled { Duration::ZERO } else { self.price.abs_diff(self.done) }
     }
 
     fn waited(&self, now: Instant) -> Duration {
@@ -126,13 +131,14 @@ pub struct Queue<Task> {
     ready: [(Order, usize); 2],
     /// For each level, with all the low ones in the last.
     work_left: [Duration; LOW + 1],
+    stalls_noted: Option<Instant>,
 }
 
 impl<Task> Queue<Task> {
     /// An empty queue, for a node that has so many threads for each class.
     pub fn new(threads: usize) -> Self {
         let (last_id, requests, ready, work_left) = Default::default();
-        Self { threads: threads.max(1), last_id, requests, ready, work_left }
+        Self { threads: threads.max(1), last_id, requests, ready, work_left, stalls_noted: None }
     }
 
     /// Adds a request, unless there is far too much ahead of it.
@@ -144,7 +150,19 @@ impl<Task> Queue<Task> {
         }
         self.last_id += 1;
         let (done, came, ready, running, waited, waiting_since) = Default::default();
-        let request = Request { class, price, done, came, ready, running, waited, waiting_since };
+        let (idle_since, is_stalled) = (None, false);
+        let request = Request {
+            class,
+            price,
+            done,
+            came,
+            ready,
+            running,
+            waited,
+            waiting_since,
+            idle_since,
+            is_stalled,
+        };
         self.account(RequestId(self.last_id), &request, true);
         self.requests.insert(RequestId(self.last_id), request);
         Some(RequestId(self.last_id))
@@ -200,6 +218,20 @@ impl<Task> Queue<Task> {
         self.requests.get(&id).map_or(Duration::ZERO, |request| request.waited(now))
     }
 
+    /// Leaves out of the [load](Self::load) the requests that are stalled, as an idle cursor's is, until they go on.
+    pub fn note_stalls(&mut self, now: Instant) {
+        if self.stalls_noted.is_some_and(|noted| now - noted < STALLED_AFTER / 4) {
+            return;
+        }
+        self.stalls_noted = Some(now);
+        for request in self.requests.values_mut() {
+            if request.idle_since.is_some_and(|since| now - since > STALLED_AFTER) {
+                self.work_left[request.level().min(LOW)] -= request.work_left();
+                request.is_stalled = true;
+            }
+        }
+    }
+
     /// What other nodes should know of it.
     pub fn load(&self) -> Load {
         let mut ahead = Duration::ZERO;
@@ -223,6 +255,8 @@ impl<Task> Queue<Task> {
         let outcome = change(&mut request);
         request.waited = request.waited(now);
         request.waiting_since = (request.running == 0 && !request.ready.is_empty()).then_some(now);
+        request.idle_since = (request.running == 0 && request.ready.is_empty()).then_some(now);
+        request.is_stalled = false;
         self.account(id, &request, true);
         self.requests.insert(id, request);
         Some(outcome)
@@ -248,6 +282,25 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn a_request_that_waits_for_its_client_is_no_load_until_it_goes_on() {
+        let (now, mut queue) = (Instant::now(), Queue::new(1));
+        let id = queue.enter(Class::Analyst, MS * 5000).unwrap();
+        queue.push(id, (), MS, now);
+        queue.pop(Class::Analyst, now).unwrap();
+        queue.end_turn(id, now);
+        let mut is_saturated_at = |ms, goes_on: bool| {
+            goes_on.then(|| queue.push(id, (), MS, now + MS * ms));
+            queue.note_stalls(now + MS * ms);
+            queue.load().is_saturated(Class::Analyst)
+        };
+        let steps = [(500, false), (1500, false), (2500, false), (3000, true), (9000, false)];
+        let found = steps.map(|(ms, goes_on)| is_saturated_at(ms, goes_on));
+        assert_eq!(found, [true, false, false, true, true]);
+        queue.leave(id);
+        assert_eq!(queue.load(), Load::default());
+    }
 
     #[test]
     fn the_smallest_request_goes_first_and_the_oldest_among_equals() {
