@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::ScalarValue;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::expressions::{Column, InListExpr, Literal};
+use datafusion::physical_expr::expressions::{CastExpr, Column, InListExpr, Literal, TryCastExpr};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ const MAX_COPIES: usize = 32;
 const MAX_LISTED_BYTES: usize = 3 << 20;
 /// What a value of a fixed width counts as.
 const FIXED_BYTES: usize = 16;
+/// The slowest call takes about as long as making so many bytes does.
+const CALL_BYTES: usize = 256;
 
 /// Aggregates that do a fixed amount for each row, and count what they keep in the memory pool.
 /// A name that ends in an underscore stands for all that begin with it.
@@ -66,6 +68,8 @@ pub(super) struct Size {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Footprint {
     operations: usize,
+    /// Those of them that are slow for their size: functions, casts, and arithmetic on times.
+    calls: usize,
     listed_bytes: usize,
     /// All that they make, in results and on the way.
     made: Size,
@@ -82,6 +86,7 @@ impl Default for Footprint {
         let stored = Size { bytes: 0, copies: 1 };
         Self {
             operations: 0,
+            calls: 0,
             listed_bytes: 0,
             made: Size::default(),
             input: stored,
@@ -104,6 +109,11 @@ impl Footprint {
         let longest = || texts.map(expanded_bytes).max().unwrap_or(0);
         let copied = if self.made.copies == 0 { 0 } else { longest() };
         self.made.bytes * rows.num_rows() + self.made.copies * copied
+    }
+
+    /// The same, and as many bytes again as could be made in the time of their calls.
+    pub fn work_for(&self, rows: &RecordBatch) -> usize {
+        self.bytes_for(rows) + CALL_BYTES * self.calls * rows.num_rows()
     }
 
     /// Adds an expression over the current operator's input, unless the whole is then unbounded.
@@ -234,6 +244,8 @@ impl Footprint {
         }
         let ty = expr.data_type(input).ok()?;
         let size = rules::result(expr, &arguments, &ty)?;
+        let is_cast = expr.is::<CastExpr>() || expr.is::<TryCastExpr>();
+        self.calls += usize::from(is_cast || expr.is::<ScalarFunctionExpr>() || ty.is_temporal());
         // Searching a text makes nothing, but is counted as a copy so that it is done in short steps.
         self.made.copies = self.made.copies.max(size.copies.min(1));
         let size = match ty {

@@ -75,7 +75,7 @@ impl Join {
         let mut pairs = self.pairs(sides, most.min(room / row_bytes))?;
         if let Some((condition, schema)) = &self.condition {
             let both = batch(schema, gather(&sides, &pairs)?, pairs[0].len())?;
-            if footprint.bytes_for(&both) > room {
+            if footprint.work_for(&both) > room {
                 return too_large();
             }
             let passes = evaluate(condition, &both)?;

@@ -37,7 +37,7 @@ use regroup::Regroup;
 use window::Window;
 
 /// A node makes no more than this in all the steps of one fragment, and a quarter of it on the threads
-/// that take clients' requests.
+/// that take clients' requests. They cannot be interrupted, so slow calls [count too](Footprint::work_for).
 const MAX_BYTES: usize = 256 << 20;
 
 type Formula = Arc<dyn PhysicalExpr>;
@@ -212,7 +212,7 @@ impl Steps {
                 step => (step, footprint),
             };
             let inputs = stack.split_off(stack.len() - step.inputs());
-            bytes += inputs.iter().map(|rows| footprint.bytes_for(rows)).sum::<usize>();
+            bytes += inputs.iter().map(|rows| footprint.work_for(rows)).sum::<usize>();
             let room = if is_urgent { MAX_BYTES / 4 } else { MAX_BYTES }
                 .checked_sub(bytes)
                 .ok_or_else(needs_worker)?;
