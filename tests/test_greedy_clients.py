@@ -8,6 +8,7 @@ import socket
 import ssl
 import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, as_completed, wait
 
 import numpy as np
 import psycopg
@@ -179,6 +180,23 @@ def test_a_plan_with_a_long_constant_or_a_slow_function_is_not_cached(small):
             assert not any(ran() for _ in range(8))
 
 
+def test_a_cached_plan_leaves_many_slow_calls_to_a_worker(up):
+    """A time-out or a cancel kills a worker, and cannot stop the last steps of a cached plan."""
+    cluster = up(1)
+    cluster.sql(TABLE)
+    cluster.sql("INSERT INTO t (time, k) SELECT timestamptz '2026-06-01' + g * interval '1 ms', g FROM generate_series(1, 19000) g")
+    ages = ", ".join(f"age(max(time), timestamptz '{year}-01-01')" for year in range(1001, 1021))
+
+    def is_cached(name, groups):
+        start = f"SELECT k AS {name} FROM t WHERE k <= {groups} GROUP"
+        assert eventually(lambda: cluster.sql(f"{start} BY k HAVING greatest({ages}) IS NULL")) == []
+        return cluster.value("SELECT bool_or(plan = 'cached') FROM system.queries WHERE starts_with(sql, %s)", [start])
+
+    # A query whose first planning was slow is never cached, so a busy host may need another.
+    name = next(name for name in map("k{}".format, range(50)) if any(is_cached(name, 10) for _ in range(4)))
+    assert [is_cached(name, 19_000) for _ in range(3)] == [False] * 3
+
+
 def test_numerics_that_are_short_to_send_and_slow_to_read_are_refused(small):
     array = b"{" + b",".join([b"9e16000"] * 1000) + b"}"
     with Wire(small.node(1)) as wire:
@@ -255,6 +273,34 @@ def test_half_sent_calls_have_one_limit_for_the_node(small):
         with flight.connect(small.node(1)) as connection, connection.cursor() as cursor:
             cursor.execute("SELECT 1")
             assert cursor.fetchall() == [(1,)]
+
+
+def test_the_dictionaries_of_unfinished_updates_have_one_limit_for_the_node(small):
+    node = small.node(1)
+    node.sql(TABLE)
+    handle = flight._field(1, b"INSERT INTO t (time, k, note) VALUES (now(), 1, $1)").decode()
+    update = pa.flight.FlightDescriptor.for_command(flight.command("PreparedStatementUpdate", handle))
+    # It takes 60 MiB once it is inflated, and a batch without rows leaves it in the node.
+    data = pa.record_batch({"note": coded(0, pa.array(["x" * MIB] * 60))})
+    options = pa.flight.FlightCallOptions(timeout=PATIENCE, write_options=pa.ipc.IpcWriteOptions(compression="zstd"))
+    with pa.flight.connect(f"grpc://127.0.0.1:{node.flight_port}") as client, ThreadPoolExecutor(30) as pool:
+        calls = [client.do_put(update, data.schema, options) for _ in range(30)]
+        for writer, _ in calls:
+            with contextlib.suppress(pa.ArrowException):
+                writer.write_batch(data)
+        replies = {pool.submit(reader.read): writer for writer, reader in calls}
+        refused = replies[next(as_completed(replies))]
+        for writer, _ in calls:
+            with contextlib.suppress(pa.ArrowException):
+                writer.done_writing()
+        wait(replies)
+        try:
+            with pytest.raises(pa.ArrowException, match="too much at once"):
+                refused.close()
+        finally:
+            for writer, _ in calls:
+                with contextlib.suppress(pa.ArrowException):
+                    writer.close()
 
 
 def test_a_dropped_users_connection_is_closed(small):

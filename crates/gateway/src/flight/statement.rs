@@ -5,7 +5,7 @@
 //! behind, and each call may go to another node.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
@@ -16,8 +16,9 @@ use futures::{Stream, TryStreamExt, stream};
 use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::session::{Statement, expanded_bytes, number_placeholders};
+use trefoil_query::session::{Budget, Reservation, Statement, expanded_bytes, number_placeholders};
 use trefoil_query::{Answer, Session};
+use trefoil_resources::Share;
 
 use super::ipc::{Decoded, Decoder};
 use super::results::{answer_schema, portable_type};
@@ -28,6 +29,16 @@ use crate::{MAX_MESSAGE_BYTES, message_too_large, supervise, unless_silent};
 const MAX_BOUND_BYTES: usize = 1 << 20;
 /// The most values in the arrays of one row of parameters, which are cast in the node.
 const MAX_ARRAY_VALUES: usize = 1 << 20;
+/// Parameters that take less once they are inflated are covered by the limit on calls.
+const UNRESERVED_BYTES: usize = 256 << 10;
+
+/// The memory of larger ones. An update needs that of loads and of messages while it holds this, so it is neither's.
+static INFLATED: LazyLock<Budget> = LazyLock::new(|| Budget::new(Share::Loads.bytes() as usize));
+
+/// Waits for room for what a decoder will hold once it has decoded a message.
+async fn reserve(memory: &mut Reservation, decoder: &Decoder, message: &FlightData) -> Result<()> {
+    memory.grow_to(decoder.bytes_with(message).saturating_sub(UNRESERVED_BYTES)).await
+}
 
 #[derive(Message)]
 pub(super) struct Handle {
@@ -83,7 +94,7 @@ impl Handle {
 
     /// The schemas of its parameters, and of its answer if it has one.
     pub async fn describe(&self, session: &Session) -> Result<(Schema, Option<SchemaRef>)> {
-        let (statement, rows) = (self.statement()?, self.bound_rows()?);
+        let (statement, (rows, _memory)) = (self.statement()?, self.bound_rows().await?);
         let declared = rows.first().map(|row| standalone::declared(row)).unwrap_or_default();
         let signature =
             supervise(session.prepare(&statement, &declared), session.time_out()).await?;
@@ -94,7 +105,7 @@ impl Handle {
 
     /// Starts a statement that has an answer.
     pub async fn query(&self, session: &mut Session) -> Result<Answer> {
-        let mut rows = self.bound_rows()?;
+        let (mut rows, _memory) = self.bound_rows().await?;
         if rows.len() > 1 {
             let error = ErrorKind::Unsupported.error("a query takes one row of parameters");
             return Err(error.with_hint("Run it once for each row, or pass an array to = ANY($1)."));
@@ -124,8 +135,17 @@ impl Handle {
         let mut repeated = Repeated::new(session, &statement)?;
         let push_all = async {
             let (mut messages, mut decoder) = (pin!(messages), Decoder::default());
-            let mut schema = Arc::new(Schema::empty());
-            while let Some(message) = unless_silent(messages.try_next()).await?? {
+            let (mut schema, mut memory) = (Arc::new(Schema::empty()), INFLATED.reservation());
+            loop {
+                let next = unless_silent(messages.try_next());
+                let Some(message) = memory.unless_stalled(crate::LOAD_STALL, next).await??? else {
+                    break;
+                };
+                // Others get their turn between messages, unless dictionaries stay.
+                if decoder.bytes_with(&FlightData::default()) <= UNRESERVED_BYTES {
+                    memory.release();
+                }
+                reserve(&mut memory, &decoder, &message).await?;
                 match decoder.decode(message)? {
                     Decoded::Schema(sent) => schema = sent,
                     Decoded::Batch(batch, _) if batch.num_columns() > 0 => {
@@ -144,16 +164,18 @@ impl Handle {
     }
 
     /// The first two rows of parameters at most, which is enough to tell whether there is just one.
-    fn bound_rows(&self) -> Result<Vec<Vec<ScalarValue>>> {
+    async fn bound_rows(&self) -> Result<(Vec<Vec<ScalarValue>>, Reservation)> {
         let (mut decoder, mut rows) = (Decoder::default(), Vec::new());
+        let mut memory = INFLATED.reservation();
         for message in &self.parameters {
+            reserve(&mut memory, &decoder, message).await?;
             if let Decoded::Batch(batch, _) = decoder.decode(message.clone())? {
                 for row in 0..batch.num_rows().min(2 - rows.len()) {
                     rows.push(values(&batch, row)?);
                 }
             }
         }
-        Ok(rows)
+        Ok((rows, memory))
     }
 }
 
