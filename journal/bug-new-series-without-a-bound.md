@@ -19,7 +19,6 @@ A dormant replica's dictionary that was too large for the cache was kept for goo
   A write now claims its room when it is admitted, and waits if others' claims are in the way (`test_one_write_to_many_partitions_cannot_take_the_room_for_series_in_each`). Other leaders' claims are estimated from its own.
 - A leader refused by what a follower had said at the last write, however long ago. It now asks again before it refuses (the end of `test_new_series_must_fit_a_follower_too`).
 - `trefoil import` gave up at the refusal, which a backfill of many windows meets and which passes in about a minute. It now waits (`test_an_import_waits_for_room_for_its_series`).
-- Still open: a row of a known series wakes a dormant partition and loads all its series, with no limit (`test_late_rows_for_many_partitions_with_many_series_stay_within_the_budget`). Their size is not known
-  until they are loaded, and to refuse by it could shut out a cluster's ordinary writes after a restart.
+- A row of a known series woke a dormant partition and loaded all its series, with no limit. That was [mended later](bug-series-of-old-partitions-added-up.md).
 
 **Review of the fix.** Another independent review ran six writers on nodes of 512 MiB, and then three with a node down. None was refused, and the counts were right.

@@ -2,12 +2,18 @@
 
 **How it showed.** An independent review of the limits on writes sent a `COPY` that replaced 300,000 rows of 62 values six times over. A node of 512 MiB grew to 1.5 GiB, and was still growing when the load ended.
 
-**The cause.** A mark on a replaced row holds all the row's numbers, at 16 bytes for each column, until its segment is rewritten. Merging hurried, and writers were held back, by the number of marks alone:
+**The cause.** A mark on a replaced row held all the row's numbers, at 16 bytes for each column, until its segment was rewritten. Merging hurried, and writers were held back, by the number of marks alone:
 writes stopped at eight million, which is 32 GB in the widest table.
 
-**What was done.** A mark now counts in the backlog by the table's width and the node's budget. The same load levels off at about 1.1 GiB. That is a bound, but it is not within the budget, so the bug is still open.
-Marks need a share of `--memory`, and a smaller form. A much lower limit on their number would instead rewrite a large segment for every few thousand corrections.
+**A first attempt** made a mark count in the backlog by the table's width and the node's budget. The same load levelled off at about 1.1 GiB. It held back only the leader's writers, one partition at a time,
+so it bounded neither a replay nor the sum over a node's replicas. It has been taken out.
 
-**The tests.** `a_flood_of_corrections_is_a_backlog`, and `test_overwriting_a_wide_table_stays_within_the_budget`, which is expected to fail.
+**The fix.** A mark keeps 8 bytes for each number and a bit for each null. The store counts the bytes of all the process's marks. From a thirty-second of the budget on, a task flushes the replica that has the most and
+rewrites its most marked segment, again and again. From a sixteenth on, a replica that has just made marks applies nothing more until there is room. That is in the applying loop, so it holds for followers and
+for a replay too. Replicas that replace nothing never wait.
 
-**The cost.** On a small node, a flood of corrections to a table of eight or more values is delayed, and then refused with `53000`, sooner than it was.
+**The tests.** `test_overwriting_a_wide_table_stays_within_the_budget`, with one column and with all. It now sends small statements, and three versions in place of twelve, since a large load has a peak of its own
+(470 MiB without replacing anything) and twelve took minutes. Also `a_rows_numbers_are_found_again_whichever_are_null`.
+
+**The cost.** The form of marks in a manifest has changed. On the smallest node, a large segment of a full table of 254 values may be rewritten for every 8,000 corrections. One write's marks are made in one step, so they
+can pass the limit by the size of the rows that it replaces.

@@ -13,8 +13,8 @@ A leader's allowance counts the decoded size, and a node applies one large write
 
 A section of a store's file may now have any length, so that a series file of over 4 GiB can be read back. A piece of a segment that is that long is an error, where its length wrapped. Neither has a test, since each needs 4 GiB.
 
-As a second defence, a panic in applying, flushing or merging fails only that replica, and `status` says so. Only the catching has a test, in `vital.rs`, since no known entry panics any more.
-There is still no way to get a partition past an entry that no replica can apply, except to restore its table.
+As a second defence, a panic in applying, flushing or merging fails only that replica, and `status` says so.
+There is still [no way](bug-entry-that-cannot-be-applied.md) to get a partition past an entry that no replica can apply, except to restore its table.
 
 **The tests.** `tests/test_large_writes.py`, which kills its node at twice its budget, restarts it and reads the rows back, and the tests in `model/src/rows/size.rs`.
 

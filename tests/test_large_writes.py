@@ -288,3 +288,14 @@ def test_one_write_to_many_partitions_cannot_take_the_room_for_series_in_each(sm
     saved = node.value("SELECT count(*) FROM t")
     assert 0 < saved < 30_000
     assert after_a_restart(small, "SELECT count(*) FROM t") == (saved,)
+
+
+def test_long_texts_are_aggregated_and_filtered_within_a_nodes_memory(small):
+    rows, length = 1200, 1_000_000
+    small.sql(NOTES)
+    for first in range(0, rows, 200):
+        data = {"time": times(first + np.arange(200)), "k": np.zeros(200, "int32"), "note": repeated("x" * length, 200)}
+        flight.ingest(small.node(1), "t", pa.table(data))
+    assert tuple(eventually(lambda: small.sql("SELECT count(note), max(length(note)) FROM t"))[0]) == (rows, length)
+    lengths = eventually(lambda: small.sql("SELECT length(note) FROM t WHERE extract(year FROM time) > length(left(note, 1))"))
+    assert [found for [found] in lengths] == [length] * rows

@@ -92,6 +92,7 @@ fn step_aside() {
 }
 
 /// Runs blocking jobs of one kind, a few at a time. That bounds their memory as well.
+#[derive(Clone)]
 pub(crate) struct Pool {
     runtime: Handle,
     slots: std::sync::Arc<Semaphore>,

@@ -12,7 +12,7 @@ use crate::View;
 use crate::buffer::Chunk;
 use crate::changes::Touches;
 use crate::lookup::{Findings, look_up};
-use crate::marks::Marked;
+use crate::marks::{Mark, Marked};
 use crate::rowset::{Life, RowSet};
 use crate::version::Version;
 use crate::writers::Writers;
@@ -144,6 +144,12 @@ impl Applier {
 }
 
 impl Change {
+    /// About the memory of the marks that it makes.
+    pub fn mark_bytes(&self) -> u64 {
+        let all = self.found.chunk_marks.iter().chain(&self.found.segment_marks);
+        all.flat_map(|(_, marks)| marks).map(Mark::bytes).sum()
+    }
+
     /// Makes the change, in the version that it was worked out from.
     pub fn commit(self, version: &mut Version, stamp: Stamp) {
         version.changes.record(version.applied.stamp, stamp, self.touches);

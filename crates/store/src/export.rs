@@ -117,10 +117,10 @@ impl Rewriter<'_> {
         // The tombstones of a segment that stays may name series that have no row left.
         let is_empty = written.is_empty() && segments.is_empty();
         if !is_empty && version.series() > series_file.as_ref().map_or(0, |it| it.series) {
-            let ((bytes, series), file) =
-                (version.dictionary.to_file(), self.directory.claim(Kind::Series));
-            fs::write(&file.path, &bytes).map_err(failed(&file.path))?;
-            series_file = Some(Arc::new(SeriesFile { file, series, bytes: bytes.len() as u64 }));
+            let (new, bytes) =
+                SeriesFile::of(&version.dictionary, self.directory.claim(Kind::Series));
+            fs::write(&new.file.path, &bytes).map_err(failed(&new.file.path))?;
+            series_file = Some(Arc::new(new));
         }
         segments.extend(written.into_iter().map(|data| Marked::with(data, Marks::default())));
 

@@ -66,6 +66,7 @@ pub use export::{ExportedFile, exported_files};
 pub use format::check_format;
 pub use inspect::{BlockDescription, SegmentDescription, StoredRow, inspect};
 pub use manifest::Reach;
+pub use marks::all_mark_bytes;
 pub use options::{Options, Owner};
 pub use replica::Replica;
 pub use salvage::Damage;

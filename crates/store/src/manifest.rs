@@ -30,8 +30,8 @@ pub struct Manifest {
     pub progress: Progress,
     pub writers: Writers,
     donors_horizon: Stamp,
-    /// Its number, its series and its length.
-    series_file: Option<(u64, usize, u64)>,
+    /// Its number, its series, its length, and the memory that they take.
+    series_file: Option<(u64, usize, u64, u64)>,
     segments: Vec<(Entry, Marks)>,
     /// Each with the positions of the segments that have it.
     tombstones: Vec<(Arc<Tombstone>, Vec<usize>)>,
@@ -107,7 +107,7 @@ impl Manifest {
             series_file: version
                 .series_file
                 .as_ref()
-                .map(|it| (it.file.number, it.series, it.bytes)),
+                .map(|it| (it.file.number, it.series, it.bytes, it.memory)),
             segments: version.segments.iter().map(segment).collect(),
             rollups: version.rollups.iter().map(rollup).collect(),
         }
@@ -146,8 +146,9 @@ impl Manifest {
         let mut version = Version::empty(Arc::clone(&self.table));
         (version.applied, version.flushed) = (self.progress, self.progress);
         (version.owner, version.donors_horizon) = (self.owner, self.donors_horizon);
-        if let Some((number, series, bytes)) = self.series_file {
-            let file = Arc::new(SeriesFile { file: find(Kind::Series, number)?, series, bytes });
+        if let Some((number, series, bytes, memory)) = self.series_file {
+            let file = find(Kind::Series, number)?;
+            let file = Arc::new(SeriesFile { file, series, bytes, memory });
             version.dictionary = Handle::to_file(Arc::clone(&file));
             version.series_file = Some(file);
         }

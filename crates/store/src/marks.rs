@@ -5,6 +5,7 @@
 //! run while writes go on: the marks made meanwhile move to its output as they are.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
@@ -23,13 +24,76 @@ pub struct Mark {
     pub series: u32,
     pub until: Stamp,
     /// The row's numbers, by which a summary that counts it is corrected. Text is left out.
-    pub values: Arc<[Option<u64>]>,
+    pub values: Numbers,
 }
 
 impl Mark {
     /// One of the row's numbers. It has none in a column that was added later.
     pub fn number(&self, value: usize) -> Option<u64> {
-        self.values.get(value).copied().flatten()
+        self.values.get(value)
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> u64 {
+        const ALLOCATION_BYTES: usize = 24;
+        (size_of::<Self>() + ALLOCATION_BYTES + size_of_val(&*self.values.0)) as u64
+    }
+}
+
+/// For each 64 of a row's values, a bit for each that has a number, and then those numbers.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Numbers(Arc<[u64]>);
+
+impl FromIterator<Option<u64>> for Numbers {
+    fn from_iter<I: IntoIterator<Item = Option<u64>>>(numbers: I) -> Self {
+        let (mut words, mut bits_at) = (Vec::new(), 0);
+        for (value, number) in numbers.into_iter().enumerate() {
+            if value % 64 == 0 {
+                bits_at = words.len();
+                words.push(0);
+            }
+            words[bits_at] |= u64::from(number.is_some()) << (value % 64);
+            words.extend(number);
+        }
+        Self(words.into())
+    }
+}
+
+impl Numbers {
+    fn get(&self, value: usize) -> Option<u64> {
+        let mut words = &self.0[..];
+        for _ in 0..value / 64 {
+            words = words.get(1 + words.first()?.count_ones() as usize..)?;
+        }
+        let ((bits, numbers), bit) = (words.split_first()?, 1u64 << (value % 64));
+        numbers.get((bits & (bit - 1)).count_ones() as usize).copied().filter(|_| bits & bit != 0)
+    }
+}
+
+static ALL_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// About the memory of the marks of all this process's replicas.
+pub fn all_mark_bytes() -> u64 {
+    ALL_BYTES.load(Relaxed)
+}
+
+/// One replica's part of [`all_mark_bytes`].
+#[derive(Default)]
+pub struct Gauge(AtomicU64);
+
+impl Gauge {
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    pub fn set(&self, bytes: u64) {
+        ALL_BYTES.fetch_add(bytes.wrapping_sub(self.0.swap(bytes, Relaxed)), Relaxed);
+    }
+}
+
+impl Drop for Gauge {
+    fn drop(&mut self) {
+        self.set(0);
     }
 }
 
@@ -176,5 +240,20 @@ impl<T> Marked<T> {
 impl<T> Clone for Marked<T> {
     fn clone(&self) -> Self {
         Self { data: Arc::clone(&self.data), marks: self.marks.clone(), time: self.time }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rows_numbers_are_found_again_whichever_are_null() {
+        for (values, every) in [(0, 1), (1, 1), (64, 1), (65, 2), (254, 1), (254, 7), (254, 253)] {
+            let number =
+                |at: usize| (at < values && at.is_multiple_of(every)).then_some(!(at as u64));
+            let numbers = Numbers::from_iter((0..values).map(number));
+            assert!((0..400).all(|at| numbers.get(at) == number(at)), "{values}, {every}");
+        }
     }
 }

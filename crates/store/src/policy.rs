@@ -81,13 +81,6 @@ pub fn weight(bytes: u64, rows: u64, replaced_rows: u64) -> u64 {
     if row_bytes < LONG_ROW_BYTES { bytes } else { bytes + (TIMES - 1) * row_bytes * replaced_rows }
 }
 
-/// How many times a mark counts in the backlog, in a table of so many values on a node with this budget.
-/// It holds all its row's numbers, so a wide table must hold writers back sooner.
-pub fn mark_weight(values: usize, budget: u64) -> u64 {
-    let budget_gib = (budget >> 30).max(4);
-    (values as u64 / budget_gib).max(1)
-}
-
 /// What the policy knows of a segment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Candidate {
@@ -115,8 +108,6 @@ pub struct Situation {
     pub max_bytes: u64,
     /// The time that rows have moved on to.
     pub front: i64,
-    /// See [`mark_weight`].
-    pub mark_weight: u64,
 }
 
 impl Situation {
@@ -167,7 +158,7 @@ impl Situation {
     /// more if there are too many marks.
     pub fn backlog(&self) -> u64 {
         let fewer: u64 = self.due().iter().map(|inputs| inputs.len() as u64 - 1).sum();
-        fewer + self.excess_marks() * self.mark_weight / MARKS_PER_SEGMENT
+        fewer + self.excess_marks() / MARKS_PER_SEGMENT
     }
 
     fn excess_marks(&self) -> u64 {
@@ -269,7 +260,7 @@ mod tests {
         };
         let segments = (0..).zip(sizes).map(segment).collect();
         let (slice, front) = (3600 * SECOND, front * SECOND);
-        Situation { segments, slice, max_bytes: MAX_BYTES, front, mark_weight: 1 }
+        Situation { segments, slice, max_bytes: MAX_BYTES, front }
     }
 
     fn next(situation: &Situation) -> Vec<usize> {
@@ -356,9 +347,6 @@ mod tests {
         let mut situation = in_a_row(&[1000], 30, 0);
         situation.segments[0].marks = MAX_MARKS + 70 * MARKS_PER_SEGMENT;
         assert_eq!(situation.backlog(), 70);
-        situation.mark_weight = mark_weight(60, 1 << 30);
-        assert_eq!(situation.backlog(), 15 * 70, "the marks of a wide table take far more memory");
-        assert_eq!([mark_weight(3, 1 << 29), mark_weight(60, 64 << 30)], [1, 1]);
     }
 
     /// How often a row is written, and the most segments that there are, over a day of flushes every

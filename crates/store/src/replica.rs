@@ -25,7 +25,7 @@ use crate::delete::{Delete, Removal};
 use crate::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, failed, seal};
 use crate::export;
 use crate::manifest::Manifest;
-use crate::marks::Marked;
+use crate::marks::{Gauge, Mark, Marked};
 use crate::policy::{self, Candidate, Situation};
 use crate::rewrite::Rewriter;
 use crate::rollup::{self, Plan, Rollup};
@@ -52,6 +52,9 @@ pub struct Replica {
     wants_merge: AtomicBool,
     wants_cheap_merge: AtomicBool,
     merge_backlog: AtomicU64,
+    /// Changed only by whoever holds the applier.
+    mark_bytes: Gauge,
+    marks_made: AtomicU64,
 }
 
 /// What the disk holds besides the current version's files.
@@ -181,6 +184,7 @@ impl Replica {
         *saved = new.saved.into_inner();
         let mut applier = self.applier.lock();
         *applier = new.applier.into_inner();
+        self.mark_bytes.set(version.mark_bytes());
         *self.current.write() = Arc::new(version);
         Ok(true)
     }
@@ -206,7 +210,10 @@ impl Replica {
             wants_merge: AtomicBool::default(),
             wants_cheap_merge: AtomicBool::default(),
             merge_backlog: AtomicU64::default(),
+            mark_bytes: Gauge::default(),
+            marks_made: AtomicU64::default(),
         };
+        replica.mark_bytes.set(replica.version().mark_bytes());
         replica.reconsider_merging();
         replica
     }
@@ -281,6 +288,10 @@ impl Replica {
         let version = Arc::make_mut(&mut current);
         version.applied.position = position;
         if let Some((write, change)) = write.zip(change) {
+            if let bytes @ 1.. = change.mark_bytes() {
+                self.mark_bytes.set(self.mark_bytes() + bytes);
+                self.marks_made.fetch_add(bytes, Ordering::Relaxed);
+            }
             change.commit(version, write.stamp);
             applier.writers.record(write.id);
         }
@@ -379,6 +390,16 @@ impl Replica {
         self.current.read().buffer_bytes
     }
 
+    /// About the memory that the marks on its replaced rows take.
+    pub fn mark_bytes(&self) -> u64 {
+        self.mark_bytes.get()
+    }
+
+    /// The same for all the marks that it has made since it was opened.
+    pub fn marks_made(&self) -> u64 {
+        self.marks_made.load(Ordering::Relaxed)
+    }
+
     /// Whether the buffer is large enough to be worth a flush, whatever its age.
     pub fn wants_flush(&self) -> bool {
         self.buffer_bytes() >= self.options.buffer_bytes
@@ -415,11 +436,10 @@ impl Replica {
             self.ensure_manifest(&mut self.saved.lock())?;
             segments = self.rewriter(frozen, frozen.applied.stamp).flush(&frozen.buffer)?;
             if series_file.as_ref().is_none_or(|file| file.series < frozen.dictionary.len()) {
-                let (bytes, series) = frozen.dictionary.to_file();
-                let file = self.directory.claim(Kind::Series);
-                self.directory.write(&file.path, &bytes)?;
-                series_file =
-                    Some(Arc::new(SeriesFile { file, series, bytes: bytes.len() as u64 }));
+                let (new, bytes) =
+                    SeriesFile::of(&frozen.dictionary, self.directory.claim(Kind::Series));
+                self.directory.write(&new.file.path, &bytes)?;
+                series_file = Some(Arc::new(new));
             }
         }
         self.commit(Some(writers), |version, applier| {
@@ -484,13 +504,30 @@ impl Replica {
             let plan = self.next_rollup(&before, &situation);
             return plan.map_or(Ok(false), |plan| self.roll_up(&before, &plan).map(|()| true));
         };
-        let inputs: Vec<&Marked<Segment>> = chosen.iter().map(|&at| &before.segments[at]).collect();
-        let outputs = self.rewriter(&before, before.flushed.stamp).merge(&inputs)?;
+        self.rewrite(&before, &chosen).map(|()| true)
+    }
 
+    /// Rewrites the segment whose flushed marks take the most memory, which frees that. Says whether any has some.
+    pub fn absorb_marks(&self) -> Result<bool> {
+        self.directory.check_healthy()?;
+        let _merging = self.merging.lock();
+        let before = Arc::new(Version { buffer: Vec::new(), ..Version::clone(&self.version()) });
+        let bytes = |it: &Marked<Segment>| -> u64 {
+            it.marks.as_of(before.flushed.stamp).map(Mark::bytes).sum()
+        };
+        match before.segments.iter().map(bytes).zip(0..).max() {
+            Some((1.., at)) => self.rewrite(&*before.awake()?, &[at]).map(|()| true),
+            _ => Ok(false),
+        }
+    }
+
+    /// Merges the segments at these positions.
+    fn rewrite(&self, before: &Version, chosen: &[usize]) -> Result<()> {
+        let inputs: Vec<&Marked<Segment>> = chosen.iter().map(|&at| &before.segments[at]).collect();
+        let outputs = self.rewriter(before, before.flushed.stamp).merge(&inputs)?;
         self.commit(None, |version, _| {
             version.replace_segments(&inputs, &outputs, before.flushed.stamp)
-        })?;
-        Ok(true)
+        })
     }
 
     /// Reads every segment and rollup, and says which are damaged.
@@ -695,6 +732,7 @@ impl Replica {
             let mut applier = self.applier.lock();
             let mut version = Version::clone(&self.version());
             edit(&mut version, Some(&mut applier));
+            self.mark_bytes.set(version.mark_bytes());
             *self.current.write() = Arc::new(version);
         }
         self.reconsider_merging();
@@ -749,14 +787,6 @@ impl Replica {
                 .unwrap_or(i64::MIN)
                 .min(version.time_of(stamp)),
         };
-        let budget = trefoil_resources::Budget::current().total();
-        let mark_weight = policy::mark_weight(version.table.values.len(), budget);
-        Situation {
-            segments,
-            slice,
-            max_bytes: self.options.segment_bytes as u64,
-            front,
-            mark_weight,
-        }
+        Situation { segments, slice, max_bytes: self.options.segment_bytes as u64, front }
     }
 }

@@ -130,8 +130,20 @@ impl View {
     }
 
     /// Whether the replica has been left alone since it was opened, or for a while.
-    pub(crate) fn is_dormant(&self) -> bool {
+    pub fn is_dormant(&self) -> bool {
         self.0.dictionary.is_empty()
+    }
+
+    /// About the memory that its series take, or would once they were read.
+    pub fn series_bytes(&self) -> u64 {
+        let stored = self.0.series_file.as_ref().filter(|_| self.is_dormant());
+        stored.map_or_else(|| self.0.dictionary.bytes(), |file| file.memory)
+    }
+
+    /// Refuses what [`scan`](Self::scan) would refuse before it read anything.
+    pub fn check_scan(&self, stamp: Stamp, columns: &[usize]) -> Result<()> {
+        self.0.check_readable(stamp)?;
+        self.0.check_columns(columns.iter().copied())
     }
 
     /// Whether its dictionary is in memory.
@@ -146,8 +158,7 @@ impl View {
     /// matching projection of [`Table::arrow_schema`](trefoil_model::Table::arrow_schema).
     /// Refuses a stamp below the horizon.
     pub fn scan(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Result<Vec<Morsel>> {
-        self.0.check_readable(stamp)?;
-        self.0.check_columns(columns.iter().copied())?;
+        self.check_scan(stamp, columns)?;
         let awake = Self(self.0.awake()?);
         awake.0.check_tests(stamp, filter)?;
         awake.morsels(Sieve::new(&awake.0, stamp, filter), columns)

@@ -16,7 +16,7 @@ use crate::marks::{Mark, Marked, Marks};
 use crate::rollup::Rollup;
 use crate::rowset::Life;
 use crate::segment::Segment;
-use crate::series::{Dictionary, Handle};
+use crate::series::{Dictionary, Handle, Reading};
 use crate::tombstone::Tombstones;
 
 /// Where a replica stands in its log, and what it then holds. Equal on all replicas.
@@ -43,10 +43,19 @@ pub struct SeriesFile {
     pub file: StoredFile,
     pub series: usize,
     pub bytes: u64,
+    /// About what they take once they are read.
+    pub memory: u64,
 }
 
 impl SeriesFile {
+    /// The file for all of a dictionary's series, and the bytes to write to it.
+    pub fn of(dictionary: &Dictionary, file: StoredFile) -> (Self, Vec<u8>) {
+        let (bytes, series) = dictionary.to_file();
+        (Self { file, series, bytes: bytes.len() as u64, memory: dictionary.bytes() }, bytes)
+    }
+
     pub fn read(&self, table: &Arc<Table>) -> Result<Dictionary> {
+        let _reading = Reading::begin(self.memory);
         let stored = Dictionary::load(Arc::clone(table), &self.file.path)?;
         if stored.len() != self.series {
             return Err(corrupt(&self.file.path, "is not the file that was written"));
@@ -125,6 +134,13 @@ impl Version {
     pub fn series(&self) -> usize {
         let stored = self.series_file.as_ref().filter(|_| self.dictionary.is_empty());
         stored.map_or_else(|| self.dictionary.len(), |file| file.series)
+    }
+
+    /// About the memory of its marks.
+    pub fn mark_bytes(&self) -> u64 {
+        let chunks = self.buffer.iter().map(|chunk| &chunk.marks);
+        let all = self.segments.iter().map(|segment| &segment.marks).chain(chunks);
+        all.flat_map(Marks::iter).map(Mark::bytes).sum()
     }
 
     /// Checks that its files are there and seem whole, without reading their rows.

@@ -32,6 +32,8 @@ const MARKS_KEPT_FOR: Duration = Duration::from_secs(60);
 enum Obstacle {
     Installation(Installation),
     LargeWrite,
+    /// It would wake a store whose series take so many bytes.
+    Dormant(u64),
 }
 
 impl Replica {
@@ -74,14 +76,21 @@ impl Replica {
                 self.copy_checkpoint(at_least, workshop).await
             } else if applied < now.committed && !is_full {
                 let last = delay.wait(workshop, applied, now.committed).await;
-                let apply = |has_turn| {
-                    let replica = self.clone();
-                    in_place(move || replica.apply_some(last, has_turn))
-                };
-                let mut outcome = apply(false).await;
+                let marks = self.store.marks_made();
+                let mut waking = None;
+                let mut outcome = self.apply_next(last, false, false).await;
+                if let Ok(Some(Obstacle::Dormant(bytes))) = outcome {
+                    let Workshop { eviction, flushes, .. } = workshop;
+                    waking = Some(eviction.make_room_for_series(bytes, flushes).await);
+                    outcome = self.apply_next(last, false, true).await;
+                }
                 if let Ok(Some(Obstacle::LargeWrite)) = outcome {
                     turn = Some(workshop.buffers.turn().await);
-                    outcome = if self.is_condemned() { Ok(None) } else { apply(true).await };
+                    outcome = self.apply_next(last, true, waking.is_some()).await;
+                }
+                drop(waking);
+                if self.store.marks_made() > marks {
+                    workshop.make_room_for_marks().await;
                 }
                 match outcome {
                     Ok(Some(Obstacle::Installation(it))) => self.install_backup(it, workshop).await,
@@ -102,9 +111,27 @@ impl Replica {
         }
     }
 
-    /// Stops at an entry that takes too long for this thread, or too much memory without a turn.
-    fn apply_some(&self, last: LogIndex, has_turn: bool) -> Result<Option<Obstacle>> {
-        let mut bytes = 0;
+    async fn apply_next(
+        self: &Arc<Self>,
+        last: LogIndex,
+        has_turn: bool,
+        may_wake: bool,
+    ) -> Result<Option<Obstacle>> {
+        let (_applying, replica) = (self.applying.lock().await, self.clone());
+        if self.is_condemned() {
+            return Ok(None);
+        }
+        in_place(move || replica.apply_some(last, has_turn, may_wake)).await
+    }
+
+    /// Stops at an entry that takes too long for this thread, or memory that it has not been given.
+    fn apply_some(
+        &self,
+        last: LogIndex,
+        has_turn: bool,
+        may_wake: bool,
+    ) -> Result<Option<Obstacle>> {
+        let (mut bytes, marks) = (0, self.store.marks_made());
         let next = LogIndex(self.store.applied().index.0 + 1);
         let entries = self.group.read(next, READ_BYTES)?;
         for entry in entries.into_iter().take_while(|entry| entry.position.index <= last) {
@@ -115,18 +142,28 @@ impl Replica {
             {
                 return Ok(Some(Obstacle::Installation(Installation { position, stamp, content })));
             }
+            if let (Some(Command::Write { .. } | Command::Delete { .. }), false) =
+                (&command, may_wake)
+                && let view = self.store.view()
+                && view.is_dormant()
+            {
+                return Ok(Some(Obstacle::Dormant(view.series_bytes())));
+            }
             if let Some(Command::Write { rows, .. }) = &command {
                 if rows.decoded_bytes() > APPLY_BYTES && !has_turn {
                     return Ok((bytes == 0).then_some(Obstacle::LargeWrite));
                 }
                 bytes += rows.decoded_bytes();
             }
+            #[cfg(all(test, target_os = "linux"))]
+            crate::simulation::panic_if_poisoned(self.id);
             let written = self.apply(position, command).map_err(at_entry)?;
             self.progress.send_modify(|progress| {
                 progress.applied = entry.position;
                 progress.last_write = written.unwrap_or(progress.last_write);
             });
-            if bytes > APPLY_BYTES {
+            // A short row can replace a wide one.
+            if bytes + (self.store.marks_made() - marks) as usize > APPLY_BYTES {
                 break;
             }
         }

@@ -60,6 +60,9 @@ impl Replica {
         rows: &EncodedRows,
         workshop: &Workshop,
     ) -> Result<Claim> {
+        // A dormant partition does not count, and could otherwise outgrow the node a step at a time.
+        let own = self.store.view().series_bytes();
+        let room = || room().min((Budget::current().total() / BUDGET_SHARE).saturating_sub(own));
         let least_room = || self.peers_room_for_series().unwrap_or(u64::MAX).min(room());
         let replicas = self.partition.lock().replicas.len() as u64;
         let claim = |bytes| Claim::within(least_room(), bytes, replicas);
@@ -67,8 +70,9 @@ impl Replica {
             return Ok(claim);
         }
         let (view, sent) = (self.store.view(), rows.clone());
+        let is_quick = view.is_at_hand() && rows.decoded_bytes() < SMALL_BYTES;
         let measure = move || view.growth_of_series(&sent.decode()?);
-        let growth = match rows.decoded_bytes() < SMALL_BYTES {
+        let growth = match is_quick {
             true => blocking(measure).await,
             false => workshop.comparisons.run(measure).await,
         };

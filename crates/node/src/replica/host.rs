@@ -20,6 +20,7 @@ use trefoil_model::{
 
 use super::buffers::Buffers;
 use super::damage::{self, Finding};
+use super::eviction::Eviction;
 use super::lead::{self, Inbox};
 use super::leisure::Leisure;
 use super::pace::{Meter, Throttle};
@@ -54,6 +55,7 @@ pub(crate) struct Workshop {
     pub disk: Arc<Disk>,
     pub(super) sizes: trefoil_store::Options,
     pub(super) buffers: Buffers,
+    pub(super) eviction: Arc<Eviction>,
     applying: Crew,
     pub(super) flushes: Pool,
     /// Those that no write is waiting for, at a lower priority.
@@ -91,6 +93,7 @@ impl Workshop {
             disk,
             sizes: trefoil_store::Options::default(),
             buffers: Buffers::default(),
+            eviction: Arc::default(),
             applying: threads.applying.clone(),
             // Writes wait for flushes, so these keep the normal priority.
             flushes: Pool::new(&threads.flushing, slots),
@@ -552,6 +555,7 @@ impl Host {
             is_resting: Default::default(),
             flushes: watch::Sender::default(),
             marked: Default::default(),
+            applying: Default::default(),
             awaits_flush: Default::default(),
             lacks_room: Default::default(),
             peer_strains: Default::default(),
@@ -568,6 +572,7 @@ impl Host {
         replica.group.prefer(Some(replica.partition.lock().preferred_leader));
         replica.meter_sorting();
         replica.take_stock(finding, failure);
+        self.workshop.eviction.register(&replica);
 
         let (host, running, stop) = (self.clone(), replica.clone(), stop.clone());
         self.vitals.spawn("a replica", async move {

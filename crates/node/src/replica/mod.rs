@@ -7,6 +7,7 @@
 //! - [threshold] has a query wait until the store holds all that it must see;
 //! - [upkeep] flushes and merges, and lets the log go behind what is flushed, within the node's
 //!   budget for [buffers] and at its [leisure];
+//! - [eviction] does some of that sooner, when series or marks take too much memory;
 //! - [strain] holds writers back when that falls behind;
 //! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
 //! - [damage] has that replace a store that is damaged, which [scrub] looks out for, or else
@@ -28,6 +29,7 @@ mod cardinality;
 pub(crate) mod damage;
 mod delay;
 pub(crate) mod delete;
+mod eviction;
 pub(crate) mod holding;
 pub(crate) mod host;
 pub(crate) mod lead;
@@ -115,6 +117,8 @@ pub(crate) struct Replica {
     flushes: watch::Sender<()>,
     /// The views at recent `Verify` entries, and when each was taken.
     marked: Mutex<VecDeque<(View, Instant)>>,
+    /// Held while entries are applied, and by whoever needs a moment without any.
+    applying: tokio::sync::Mutex<()>,
     /// Whether applying is waiting for a flush.
     awaits_flush: AtomicBool,
     /// Whether the last flush found the disk full.

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, PartitionId, Result};
+use trefoil_model::{ErrorKind, PartitionId, ReplicaState, Result};
 
 use super::Replica;
 use super::host::Host;
@@ -91,6 +91,7 @@ impl Replica {
         peers: &Arc<Peers>,
     ) -> Result<()> {
         let started = Instant::now();
+        self.check_some_store_works(peers).await?;
         loop {
             let (replicas, heard) =
                 (self.partition.lock().replicas.len(), self.peer_strains(peers));
@@ -106,6 +107,20 @@ impl Replica {
                 return Err(kind.error(format!("partition {} {why}", self.id)));
             }
             tokio::time::sleep(ASK_EVERY / 10).await;
+        }
+    }
+
+    /// The log would go on taking writes behind an entry that has failed every store, and none could be read.
+    async fn check_some_store_works(&self, peers: &Arc<Peers>) -> Result<()> {
+        let setback = self.progress.borrow().setback.clone();
+        let Some(ReplicaState::Failed(why)) = setback else { return Ok(()) };
+        self.ask_peers(peers).await;
+        let is_alone = self.peer_strains.lock().answers.is_empty();
+        match is_alone {
+            true => {
+                Err(self.unavailable(&format!("has failed, and no other is in service: {why}")))
+            }
+            false => Ok(()),
         }
     }
 

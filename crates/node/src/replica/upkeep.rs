@@ -117,7 +117,7 @@ impl Replica {
         blocking(move || replica.store.come_to_rest()).await;
     }
 
-    async fn flush(self: &Arc<Self>, pool: &Pool) -> Result<()> {
+    pub(super) async fn flush(self: &Arc<Self>, pool: &Pool) -> Result<()> {
         let replica = self.clone();
         let flush = move || {
             let flushed = replica.store.flush();

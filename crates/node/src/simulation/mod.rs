@@ -33,6 +33,7 @@ mod laggards;
 mod machine;
 mod network;
 mod orders;
+mod poison;
 mod proxies;
 mod recoveries;
 mod replacing;
@@ -50,6 +51,7 @@ use tracing_subscriber::fmt::format::Writer;
 
 use self::checker::Tally;
 pub(crate) use self::machine::here;
+pub(crate) use self::poison::panic_if_poisoned;
 pub(crate) use self::recoveries::note_removal;
 
 /// What the storms must have brought about, and how often in ten of them at the least.

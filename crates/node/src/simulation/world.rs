@@ -128,6 +128,10 @@ impl World {
         self.machines.iter().for_each(|machine| machine.start(machine.id == NodeId(1)));
         self.insist("a catalog with all its voters", || self.has_formed()).await;
         let clients = Clients::create_table(self).await;
+        if super::poison::is_wanted() {
+            super::poison::tell(self, clients).await;
+            return Some(());
+        }
         let clock_storm = ClockStorm::prepare(self, clients).await;
 
         tracing::info!("a storm begins: {:?}, {weather:?}", self.setup);
@@ -173,7 +177,7 @@ impl World {
     }
 
     /// Repeats an attempt until it succeeds. No storm may leave the cluster waiting for an operator.
-    async fn insist<F>(&self, what: &str, attempt: impl Fn() -> F)
+    pub async fn insist<F>(&self, what: &str, attempt: impl Fn() -> F)
     where
         F: Future<Output = Option<()>>,
     {

@@ -16,6 +16,7 @@
 //! A condition on tags travels in the filter, as one of its [`tag_tests`] if it is not a set of intervals.
 //!
 //! A scan of many windows is estimated from a [`sample`] of them, and treats the [`past`] apart.
+//! It holds old partitions' series only under [`loans`].
 
 mod aggregations;
 pub(crate) mod batches;
@@ -28,6 +29,7 @@ mod formula;
 mod fragment;
 mod hedge;
 mod inquiry;
+mod loans;
 mod morsels;
 mod past;
 mod pushdown;

@@ -1,5 +1,6 @@
 //! The bottom of a fragment: threads that take morsels from one queue until it is empty.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, internal_err, resources_err};
+use datafusion::common::{DataFusionError, Result, internal_err, resources_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
@@ -17,10 +18,13 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
 use parking_lot::Mutex;
-use trefoil_model::{Cost, PartitionId};
-use trefoil_router::Class;
-use trefoil_store::Morsel;
+use trefoil_model::{Cost, Error, PartitionId};
+use trefoil_router::{Class, SMALL, price};
+use trefoil_store::{Morsel, View};
 
+use super::loans::{Loan, Loans};
+use super::scanner::{Failure, Fragment, Scan};
+use super::tag_tests;
 use crate::bounded::Footprint;
 use crate::bulk;
 use crate::failure::into_datafusion;
@@ -32,36 +36,110 @@ pub(super) const TURN: Duration = Duration::from_micros(500);
 /// much, or else a single row of which it makes no more than the second figure.
 const STEP_BYTES: usize = 8 << 20;
 const MAX_ROW_BYTES: usize = 256 << 20;
+const PUT_OFF_PRICE: Duration = SMALL.saturating_mul(2);
+
+/// A morsel, with what keeps room for its replica's series.
+type Piece = (PartitionId, Morsel, Loan);
 
 /// The morsels of one request, of all its partitions.
+///
+/// To plan a partition takes its series. So only a few dormant ones are planned at first, and the
+/// others one at a time, when there is nothing else left to read.
 pub(super) struct Morsels {
-    waiting: Mutex<std::vec::IntoIter<(PartitionId, Morsel)>>,
+    waiting: Mutex<VecDeque<Piece>>,
+    put_off: tokio::sync::Mutex<VecDeque<(PartitionId, View)>>,
+    scan: Arc<Scan>,
+    columns: Vec<usize>,
+    loans: Arc<Loans>,
     /// That of the fragment which reads them.
     footprint: Footprint,
-    pub count: usize,
-    pub cost: Cost,
     pub blocks_taken: AtomicU64,
     /// The partitions whose replicas could not be read.
     pub unreadable: Mutex<Vec<PartitionId>>,
 }
 
 impl Morsels {
-    pub fn new(morsels: Vec<(PartitionId, Morsel)>, footprint: Footprint) -> Self {
-        let cost = morsels.iter().map(|(_, morsel)| morsel.cost()).sum();
-        Self {
-            count: morsels.len(),
-            waiting: Mutex::new(morsels.into_iter()),
-            footprint,
-            cost,
-            blocks_taken: AtomicU64::new(0),
-            unreadable: Mutex::default(),
+    pub fn new(scan: Arc<Scan>, fragment: &Fragment, loans: Arc<Loans>) -> Self {
+        let (waiting, put_off, blocks_taken, unreadable) = Default::default();
+        let (columns, footprint) = (fragment.columns.clone(), fragment.footprint);
+        Self { waiting, put_off, scan, columns, loans, footprint, blocks_taken, unreadable }
+    }
+
+    /// Adds the replicas to read. Returns those that cannot be.
+    pub async fn add(&mut self, views: Vec<(PartitionId, View)>) -> Result<(), Failure> {
+        let (mut advance, mut failure) = (Some(self.loans.advance()), None::<Failure>);
+        for (partition, view) in views {
+            let is_awake = !view.is_dormant();
+            if !is_awake {
+                advance = advance.and_then(|left| left.checked_sub(view.series_bytes()));
+            }
+            let is_first = self.waiting.get_mut().is_empty() && self.put_off.get_mut().is_empty();
+            let is_due = is_awake || is_first || advance.is_some();
+            let outcome = match is_due.then(|| self.loans.try_take(partition, &view)).flatten() {
+                Some(loan) => self.plan(partition, view, loan).await,
+                None => view.check_scan(self.scan.stamp, &self.columns).map(|()| {
+                    self.put_off.get_mut().push_back((partition, view));
+                }),
+            };
+            if let Err(error) = outcome {
+                failure.get_or_insert(error.into()).partitions.push(partition);
+            }
+        }
+        failure.map_or(Ok(()), Err)
+    }
+
+    /// How many threads it could keep busy, and about how long it would take one.
+    pub fn size(&mut self) -> (usize, Duration) {
+        let (waiting, put_off) = (self.waiting.get_mut(), self.put_off.get_mut());
+        let cost: Cost = waiting.iter().map(|(_, morsel, _)| morsel.cost()).sum();
+        // Nothing is known of those that were put off, except that they are not small.
+        let count = if put_off.is_empty() { waiting.len() } else { usize::MAX };
+        (count, price(cost) + PUT_OFF_PRICE * put_off.len() as u32)
+    }
+
+    async fn plan(
+        &self,
+        partition: PartitionId,
+        view: View,
+        loan: Loan,
+    ) -> trefoil_model::Result<()> {
+        let Scan { stamp, filter, .. } = &*self.scan;
+        tag_tests::evaluate(filter, &view).await;
+        let morsels = view.scan(*stamp, filter, &self.columns)?.into_iter();
+        self.waiting.lock().extend(morsels.map(|morsel| (partition, morsel, loan.clone())));
+        Ok(())
+    }
+
+    /// The caller must hold no other, since it may wait for the memory of those that have been taken.
+    async fn take(&self) -> Result<Option<Piece>> {
+        let next = || {
+            let piece = self.waiting.lock().pop_front()?;
+            self.blocks_taken.fetch_add(piece.1.blocks(), Relaxed);
+            Some(piece)
+        };
+        if let piece @ Some(_) = next() {
+            return Ok(piece);
+        }
+        let mut put_off = self.put_off.lock().await;
+        loop {
+            if let piece @ Some(_) = next() {
+                return Ok(piece);
+            }
+            // It stays in the queue until it is planned, in case this thread's stream is dropped meanwhile.
+            let Some((partition, view)) = put_off.front().cloned() else { return Ok(None) };
+            let planned = async {
+                let loan = self.loans.take(partition, &view).await?;
+                self.plan(partition, view, loan).await
+            };
+            planned.await.map_err(|error| self.blame(partition, error))?;
+            put_off.pop_front();
+            tokio::task::yield_now().await;
         }
     }
 
-    fn take(&self) -> Option<(PartitionId, Morsel)> {
-        let (partition, morsel) = self.waiting.lock().next()?;
-        self.blocks_taken.fetch_add(morsel.blocks(), Relaxed);
-        Some((partition, morsel))
+    fn blame(&self, partition: PartitionId, error: Error) -> DataFusionError {
+        self.unreadable.lock().push(partition);
+        into_datafusion(error)
     }
 }
 
@@ -113,7 +191,7 @@ struct Reader {
     schema: SchemaRef,
     morsels: Arc<Morsels>,
     may_be_coded: bool,
-    current: Option<(PartitionId, Morsel)>,
+    current: Option<Piece>,
     /// The rows of the last batch that have yet to be given.
     rest: Option<RecordBatch>,
     turn_began: Instant,
@@ -149,16 +227,13 @@ impl Reader {
                 return Ok(Some((self.step_of(batch)?, self)));
             }
             if self.current.is_none() {
-                self.current = self.morsels.take();
+                self.current = self.morsels.take().await?;
             }
-            let Some((partition, morsel)) = &mut self.current else { return Ok(None) };
+            let Some((partition, morsel, _)) = &mut self.current else { return Ok(None) };
             match if self.may_be_coded { morsel.next_coded() } else { morsel.next() } {
                 None => self.current = None,
                 Some(Ok(batch)) => self.rest = Some(relabel(&batch, &self.schema)?),
-                Some(Err(error)) => {
-                    self.morsels.unreadable.lock().push(*partition);
-                    return Err(into_datafusion(error));
-                }
+                Some(Err(error)) => return Err(self.morsels.blame(*partition, error)),
             }
         }
     }

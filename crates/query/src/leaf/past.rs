@@ -11,6 +11,7 @@ use trefoil_model::{Error, PartitionId, Result};
 use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
 
 use super::aggregations::{Job, Turnstiles};
+use super::loans::Loans;
 use super::scanner::{Failure, Scan};
 use crate::scheduler::Request;
 
@@ -62,15 +63,17 @@ impl Question {
 /// The totals of each share that was put off, and the blocks that it read, so many `lanes` at once.
 pub(super) async fn run(
     all: Vec<(PartitionId, View, Option<Whole>)>,
-    question: &Question,
+    (question, loans): (&Question, &Arc<Loans>),
     (turnstiles, pool): (&Arc<Turnstiles>, &Arc<dyn MemoryPool>),
     (request, lanes): (&Request, usize),
 ) -> Result<Vec<(Totals, u64)>, Failure> {
     let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
     let run = |(partition, view, whole): (PartitionId, View, Option<Whole>)| {
         let (question, turnstiles, memory) = (question.clone(), turnstiles.clone(), memory.clone());
+        let loans = loans.clone();
         let job = async move {
             let blame = |error: Error| Failure { partitions: vec![partition], ..error.into() };
+            let _loan = loans.take(partition, &view).await.map_err(blame)?;
             let aggregation = question.plan(&view, whole.is_some()).map_err(blame)?;
             let done = Job { partition, aggregation, memory, turnstiles }.finish().await?;
             if let Some((cache, whole)) = question.cache.as_ref().zip(whole) {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
@@ -29,6 +29,7 @@ use trefoil_store::{Aggregate, Cache, Known, Reads, Totals, View};
 use super::aggregations::{self, Turnstiles};
 use super::buckets::Buckets;
 use super::formula::Formulas;
+use super::loans::Loans;
 use super::morsels::Morsels;
 use super::past::{self, Begun, Question};
 use super::{fragment, tag_tests};
@@ -36,7 +37,7 @@ use crate::Cluster;
 use crate::bounded::Footprint;
 use crate::bulk::{self, Bulk};
 use crate::failure::{contain, from_datafusion};
-use crate::operators::{coded, with_stand_ins};
+use crate::operators::{coded, with_bounded_filters, with_stand_ins};
 use crate::plan::states::States;
 use crate::scheduler::{Request, Scheduler};
 
@@ -138,6 +139,7 @@ pub(crate) struct Scanner {
     starvation: Mutex<Starvation>,
     cache: Cache,
     formulas: Formulas,
+    loans: Arc<Loans>,
     pub(super) buckets: Buckets,
 }
 
@@ -150,7 +152,19 @@ impl Scanner {
     ) -> Self {
         let scheduler = Scheduler::new(cluster.node(), states.threads, bulk.clone());
         let (turnstiles, starvation, formulas, buckets) = Default::default();
-        Self { cluster, states, bulk, scheduler, turnstiles, starvation, cache, formulas, buckets }
+        let loans = Loans::new();
+        Self {
+            cluster,
+            states,
+            bulk,
+            scheduler,
+            turnstiles,
+            starvation,
+            cache,
+            formulas,
+            loans,
+            buckets,
+        }
     }
 
     pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
@@ -260,7 +274,10 @@ impl Scanner {
         let lanes = request.priced_at(price(cost) + SMALL * put_off.len() as u32);
         let shared = (&self.turnstiles[bulk::class() as usize], self.memory());
         done.push(aggregations::run(begun, shared, (request, lanes)).await?);
-        done.extend(past::run(put_off, &question, shared, (request, self.states.threads)).await?);
+        done.extend(
+            past::run(put_off, (&question, &self.loans), shared, (request, self.states.threads))
+                .await?,
+        );
         let blocks = done.iter().map(|(_, blocks)| blocks).sum();
         let totals = Totals::merge(done.into_iter().map(|(totals, _)| totals).collect());
         let totals = Some(totals.compacted(&question.aggregate)?);
@@ -274,19 +291,17 @@ impl Scanner {
         fragment: &Fragment,
         pieces: &mpsc::Sender<Piece>,
     ) -> Result<Summary, Failure> {
-        let Scan { stamp, filter, .. } = &*read.scan;
-        let scans = self.open(read, |view| view.scan(*stamp, filter, &fragment.columns)).await?;
-        let morsels = scans.into_iter().flat_map(|(partition, morsels)| {
-            morsels.into_iter().map(move |morsel| (partition, morsel))
-        });
-        let morsels = Arc::new(Morsels::new(morsels.collect(), fragment.footprint));
-        if morsels.count == 0 && !fragment.needs_empty_input {
+        let mut morsels = Morsels::new(read.scan.clone(), fragment, self.loans.clone());
+        morsels.add(self.open(read, Ok).await?).await?;
+        let ((count, price), morsels) = (morsels.size(), Arc::new(morsels));
+        if count == 0 && !fragment.needs_empty_input {
             return Ok(Summary::default());
         }
-        let lanes = request.priced_at(price(morsels.cost)).min(morsels.count).max(1);
+        let lanes = request.priced_at(price).min(count).max(1);
 
         let task = self.states.in_zone(&fragment.zone)?.task.clone();
         let plan = fragment::decode(&fragment.operators, &task, Some(morsels.clone()), lanes)
+            .and_then(with_bounded_filters)
             .and_then(with_stand_ins)
             .map_err(from_datafusion)?;
         let lane = |lane| run_lane(plan.clone(), lane, task.clone(), pieces.clone());
@@ -304,27 +319,38 @@ impl Scanner {
     ) -> Result<Vec<(PartitionId, T)>, Failure> {
         // Sealed replicas may be thousands, and nearly always have nothing to wait for.
         let (mut ready, mut awaited) = (Vec::new(), Vec::new());
+        // A view of a replica that is awake keeps its series, even once the replica has let go of them to make
+        // room for the next one that is awaited. So only a few are held meanwhile, and the others taken again.
+        let (held, most) = (&AtomicU64::new(0), self.loans.advance());
+        let hold = &|view: View| {
+            let bytes = if view.is_dormant() { 0 } else { view.series_bytes() };
+            let fits = bytes == 0 || held.fetch_add(bytes, Relaxed) + bytes <= most;
+            if fits || read.partitions.len() == 1 { Ok(view) } else { Err(view.position().index) }
+        };
         for one @ &(partition, threshold, _) in &read.partitions {
             let at_once = || self.cluster.view(partition, Some(threshold)).now_or_never();
             match matches!(threshold, Threshold::Fence(_)).then(at_once).flatten() {
-                Some(view) => ready.push((partition, Ok(view))),
+                Some(view) => ready.push((partition, threshold, Ok(view.map(hold)))),
                 None => awaited.push(one),
             }
         }
         let views = awaited.into_iter().map(|&(partition, threshold, patience)| async move {
             tokio::select! {
                 biased;
-                view = self.cluster.view(partition, Some(threshold)) => (partition, Ok(view)),
-                lag = self.run_out_of(patience, partition) => (partition, Err(lag)),
+                view = self.cluster.view(partition, Some(threshold)) => (partition, threshold, Ok(view.map(hold))),
+                lag = self.run_out_of(patience, partition) => (partition, threshold, Err(lag)),
             }
         });
         let (mut all, mut failure) = (Vec::new(), None::<Failure>);
         let views = join_all(views).await;
-        // A forced recovery since the query began may have taken rows that its snapshot had.
-        let is_intact = self.cluster.catalog().check_not_before_recovery(read.scan.stamp);
-        for (partition, view) in views.into_iter().chain(ready) {
+        for (partition, threshold, view) in views.into_iter().chain(ready) {
             let view = match view {
-                Ok(view) => view,
+                Ok(Ok(Ok(view))) => Ok(view),
+                Ok(Ok(Err(reached))) => match self.cluster.view(partition, None).await {
+                    Ok(view) if view.position().index >= reached => Ok(view),
+                    _ => self.cluster.view(partition, Some(threshold)).await,
+                },
+                Ok(Err(error)) => Err(error),
                 Err(lag) => {
                     let error = ErrorKind::Unavailable.error("a replica is behind its log");
                     let failure = failure.get_or_insert(error.into());
@@ -333,10 +359,12 @@ impl Scanner {
                     continue;
                 }
             };
+            // A forced recovery since the query began may have taken rows that its snapshot had.
+            let is_intact = self.cluster.catalog().check_not_before_recovery(read.scan.stamp);
             if let Ok(view) = &view {
                 tag_tests::evaluate(&read.scan.filter, view).await;
             }
-            match is_intact.clone().and(view).and_then(&begin) {
+            match is_intact.and(view).and_then(&begin) {
                 Ok(part) => all.push((partition, part)),
                 Err(error) => failure.get_or_insert(error.into()).partitions.push(partition),
             }

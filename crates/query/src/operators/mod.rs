@@ -10,6 +10,7 @@
 //! all. Stages are shipped as DataFusion's own operators, and use none.
 
 pub(crate) mod coded;
+mod filter;
 mod frames;
 mod gather;
 mod group;
@@ -33,6 +34,7 @@ use datafusion::physical_plan::{
     ReplaceChildrenOptions,
 };
 
+pub(crate) use filter::with_bounded_filters;
 pub(crate) use window::with_results;
 
 type Plan = Arc<dyn ExecutionPlan>;

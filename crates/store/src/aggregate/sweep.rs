@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use trefoil_model::{Cost, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnType, Cost, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
 use super::cost::operations;
@@ -29,6 +29,7 @@ use crate::series::{Grain, Selection};
 const STEP_BLOCKS: usize = 64;
 /// Rows are gathered until there are so many, and then added.
 const BATCH_ROWS: usize = 2048;
+const BATCH_BYTES: usize = 4 << 20;
 /// One series in so many is a small share.
 const NARROW: usize = 8;
 
@@ -190,7 +191,9 @@ impl Sweep {
         let (mut labels, mut excerpts) = (Vec::<Label>::new(), Vec::new());
         let (version, series) = (&self.question.version, self.resolved.len());
         let mut pruner = self.sieve.pruner(version);
-        for edge in edges {
+        // An excerpt is bounded by its rows, and a text may have any length.
+        let has_text = self.rows.values.iter().any(|cells| cells.ty == ColumnType::Text);
+        for edge in edges.filter(|_| !has_text) {
             let found = match known.iter().find(|label| label.time.intersect(edge) == edge) {
                 Some(&label) => Some((label, cache.excerpt(label))),
                 None => Excerpt::plan(
@@ -357,10 +360,14 @@ impl Sweep {
     /// Reads at most one batch of rows, since formulas may take long over it.
     pub fn step(&mut self) -> Result<()> {
         let until = self.blocks_read + STEP_BLOCKS as u64;
-        while self.blocks_read < until && self.rows.len() < BATCH_ROWS && !self.is_done() {
+        while self.blocks_read < until && !self.has_batch() && !self.is_done() {
             self.read_next().inspect_err(|error| self.question.version.alarm.note(error))?;
         }
         self.add_rows(false)
+    }
+
+    fn has_batch(&self) -> bool {
+        self.rows.len() >= BATCH_ROWS || self.rows.bytes() >= BATCH_BYTES
     }
 
     /// Completes the partial aggregate, once it is done.
@@ -385,7 +392,12 @@ impl Sweep {
         self.narrower = series.map(|series| self.sieve_of(time, Arc::unwrap_or_clone(series)));
         match work {
             Work::Chunks(chunks) => {
-                chunks.into_iter().for_each(|at| self.read_chunk(at));
+                for at in chunks {
+                    self.read_chunk(at);
+                    if self.rows.bytes() >= BATCH_BYTES {
+                        self.add_rows(false)?;
+                    }
+                }
                 self.blocks_read += 1;
             }
             Work::Blocks(at, blocks) => {

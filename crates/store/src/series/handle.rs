@@ -11,7 +11,7 @@ use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Weak};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use trefoil_model::{Result, Table};
 use trefoil_resources::{Budget, Cache, Share};
 
@@ -24,6 +24,8 @@ const USUAL_BYTES: u64 = 4 << 20;
 const FITS_TIMES: u64 = 4;
 /// Those may take this share of the node's whole budget.
 const LARGE_SHARE: u64 = 6;
+/// The dictionaries that are being read from their files at one moment may take this share of it, or be one.
+const READING_SHARE: u64 = 16;
 
 static LARGE: Mutex<Large<Arc<Dictionary>>> = Mutex::new(Large(VecDeque::new()));
 
@@ -33,19 +35,57 @@ struct Large<T>(VecDeque<(u64, T, u64)>);
 impl<T> Large<T> {
     /// Keeps one, however large, and returns those that must make room for it.
     fn keep(&mut self, (key, thing, bytes): (u64, T, u64), capacity: u64) -> Vec<T> {
-        let mut gone = Vec::from_iter(self.remove(key));
+        let gone = self.remove(key).into_iter().chain(self.make_room(bytes, capacity)).collect();
+        self.0.push_back((key, thing, bytes));
+        gone
+    }
+
+    /// Takes out those that would have to make room for one of so many bytes.
+    fn make_room(&mut self, bytes: u64, capacity: u64) -> Vec<T> {
+        let mut gone = Vec::new();
         let mut held = bytes + self.0.iter().map(|it| it.2).sum::<u64>();
         while let Some((_, oldest, bytes)) = self.0.pop_front_if(|_| held > capacity) {
             held -= bytes;
             gone.push(oldest);
         }
-        self.0.push_back((key, thing, bytes));
         gone
     }
 
     fn remove(&mut self, key: u64) -> Option<T> {
         self.0.remove(self.0.iter().position(|it| it.0 == key)?).map(|it| it.1)
     }
+}
+
+/// The memory of the dictionaries that are being read, and the news that one has been.
+static READING: (Mutex<u64>, Condvar) = (Mutex::new(0), Condvar::new());
+
+/// Leave to read a series file. Whoever waits for it waits only for other threads that are reading.
+pub struct Reading(u64);
+
+impl Reading {
+    pub fn begin(bytes: u64) -> Self {
+        let (budget, mut all) = (Budget::current().total(), READING.0.lock());
+        // The figure comes from a file.
+        let bytes = bytes.min(budget);
+        READING.1.wait_while(&mut all, |all| *all > 0 && *all + bytes > budget / READING_SHARE);
+        *all += bytes;
+        Self(bytes)
+    }
+}
+
+impl Drop for Reading {
+    fn drop(&mut self) {
+        *READING.0.lock() -= self.0;
+        READING.1.notify_all();
+    }
+}
+
+fn is_large(bytes: u64) -> bool {
+    bytes > Share::Dictionaries.bytes() / FITS_TIMES
+}
+
+fn room_for_large() -> u64 {
+    Budget::current().total() / LARGE_SHARE
 }
 
 static CACHE: LazyLock<Cache<u64, Arc<Dictionary>>> = LazyLock::new(|| {
@@ -105,6 +145,7 @@ impl Handle {
     pub fn take_back(&self) {
         let mut places = self.shared.places.lock();
         (places.file, places.kept) = (None, self.held.clone());
+        self.set_written(true);
         self.shared.forget();
     }
 
@@ -140,7 +181,14 @@ impl Shared {
         let mut places = self.places.lock();
         let dictionary = match (places.copy.upgrade(), &places.file) {
             (Some(dictionary), _) => dictionary,
-            (None, Some(file)) => Arc::new(file.read(table)?),
+            (None, Some(file)) => {
+                if is_large(file.memory) {
+                    let room = room_for_large();
+                    let gone = LARGE.lock().make_room(file.memory.min(room), room);
+                    drop(gone);
+                }
+                Arc::new(file.read(table)?)
+            }
             (None, None) => unreachable!("one without a file is kept"),
         };
         places.copy = Arc::downgrade(&dictionary);
@@ -159,10 +207,9 @@ impl Shared {
     fn keep(&self, places: &mut Places, dictionary: Arc<Dictionary>) {
         places.kept = None;
         match dictionary.bytes() {
-            bytes if bytes > Share::Dictionaries.bytes() / FITS_TIMES => {
-                let capacity = Budget::current().total() / LARGE_SHARE;
+            bytes if is_large(bytes) => {
                 // They are freed once the lock is.
-                let gone = LARGE.lock().keep((self.key, dictionary, bytes), capacity);
+                let gone = LARGE.lock().keep((self.key, dictionary, bytes), room_for_large());
                 drop(gone);
             }
             bytes => CACHE.insert(self.key, dictionary, bytes),

@@ -30,7 +30,7 @@ use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};
 use crate::directory::{corrupt, seal, unseal};
 use cohorts::Cohorts;
 pub use cohorts::Grain;
-pub use handle::Handle;
+pub use handle::{Handle, Reading};
 use posting::Posting;
 pub use ranking::Ranking;
 pub use selection::{SelectedRanks, Selection};
@@ -45,6 +45,8 @@ const TAG_BYTES: usize = 4;
 const VALUE_BYTES: usize = 160;
 /// A tag's text is kept once for writes, and once for scans.
 const TEXT_COPIES: usize = 2;
+/// A batch keeps all of an array that its tags were gathered from. So beyond this much text, it gets its own.
+const SHARED_TEXT_BYTES: usize = 4 << 20;
 
 static WRITTEN_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -219,8 +221,12 @@ impl Dictionary {
     /// If it `may_code`, texts that are fewer than the rows come as a dictionary.
     pub fn gather(&self, tag: usize, ids: &[u32], may_code: bool) -> Result<ArrayRef, ArrowError> {
         let series = self.read();
-        let codes: Vec<u32> = ids.iter().map(|&id| series.code(id, tag)).collect();
-        let values = series.tags[tag].array(self.table.columns[self.table.tags[tag]].ty)?;
+        let mut codes: Vec<u32> = ids.iter().map(|&id| series.code(id, tag)).collect();
+        let (all, ty) = (&series.tags[tag], self.table.columns[self.table.tags[tag]].ty);
+        let values = match all.text_bytes > SHARED_TEXT_BYTES {
+            true => array_of(all.renumber(&mut codes).into_iter(), ty)?,
+            false => all.array(ty)?,
+        };
         drop(series);
         if may_code && values.len() <= ids.len() && !values.data_type().is_primitive() {
             return Ok(Arc::new(DictionaryArray::try_new(UInt32Array::from(codes), values)?));
@@ -363,6 +369,18 @@ impl TagValues {
             self.array.take();
             code
         })
+    }
+
+    /// The values of some codes, each once. The codes become positions among them.
+    fn renumber(&self, codes: &mut [u32]) -> Vec<&Tag> {
+        let (mut positions, mut values) = (HashMap::default(), Vec::new());
+        for code in codes {
+            *code = *positions.entry(*code).or_insert_with(|| {
+                values.push(&self.values[*code as usize]);
+                values.len() as u32 - 1
+            });
+        }
+        values
     }
 
     fn array(&self, ty: ColumnType) -> Result<ArrayRef, ArrowError> {

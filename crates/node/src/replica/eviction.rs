@@ -1,0 +1,159 @@
+//! Bounding what all a node's replicas keep in memory besides their buffers: series, and marks.
+//!
+//! A replica must apply whatever its log has, so it cannot refuse. It waits instead, while memory is
+//! taken back from whichever replica can best spare it:
+//!
+//! - A write wakes a dormant replica, which then holds all its series. If there is no room for those, the
+//!   replicas that were written longest ago are flushed and made dormant before their time.
+//! - A replaced row leaves a mark until its segment is rewritten. If there are too many, the most marked
+//!   segments are rewritten before their time.
+//!
+//! Only replicas that are in service give way, so nobody waits for memory that cannot come back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use trefoil_model::{ErrorKind, PartitionId, Result};
+use trefoil_resources::Budget;
+use trefoil_store::{all_mark_bytes, written_series_bytes};
+
+use super::Replica;
+use super::host::Workshop;
+use crate::threads::{Pool, blocking};
+
+/// The percentage of the budget for the series of replicas that are awake. It is more than what
+/// [new ones](super::cardinality) are admitted to, so that replicas which are all in use do not take turns.
+const SERIES_PERCENT: u64 = 40;
+/// Applying waits while marks take this share of the budget. Rewriting begins at half as much.
+const MARKS_SHARE: u64 = 16;
+/// For how long a replica that must give way may first catch up with its log.
+const CATCH_UP: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Eviction {
+    replicas: Mutex<BTreeMap<PartitionId, Weak<Replica>>>,
+    /// Replicas get room for their series in the order in which they ask.
+    queue: tokio::sync::Mutex<()>,
+    /// The series of those that have got it, and do not count as awake yet.
+    waking_bytes: AtomicU64,
+    /// Held by the task that rewrites marked segments.
+    absorbing: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// Room for a dormant replica's series, until it has woken.
+pub(super) struct Waking<'a>(&'a Eviction, u64);
+
+impl Drop for Waking<'_> {
+    fn drop(&mut self) {
+        self.0.waking_bytes.fetch_sub(self.1, Relaxed);
+    }
+}
+
+impl Eviction {
+    pub fn register(&self, replica: &Arc<Replica>) {
+        self.replicas.lock().insert(replica.id, Arc::downgrade(replica));
+    }
+
+    /// The replicas that are in service, but for some. To hold one delays its removal.
+    fn candidates(&self, tried: &BTreeSet<PartitionId>) -> impl Iterator<Item = Arc<Replica>> {
+        let mut replicas = self.replicas.lock();
+        replicas.retain(|_, replica| replica.strong_count() > 0);
+        let untried = replicas.iter().filter(|(id, _)| !tried.contains(id));
+        let all = Vec::from_iter(untried.filter_map(|(_, replica)| replica.upgrade()));
+        all.into_iter().filter(|replica| replica.progress.borrow().setback.is_none())
+    }
+
+    /// Waits until there is room for so many bytes of series, or no replica is left that could make some.
+    pub async fn make_room_for_series(&self, bytes: u64, flushes: &Pool) -> Waking<'_> {
+        let (_turn, mut tried) = (self.queue.lock().await, BTreeSet::new());
+        let limit = Budget::current().total() / 100 * SERIES_PERCENT;
+        let bytes = bytes.min(limit);
+        loop {
+            let waking = self.waking_bytes.load(Relaxed);
+            if written_series_bytes() + waking + bytes <= limit {
+                break;
+            } else if waking > 0 {
+                // Those may be counted twice, and cannot give way yet.
+                sleep(PAUSE).await;
+                continue;
+            }
+            let awake = self.candidates(&tried).filter(|it| !it.store.view().is_dormant());
+            let awake = awake.filter(|it| it.store.view().series_bytes() > 0);
+            let Some(oldest) = awake.min_by_key(|it| it.store.view().last_write()) else { break };
+            match oldest.doze_now(flushes).await {
+                Ok(true) => {}
+                Ok(false) => _ = tried.insert(oldest.id),
+                // A full disk may pass, and what cannot be flushed stays in memory.
+                Err(error) if error.kind == ErrorKind::DiskFull => sleep(CATCH_UP).await,
+                Err(_) => _ = tried.insert(oldest.id),
+            }
+        }
+        self.waking_bytes.fetch_add(bytes, Relaxed);
+        Waking(self, bytes)
+    }
+
+    /// Rewrites marked segments until the marks take no more than `bytes`, or none is left that can be.
+    async fn absorb_marks(&self, bytes: u64, flushes: &Pool, merges: &Pool) {
+        let mut tried = BTreeSet::new();
+        while all_mark_bytes() > bytes {
+            let marked = self.candidates(&tried).filter(|it| it.store.mark_bytes() > 0);
+            let Some(most) = marked.max_by_key(|it| it.store.mark_bytes()) else { return };
+            match most.absorb_marks(flushes, merges).await {
+                Ok(true) => {}
+                Err(error) if error.kind == ErrorKind::Corrupt => most.condemn(error),
+                // Its own tasks will meet any other error too, and cope with it.
+                _ => _ = tried.insert(most.id),
+            }
+        }
+    }
+}
+
+impl Workshop {
+    /// For a replica that has just made marks. Has room made for more, and waits while there is none.
+    pub(super) async fn make_room_for_marks(&self) {
+        let (limit, absorbing) =
+            (Budget::current().total() / MARKS_SHARE, &self.eviction.absorbing);
+        if all_mark_bytes() > limit / 2
+            && let Ok(alone) = absorbing.clone().try_lock_owned()
+        {
+            let (eviction, flushes, merges) =
+                (self.eviction.clone(), self.flushes.clone(), self.merges.clone());
+            tokio::spawn(async move {
+                eviction.absorb_marks(limit / 2, &flushes, &merges).await;
+                drop(alone);
+            });
+        }
+        while all_mark_bytes() > limit && absorbing.try_lock().is_err() {
+            sleep(PAUSE).await;
+        }
+    }
+}
+
+impl Replica {
+    /// Flushes it and makes it dormant, with nothing applied in between. Says whether that worked.
+    async fn doze_now(self: &Arc<Self>, flushes: &Pool) -> Result<bool> {
+        let committed = self.group.status().borrow().committed;
+        let _ = self.wait_until(|applied| applied.index >= committed, CATCH_UP).await;
+        let _paused = self.applying.lock().await;
+        if self.progress.borrow().setback.is_some() {
+            return Ok(false);
+        }
+        self.flush(flushes).await?;
+        let replica = self.clone();
+        blocking(move || replica.store.doze()).await;
+        Ok(self.store.view().is_dormant())
+    }
+
+    /// Says whether it has freed any.
+    async fn absorb_marks(self: &Arc<Self>, flushes: &Pool, merges: &Pool) -> Result<bool> {
+        let (replica, before) = (self.clone(), self.store.stats());
+        self.flush(flushes).await?;
+        let is_rewritten = merges.run(move || replica.store.absorb_marks()).await?;
+        Ok(is_rewritten || before.buffered_rows > 0)
+    }
+}

@@ -1,0 +1,22 @@
+# The series of old partitions added up, by late rows and by scans
+
+**How it showed.** Fourteen late rows, one for each of 14 days of 30,000 long tags, took a node of 512 MiB past 1 GiB. Under a container's limit it was killed, and could be again as it replayed them. A scan of ten such days did the same,
+so any reader could end a node.
+
+**The cause.** The cache of dormant replicas' series had a bound, but whoever took a dictionary out of it was not counted. A write kept one for a minute. A `DELETE` did too, and did not even count against new series. A scan planned all its partitions
+before it read any, and each of its batches kept all the text of a tag. Nobody knew a dictionary's size before it was read.
+
+**The fix.** The manifest notes the memory of the series.
+
+- A replica waits for room before it wakes, in the applying loop, so a follower and a replay do too. It makes room by flushing the replicas that were written longest ago and making them dormant. Nothing is refused.
+- A scan plans a few dormant partitions at first, and each of the others when it has nothing left to read. Scans and aggregates borrow room for the dictionaries that they hold.
+- A query that waits for many replicas does not hold their views meanwhile. The first attempt missed that, and a query behind a replay kept each dictionary that the replicas had let go.
+- A batch gets its own copy of its tags if the partition has over 4 MiB of their text.
+- The dictionaries that are being read from files at one moment have a bound, which covers starting a node, estimates and audits. Cached ones make room before the file is read, and not after.
+- A dormant partition's own series count when new ones are admitted to it. Before, it could gain a third of the budget after every rest, until no node could load it.
+
+**The tests.** Those in `tests/test_eviction.py`.
+
+**The cost.** The manifest has one more field. Busy partitions whose series together pass two fifths of the budget take turns, each with a flush and a reading of its series. If the flush that would make room hangs, dormant replicas wait for it.
+A cursor that began while a partition was being written keeps its series, without a loan, until it ends.
+A scan knows the price only of the partitions that it has planned. Idle cursors that hold a quarter of the budget in series make other scans of old partitions fail after 30 s.

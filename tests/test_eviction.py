@@ -1,0 +1,96 @@
+"""The series of old partitions, and the marks on replaced rows, do not add up beyond a node's --memory."""
+
+import itertools
+
+import psycopg
+import pytest
+
+from harness import eventually
+from harness.container import MEMORY, MIB
+
+KEY = "time timestamptz, k int, PRIMARY KEY (time, k)"
+DAYS, SERIES = 10, 30_000
+
+
+def restart(node):
+    node.kill()
+    node.start("--config", node.dir / "config.toml", "--memory", MEMORY)
+
+
+def with_many_series(up, days=DAYS, series=SERIES):
+    """A node with partitions whose series take 1.2 GB in all."""
+    cluster = up(1, memory="8GiB")
+    node = cluster.node(1)
+    node.sql("CREATE TABLE t (time timestamptz, k text, PRIMARY KEY (time, k))")
+    for day in range(1, days + 1):
+        node.sql(f"INSERT INTO t SELECT '2026-06-{day:02}', lpad(g::text, 2000) FROM generate_series(1, {series}) g")
+    node.sql("CHECKPOINT")
+    return cluster
+
+
+def check_peak(cluster):
+    peak = eventually(lambda: cluster.value("SELECT peak_memory_bytes FROM system.nodes"))
+    print(f"peak: {peak // MIB} MiB")
+    assert peak <= 512 * MIB, f"{peak // MIB} MiB"
+
+
+def late_rows(days):
+    return "INSERT INTO t VALUES " + ", ".join(f"('2026-06-{day:02} 00:01', '{1:2000}')" for day in days)
+
+
+def test_late_rows_for_many_partitions_with_many_series_stay_within_the_budget(up):
+    cluster = with_many_series(up)
+    restart(cluster.node(1))
+    for day in range(1, DAYS + 1):
+        eventually(lambda: cluster.sql(late_rows([day])))
+        eventually(lambda: cluster.sql("CHECKPOINT"))
+        check_peak(cluster)
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == DAYS * (SERIES + 1)
+
+
+def test_late_rows_and_deletions_for_all_of_them_at_once_are_replayed_within_the_budget(up):
+    days, series = 30, 10_000
+    cluster = with_many_series(up, days, series)
+    cluster.sql(f"DELETE FROM t WHERE k = '{2:2000}'")
+    cluster.sql(late_rows(range(1, days + 1)))
+    restart(cluster.node(1))
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == days * series
+    eventually(lambda: cluster.sql(f"DELETE FROM t WHERE k = '{3:2000}'"))
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == days * (series - 1)
+    check_peak(cluster)
+
+
+def test_a_scan_of_many_partitions_with_many_series_stays_within_the_budget(up):
+    cluster = with_many_series(up)
+    restart(cluster.node(1))
+    for _ in range(5):
+        rows = eventually(lambda: cluster.sql("SELECT time, k FROM t WHERE k LIKE '%12345'"))
+        assert sorted((row.time.day, row.k) for row in rows) == [(day, f"{12345:2000}") for day in range(1, DAYS + 1)]
+        check_peak(cluster)
+
+
+def test_a_partition_cannot_outgrow_the_room_for_series_by_resting_in_between(up):
+    cluster = up(1, memory=MEMORY)
+    cluster.sql("CREATE TABLE t (time timestamptz, k text, PRIMARY KEY (time, k))")
+    # Each step's series take 50 MB, of 180 MB.
+    with pytest.raises(psycopg.Error, match="no room for more series"):
+        for step in range(6):
+            eventually(lambda: cluster.sql(f"INSERT INTO t SELECT '2026-06-01', lpad((g * 10 + {step})::text, 4000) FROM generate_series(1, 6000) g"))
+            eventually(lambda: cluster.sql("CHECKPOINT"))
+            restart(cluster.node(1))
+
+
+@pytest.mark.parametrize("filled, rows, versions, days", [(1, 160_000, 3, 1), (254, 4000, 2, 40)], ids=["one column", "all columns on many days"])
+def test_overwriting_a_wide_table_stays_within_the_budget(up, filled, rows, versions, days):
+    cluster = up(1, memory=MEMORY)
+    columns = [f"v{n}" for n in range(254)]
+    cluster.sql(f"CREATE TABLE t ({KEY}, {', '.join(f'{name} float8' for name in columns)})")
+    for version in range(versions):
+        # Each statement is small, so that the peak is that of the replaced rows and not of one load.
+        for day, first in itertools.product(range(days), range(0, rows, 4000)):
+            time = f"timestamptz '2026-06-01' - interval '{day} days' + g * interval '1 ms'"
+            select = f"SELECT {time}, 0{f', {version}' * filled} FROM generate_series({first + 1}, {first + 4000}) g"
+            eventually(lambda: cluster.sql(f"INSERT INTO t (time, k, {', '.join(columns[-filled:])}) {select}"))
+        check_peak(cluster)
+    totals = eventually(lambda: cluster.sql("SELECT count(*), sum(v253), min(v253) FROM t"))
+    assert tuple(totals[0]) == (rows * days, rows * days * (versions - 1), versions - 1)
