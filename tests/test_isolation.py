@@ -13,7 +13,7 @@ import pytest
 from harness import flight, wait_until
 from harness.cluster import processes
 from harness.wire import Wire, message, query
-from hostile import siege, statements
+from hostile import siege, statements, writes
 from hostile.siege import MIB, OPTIONS, WAYS, Siege
 from hostile.trial import attack
 
@@ -42,6 +42,11 @@ def test_fuzzed_statements_harm_no_node(up, first_seed):
     under_siege = Siege(up(**OPTIONS), patience=0.5)
     outcomes = {attack(under_siege, seed) for seed in range(first_seed, first_seed + 30)}
     assert {"ok", "stopped"} <= outcomes
+
+
+@pytest.mark.parametrize("seed", [7, 9, 10, 12, 17])
+def test_fuzzed_writes_harm_no_node_and_are_there_after_a_restart(small, seed):
+    writes.attack(small, seed)
 
 
 def begin_endless(node):

@@ -1,17 +1,32 @@
-"""The long run of the fuzzer of SQL, with new seeds unless one is given."""
+"""The long run of the fuzzer of SQL, or of that of writes, with new seeds unless one is given."""
 
 import argparse
 import collections
+import itertools
 import multiprocessing
 import os
 import secrets
 import sys
+import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 
+from . import writes
 from .siege import MIB
 from .trial import run
 
 STATEMENTS_IN_A_CLUSTER = 100
+MOST_HARMS = 20
+
+
+def fuzz_writes(first, seconds):
+    total, began = collections.Counter(), time.monotonic()
+    for seed in itertools.count(first):
+        outcome, harm = writes.run(seed)
+        total[outcome] += 1
+        took = time.monotonic() - began
+        print(f"\n{harm}\n\n" * bool(harm) + f"seeds {first} to {seed} in {took:.0f} s: {dict(total)}", flush=True)
+        if took >= seconds or total["harm"] >= MOST_HARMS:
+            return 1 if total["harm"] else 0
 
 
 def main():
@@ -20,7 +35,10 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="the first one's")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="clusters at once")
     parser.add_argument("--patience", type=float, default=1.5, help="seconds before each is stopped [1.5]")
+    parser.add_argument("--writes", type=float, metavar="SECONDS", help="send writes instead; 0 replays one seed")
     options = parser.parse_args()
+    if options.writes is not None:
+        return fuzz_writes(options.seed, options.writes)
 
     seeds = range(options.seed, options.seed + options.statements)
     print(f"seeds {seeds[0]} to {seeds[-1]}; `--seed N --statements 1` replays one", flush=True)
