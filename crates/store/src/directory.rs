@@ -98,10 +98,14 @@ pub struct Directory {
 impl Directory {
     /// Opens or creates the directory, and lists its numbered files.
     pub fn open(path: &Path) -> Result<(Self, Vec<(u64, PathBuf)>)> {
-        let entries = match fs::create_dir_all(path) {
+        let is_full = match fs::create_dir_all(path) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => true,
+            made => made.map(|()| false).map_err(failed(path))?,
+        };
+        let entries = match fs::read_dir(path) {
             // It is made again before anything is written.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => None,
-            made => Some(made.and_then(|()| fs::read_dir(path)).map_err(failed(path))?),
+            Err(error) if is_full && error.kind() == io::ErrorKind::NotFound => None,
+            entries => Some(entries.map_err(failed(path))?),
         };
         let mut files = Vec::new();
         for entry in entries.into_iter().flatten() {
