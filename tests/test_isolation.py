@@ -119,14 +119,14 @@ def test_a_panel_that_has_been_seen_needs_no_worker(up):
 
 
 @pytest.mark.parametrize("victim", ["node", "worker"])
-def test_a_stage_that_is_lost_in_the_middle_of_an_answer_is_unavailable(up, victim):
+def test_a_stage_that_is_lost_in_the_middle_of_an_answer_that_cannot_be_repeated_is_unavailable(up, victim):
     cluster = up(threads=2)
     cluster.sql(TABLE)
     cluster.sql("""
         INSERT INTO r SELECT to_timestamp(1790000000 + n / 1000), (n % 1000)::text, n
         FROM generate_series(1, 300000) AS g(n)""")
     # Far more than the buffers on its way can hold.
-    sql = "SELECT a.time, a.k, b.k, b.v FROM r a JOIN r b USING (time)"
+    sql = "SELECT a.time, a.k, b.k, b.v, random() FROM r a JOIN r b USING (time)"
     with cluster.node(1).connect() as connection, pytest.raises(psycopg.Error) as raised:
         connection.execute("SET trefoil.distribute = on")
         with connection.cursor().copy(f"COPY ({sql}) TO STDOUT") as copy:

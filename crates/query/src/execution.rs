@@ -1,14 +1,15 @@
 //! One query, from its logical plan to its last row.
 //!
 //! Leaves deal with most failures by themselves. Two are beyond them: a replica that is lost in the
-//! middle of a long reply, and a lost stage. Until the client has been sent a row, the whole query
-//! can be routed and run again, at the same snapshot, and nobody can tell. So can one whose
-//! many lanes had too little memory each to spill, which then has only one.
+//! middle of a long reply, and a lost stage. The whole query is then routed and run again, at the same
+//! snapshot, and leaves out the rows that have been [sent](crate::sent), so nobody can tell. One whose
+//! many lanes had too little memory each to spill is run again too, with only one.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DataFusionError, ScalarValue};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
@@ -37,10 +38,14 @@ use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
 use crate::plan::table::UserTable;
 use crate::plan::{native, subqueries, table, tag_lookup};
+use crate::sent::Sent;
 use crate::stages::Staging;
 use crate::{Answer, Distribute, Snapshot, bounded, memory};
 
+/// How often a query is run without getting any further.
 const MAX_ATTEMPTS: usize = 3;
+/// Replicas that are lost in mid-reply are counted apart: a rolling restart may take one after another.
+const MAX_INTERRUPTIONS: usize = 16;
 /// How long an attempt waits for the one before it to stop.
 const STOPPING: Duration = Duration::from_secs(5);
 
@@ -238,14 +243,20 @@ impl Execution {
     }
 
     async fn cursor(self, plan: LogicalPlan) -> Result<Cursor> {
+        let attempt = self.attempt(&plan).await?;
+        let mut sent = Sent::new(attempt.task.runtime_env());
+        if attempt.routes.is_empty() && attempt.staging.is_none() {
+            sent.give_up();
+        }
         Ok(Cursor {
-            attempt: self.attempt(&plan).await?,
+            attempt,
             execution: self,
             plan,
             earlier_routes: Vec::new(),
-            attempts: 1,
+            failures: Failures::default(),
             batches: None,
-            sent: false,
+            sent,
+            is_explained: false,
         })
     }
 
@@ -326,10 +337,18 @@ struct Cursor {
     /// The scans of the subqueries and counts that were run beforehand.
     earlier_routes: Vec<Arc<Route>>,
     attempt: Attempt,
-    attempts: usize,
+    failures: Failures,
     batches: Option<Batches>,
-    /// Whether any rows have left, after which there is no starting again.
-    sent: bool,
+    sent: Sent,
+    is_explained: bool,
+}
+
+/// The attempts that have failed since the answer last got further.
+#[derive(Default)]
+struct Failures {
+    interruptions: usize,
+    others: usize,
+    rows_sent: usize,
 }
 
 impl Cursor {
@@ -359,7 +378,7 @@ impl Cursor {
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
         let analysis = match self.execution.wanted {
             Wanted::Rows => return self.next_rows().await,
-            _ if self.sent => return Ok(None),
+            _ if self.is_explained => return Ok(None),
             Wanted::Plan => None,
             Wanted::Analysis => {
                 let (began, mut rows) = (Instant::now(), 0);
@@ -369,7 +388,7 @@ impl Cursor {
                 Some(Analysis { rows, time: began.elapsed() })
             }
         };
-        self.sent = true;
+        self.is_explained = true;
         let routes = [&self.earlier_routes[..], &self.attempt.routes].concat();
         self.execution.host.refresh(&routes).await?;
         explain::explain(&routes, &*self.attempt.plan, analysis).map(Some)
@@ -393,7 +412,7 @@ impl Cursor {
                 self.start().await?;
                 continue;
             };
-            let staging = self.attempt.staging.as_ref().filter(|_| !self.sent);
+            let staging = self.attempt.staging.as_ref().filter(|_| self.sent.rows() == 0);
             let batch = tokio::select! {
                 biased;
                 batch = batches.try_next() => batch,
@@ -401,9 +420,20 @@ impl Cursor {
             };
             match batch {
                 Ok(Some(batch)) if batch.num_rows() == 0 => {}
-                Ok(batch) => {
-                    self.sent |= batch.is_some();
-                    return Ok(batch);
+                Ok(Some(batch)) => match self.sent.pass(batch)? {
+                    batch if batch.num_rows() == 0 => {}
+                    batch => return Ok(Some(batch)),
+                },
+                Ok(None) => return self.sent.check_end().map(|()| None),
+                // The client did not ask for an old snapshot, and can simply ask again.
+                Err(error)
+                    if error.kind == ErrorKind::SnapshotTooOld && self.failures.rows_sent > 0 =>
+                {
+                    let why =
+                        format!("a node was lost, and the query cannot go on elsewhere: {error}");
+                    return Err(ErrorKind::Unavailable
+                        .error(why)
+                        .with_hint("Run the query again."));
                 }
                 Err(error) => self.start_again(error).await?,
             }
@@ -431,27 +461,52 @@ impl Cursor {
         let nodes = staging.as_ref().map(|staging| staging.nodes.clone());
         host.refresh(routes).await?;
         let is_crowded = self.attempt.size != Size::Narrow && memory::is_for_spilling(&error);
+        let has_sent = self.sent.rows() > 0;
+        let is_interrupted = routes.iter().any(|route| route.tally.get().interrupted);
         let curable = match nodes {
+            _ if has_sent && (error.kind != ErrorKind::Unavailable || draws_lots(&self.plan)) => {
+                false
+            }
             _ if is_crowded => true,
             // Some plans cannot be shipped, which shows as any of several errors.
             Some(_) => !matches!(error.kind, ErrorKind::OutOfMemory | ErrorKind::DivisionByZero),
-            None => routes.iter().any(|route| route.tally.get().interrupted),
+            None => is_interrupted,
         };
-        if self.sent || !curable || self.attempts == MAX_ATTEMPTS {
+        let has_got_further = self.sent.rows() > self.failures.rows_sent;
+        let failures = &mut self.failures;
+        match (has_got_further, nodes.is_none() && !is_crowded) {
+            (true, _) => {
+                *failures = Failures { rows_sent: self.sent.rows(), ..Failures::default() }
+            }
+            (false, true) => failures.interruptions += 1,
+            (false, false) => failures.others += 1,
+        }
+        if !curable
+            || failures.others == MAX_ATTEMPTS
+            || failures.interruptions == MAX_INTERRUPTIONS
+        {
             return Err(error);
         }
-        tracing::info!(%error, "running a query again");
-        self.attempts += 1;
         self.batches = None;
         self.attempt.staging = None;
         // The same nodes would most likely fail in the same way. The gateway needs no others.
-        if self.attempts == MAX_ATTEMPTS || nodes == Some(host.stage_nodes().await?) {
+        if failures.others + 1 == MAX_ATTEMPTS
+            || !has_got_further && nodes == Some(host.stage_nodes().await?)
+        {
             self.execution.distribute = Distribute::Off;
         }
+        // The last attempt gives its memory back only as it stops.
+        let began = Instant::now();
+        while let Err(why) = self.sent.rewind() {
+            if why.kind != ErrorKind::OutOfMemory || began.elapsed() > STOPPING {
+                tracing::info!(%why, "a query cannot be run again");
+                return Err(error);
+            }
+            tokio::time::sleep(STOPPING / 500).await;
+        }
+        tracing::info!(%error, "running a query again");
         self.execution.one_lane |= is_crowded;
         self.attempt = self.execution.attempt(&self.plan).await?;
-        // The lanes of the last attempt give their memory back only as they stop.
-        let began = Instant::now();
         while is_crowded
             && self.attempt.task.memory_pool().reserved() > 0
             && began.elapsed() < STOPPING
@@ -460,6 +515,15 @@ impl Cursor {
         }
         Ok(())
     }
+}
+
+/// Whether another run would give other rows.
+fn draws_lots(plan: &LogicalPlan) -> bool {
+    let walk = plan.apply_with_subqueries(|node| {
+        let is_volatile = node.expressions().iter().any(Expr::is_volatile);
+        Ok(if is_volatile { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    !matches!(walk, Ok(TreeNodeRecursion::Continue))
 }
 
 fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {

@@ -24,6 +24,7 @@ mod plan;
 mod query;
 mod recency;
 mod scheduler;
+mod sent;
 pub mod session;
 mod settings;
 mod stages;

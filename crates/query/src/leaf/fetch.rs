@@ -5,7 +5,8 @@
 //! otherwise thrown away and asked for again, from the next replicas, at the same stamp.
 //!
 //! Only so much can be held. A longer reply streams through, and if it then breaks off there is no
-//! resuming it, since another layout sends the rows in another order. That fails the leaf.
+//! resuming it, since another layout sends the rows in another order. That fails the leaf, and the
+//! [whole query](crate::execution) is run again.
 //!
 //! A reply that is merely slow may be overtaken by a [hedge](super::hedge).
 

@@ -57,7 +57,7 @@ async fn a_reply_that_breaks_off_is_not_counted() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_long_reply_that_breaks_off_restarts_the_query_or_fails_it() {
+async fn a_long_reply_that_breaks_off_restarts_the_query_unless_it_has_sent_random_rows() {
     let cluster = TestCluster::with_readings(300).await;
     let padding = "x".repeat(798);
     let wide = &format!("SELECT time, nullif(sensor, '') || '{padding}' AS padding FROM readings");
@@ -74,7 +74,17 @@ async fn a_long_reply_that_breaks_off_restarts_the_query_or_fails_it() {
 
     let cluster = TestCluster::with_readings(300).await;
     cluster.link(3).cut_after(12 << 20);
-    let error = cluster.try_rows(wide, &by_blocks).await.unwrap_err();
+    let mut found = cluster.try_rows(wide, &by_blocks).await.unwrap();
+    assert!(cluster.link(3).is_cut());
+    let mut expected = cluster.rows(wide).await;
+    found.sort();
+    expected.sort();
+    assert!(found == expected, "{} rows instead of {}", found.len(), expected.len());
+
+    let cluster = TestCluster::with_readings(300).await;
+    cluster.link(3).cut_after(12 << 20);
+    let drawn = format!("SELECT *, random() FROM ({wide}) a");
+    let error = cluster.try_rows(&drawn, &by_blocks).await.unwrap_err();
     assert_eq!((error.kind, error.advice()), (ErrorKind::Unavailable, "Run the query again."));
 }
 

@@ -1,0 +1,62 @@
+"""An answer goes on when nodes that it is read from are restarted or lost, with no row twice and none missing."""
+
+import hashlib
+import signal
+
+import pytest
+
+from harness import eventually, trefoil
+
+ROWS = 600_000
+
+
+def fill(cluster):
+    """Returns the one node that has no replica, and the others."""
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")
+    for first in range(0, ROWS, 100_000):
+        rows = "timestamptz '2026-01-01' + n / 100 * interval '1 ms', n % 100, repeat(md5((n % 1000)::text), 8)"
+        insert = f"INSERT INTO t SELECT {rows} FROM generate_series({first}, {first + 99_999}) AS g(n)"
+        eventually(lambda: cluster.sql(insert))
+    holders = [cluster.node(replica.node) for replica in cluster.replicas("t")]
+    [asked] = [node for node in cluster.nodes if node not in holders]
+    return asked, holders
+
+
+def restart(asked, nodes, how):
+    for node in nodes:
+        node.kill(how)
+        node.start()
+        trefoil("status", "--wait", "--timeout", "90s", "--url", asked.url)
+
+
+def fetch_through_restarts(cluster, query, distribute, how=signal.SIGTERM, first=1000):
+    asked, holders = fill(cluster)
+    with asked.connect() as connection:
+        connection.execute(f"SET trefoil.distribute = {distribute}")
+        connection.execute(f"DECLARE long CURSOR WITH HOLD FOR {query}")
+        rows = connection.execute(f"FETCH {first} FROM long").fetchall()
+        # The rest of the answer must be of the same snapshot.
+        eventually(lambda: asked.sql("DELETE FROM t WHERE k = 7"))
+        eventually(lambda: asked.sql("INSERT INTO t VALUES ('2026-01-01', 100, 'late')"))
+        restart(asked, holders, how)
+        while more := connection.execute("FETCH 50000 FROM long").fetchall():
+            rows += more
+    return rows
+
+
+def answer():
+    """Each row is there many times."""
+    texts = [hashlib.md5(str(n).encode()).hexdigest() * 8 for n in range(1000)]
+    return sorted((n % 100, texts[n % 1000]) for n in range(ROWS))
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "killed"])
+def test_a_rolling_restart_fails_no_long_answer_on_another_node(up, how):
+    rows = fetch_through_restarts(up(nodes=4), "SELECT k, v FROM t", "off", how, first=50_000)
+    assert len(rows) == ROWS and (sorted(rows) == answer()) is True
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY 1, 2"], ids=["unordered", "ordered"])
+def test_a_rolling_restart_fails_no_query_in_stages_on_another_node(up, order):
+    rows = fetch_through_restarts(up(nodes=4), f"SELECT a.k, b.v FROM t a JOIN t b USING (time, k) {order}", "on")
+    assert len(rows) == ROWS and ((rows if order else sorted(rows)) == answer()) is True
