@@ -25,6 +25,7 @@ use trefoil_store::View;
 
 use super::ambient;
 use super::checker::{Answer, Cell, Content};
+use super::failing_calls;
 use super::machine::RunningNode;
 use super::weather::{any, ms, up_to};
 use super::world::World;
@@ -235,7 +236,11 @@ impl Clients {
                 let read = |replica: Arc<RunningNode>| async move {
                     let view = replica.cluster.view(id, Some(threshold)).await.ok()?;
                     let content = scan(&view, stamp)?;
-                    let all = || scan(&view, LAST_STAMP).expect("it is above any horizon").receipts;
+                    let all = || {
+                        failing_calls::suspended(|| scan(&view, LAST_STAMP))
+                            .expect("it is above any horizon")
+                            .receipts
+                    };
                     self.0.laggards.note(id, view.position(), all);
                     if let Threshold::Fence(fence) = threshold {
                         self.0.laggards.check(id, fence, &content.receipts);
@@ -266,11 +271,15 @@ pub fn scan(view: &View, at: Stamp) -> Option<Content> {
     let morsels = match view.scan(at, &Filter::default(), &[2, 3]) {
         // Wild clocks can move the horizon by years.
         Err(error) if error.kind == ErrorKind::SnapshotTooOld => return None,
+        Err(error) if failing_calls::explain(&error.message) => return None,
         morsels => morsels.expect("a view can be scanned"),
     };
     let mut content = Content::default();
     for batch in morsels.into_iter().flatten() {
-        let batch = batch.expect("no file is damaged");
+        let batch = match batch {
+            Err(error) if failing_calls::explain(&error.message) => return None,
+            batch => batch.expect("no file is damaged"),
+        };
         let column = |at| cast(batch.column(at), &ColumnType::Int64.arrow()).expect("it is one");
         let [keys, values] = [0, 1].map(|at| column(at).as_primitive::<Int64Type>().clone());
         for (&key, &value) in keys.values().iter().zip(values.values()) {

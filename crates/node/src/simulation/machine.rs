@@ -22,7 +22,7 @@ use super::checker::Checker;
 use super::network::Socket;
 use super::weather::{any, ms, up_to};
 use super::world::{new_runtime, run_what_is_ready, world};
-use super::{ambient, recoveries};
+use super::{ambient, failing_calls, recoveries};
 use crate::catalog::client::Join;
 use crate::catalog::copy::CatalogCopy;
 use crate::cluster::ClusterHandle;
@@ -72,6 +72,8 @@ pub(super) struct Condition {
     pub sluggish_until: Option<Instant>,
     /// Its disk has been put back, perhaps after all on it was replaced. It then starts afresh.
     pub may_be_written_off: bool,
+    /// The error that its calls on files may get, and how likely that is.
+    pub failing_calls: Option<(i32, f64)>,
     is_syncing: bool,
 }
 
@@ -148,7 +150,9 @@ impl Machine {
             let _span = tracing::error_span!("node", id = %self.id).entered();
             HERE.set(Some(self));
             ambient::skew(condition.skew_millis);
+            failing_calls::set(condition.failing_calls.filter(|_| self.node().is_some()));
             run_what_is_ready(runtime);
+            failing_calls::set(None);
             ambient::skew(0);
             HERE.set(None);
         }

@@ -6,6 +6,7 @@
 //! clients see. Then the faults end, and the cluster must serve again.
 //!
 //! In storms of another kind, an operator is `replacing` disks as soon as the cluster says that it is safe.
+//! In a third kind there are `failing_calls` on files too.
 //!
 //! | replaced | by |
 //! | --- | --- |
@@ -28,6 +29,7 @@ mod ambient;
 mod checker;
 mod clients;
 mod clocks;
+mod failing_calls;
 mod faults;
 mod laggards;
 mod machine;

@@ -88,7 +88,7 @@ impl World {
         node.run(async move { find_problems(&asked.cluster).await }).await
     }
 
-    async fn says_it_is_safe(&self) -> Option<()> {
+    pub async fn says_it_is_safe(&self) -> Option<()> {
         self.problems().await?.iter().all(|it| it.severity < Severity::AtRisk).then_some(())
     }
 

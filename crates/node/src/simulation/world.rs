@@ -14,7 +14,6 @@ use trefoil_catalog::Catalog;
 use trefoil_model::{NodeId, PartitionId, ReplicaState};
 use trefoil_query::{Cluster, NodeReport};
 
-use super::ambient;
 use super::checker::{Checker, Tally};
 use super::clients::Clients;
 use super::clocks::ClockStorm;
@@ -23,8 +22,8 @@ use super::laggards::Laggards;
 use super::machine::Machine;
 use super::network::Link;
 use super::orders::Orders;
-use super::replacing;
 use super::weather::{Setup, Weather, ms};
+use super::{ambient, failing_calls, replacing};
 use crate::report::Report;
 
 /// As fine as tokio's timers.
@@ -146,6 +145,7 @@ impl World {
             self.unleash(faults);
         }
         clients.start(&mut tasks);
+        failing_calls::start(self, &mut tasks);
         let orders = Orders::start(self, clients, &mut tasks);
         clock_storm.inspect(|storm| storm.start(&mut tasks));
         match replacing::is_wanted() {
@@ -165,6 +165,7 @@ impl World {
         self.insist("a read of every replica", || clients.read_everywhere()).await;
         self.insist("every earlier snapshot", || clients.read_all_again()).await;
         self.insist("equal digests", || self.digests_agree()).await;
+        self.insist("three ready replicas of everything", || self.says_it_is_safe()).await;
 
         tracing::info!("every node restarts");
         self.machines.iter().for_each(|machine| machine.crash(&self.checker));
@@ -225,7 +226,9 @@ impl World {
                 if replica.leader {
                     lead(replica.partition, "new leaders of partitions");
                 }
-                if let ReplicaState::Failed(why) | ReplicaState::Repairing(why) = replica.state {
+                if let ReplicaState::Failed(why) | ReplicaState::Repairing(why) = replica.state
+                    && !failing_calls::explain(&why)
+                {
                     panic!("a replica failed on node {}: {why}", machine.id);
                 }
             }
