@@ -10,9 +10,18 @@ request queued behind that.
 again if that is another node by now. It sends no second copy to a leader that is merely slow. A partition's
 [leader](../crates/node/src/replica/lead.rs) stops waiting for stamps when it loses the lead.
 
-**What is left.** A leader that receives no large write has nothing that it fails to commit, so nothing has it replaced. Writes to it
-then stall until one comes by way of its own node. `test_a_leader_that_gets_no_large_message_is_replaced` shows that.
+**Review.** An independent review cut a leader's large packets in both directions, inwards only, on one link, and while its groups slept.
+Writes stalled for good in all four, since a leader that receives no large write has nothing that it fails to commit. It also read that a second
+copy could get stuck as the first had. A leader that could not call out, and one whose disk hung, were gone round.
 
-**The test.** `test_writes_go_round_a_leader_that_answers_pings_and_gets_no_large_message`. The other two faults have no test of their own.
+**The second fix.** A caller whose request is slow also sends the leader an [echo](../crates/node/src/net/echo.rs) of 10 KiB. If that is lost
+while a ping is not, it tells the leader, which tries the same with the other members. If it reaches none, it hands over its leads as it does
+for a stalled disk, until an echo passes again. If only the caller's link is bad, a member passes the request on. A caller also looks for a
+successor while its second copy is under way.
 
-**The cost.** Two small calls every half second for each request that is held up.
+**The tests.** In `tests/test_mending.py`: `test_writes_go_round_a_leader_that_answers_pings_and_gets_no_large_message`,
+`test_a_leader_that_gets_no_large_message_is_replaced_or_gone_round`, `test_writes_go_round_a_leader_that_cannot_call_out` and
+`test_a_new_window_takes_writes_while_the_disk_of_the_catalogs_leader_hangs`.
+
+**The cost.** Two small calls every half second for each request that is held up, and as often an echo to each node that holds one up, on a
+connection of its own. Over a single bad link, each large write takes about half a second longer.

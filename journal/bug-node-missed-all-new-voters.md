@@ -12,3 +12,7 @@ told of and some others that it knows. It copies the catalog of one that is in t
 
 **The cost.** While the catalog has no voter up, each node introduces itself to up to 16 more nodes every few seconds. A node still needs
 the address of one that lives.
+
+**Review.** An independent review kept two of five voters away while the other three were replaced. Each found the other answering, so neither
+asked anybody else, and neither served again. A node now asks whenever no majority of its voters answers.
+`test_two_voters_that_were_away_while_the_rest_were_replaced_serve_again` shows it.

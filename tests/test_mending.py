@@ -1,6 +1,9 @@
 """No wait is for ever: the cluster mends itself when its faults end, and works round a node that is half dead."""
 
+import collections
+import contextlib
 import signal
+import sys
 import time
 
 import psycopg
@@ -8,6 +11,7 @@ import pytest
 
 from harness import eventually, trefoil, wait_until
 from harness.clients import TABLE
+from harness.fsync import Fsyncs
 from harness.relays import Relays
 
 
@@ -27,10 +31,10 @@ def voters_and_others(cluster):
     return [[node for node in cluster.nodes if (node.number in voters) == votes] for votes in (True, False)]
 
 
-def replace(cluster, old):
+def replace(cluster, old, query="SELECT count(*) FROM t"):
     """Adds a node, and removes `old` in good order."""
     new = cluster.add_node()
-    eventually(lambda: new.value("SELECT count(*) FROM t"))
+    eventually(lambda: new.value(query))
     trefoil("drain", old.number, "--url", new.url)
     old.kill(signal.SIGTERM)
     eventually(lambda: new.sql(f"REMOVE NODE {old.number}"))
@@ -46,6 +50,25 @@ def test_a_node_that_was_away_while_every_voter_was_replaced_serves_again(up):
     seeds = ",".join(f"127.0.0.1:{node.peer_port}" for node in new)
     away.start("--config", away.dir / "config.toml", "--join", seeds)
     assert eventually(lambda: away.value("SELECT count(*) FROM t")) == 100
+
+
+def test_two_voters_that_were_away_while_the_rest_were_replaced_serve_again(up):
+    cluster = up(nodes=5, grace="2s")
+    voters, _ = voters_and_others(cluster)
+    rest, away = voters[:3], voters[3:]
+    cluster.kill(away)
+    new = [replace(cluster, old, "SELECT trefoil_snapshot()") for old in rest]
+    fill(new[0], shards=1)
+    # Each then finds one of its voters answering, which knows no more than itself.
+    with contextlib.ExitStack() as pauses:
+        for node in new:
+            pauses.enter_context(node.paused())
+        seeds = ",".join(f"127.0.0.1:{node.peer_port}" for node in new)
+        for node in away:
+            node.start("--config", node.dir / "config.toml", "--join", seeds)
+        time.sleep(3)
+    for node in away:
+        assert eventually(lambda: node.value("SELECT count(*) FROM t")) == 100
 
 
 def test_a_node_whose_receipt_is_with_removed_nodes_votes_again(up):
@@ -132,3 +155,79 @@ def test_writes_go_round_a_leader_that_answers_pings_and_gets_no_large_message(u
         with choked.connect(options="-c statement_timeout=1s") as connection, pytest.raises(psycopg.Error):
             connection.execute(insert)
         wait_until(lambda: is_saved(leader), "a write is saved", timeout=15)
+
+
+LARGE_WRITE = "INSERT INTO t SELECT '2026-01-01', md5(n::text), n FROM generate_series(1, 3000) AS g(n)"
+
+
+def another_leader(cluster, asked):
+    until_whole(asked)
+    leads = lambda: [it.node for it in cluster.replicas("t") if it.leader and it.node != asked.number]
+    return cluster.node(wait_until(leads, "another node leads a partition")[0])
+
+
+@pytest.mark.parametrize("lost", ["both ways", "inwards", "on one link", "both ways, asleep"])
+def test_a_leader_that_gets_no_large_message_is_replaced_or_gone_round(unstarted, lost):
+    cluster, sleeps = unstarted(), lost.endswith("asleep")
+    with Relays(cluster, "--seal-after", "1s" if sleeps else "1h") as relays:
+        fill(cluster, shards=12, rows=3000)
+        if sleeps:
+            wait_until(lambda: all(it.sealed for it in cluster.replicas("t")), "the partitions are sealed")
+            # Nothing shows that a group has fallen asleep, which takes it a few seconds.
+            time.sleep(3)
+        asked = cluster.catalog_leader()
+        choked = another_leader(cluster, asked).number
+        others = [asked] if lost == "on one link" else cluster.nodes
+        relays.choked_links |= {(other.number, choked) for other in others}
+        if lost != "inwards":
+            relays.choked_links |= {(choked, other.number) for other in others}
+        for _ in range(3):
+            wait_until(lambda: [asked.sql(LARGE_WRITE)], "a write is saved", timeout=40)
+        relays.choked_links.clear()
+        assert eventually(lambda: asked.value("SELECT count(*) FROM t")) == 6000
+
+
+def test_writes_go_round_a_leader_that_cannot_call_out(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        fill(cluster, shards=6)
+        until_whole(cluster.node(1))
+        muzzled = cluster.catalog_leader()
+        relays.muzzled.add(muzzled.number)
+        for node in cluster.nodes:
+            if node is not muzzled:
+                wait_until(lambda: [node.sql(LARGE_WRITE)], "a write is saved", timeout=40)
+                assert eventually(lambda: node.value("SELECT count(*) FROM t")) == 3100
+        relays.muzzled.clear()
+        assert eventually(lambda: muzzled.value("SELECT count(*) FROM t")) == 3100
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOAD")
+def test_a_new_window_takes_writes_while_the_disk_of_the_catalogs_leader_hangs(unstarted, tmp_path):
+    fsyncs = Fsyncs(tmp_path)
+    cluster = unstarted().start(env=fsyncs.env)
+    fill(cluster, shards=6)
+    until_whole(cluster.node(1))
+    hung = cluster.catalog_leader()
+    asked = next(node for node in cluster.nodes if node is not hung)
+    with fsyncs.hanging(f"*/node-{hung.number}/*.raftlog") as calls:
+        eventually(lambda: asked.sql(LARGE_WRITE.replace("2026-01-01", "2026-02-01")))
+        assert eventually(lambda: asked.value("SELECT count(*) FROM t")) == 3100
+        wait_until(calls, "the disk hangs")
+    until_whole(asked)
+    cluster.verify()
+
+
+@pytest.mark.parametrize("with_room", [3, 2])
+def test_new_windows_go_to_a_full_node_only_to_make_up_three_replicas(up, with_room):
+    cluster = up(nodes=with_room)
+    # A log counts its disk as full unless twice a sixteenth of this is free.
+    full = cluster.add_node("--wal-size", f"{1 << 24}GiB")
+    wait_until(lambda: "the log's disk is full" in full.log(), "the node finds its disk full")
+    eventually(lambda: full.sql("SELECT trefoil_snapshot()"))
+    fill(cluster, shards=8)
+    holders = lambda: collections.Counter(it.node for it in cluster.replicas("t"))
+    wait_until(lambda: holders().total() >= 24, "all replicas have started")
+    # Nor is it given any to even things out, which would begin at once.
+    time.sleep(1)
+    assert holders()[full.number] == (0 if with_room == 3 else 8)

@@ -2,12 +2,14 @@
 
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import psycopg
 import pytest
 
 from harness import eventually, readings, trefoil, wait_until
+from harness.command import spawn
 from harness.readings import LAYOUTS, grid
 
 LARGE = grid(4, turbines=400, sensors=400)
@@ -74,6 +76,34 @@ def test_two_real_disks_that_are_put_back_end_the_outage_that_their_absence_caus
         wait_until(lambda: incarnation(loaded, node) == 0, f"{node} has its old name again")
         eventually(lambda: readings.insert(loaded, LARGE[:1], "large"))
     assert_whole(loaded, grid(4))
+
+
+def test_a_late_request_to_join_does_not_cost_a_running_node_its_disk(up, tmp_path):
+    began, cluster = time.monotonic(), up()
+    cluster.sql(readings.create(shards=2))
+    readings.copy(cluster, grid(2))
+    node = cluster.node(3)
+    # However long it has been running.
+    time.sleep(max(0, began + 20 - time.monotonic()))
+    with node.paused():
+        # The request of an empty disk at the node's address, where nobody will ever find that disk.
+        applicant = spawn(
+            *("node", "--id", 3, "--base-port", node.port, "--listen", "127.0.0.2", "--advertise", "127.0.0.1"),
+            *("--join", f"127.0.0.1:{cluster.node(1).peer_port}", "--data-dir", tmp_path / "empty"),
+            *("--mark-dir", tmp_path / "marks", "--threads", 1, "--memory", "1GiB"),
+            output=tmp_path / "applicant.log",
+        )
+        cluster.processes.append(applicant)
+        wait_until(lambda: incarnation(cluster, node) == 1, "the request is granted")
+        applicant.kill()
+        applicant.wait()
+    wait_until(lambda: incarnation(cluster, node) != 1, "the node has noticed")
+    assert incarnation(cluster, node) == 0
+    trefoil("status", "--wait", "--timeout=90s", "--url", cluster.url)
+    assert not list(node.data.glob("former-*"))
+    cluster.node(1).kill()
+    eventually(lambda: readings.copy(node, grid(range(2, 3))))
+    assert eventually(lambda: readings.read(node)) == sorted(grid(3))
 
 
 def test_a_power_cut_that_brings_the_real_disk_back_needs_no_operator(loaded):

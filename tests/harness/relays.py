@@ -29,6 +29,10 @@ class Relays:
         self.delays = {}
         #: Nodes whose connections stall for good at their first large message, as with a wrong MTU.
         self.choked = set()
+        #: The same for one direction of a link, as pairs of the node that sends and the one that would receive.
+        self.choked_links = set()
+        #: Nodes whose own calls are lost, while they can still be called.
+        self.muzzled = set()
         #: Nodes whose connections are closed at their next message, which is lost.
         self.cut = set()
         self._listeners = []
@@ -66,10 +70,12 @@ class Relays:
                     continue
                 for end in caller, callee:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                _in_background(self._pass_on, caller, callee, to.number)
-                _in_background(self._pass_on, callee, caller, None)
+                ends = [None, to.number]
+                _in_background(self._pass_on, caller, callee, to.number, ends)
+                _in_background(self._pass_on, callee, caller, None, ends)
 
-    def _pass_on(self, source, sink, to):
+    def _pass_on(self, source, sink, to, ends):
+        """`ends` are the caller, once it is known, and the callee. `to` is the callee, unless this carries its replies."""
         line, sender, is_stalled = queue.Queue(), None, False
 
         def deliver():
@@ -86,9 +92,12 @@ class Relays:
                     # A connection begins with a greeting, which has the caller's own address.
                     found = re.search(rb"127\.0\.1\.(\d+):", data)
                     sender = int(found[1]) if found else 0
+                    ends[0] = sender if to else ends[0]
                 if self.cut & {sender, to}:
                     break
-                is_stalled |= len(data) > LARGE and bool(self.choked & {sender, to})
+                link = tuple(ends if to else reversed(ends))
+                is_stalled |= len(data) > LARGE and bool(self.choked & {sender, to} or link in self.choked_links)
+                is_stalled |= ends[0] in self.muzzled
                 if not is_stalled:
                     line.put((time.monotonic() + self.delays.get((sender, to), 0), data))
         line.put(None)

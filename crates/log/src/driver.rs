@@ -59,6 +59,8 @@ pub(crate) enum Input {
     LeaveReceipt(Vec<MemberId>, oneshot::Sender<Result<()>>),
     /// Whether the disk is full.
     Full(bool),
+    HasRoom(oneshot::Sender<Result<bool>>),
+    Choked,
     Release(PartitionId, LogIndex),
     Restore(PartitionId, LogPosition, oneshot::Sender<Result<()>>),
     /// The batch that was last given out is durable.
@@ -281,6 +283,11 @@ impl Driver {
                     if is_full { "is full" } else { "has room again" }
                 );
                 self.context.health.full = is_full.then_some(0);
+            }
+            Input::HasRoom(reply) => _ = reply.send(Ok(self.context.health.has_room())),
+            Input::Choked => {
+                self.context.health.note_choked();
+                self.touched.extend(&self.awake);
             }
             Input::Release(group, index) => {
                 self.with(group, |it, context| it.release(index, context))

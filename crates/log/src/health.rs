@@ -56,6 +56,16 @@ impl Health {
         }
     }
 
+    /// Notes that its links lose large messages. Its leads then go to others, as if its disk had stalled.
+    pub fn note_choked(&mut self) {
+        (self.slow_for, self.stalled_for) = (MEMORY_TICKS, MEMORY_TICKS);
+    }
+
+    /// Whether its disk is neither full nor hanging.
+    pub fn has_room(&self) -> bool {
+        self.full.is_none() && self.writing < Some(HUNG_TICKS)
+    }
+
     /// Whether it may be the reason that a leader has stalled, or would do no better.
     pub fn has_just_been_slow(&self) -> bool {
         self.slow_for > 0

@@ -139,6 +139,17 @@ impl Log {
         self.threads.inbox.send(Input::Gone(peer), None);
     }
 
+    /// Says that this node's links lose large messages. For a few seconds it then hands its leads to
+    /// voters that are in no trouble themselves, and is handed none.
+    pub fn note_choked(&self) {
+        self.threads.inbox.send(Input::Choked, None);
+    }
+
+    /// Whether the disk takes entries now: it is not full, and does not hang.
+    pub async fn has_room(&self) -> bool {
+        self.ask(Input::HasRoom).await.unwrap_or(false)
+    }
+
     /// Hands every lead to another voter, leaving no proposal in doubt, and takes none from now on.
     /// Resolves once no lead is left that a peer could take. Sleeping groups are left asleep.
     pub fn abdicate(&self) -> BoxFuture<'static, ()> {

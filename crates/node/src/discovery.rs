@@ -6,7 +6,7 @@
 //! of. Whoever answers says who it is. Only that is believed, so nodes that have exchanged their
 //! addresses are not mistaken for each other. The catalog is put right once it has a leader again.
 //!
-//! The voters may also all have been replaced while a node was away. If none of those that it knows
+//! The voters may also all have been replaced while a node was away. If no majority of those that it knows
 //! answers, it copies the catalog of any node that has a later one with other voters.
 //!
 //! Introductions are the only thing that passes between epochs. They are how a node that has missed
@@ -282,7 +282,7 @@ impl Discovery {
         catalog: &Catalog,
         rivals: &mut BTreeSet<u64>,
     ) -> Result<()> {
-        let mut is_orphan = self.knows_only_silent_voters(catalog);
+        let mut is_orphan = self.knows_too_few_voters(catalog);
         let mut hinted = self.take_hints(|node| is_orphan || nodes.contains(&node));
         if is_orphan {
             let others = catalog.nodes.values().map(|entry| entry.addresses.peer.clone());
@@ -367,9 +367,10 @@ impl Discovery {
         Ok(())
     }
 
-    fn knows_only_silent_voters(&self, catalog: &Catalog) -> bool {
-        let mut others = catalog.voters.iter().filter(|voter| **voter != self.peers.me).peekable();
-        others.peek().is_some() && others.all(|voter| self.peers.is_suspect(voter.node))
+    fn knows_too_few_voters(&self, catalog: &Catalog) -> bool {
+        let silent =
+            catalog.voters.iter().filter(|voter| self.peers.is_suspect(voter.node)).count();
+        silent > 0 && 2 * silent >= catalog.voters.len()
     }
 
     async fn copy_catalog(&self, address: &str, own: &Catalog) -> bool {

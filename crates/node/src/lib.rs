@@ -316,7 +316,9 @@ async fn take_part(
     vitals.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
     renew::serve(&log, &mut handlers);
     let engine = queries::serve(&mut handlers);
-    reinstate::serve(copy.clone(), log.clone(), &mut handlers);
+    reinstate::serve(copy.clone(), log.clone(), &peers, &mut handlers);
+    catalog::windows::serve(&log, &mut handlers);
+    vitals.spawn("checking links", net::echo::serve(peers.clone(), log.clone(), &mut handlers));
     let handlers = peers.serve(handlers);
 
     let grace = config.grace.unwrap_or(DEFAULT_GRACE);

@@ -1,16 +1,15 @@
 //! A node's part in having its disk taken back, after an empty one stood in for it by mistake.
 //!
-//! The rules, and why they are safe, are the catalog's: see [`Catalog::returning_member`]. Only a process
-//! that has just started asks. One that is replaced later gives way, or two machines that claim one
-//! address would take turns for ever.
+//! The rules, and why they are safe, are the catalog's: see [`Catalog::returning_member`]. A node asks
+//! whenever it finds itself replaced, since the empty disk's request to join may arrive at any time. But it
+//! asks only if the catalog's voters find it at its address, or two machines that claim one address would
+//! take turns for ever.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
 use trefoil_catalog::{Applicant, Catalog, Change};
 use trefoil_log::Log;
 use trefoil_model::{ErrorKind, MemberId, Result};
@@ -21,8 +20,6 @@ use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// The empty disk's request to join may still be on its way when the real one starts, but not for this long.
-const RECLAIM_FOR: Duration = Duration::from_secs(15);
 
 /// Tells a voter of the catalog which disk a node runs on.
 #[derive(Serialize, Deserialize)]
@@ -33,7 +30,35 @@ impl Call for RunsOn {
     const NAME: &'static str = "runs-on";
 }
 
-pub(crate) fn serve(copy: Arc<CatalogCopy>, log: Arc<Log>, handlers: &mut Handlers) {
+/// Asks whichever node is at an address for its name.
+#[derive(Serialize, Deserialize)]
+struct WhoAreYou;
+
+impl Call for WhoAreYou {
+    type Reply = MemberId;
+    const NAME: &'static str = "who-are-you";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+}
+
+/// Has a node find out who answers it at a peer address.
+#[derive(Serialize, Deserialize)]
+struct WhoIsAt(String);
+
+impl Call for WhoIsAt {
+    type Reply = Option<MemberId>;
+    const NAME: &'static str = "who-is-at";
+}
+
+pub(crate) fn serve(
+    copy: Arc<CatalogCopy>,
+    log: Arc<Log>,
+    peers: &Arc<Peers>,
+    handlers: &mut Handlers,
+) {
+    handlers.serve(peers, |peers, WhoAreYou| async move { peers.me });
+    handlers.serve(peers, |peers, WhoIsAt(address)| async move {
+        peers.call_at(&address, &WhoAreYou).await.ok()
+    });
     handlers.serve(&Arc::new((copy, log)), |parts, RunsOn(member, applicant)| async move {
         let (copy, log) = &*parts;
         let displaced = copy.get().predecessor_of(&applicant).filter(|&other| other != member);
@@ -41,7 +66,7 @@ pub(crate) fn serve(copy: Arc<CatalogCopy>, log: Arc<Log>, handlers: &mut Handle
     });
 }
 
-/// Has this disk taken back if it was replaced before the process began. Fails once it is replaced for good.
+/// Has this disk taken back whenever it has been replaced. Fails once it is replaced for good.
 pub(crate) async fn keep_place(
     client: Arc<CatalogClient>,
     peers: Arc<Peers>,
@@ -53,31 +78,38 @@ pub(crate) async fn keep_place(
     let is_given_up =
         |it: &Arc<Catalog>| is_replaced(it) && it.returning_member(&applicant).is_none();
     let reclaim = async {
-        let (deadline, mut changes) = (Instant::now() + RECLAIM_FOR, client.copy.watch());
+        let mut changes = client.copy.watch();
         tokio::select! {
             _ = client.confirm() => {}
             never = keep_naming_disk(&client.copy, &peers, &applicant) => match never {},
         }
-        let is_due = |catalog: &Arc<Catalog>| is_replaced(catalog);
-        while timeout_at(deadline, changes.wait_for(is_due).map(drop)).await.is_ok() {
-            match client.change(Change::Reinstate(applicant.clone())).await {
-                Ok(()) => {
-                    tracing::warn!("an empty disk had replaced this one, which is now taken back")
-                }
-                Err(_) => tokio::time::sleep(RETRY_AFTER).await,
+        while changes.wait_for(|catalog| is_replaced(catalog)).await.is_ok() {
+            if is_found_at(&applicant.addresses.peer, &client.copy.get(), &peers).await
+                && client.change(Change::Reinstate(applicant.clone())).await.is_ok()
+            {
+                tracing::warn!("an empty disk had replaced this one, which is now taken back");
+            } else {
+                tokio::time::sleep(RETRY_AFTER).await;
             }
         }
     };
 
     let mut changes = client.copy.watch();
-    let has_place = tokio::select! {
-        () = reclaim => true,
-        _ = changes.wait_for(is_given_up) => false,
-    };
-    if has_place {
-        drop(changes.wait_for(|catalog| is_replaced(catalog)).await);
+    tokio::select! {
+        () = reclaim => {}
+        _ = changes.wait_for(is_given_up) => {}
     }
     Err(ErrorKind::StaleDisk.error("the cluster has written this disk off"))
+}
+
+/// Whether some other voter of the catalog reaches this process at an address, and none reaches another.
+async fn is_found_at(address: &str, catalog: &Catalog, peers: &Arc<Peers>) -> bool {
+    let voters = catalog.voters.iter().chain(&catalog.leaving_voters);
+    let (others, question) =
+        (voters.filter(|it| it.node != peers.me.node), WhoIsAt(address.into()));
+    let answers = join_all(others.map(|voter| peers.call(voter.node, &question))).await;
+    let found = Vec::from_iter(answers.into_iter().flatten().flatten());
+    !found.is_empty() && found.iter().all(|&member| member == peers.me)
 }
 
 /// After a power cut, the catalog's voters may be waiting for the very disk that this one displaces. This

@@ -17,6 +17,7 @@ use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, ReplicaState, Resu
 use super::client::CatalogClient;
 use super::stuck::{Headway, Stuck};
 use super::voter::Voter;
+use super::windows::HasRoom;
 use crate::net::leaders::{Electorate, Leaders};
 use crate::queries::GetLossCosts;
 use crate::replica::lead::Mark;
@@ -63,6 +64,11 @@ impl Steward {
             if planned_for.as_ref() != Some(&situation) {
                 steps = self.plan(&catalog, &situation.1, &mut costs).await;
                 planned_for = steps.is_empty().then_some(situation);
+                // The next round plans without them.
+                for node in self.full_takers(&steps, &health).await {
+                    stuck.note_full(node, Instant::now());
+                    steps.clear();
+                }
             }
 
             let is_moving = |it: &&Arc<Partition>| it.incoming.is_some() || it.unsettled;
@@ -132,6 +138,23 @@ impl Steward {
             replies.await.into_iter().flatten().for_each(|costs| sum.merge(costs));
             *costs = Some((sum, Instant::now()));
         }
+    }
+
+    /// The nodes that these steps would give a replica, not knowing that they have no room for it.
+    async fn full_takers(&self, steps: &[Step], health: &Health) -> Vec<NodeId> {
+        let taker = |step: &Step| match step {
+            Step::Partition { action: Action::Begin(it), .. } => Some(it.placement.member.node),
+            _ => None,
+        };
+        let takers = BTreeSet::from_iter(steps.iter().filter_map(taker));
+        let if_full = async |&node: &NodeId| {
+            matches!(self.leaders.peers.call(node, &HasRoom).await, Ok(false)).then_some(node)
+        };
+        join_all(takers.difference(&health.stuck).map(if_full))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     fn silent_nodes(&self, catalog: &Catalog) -> Vec<NodeId> {

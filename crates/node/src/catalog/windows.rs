@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use trefoil_catalog::{
     Catalog, NodeEntry, Partition, REPLICAS, ShardPlan, TableEntry, Weight, assign_keys, balance,
     place,
 };
+use trefoil_log::Log;
 use trefoil_model::{ErrorKind, Result, ShardMap};
 
+use crate::net::call::{Call, Handlers};
 use crate::net::peers::{Peers, Ping};
 use crate::net::vigil::SMALL_CLUSTER;
 use crate::replica::weigh::Weigh;
@@ -17,6 +20,20 @@ use crate::threads::blocking;
 
 /// A write may be waiting for the window, and a weight that is missing only makes it less even.
 const WEIGHING_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Asks whether a node's disk would take a new replica's log. It stands for a ping too.
+#[derive(Serialize, Deserialize)]
+pub(super) struct HasRoom;
+
+impl Call for HasRoom {
+    type Reply = bool;
+    const NAME: &'static str = "has-room";
+    const TIMEOUT: Duration = Ping::TIMEOUT;
+}
+
+pub(crate) fn serve(log: &Arc<Log>, handlers: &mut Handlers) {
+    handlers.serve(log, |log, HasRoom| async move { log.has_room().await });
+}
 
 /// Where the shards of the window that holds `time` should go, and which of them its large keys.
 pub(crate) async fn plan(
@@ -34,16 +51,26 @@ pub(crate) async fn plan(
     }
     // In a large cluster the steward's last ping will do. Of a thousand new ones, some would be late.
     let is_large = nodes.len() > SMALL_CLUSTER;
-    let answers = async |node| {
-        (is_large && peers.clock(node).is_some()) || peers.call(node, &Ping).await.is_ok()
+    let has_room = async |node| {
+        let answer = peers.call(node, &HasRoom);
+        if !is_large || peers.clock(node).is_none() {
+            return answer.await.ok();
+        }
+        Some(!matches!(tokio::time::timeout(WEIGHING_PATIENCE, answer).await, Ok(Ok(false))))
     };
-    let pings = join_all(nodes.iter().map(|entry| answers(entry.member.node)));
-    let (answers, weights) = tokio::join!(pings, weigh(peers, entry, time));
-    let (mut up, mut away) = (Vec::new(), Vec::new());
-    for (&entry, answers) in nodes.iter().zip(answers) {
+    let answers = join_all(nodes.iter().map(|entry| has_room(entry.member.node)));
+    let (answers, weights) = tokio::join!(answers, weigh(peers, entry, time));
+    let (mut up, mut full, mut away) = (Vec::new(), Vec::new(), Vec::new());
+    for (&entry, has_room) in nodes.iter().zip(answers) {
         // Whoever answered may be on another disk by now than the one that `entry` names.
-        if answers && peers.knows(entry.member) { &mut up } else { &mut away }.push(entry);
+        match has_room.filter(|_| peers.knows(entry.member)) {
+            Some(true) => up.push(entry),
+            Some(false) => full.push(entry),
+            None => away.push(entry),
+        }
     }
+    // A full node only makes up three replicas, and catches up when it has room.
+    up.extend(full.into_iter().take(REPLICAS.saturating_sub(up.len())));
     // An absent member may be an empty disk that was taken away again before it ever ran. A group that
     // was founded on two of those could neither take a write nor replace them.
     if up.len() <= nodes.len().min(REPLICAS) / 2 {

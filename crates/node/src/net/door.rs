@@ -166,7 +166,9 @@ impl Door {
         }
         let control = Handle::current();
         let (runtime, service): (_, Arc<dyn Service>) = match lane {
-            Lane::Control | Lane::Stamps | Lane::Bulk => (&control, lanes.calls.clone()),
+            Lane::Control | Lane::Stamps | Lane::Bulk | Lane::Echoes => {
+                (&control, lanes.calls.clone())
+            }
             Lane::Heartbeats | Lane::Entries => {
                 (lanes.packets.0.runtime().unwrap_or(&control), lanes.packets.clone())
             }

@@ -51,10 +51,12 @@ pub(crate) enum Lane {
     Analysts,
     /// The stages of large queries, on those threads too. This alone is gRPC.
     Stages,
+    /// The [echoes](super::echo) that test a link.
+    Echoes,
 }
 
 impl Lane {
-    pub const COUNT: usize = Self::Stages as usize + 1;
+    pub const COUNT: usize = Self::Echoes as usize + 1;
 
     /// Whether its replies may be rows or files, which [wait their turn](trefoil_wire::Inflow).
     pub fn has_long_replies(self) -> bool {

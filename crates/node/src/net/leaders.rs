@@ -8,9 +8,11 @@
 //! they lead, or if they can still reach it, and sends the request a second time that way.
 //!
 //! A node may also answer pings and no request: its disk hangs, or its link drops large packets. So a
-//! caller whose request itself is slow looks too, and sends it again only if another member leads by now.
+//! caller whose request itself is slow looks too, and sends it again only if another member leads by now,
+//! or has a link to the leader that carries an [echo](super::echo) while its own does not.
 
 use std::collections::{HashMap, HashSet};
+use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,11 +20,13 @@ use futures::FutureExt;
 use futures::future::select_ok;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 use trefoil_catalog::{Catalog, Partition};
 use trefoil_log::{Failure, Group};
 use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Term};
 
 use super::call::{Call, Handlers, NoReply};
+use super::echo::CheckLinks;
 use super::peers::{Peers, Ping};
 
 /// How long a request looks for a leader: several elections' worth.
@@ -35,6 +39,8 @@ const CATALOG_PAUSE_PER_NODE: Duration = Duration::from_micros(250);
 const RELAY_IF_WITHIN: Duration = Duration::from_millis(40);
 /// A request that has taken this long may be stuck on a node that has been replaced meanwhile.
 const SLOW_AFTER: Duration = Duration::from_millis(400);
+/// Time enough for a leader to find that it is choked, and to hand over.
+const HANDOVER_WITHIN: Duration = Duration::from_secs(1);
 /// The memory of leaders is only a shortcut, so it is simply emptied when it reaches this size.
 const MAX_REMEMBERED: usize = 1 << 16;
 
@@ -83,7 +89,11 @@ pub(crate) fn why_stopped(group: &Group) -> Error {
 
 /// Asks a member of a group for a way to its leader, since the node that was thought to lead is late.
 #[derive(Serialize, Deserialize)]
-struct FindLeader(PartitionId);
+struct FindLeader {
+    group: PartitionId,
+    /// Whether the way must carry large messages.
+    is_for_large: bool,
+}
 
 impl Call for FindLeader {
     /// The member itself once it leads, or a leader that has just answered it promptly.
@@ -97,7 +107,8 @@ pub(crate) fn serve<F>(peers: Arc<Peers>, member_of: F, handlers: &mut Handlers)
 where
     F: Fn(PartitionId) -> Option<Group> + Send + Sync + 'static,
 {
-    handlers.serve(&Arc::new((peers, member_of)), |parts, FindLeader(group)| async move {
+    handlers.serve(&Arc::new((peers, member_of)), |parts, find: FindLeader| async move {
+        let FindLeader { group, is_for_large } = find;
         let (peers, group) = (&parts.0, parts.1(group)?);
         let mut status = group.status();
         let leader = match leading_term(&group) {
@@ -105,7 +116,10 @@ where
             _ => None,
         };
         let reachable = async {
-            let answer = tokio::time::timeout(RELAY_IF_WITHIN, peers.call(leader?, &Ping)).await;
+            if is_for_large {
+                return peers.carries_large(leader?).await?.then_some(leader?);
+            }
+            let answer = timeout(RELAY_IF_WITHIN, peers.call(leader?, &Ping)).await;
             answer.ok()?.ok().and(leader)
         };
         tokio::select! {
@@ -208,7 +222,7 @@ impl Leaders {
             let hint = hint.filter(|&leader| !self.peers.is_suspect(leader));
             node = electorate.next(&mut round, node, hint);
             if !pause.is_zero() {
-                tokio::time::sleep(pause).await;
+                sleep(pause).await;
             }
             pause = (pause * 2).clamp(Duration::from_millis(1), electorate.longest_pause);
         }
@@ -239,14 +253,29 @@ impl Leaders {
         C: Call<Reply = Result<T, Rebuff>>,
     {
         if !C::IS_AWAITED {
-            return std::future::pending().await;
+            return pending().await;
         }
+        let mut next_way = None;
         loop {
-            let (via, leader) = self.find_way_round(asked, electorate).await;
+            let (via, leader) = match next_way.take() {
+                Some(way) => way,
+                None => self.find_way_round(asked, electorate).await,
+            };
             let was_in_doubt = std::mem::replace(maybe_done, true);
-            let reply = match via == leader {
-                true => Box::pin(self.peers.call(leader, call)).await,
-                false => Box::pin(self.peers.call_via(via, leader, call)).await,
+            let attempt = async {
+                match via == leader {
+                    true => self.peers.call(leader, call).await,
+                    false => self.peers.call_via(via, leader, call).await,
+                }
+            };
+            // The second copy may get stuck as the first did.
+            let reply = tokio::select! {
+                biased;
+                reply = Box::pin(attempt) => reply,
+                way = Box::pin(self.find_way(leader, electorate, false)) => {
+                    next_way = Some(way);
+                    continue;
+                }
             };
             match reply {
                 Ok(Ok(reply)) => {
@@ -257,30 +286,65 @@ impl Leaders {
                 Ok(Err(_)) => *maybe_done = was_in_doubt,
                 Err(failure) => *maybe_done = was_in_doubt || failure.maybe_received,
             }
-            tokio::time::sleep(electorate.longest_pause).await;
+            sleep(electorate.longest_pause).await;
         }
     }
 
-    /// Waits until `asked` is late and another member leads or can reach the leader, or until it is slow
-    /// and has been replaced. Returns that member and the leader.
+    /// Waits until `asked` is late or out of reach for large messages, and another member leads or can reach
+    /// the leader. Or until it is slow and has been replaced. Returns that member and the leader.
     pub async fn find_way_round(&self, asked: NodeId, electorate: &Electorate) -> (NodeId, NodeId) {
-        let (peers, find) = (&self.peers, FindLeader(electorate.group));
-        loop {
-            let is_late = tokio::time::timeout(SLOW_AFTER, peers.until_late(asked)).await.is_ok();
+        self.find_way(asked, electorate, true).await
+    }
+
+    /// The same. Only if it `may_stay` will another way to `asked` itself do.
+    async fn find_way(
+        &self,
+        asked: NodeId,
+        electorate: &Electorate,
+        may_stay: bool,
+    ) -> (NodeId, NodeId) {
+        let peers = &self.peers;
+        let others = || electorate.nodes.iter().copied().filter(move |&member| member != asked);
+        let ask_others = async |is_for_large, patience, may_stay| {
+            let find = FindLeader { group: electorate.group, is_for_large };
             let ask = async |via| {
-                let patience = if is_late { PATIENCE } else { 2 * RELAY_IF_WITHIN };
-                let leader = tokio::time::timeout(patience, peers.call(via, &find)).await;
-                Some((via, leader.ok()?.ok()?.filter(|&leader| is_late || leader != asked)?))
+                let leader = timeout(patience, peers.call(via, &find)).await;
+                Some((via, leader.ok()?.ok()?.filter(|&leader| may_stay || leader != asked)?))
             };
-            let others = electorate.nodes.iter().filter(|&&member| member != asked);
             let asking =
-                Vec::from_iter(others.map(|&via| Box::pin(ask(via).map(|way| way.ok_or(())))));
-            if !asking.is_empty()
-                && let Ok(way) = select_ok(asking).await.map(|(way, _)| way)
-            {
-                return way;
+                Vec::from_iter(others().map(|via| Box::pin(ask(via).map(|it| it.ok_or(())))));
+            if asking.is_empty() { None } else { select_ok(asking).await.ok().map(|(way, _)| way) }
+        };
+        let if_late_or_replaced = async {
+            loop {
+                let late = async {
+                    if may_stay { peers.until_late(asked).await } else { pending().await }
+                };
+                let is_late = timeout(SLOW_AFTER, late).await.is_ok();
+                let patience = if is_late { PATIENCE } else { 2 * RELAY_IF_WITHIN };
+                if let Some(way) = Box::pin(ask_others(false, patience, is_late)).await {
+                    return way;
+                }
+                sleep(electorate.longest_pause).await;
             }
-            tokio::time::sleep(electorate.longest_pause).await;
+        };
+        let if_choked = async {
+            loop {
+                sleep(SLOW_AFTER).await;
+                let look = async {
+                    (!peers.carries_large(asked).await?).then_some(())?;
+                    peers.call(asked, &CheckLinks(others().collect())).await.ok()?;
+                    ask_others(true, HANDOVER_WITHIN, may_stay).await
+                };
+                if let Some(way) = Box::pin(look).await {
+                    return way;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            way = if_late_or_replaced => way,
+            way = if_choked => way,
         }
     }
 

@@ -7,6 +7,7 @@
 
 pub(crate) mod call;
 pub(crate) mod door;
+pub(crate) mod echo;
 pub(crate) mod hedge;
 pub(crate) mod lane;
 pub(crate) mod leaders;

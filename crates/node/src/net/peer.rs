@@ -20,6 +20,7 @@ use tonic::transport::Channel;
 use trefoil_model::MemberId;
 use trefoil_wire::Caller;
 
+use super::echo::Finding;
 use super::lane::Lane;
 use crate::clock::Reading;
 
@@ -60,6 +61,7 @@ pub(super) struct Peer {
     timeouts: AtomicU32,
     callers: [OnceLock<(Lane, Caller)>; Lane::COUNT],
     pub stages: Mutex<Option<Channel>>,
+    pub finding: Finding,
     /// Its clock at the last ping, and when that was.
     clock: Mutex<Option<(Reading, Instant)>>,
 }
@@ -82,6 +84,7 @@ impl Peer {
             timeouts: 0.into(),
             callers: Default::default(),
             stages: Mutex::default(),
+            finding: Finding::default(),
             clock: Mutex::default(),
         }
     }
@@ -169,7 +172,7 @@ impl Peer {
         self.set_suspect(reading.is_none());
     }
 
-    fn hang_up(&self, is_meant: impl Fn(Lane) -> bool) {
+    pub fn hang_up(&self, is_meant: impl Fn(Lane) -> bool) {
         let open = self.callers.iter().filter_map(OnceLock::get);
         open.filter(|(lane, _)| is_meant(*lane)).for_each(|(_, caller)| caller.hang_up());
     }

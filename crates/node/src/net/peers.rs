@@ -252,6 +252,10 @@ impl Peers {
         self.catalog.borrow().is_current(member)
     }
 
+    pub(super) fn cluster_size(&self) -> usize {
+        self.catalog.borrow().nodes.len()
+    }
+
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.in_use.lock().get(&node).is_some_and(|peer| peer.is_suspect())
     }
@@ -369,7 +373,9 @@ impl Peers {
     /// The threads that wait for a lane's replies, and so had best read them too.
     pub fn runtime(&self, lane: Lane) -> &Handle {
         match lane {
-            Lane::Control | Lane::Bulk | Lane::Heartbeats | Lane::Entries => &self.control,
+            Lane::Control | Lane::Bulk | Lane::Heartbeats | Lane::Entries | Lane::Echoes => {
+                &self.control
+            }
             Lane::Stamps | Lane::Panels => &self.queries,
             Lane::Analysts | Lane::Stages => self.analysts.get().unwrap_or(&self.queries),
         }
@@ -387,7 +393,7 @@ impl Peers {
     }
 
     async fn keep_watching(self: Arc<Self>, turn: NodeId, peer: Weak<Peer>) {
-        let is_small = || self.catalog.borrow().nodes.len() <= SMALL_CLUSTER;
+        let is_small = || self.cluster_size() <= SMALL_CLUSTER;
         let (mut is_due, mut vigil) = (is_small(), Vigil::new(turn.0));
         while let Some(peer) = peer.upgrade() {
             if peer.needs_prompt_ping() || is_due {

@@ -1,0 +1,115 @@
+//! Finding the links that carry small messages and lose large ones, as one does with a wrong MTU.
+//!
+//! Pings and heartbeats pass over such a link, so a leader behind it keeps its lead and gets no write. A
+//! caller whose request is slow therefore sends it a large *echo*. If that is lost, the caller may be the
+//! one at fault. So it only tells the leader, which tries the same with the rest of its group. If that fails
+//! too, the node is *choked*, and hands its leads to others for as long as it stays so.
+//!
+//! Echoes have a lane of their own. They wait behind no other message, and none waits behind a lost one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use trefoil_log::Log;
+use trefoil_model::{NodeId, Result};
+
+use super::call::{Call, Handlers};
+use super::lane::Lane;
+use super::peers::{Peers, Ping};
+
+/// More than a jumbo frame.
+const ECHO: &[u8] = &[0; 10 << 10];
+/// An echo is lost if it takes this long, and so many times as long as a ping: it may have to connect first.
+const PATIENCE: (Duration, u32) = (Duration::from_millis(300), 8);
+/// For how long a finding holds.
+const FINDING_LIFE: Duration = Duration::from_millis(500);
+/// In a large cluster it holds this long for each node, since all may be waiting for the same one.
+const FINDING_LIFE_PER_NODE: Duration = Duration::from_millis(5);
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+
+impl Call for Echo {
+    type Reply = Bytes;
+    const NAME: &'static str = "echo";
+    const LANE: Lane = Lane::Echoes;
+}
+
+/// Tells a leader that an echo to it was lost, and names the other members of its group.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CheckLinks(pub Vec<NodeId>);
+
+impl Call for CheckLinks {
+    type Reply = ();
+    const NAME: &'static str = "check-links";
+    const TIMEOUT: Duration = Ping::TIMEOUT;
+}
+
+/// What was last found of the link to a peer, and when. Its lock lets one echo go at a time.
+pub(super) type Finding = tokio::sync::Mutex<Option<(Option<bool>, Instant)>>;
+
+impl Peers {
+    /// Whether large messages get to another node and back. Nothing is known unless small ones do.
+    pub(super) async fn carries_large(self: &Arc<Self>, node: NodeId) -> Option<bool> {
+        let peer = self.peer(Some(node).filter(|&node| node != self.me.node)?).ok()?;
+        let mut finding = peer.finding.lock().await;
+        let life = FINDING_LIFE.max(FINDING_LIFE_PER_NODE * self.cluster_size() as u32);
+        if let Some((found, _)) = finding.filter(|(_, when)| when.elapsed() < life) {
+            return found;
+        }
+        let found = async {
+            let began = Instant::now();
+            self.call(node, &Ping).await.ok()?;
+            let patience = PATIENCE.0 + PATIENCE.1 * began.elapsed();
+            match timeout(patience, self.call(node, &Echo(Bytes::from_static(ECHO)))).await {
+                Ok(reply) => reply.ok().map(|_| true),
+                Err(_) => Some(false),
+            }
+        };
+        let found = found.await;
+        if found == Some(false) {
+            peer.hang_up(|lane| lane == Lane::Echoes);
+        }
+        *finding = Some((found, Instant::now()));
+        found
+    }
+
+    /// One bad link does not show which end is at fault.
+    async fn is_choked(self: &Arc<Self>, others: &[NodeId]) -> bool {
+        let found = join_all(others.iter().map(|&node| self.carries_large(node))).await;
+        !found.contains(&Some(true)) && found.iter().flatten().count() > 1
+    }
+}
+
+/// Serves echoes, and returns the task that checks this node's own links when it is told to.
+pub(crate) fn serve(
+    peers: Arc<Peers>,
+    log: Arc<Log>,
+    handlers: &mut Handlers,
+) -> impl Future<Output = Result<()>> + use<> {
+    let (complain, mut complaints) = mpsc::channel(1);
+    handlers.serve(&peers, |_, Echo(bytes)| async move { bytes });
+    handlers.serve(&Arc::new(complain), |complain, CheckLinks(others)| async move {
+        let _ = complain.try_send(others);
+    });
+    async move {
+        while let Some(others) = complaints.recv().await {
+            let mut is_news = true;
+            while peers.is_choked(&others).await {
+                if std::mem::take(&mut is_news) {
+                    tracing::warn!(
+                        "this node's links lose large messages, as with a wrong MTU, so it gives up its leads"
+                    );
+                }
+                log.note_choked();
+                sleep(FINDING_LIFE).await;
+            }
+        }
+        Ok(())
+    }
+}
