@@ -12,3 +12,7 @@ leads, and wakes those groups if the node answers. A dead member still keeps nob
 **The test.** `test_a_member_that_slept_through_an_election_is_brought_level`.
 
 **The cost.** One look at each resting replica every five seconds.
+
+**Review.** An independent review cut or paused a member while its partitions were reopened, written and sealed again. It was brought level. With
+a log of the usual length, a member that has only missed an election or a `verify` is not far enough behind to be woken. It has every row, and
+`status` is right. But until its group next wakes, `system.replicas` shows it an entry or two short, and as a leader if it was one.

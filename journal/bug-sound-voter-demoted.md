@@ -14,3 +14,7 @@ The second rule covers a voter that dies after the plan was made.
 `a_group_moves_in_the_order_that_risks_least`.
 
 **The cost.** A voter that is away for a moment during a drain may lose its seat to a node that is there.
+
+**Review.** An independent review paused one of five voters and drained the leader, in both orders. The three sound ones kept their seats, and
+served on when one of them was killed. It read the leader's rule for a wait without an end, and found none: a silent voter that holds it up is
+replaced after the grace time.

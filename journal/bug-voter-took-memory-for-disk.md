@@ -15,3 +15,6 @@ gives the log a position is a replica, which reads it from the manifest that it 
 with its drains, now ends in a crash and restart of all nodes.
 
 **The cost.** One fsync when a node gets its seat again.
+
+**Review.** An independent review drained four nodes in turn twice over, also while saving the state failed for want of room, and then cut the
+power of all in the middle of a further drain, keeping only what had been synced. The catalog came back each time.

@@ -218,7 +218,7 @@ def test_a_new_window_takes_writes_while_the_disk_of_the_catalogs_leader_hangs(u
     cluster.verify()
 
 
-@pytest.mark.parametrize("with_room", [3, 2])
+@pytest.mark.parametrize("with_room", [4, 2])
 def test_new_windows_go_to_a_full_node_only_to_make_up_three_replicas(up, with_room):
     cluster = up(nodes=with_room)
     # A log counts its disk as full unless twice a sixteenth of this is free.
@@ -230,4 +230,4 @@ def test_new_windows_go_to_a_full_node_only_to_make_up_three_replicas(up, with_r
     wait_until(lambda: holders().total() >= 24, "all replicas have started")
     # Nor is it given any to even things out, which would begin at once.
     time.sleep(1)
-    assert holders()[full.number] == (0 if with_room == 3 else 8)
+    assert holders()[full.number] == (0 if with_room == 4 else 8)
