@@ -16,6 +16,9 @@ borrower used to wait 15 s for it.
 **The tests.** In `tests/test_failing_calls.py`: `test_replicas_come_back_by_themselves_after_a_moment_of_failed_reads_on_all`,
 `test_replicas_that_none_of_their_nodes_could_open_are_opened_again` and `test_replicas_that_lack_different_files_mend_one_another_after_a_restart`.
 
+The first of these used to pass on three nodes without the fix. It ended the error in the middle of the first salvage, which had by then found the segments damaged, and so
+mended them from its peers. It now keeps the error until each replica has given up once, and fails without the fix.
+
 **The cost.** A replica whose store cannot be opened for such an error does not vote for up to ten seconds. If the fault is in an entry of the
 log and no peer is sound, the store passes its audit, meets the entry again and leaves service again, every 16 s at length.
 

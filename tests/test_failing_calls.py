@@ -194,6 +194,8 @@ def test_replicas_come_back_by_themselves_after_a_moment_of_failed_reads_on_all(
 
     with fsyncs.failing("*.segment", "read"):
         wait_until(are_all_out, "every replica is out of service")
+        # A salvage that the error ends in the middle of has found damage, and mends it like any other.
+        wait_until(lambda: all("cannot salvage" in node.log() for node in cluster.nodes), "each has given up once")
     cluster.settle()
     assert readings.read(cluster) == rows
 
