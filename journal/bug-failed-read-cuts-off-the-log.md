@@ -21,8 +21,7 @@ Three kinds of real damage were missed or misnamed on the same path, and now ret
 `test_a_node_serves_all_its_rows_whichever_call_of_its_start_has_failed`, in `tests/test_failing_calls.py`. The second fails calls of a
 start in turn: two for each file and kind of call, or all with `START_SWEEP=all`. The unit tests of `wal.rs` have the first two kinds of damage.
 
-**The cost.** A node whose log has a sector that can never be read now exits at every start, until it is given an empty disk. It
-used to do so for every file but the last. Each batch is about twenty bytes longer.
+**The cost.** A node whose log has a sector that can never be read then exited at every start, [which has been mended since](bug-bad-sector-needs-an-operator.md). Each batch is about twenty bytes longer.
 
 **Review.** An independent review read this fix, and looked for the same mistake elsewhere. It found that
 [an earlier disk that cannot be read was deleted](bug-unread-disk-was-deleted.md).

@@ -37,7 +37,9 @@ pub use epoch::{Epoch, ReadStamps};
 pub use ledger::{Excerpt, Ledger};
 pub use placement::{REPLICAS, ShardPlan, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
-pub use redundancy::{Answers, MemberReport, Memberships, TOO_FEW_NODES, own_shortcoming, risks};
+pub use redundancy::{
+    Answers, MemberReport, Memberships, TOO_FEW_NODES, own_shortcoming, risks, why_needed,
+};
 pub use reinstate::{DiskHistory, FORMER_DISKS};
 pub use repair::{Action, Health, LossCosts, Step, plan_repairs};
 pub use requests::{Fate, Request, Requests, Subjects, request_is_too_old};

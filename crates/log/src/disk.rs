@@ -1,5 +1,7 @@
 //! What the driver asks of a disk, be it the write-ahead log or a simulated one.
 
+use std::path::PathBuf;
+
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{LogPosition, PartitionId, Result};
@@ -78,6 +80,11 @@ pub(crate) trait Disk {
     fn record(&self, group: PartitionId) -> Result<Option<Record>>;
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>>;
+
+    /// A file in which a read has failed since this was last asked.
+    fn take_unreadable(&self) -> Option<PathBuf> {
+        None
+    }
 
     /// The entries of `from..=to` up to the first that is missing, and within `max_bytes`.
     fn entries(

@@ -11,28 +11,45 @@
 //! - A purge that fails forgets which groups were removed, and their records would come back. So it
 //!   waits for room instead.
 //! - It skips all files before a gap in their numbers. So each deletion is synced, and a gap is damage.
+//! - It gives up at the first call that fails. So each is repeated for a while, unless it is an fsync. A write
+//!   is repeated whole, and all before it is durable, so nothing rests on what the failed one left.
+//! - When it changes files it opens the folder to sync it, past this file system, and panics if it cannot.
+//!   So the new name is synced here first, and that one panic is [caught](catch_folder_failure).
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::io::Errno;
 
 use crate::format::ENGINE_HEADER_LEN;
+use crate::threads::reason_of;
 
 /// The extension of the files that batches are written to.
 const APPENDED: &str = "raftlog";
 /// That of the files to which a purge moves what is still needed.
 const REWRITTEN: &str = "rewrite";
 const READ_ATTEMPTS: usize = 3;
-const RETRY_AFTER: Duration = Duration::from_millis(250);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A disk that fails a call for this long is of no use. Its node stops, and is rebuilt elsewhere.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+thread_local! {
+    /// Whether this thread is in a purge, which cannot be taken up again after a failed read.
+    static IS_PURGING: Cell<bool> = const { Cell::new(false) };
+    /// Whether the last thing that the engine did on this thread was to sync a new file.
+    static IS_CHANGING_FILES: Cell<bool> = const { Cell::new(false) };
+}
 
 /// The files in one folder.
 #[derive(Clone)]
@@ -45,6 +62,8 @@ struct Shared {
     /// The number of the last file of a purge, and how much of it is durable.
     rewritten: Mutex<(u64, u64)>,
     is_closing: AtomicBool,
+    /// The last file in which a read has failed.
+    unreadable: Mutex<Option<PathBuf>>,
 }
 
 /// Why the engine's idea of the log may be wrong.
@@ -58,6 +77,8 @@ pub(crate) struct LogFile {
     path: PathBuf,
     permission: Permission,
     files: Files,
+    /// Whether the engine is changing to it, and has yet to write a batch.
+    is_new: AtomicBool,
 }
 
 /// A place in a file, to read or write at.
@@ -80,6 +101,34 @@ pub(crate) fn is_engines(path: &Path) -> bool {
 fn is_shortage(error: &io::Error) -> bool {
     let shortages = [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE];
     Errno::from_io_error(error).is_some_and(|errno| shortages.contains(&errno))
+}
+
+/// The same, but a batch that finds no room goes back to the writer, which has the reserve to draw on.
+fn is_shortage_but_of_room(error: &io::Error) -> bool {
+    is_shortage(error) && error.kind() != ErrorKind::StorageFull
+}
+
+/// Whether a panic on this thread only says that raft-engine could not open its folder, and will be caught.
+pub fn is_panic_foreseen() -> bool {
+    IS_CHANGING_FILES.get()
+}
+
+/// Makes a call of the engine, and fails if that panics for want of its folder. It has then closed the old
+/// file, and written nothing but a header to the new one, with which it begins again.
+pub(crate) fn catch_folder_failure<T>(call: impl FnOnce() -> T) -> io::Result<T> {
+    let (outcome, is_foreseen) = (catch_unwind(AssertUnwindSafe(call)), IS_CHANGING_FILES.take());
+    outcome.map_err(|panic| match is_foreseen {
+        true => io::Error::other(format!("cannot open the log's folder: {}", reason_of(&*panic))),
+        false => resume_unwind(panic),
+    })
+}
+
+/// Runs a purge, whose reads wait for an error to pass as its writes do.
+pub(crate) fn purging<T>(purge: impl FnOnce() -> T) -> T {
+    IS_PURGING.set(true);
+    let outcome = purge();
+    IS_PURGING.set(false);
+    outcome
 }
 
 /// A failed fsync must not pass for a full disk, after which the same file is written and synced again.
@@ -111,6 +160,7 @@ impl Files {
             start: Mutex::new(Some(Start { unopened, failure: None })),
             rewritten: Mutex::default(),
             is_closing: AtomicBool::new(false),
+            unreadable: Mutex::default(),
         })))
     }
 
@@ -134,7 +184,12 @@ impl Files {
         *self.0.rewritten.lock()
     }
 
-    /// Has whatever waits for room give up.
+    /// A file in which a read has failed since this was last asked.
+    pub fn take_unreadable(&self) -> Option<PathBuf> {
+        self.0.unreadable.lock().take()
+    }
+
+    /// Has whatever waits for the disk give up.
     pub fn close(&self) {
         self.0.is_closing.store(true, SeqCst);
     }
@@ -150,29 +205,38 @@ impl Files {
         self.0.dir.sync_all().map_err(|error| unsynced(Path::new("the log's folder"), &error))
     }
 
-    /// Repeats a call for as long as it fails with an error that `passes`.
-    fn persist<T>(
+    /// Repeats a call that fails: without end while its error `passes`, and otherwise for a while. A full disk
+    /// that does not pass here is the caller's to deal with.
+    pub fn persist<T>(
         &self,
         passes: impl Fn(&io::Error) -> bool,
-        call: impl Fn() -> io::Result<T>,
+        mut call: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         let may_wait = || self.0.start.lock().is_none() && !self.0.is_closing.load(SeqCst);
-        let mut has_waited = false;
+        let (mut pause, mut failing_since) = (FIRST_PAUSE, None);
         loop {
-            match call() {
-                Err(error) if passes(&error) && may_wait() => {
-                    if !std::mem::replace(&mut has_waited, true) {
-                        tracing::warn!("the log will keep trying: {error}");
-                    }
-                    std::thread::sleep(RETRY_AFTER);
-                }
+            let error = match call() {
+                Err(error) if may_wait() => error,
                 outcome => return outcome,
+            };
+            if passes(&error) {
+                failing_since = None;
+            } else if error.kind() == ErrorKind::StorageFull
+                || failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE
+            {
+                return Err(error);
             }
+            if pause == FIRST_PAUSE {
+                tracing::warn!("the log will keep trying: {error}");
+            }
+            std::thread::sleep(pause);
+            pause = LONGEST_PAUSE.min(2 * pause);
         }
     }
 
     fn adopt(&self, file: File, path: &Path, permission: Permission) -> io::Result<LogFile> {
-        let file = LogFile { file, path: path.to_owned(), permission, files: self.clone() };
+        let is_new = self.0.start.lock().is_none().into();
+        let file = LogFile { file, path: path.to_owned(), permission, files: self.clone(), is_new };
         if permission == Permission::ReadWrite {
             file.note_length(file.file_size()? as u64);
         }
@@ -199,13 +263,10 @@ impl FileSystem for Files {
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         self.check_all_read()?;
         let path = path.as_ref();
-        // A batch that finds no room goes back to the writer, which has the reserve to draw on.
-        let is_purging = number_of(path, REWRITTEN).is_some();
-        let passes = |error: &io::Error| {
-            is_shortage(error) && (is_purging || error.kind() != ErrorKind::StorageFull)
-        };
+        let is_rewritten = number_of(path, REWRITTEN).is_some();
+        let passes = if is_rewritten { is_shortage } else { is_shortage_but_of_room };
         let create = || {
-            // The engine opens the folder next, and panics if there is no descriptor for that.
+            // The engine opens the folder next, and needs a descriptor for that too.
             let _spare = self.0.dir.try_clone()?;
             File::options().read(true).write(true).create(true).truncate(false).open(path)
         };
@@ -222,7 +283,11 @@ impl FileSystem for Files {
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
         self.check_all_read()?;
-        self.persist(is_shortage, || fs::remove_file(&path))?;
+        self.persist(is_shortage, || match fs::remove_file(&path) {
+            // An attempt that was said to fail may have worked.
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        })?;
         self.sync_dir()
     }
 
@@ -245,7 +310,10 @@ impl LogFile {
     fn look<T>(&self, mut call: impl FnMut(&File) -> io::Result<T>) -> io::Result<T> {
         let first = call(&self.file);
         let outcome = (1..READ_ATTEMPTS).fold(first, |last, _| last.or_else(|_| call(&self.file)));
-        outcome.inspect_err(|error| self.files.note_failure("read", &self.path, error))
+        outcome.inspect_err(|error| {
+            self.files.note_failure("read", &self.path, error);
+            *self.files.0.unreadable.lock() = Some(self.path.clone());
+        })
     }
 
     fn is_rewritten(&self) -> bool {
@@ -275,13 +343,19 @@ impl Handle for LogFile {
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        self.look(|file| Ok(file.metadata()?.len() as usize))
+        self.files.persist(is_shortage, || self.look(|file| Ok(file.metadata()?.len() as usize)))
     }
 
     fn sync(&self) -> io::Result<()> {
+        IS_CHANGING_FILES.set(false);
         let synced = self.file.sync_data();
         let synced = synced.inspect_err(|error| self.files.note_failure("sync", &self.path, error));
-        synced.map_err(|error| unsynced(&self.path, &error))
+        synced.map_err(|error| unsynced(&self.path, &error))?;
+        if self.is_new.load(SeqCst) {
+            self.files.sync_dir()?;
+            IS_CHANGING_FILES.set(true);
+        }
+        Ok(())
     }
 }
 
@@ -291,7 +365,9 @@ impl Read for Cursor {
         if buffer.is_empty() {
             return Ok(0);
         }
-        let read = self.file.look(|file| file.read_at(buffer, self.offset))?;
+        let mut read = || self.file.look(|file| file.read_at(buffer, self.offset));
+        let read =
+            if IS_PURGING.get() { self.file.files.persist(is_shortage, read) } else { read() }?;
         self.offset += read as u64;
         Ok(read)
     }
@@ -300,7 +376,9 @@ impl Read for Cursor {
 impl Write for Cursor {
     /// The engine writes a whole batch at a time.
     fn write(&mut self, batch: &[u8]) -> io::Result<usize> {
-        let LogFile { file, files, .. } = &*self.file;
+        let LogFile { file, files, is_new, .. } = &*self.file;
+        IS_CHANGING_FILES.set(false);
+        is_new.fetch_and(self.offset == 0, SeqCst);
         files.check_all_read()?;
         let write = || file.write_all_at(batch, self.offset);
         let end = self.offset + batch.len() as u64;
@@ -311,7 +389,7 @@ impl Write for Cursor {
             self.file.sync()?;
             self.file.note_length(end);
         } else {
-            write()?;
+            files.persist(is_shortage_but_of_room, write)?;
         }
         self.offset = end;
         Ok(batch.len())

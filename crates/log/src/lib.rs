@@ -74,6 +74,7 @@ mod transport;
 mod truncation;
 mod wal;
 
+pub use files::is_panic_foreseen;
 pub use format::check_format;
 pub use group::{Entry, Failure, Group, GroupSpec};
 pub use lineage::RunMark;

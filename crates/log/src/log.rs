@@ -1,6 +1,6 @@
 //! A node's handle on all its groups.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -178,7 +178,13 @@ impl Log {
         self.is_abdicating.load(Relaxed)
     }
 
-    /// Resolves if the log fails: when a write or an fsync does, or with `StaleDisk` or `Corrupt` when
+    /// One of its files in which a read has failed since this was last asked.
+    pub fn take_unreadable(&self) -> Option<PathBuf> {
+        self.wal.take_unreadable()
+    }
+
+    /// Resolves if the log fails: when an fsync does or a write keeps doing so, with `Restart` when it must
+    /// be opened again, or with `StaleDisk` or `Corrupt` when
     /// it turns out to have lost entries. All its groups have then stopped. It never resolves for a
     /// log that is simply dropped.
     pub fn failed(&self) -> BoxFuture<'static, Error> {

@@ -40,8 +40,8 @@ impl Mark {
         (bytes == mark.encode()).then_some(mark)
     }
 
-    pub fn write(self, file: &File) -> Result<()> {
-        Ok(file.write_all_at(&self.encode(), 0)?)
+    pub fn write(self, file: &File) -> std::io::Result<()> {
+        file.write_all_at(&self.encode(), 0)
     }
 
     /// Whether a log that ends here is known to have forgotten nothing, given the mark that was

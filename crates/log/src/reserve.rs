@@ -5,7 +5,6 @@
 //! ballast file holds some room, and gives up only as much at a time as the next batch needs.
 
 use std::fs::File;
-use std::io::ErrorKind;
 use std::path::Path;
 
 use fs2::FileExt;
@@ -46,21 +45,21 @@ impl Reserve {
     }
 
     /// Looks at the disk, and says whether a write that takes `bytes` fits now.
-    pub fn make_room(&mut self, bytes: u64) -> Result<bool> {
-        let disk = rustix::fs::fstatvfs(&self.file).map_err(std::io::Error::from)?;
+    /// If the disk does not say, the write itself will.
+    pub fn make_room(&mut self, bytes: u64) -> bool {
+        let Ok(disk) = rustix::fs::fstatvfs(&self.file) else { return true };
         let (free, held) = (disk.f_frsize * disk.f_bavail, self.plan.ballast);
         self.plan = self.plan.next(self.size, free, bytes);
         if self.plan.ballast < held {
-            match self.file.set_len(self.plan.ballast) {
-                // A file system that copies on write needs room even for that.
-                Err(error) if error.kind() == ErrorKind::StorageFull => self.plan.ballast = held,
-                outcome => outcome?,
+            // A file system that copies on write needs room even for that.
+            if self.file.set_len(self.plan.ballast).is_err() {
+                self.plan.ballast = held;
             }
         } else if self.plan.ballast > held && self.file.allocate(self.plan.ballast).is_err() {
             // Another writer was quicker, or the file system cannot set room aside.
             self.plan.ballast = held;
         }
-        Ok(free + held >= bytes)
+        free + held >= bytes
     }
 }
 

@@ -7,6 +7,7 @@
 //! The driver's thread waits in a runtime, so that it can wait for its peers' packets too. No other
 //! thread then stands between it and a heartbeat, or a small write.
 
+use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::sync::Arc;
@@ -202,17 +203,20 @@ impl Drop for Threads {
 
 pub(crate) fn without_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given");
-        Err(ErrorKind::Internal.error(format!("the log panicked: {text}")))
+        Err(ErrorKind::Internal.error(format!("the log panicked: {}", reason_of(&*panic))))
     })
+}
+
+pub(crate) fn reason_of(panic: &dyn Any) -> &str {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given")
 }
 
 /// A batch that does not fit even in the reserve waits for room, and the disk then seems to hang.
 fn write(wal: &Wal, queue: &Receiver<Batch>, inbox: &Inbox, patience: Duration) -> Result<()> {
     let (mut reserve, mut was_full, mut waiting) = (wal.reserve.lock(), false, None::<Batch>);
     loop {
-        let fits = reserve.make_room(waiting.as_ref().map_or(0, Batch::bytes))?;
+        let fits = reserve.make_room(waiting.as_ref().map_or(0, Batch::bytes));
         if std::mem::replace(&mut was_full, reserve.is_full()) != was_full {
             inbox.send(Input::Full(was_full), None);
         }

@@ -9,7 +9,7 @@
 //! Each batch also says how far purges had written, since those have a last file of their own.
 
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -24,8 +24,8 @@ use trefoil_resources::metrics::FSYNC;
 use crate::Options;
 use crate::disk::{Batch, Disk, Record};
 use crate::doubt::Reboots;
-use crate::files::Files;
-use crate::format::{check_alignment, note_format};
+use crate::files::{Files, catch_folder_failure, purging};
+use crate::format::{check_alignment, check_format, note_format};
 use crate::lineage;
 use crate::mark::Mark;
 use crate::receipt::Receipt;
@@ -105,13 +105,14 @@ impl Wal {
     pub fn open(dir: &Path, me: MemberId, options: &Options) -> Result<Self> {
         let not_text =
             || ErrorKind::InvalidParameter.error(format!("{} is not valid UTF-8", dir.display()));
+        check_format(dir)?;
         std::fs::create_dir_all(dir)?;
         note_format(dir)?;
         check_alignment(dir)?;
         File::open(dir.join(".."))?.sync_all()?;
         let file_bytes = (options.wal_bytes as u64 / FILES).max(4096);
         let mut reserve = Reserve::open(dir, file_bytes)?;
-        reserve.make_room(Batch::default().bytes())?;
+        reserve.make_room(Batch::default().bytes());
         let files = Files::list(dir).map_err(|error| failure(error.into()))?;
         let config = Config {
             dir: dir.to_str().ok_or_else(not_text)?.to_owned(),
@@ -192,6 +193,14 @@ impl Wal {
     /// Returns once the batch is durable. After an error nothing more may be written, unless it is
     /// a full disk: raft-engine takes such a write back before any fsync.
     pub fn write(&self, batch: &Batch) -> Result<()> {
+        let mark = Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1 };
+        self.files.persist(|_| false, || catch_folder_failure(|| self.append(batch, mark)))??;
+        self.sequence.store(mark.batch, Ordering::Relaxed);
+        let raise = |file| self.files.persist(|_| false, || mark.write(file));
+        Ok(self.marks.iter().try_for_each(raise)?)
+    }
+
+    fn append(&self, batch: &Batch, mark: Mark) -> Result<()> {
         let mut out = LogBatch::default();
         for update in &batch.updates {
             let group = update.group.0;
@@ -220,18 +229,20 @@ impl Wal {
             }
         }
 
-        let mark = Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1 };
         put(&mut out, NO_GROUP, SEQUENCE, &mark.batch)?;
         put(&mut out, NO_GROUP, REWRITTEN, &self.files.rewritten())?;
-        FSYNC.with(["log"]).time(|| self.engine.write(&mut out, true)).map_err(failure)?;
-        self.sequence.store(mark.batch, Ordering::Relaxed);
-        self.marks.iter().try_for_each(|file| mark.write(file))
+        FSYNC.with(["log"]).time(|| self.engine.write(&mut out, true)).map(drop).map_err(failure)
     }
 
     /// Deletes old files if there are too many, after moving what is still needed out of them. It waits
     /// for room if it must. After an error there may be no other purge.
     pub fn purge(&self) -> Result<()> {
-        self.engine.purge_expired_files().map(drop).map_err(failure)
+        let purged = purging(|| catch_folder_failure(|| self.engine.purge_expired_files()));
+        // The files are sound, but the engine may have forgotten what it had yet to write to them.
+        purged
+            .map_err(|error| ErrorKind::Restart.error(error.to_string()))?
+            .map(drop)
+            .map_err(failure)
     }
 
     /// Has a purge or a write that is waiting fail instead.
@@ -241,6 +252,10 @@ impl Wal {
 }
 
 impl Disk for Wal {
+    fn take_unreadable(&self) -> Option<PathBuf> {
+        self.files.take_unreadable()
+    }
+
     fn record(&self, group: PartitionId) -> Result<Option<Record>> {
         get(&self.engine, group.0, RECORD)
     }
@@ -305,7 +320,7 @@ mod tests {
     }
 
     /// A log that has purged files, and has lost its marks to a power cut. Returns its files of one kind.
-    fn purged_log(dir: &Path, options: &Options, extension: &str) -> Vec<std::path::PathBuf> {
+    fn purged_log(dir: &Path, options: &Options, extension: &str) -> Vec<PathBuf> {
         let wal = Wal::open(dir, member_id(1), options).unwrap();
         let (rng, mut model) = (&mut SmallRng::seed_from_u64(0), Model::new());
         for term in 0..200 {

@@ -175,7 +175,11 @@ fn check_formats(root: &Path) -> Result<()> {
             }
         }
     }
-    trefoil_log::check_format(&root.join("log"))?;
+    match trefoil_log::check_format(&root.join("log")) {
+        // Opening the log checks again, and one that cannot be read may have to be set aside instead.
+        Err(error) if error.kind == ErrorKind::Io => {}
+        outcome => outcome?,
+    }
     let check = |left: usize, dir: PathBuf| Ok(left - trefoil_store::check_format(&dir, left)?);
     entries(&root.join("replicas")).try_fold(HEADERS_READ, check).map(drop)
 }

@@ -251,13 +251,23 @@ async fn apply(
     applicant: &Applicant,
     tls: Option<&Arc<Tls>>,
 ) -> Result<(Identity, Catalog)> {
-    let greeting = Greeting::Open { cluster, lane: Join::LANE, ends: None };
-    let caller = lane::caller(&tokio::runtime::Handle::current(), seed, tls.cloned(), move || {
-        greeting.clone()
-    });
-    let catalog = call::send(&caller, &Join(applicant.clone())).await??;
+    let catalog = call_seed(seed, cluster, tls, &Join(applicant.clone())).await??;
     let entry = catalog.node_with_disk(applicant.disk);
     let member = entry.ok_or_else(|| ErrorKind::Unavailable.error("it did not list us"))?.member;
     tracing::info!("joined as node {} through {seed}", member.node);
     Ok((Identity { cluster, member }, catalog))
+}
+
+/// Calls whichever node of `cluster` is at an address, as one can that is not running in it.
+pub(crate) async fn call_seed<C: Call>(
+    seed: &str,
+    cluster: ClusterId,
+    tls: Option<&Arc<Tls>>,
+    call: &C,
+) -> Result<C::Reply> {
+    let greeting = Greeting::Open { cluster, lane: C::LANE, ends: None };
+    let caller = lane::caller(&tokio::runtime::Handle::current(), seed, tls.cloned(), move || {
+        greeting.clone()
+    });
+    Ok(call::send(&caller, call).await?)
 }

@@ -12,6 +12,7 @@
 
 mod acquaintances;
 mod backup;
+mod bad_sector;
 mod catalog;
 mod clock;
 mod cluster;
@@ -50,6 +51,7 @@ use tokio::runtime::Handle;
 pub use trefoil_catalog::Addresses;
 use trefoil_catalog::Applicant;
 use trefoil_log::Log;
+pub use trefoil_log::is_panic_foreseen;
 use trefoil_model::{Error, PartitionId, Result};
 pub use trefoil_query::run_worker;
 use trefoil_query::{Engine, EngineOptions, WorkerCommand};
@@ -74,7 +76,7 @@ use crate::net::leaders::Leaders;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
 use crate::recovery::{Parts, Recovery};
-pub use crate::renew::trust_disk;
+pub use crate::renew::{finish_retiring, trust_disk};
 use crate::replica::host::{Host, Workshop};
 use crate::replica::scrub::keep_scrubbing;
 use crate::replica::seal::{keep_fetching_stragglers, keep_sealing};
@@ -98,7 +100,8 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A running node. It has no data to save when it stops: its process can just end.
 ///
-/// If starting or running fails with `StaleDisk` or `Restart`, the process should start over.
+/// If starting or running fails with `StaleDisk` or `Restart`, the process should start over, and after
+/// `DiskFull` it should do so a little later.
 pub struct Node {
     engine: Arc<Engine>,
     log: Arc<Log>,
@@ -119,10 +122,14 @@ impl Node {
         let threads = Threads::start(cores)?;
         let vitals = Vitals::default();
         let disk = Arc::new(Disk::open(&config.data_dir)?);
-        let assembly = assemble(config, peers, disk.clone(), &threads, cores, &vitals);
-        let assembled = threads.control.block_on(assembly);
-        let (engine, log) = assembled.map_err(|error| renew::retire_if_at_fault(&disk, error))?;
-        Ok(Self { engine, log, disk, vitals, threads })
+        let assembly = assemble(config.clone(), peers, disk.clone(), &threads, cores, &vitals);
+        match threads.control.block_on(assembly) {
+            Ok((engine, log)) => Ok(Self { engine, log, disk, vitals, threads }),
+            Err(error) => {
+                drop(threads);
+                Err(renew::retire_if_at_fault(&disk, bad_sector::look_into(&config, &disk, error)))
+            }
+        }
     }
 
     /// Its query engine.
@@ -219,6 +226,10 @@ async fn assemble(
     let footing = Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone() };
     let (cluster, handlers) =
         take_part(&config, &applicant, footing, known_peers, threads, cores, vitals).await?;
+    let notices = cluster.reporter.notices.clone();
+    let watching =
+        bad_sector::keep_watching(config.clone(), disk.clone(), identity, log.clone(), notices);
+    vitals.spawn("the disk", watching);
     let (catalog, late_engine) = (cluster.catalog.clone(), cluster.engine.clone());
     let options = EngineOptions {
         memory_bytes: config.query_memory_bytes.unwrap_or(Share::Queries.bytes() as usize),
@@ -315,6 +326,7 @@ async fn take_part(
     upgrade::serve(&disk, &mut handlers);
     vitals.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
     renew::serve(&log, &mut handlers);
+    bad_sector::serve(catalog.clone(), peers.clone(), &mut handlers);
     let engine = queries::serve(&mut handlers);
     reinstate::serve(copy.clone(), log.clone(), &peers, &mut handlers);
     catalog::windows::serve(&log, &mut handlers);

@@ -41,18 +41,50 @@ struct Retirement {
     peers: Vec<String>,
 }
 
-/// Retires the disk if `error` is its fault. The error is then `StaleDisk`: start the node again.
+/// Retires the disk if `error` is its fault. The error is then `StaleDisk`: start the node again, after
+/// [`finish_retiring`].
 pub(crate) fn retire_if_at_fault(disk: &Disk, error: Error) -> Error {
     if !matches!(error.kind, ErrorKind::Corrupt | ErrorKind::StaleDisk) {
         return error;
     }
+    // The process must not go on with this disk while it waits for room.
+    let _ = retire(disk, &error.message);
+    Error { kind: ErrorKind::StaleDisk, ..error }
+}
+
+/// Retires the disk that the last process found stale, unless that had room to do so itself. It waits for
+/// room, since the node might run for a while before it met the same proof again.
+pub fn finish_retiring(config: &Config, why: &str) -> Result<()> {
+    let attempt = || {
+        let disk = Disk::open(&config.data_dir)?;
+        if exists(&disk.root().join(FILE))? { Ok(()) } else { retire(&disk, why) }
+    };
+    let mut has_waited = false;
+    loop {
+        match attempt() {
+            Err(error) if error.kind == ErrorKind::DiskFull => {
+                if !std::mem::replace(&mut has_waited, true) {
+                    tracing::warn!("the node waits for room to retire its disk: {error}");
+                }
+                std::thread::sleep(LOOK_FOR_ROOM_EVERY);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn retire(disk: &Disk, why: &str) -> Result<()> {
+    let peers = saved_peers(disk);
+    disk.save(FILE, &Retirement { why: why.into(), next_disk_id: rand::random(), peers })
+}
+
+/// The addresses of some nodes in the saved catalog, if that can be read.
+pub(crate) fn saved_peers(disk: &Disk) -> Vec<String> {
     let catalog = CatalogCopy::load(disk).map(|copy| copy.get()).unwrap_or_default();
     // After a forced recovery, none of the old voters may be left.
     let mut nodes: Vec<_> = catalog.nodes.values().collect();
     nodes.sort_by_key(|entry| !catalog.voters.contains(&entry.member));
-    let peers = nodes.iter().take(MOST_PEERS).map(|entry| entry.addresses.peer.clone()).collect();
-    let retirement = Retirement { why: error.to_string(), next_disk_id: rand::random(), peers };
-    disk.save(FILE, &retirement).err().unwrap_or(Error { kind: ErrorKind::StaleDisk, ..error })
+    nodes.iter().take(MOST_PEERS).map(|entry| entry.addresses.peer.clone()).collect()
 }
 
 /// If the disk is retired, gets the node a new name and an empty disk, and says that it did.
@@ -69,34 +101,20 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
         join::find_cluster(seeds, None, None, &applicant, config.tls.as_ref()).await?;
 
     let former = disk.root().join(format!("{}{next_disk_id:032x}", former::PREFIX));
-    let start_afresh = || -> Result<bool> {
-        fs::create_dir_all(&former)?;
-        for name in STATE.into_iter().chain(recovery::FILES) {
-            // After a crash in here, what is in place may be the new incarnation's, and still unused.
-            if exists(&disk.root().join(name))? && !exists(&former.join(name))? {
-                fs::rename(disk.root().join(name), former.join(name))?;
-            }
-        }
-        // Saving the next file makes the old names' removal durable.
-        fs::File::open(&former)?.sync_all()?;
-        fs::create_dir_all(disk.replicas())?;
-        join::set_disk_id(disk, next_disk_id)?;
-        identity.save(disk, &catalog)?;
-        disk.forget(FILE).map(|()| true)
-    };
-    // Every step can be repeated, as it is after a crash.
-    let mut has_waited = false;
-    loop {
-        match start_afresh() {
-            Err(error) if error.kind == ErrorKind::DiskFull => {
-                if !std::mem::replace(&mut has_waited, true) {
-                    tracing::warn!("the node waits for room to start afresh: {error}");
-                }
-                tokio::time::sleep(LOOK_FOR_ROOM_EVERY).await;
-            }
-            outcome => return outcome,
+    // Every step can be repeated, as it is after a crash, or once a full disk has room.
+    fs::create_dir_all(&former)?;
+    for name in STATE.into_iter().chain(recovery::FILES) {
+        // After a crash in here, what is in place may be the new incarnation's, and still unused.
+        if exists(&disk.root().join(name))? && !exists(&former.join(name))? {
+            fs::rename(disk.root().join(name), former.join(name))?;
         }
     }
+    // Saving the next file makes the old names' removal durable.
+    fs::File::open(&former)?.sync_all()?;
+    fs::create_dir_all(disk.replicas())?;
+    join::set_disk_id(disk, next_disk_id)?;
+    identity.save(disk, &catalog)?;
+    disk.forget(FILE).map(|()| true)
 }
 
 /// Tells a voter of the catalog that a member's node has come back with another disk.

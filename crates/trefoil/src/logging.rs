@@ -41,7 +41,7 @@ pub fn start(file: Option<&Path>, format: LogFormat) -> Result<()> {
         LogFormat::Json => logger.json().flatten_event(true).init(),
     }
     std::panic::set_hook(Box::new(|panic| {
-        if trefoil_model::is_decoding_untrusted() {
+        if trefoil_model::is_decoding_untrusted() || trefoil_node::is_panic_foreseen() {
             return;
         }
         let thread = std::thread::current();

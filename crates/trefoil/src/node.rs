@@ -9,16 +9,22 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use tokio::time::timeout;
 use tracing::{error, info, warn};
 use trefoil_gateway::{Listeners, Security};
 use trefoil_model::{Error, ErrorKind};
-use trefoil_node::{Config, Node};
+use trefoil_node::{Config, Node, finish_retiring};
 
 use crate::settings::{Ports, Service, Settings};
 use crate::signal::StopRequests;
 use crate::{claim, display, logging, memory};
+
+/// Tells a process that has started over why the one before gave up its disk, which may have had no room to say.
+const STALE_DISK: &str = "TREFOIL_STALE_DISK";
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -102,10 +108,18 @@ pub async fn run(options: Options) -> Result<()> {
             let kind = failure.downcast_ref::<Error>().map(|error| error.kind);
             match kind {
                 Some(ErrorKind::Restart) => info!("starting over: {failure:#}"),
+                // Whatever step it was, a node survives being killed there.
+                Some(ErrorKind::DiskFull) => {
+                    warn!("the node waits for room, and starts over: {failure:#}");
+                    if timeout(LOOK_FOR_ROOM_EVERY, stop.next()).await.is_ok() {
+                        std::process::exit(0)
+                    }
+                }
                 _ => error!("the node cannot go on: {failure:#}"),
             }
-            if matches!(kind, Some(ErrorKind::StaleDisk | ErrorKind::Restart)) {
-                error!("it cannot start over either: {}", start_over(&data_dir));
+            if let Some(ErrorKind::StaleDisk | ErrorKind::Restart | ErrorKind::DiskFull) = kind {
+                let stale = (kind == Some(ErrorKind::StaleDisk)).then(|| failure.to_string());
+                error!("it cannot start over either: {}", start_over(&data_dir, stale));
             }
             if settings.log_file.is_some() && !options.tethered {
                 eprintln!("error: {failure:#}");
@@ -125,7 +139,10 @@ pub fn work() -> Result<()> {
 async fn start(config: Config, peers: std::net::TcpListener) -> Result<&'static Node> {
     let (started, starting) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("start".into()).spawn(move || {
-        let _ = started.send(Node::start(config, peers).map(|node| &*Box::leak(Box::new(node))));
+        let retired =
+            std::env::var(STALE_DISK).map_or(Ok(()), |why| finish_retiring(&config, &why));
+        let node = retired.and_then(|()| Node::start(config, peers));
+        let _ = started.send(node.map(|node| &*Box::leak(Box::new(node))));
     })?;
     Ok(starting.await.context("starting panicked")??)
 }
@@ -150,10 +167,11 @@ async fn serve(
 }
 
 /// Replaces this process by a new run of the same command, with the same id. Returns only if it fails.
-fn start_over(data_dir: &claim::Directory) -> std::io::Error {
+fn start_over(data_dir: &claim::Directory, stale_disk: Option<String>) -> std::io::Error {
     let mut arguments = std::env::args_os();
     let program = arguments.next().unwrap_or_default();
     let mut command = std::process::Command::new(program);
+    command.env_remove(STALE_DISK).envs(stale_disk.map(|why| (STALE_DISK, why.replace('\0', ""))));
     data_dir.hand_over(command.args(arguments)).err().unwrap_or_else(|| command.exec())
 }
 
@@ -180,8 +198,12 @@ fn announce(config: &Config, ports: Ports) {
 
 /// Replaces the file in one step, so that a reader never finds it empty.
 fn write_pid(file: &Path) -> std::io::Result<()> {
-    let draft = file.with_added_extension("new");
-    std::fs::write(&draft, format!("{}\n", std::process::id()))?;
+    let (draft, line) = (file.with_added_extension("new"), format!("{}\n", std::process::id()));
+    // A process that has started over has the same id, and may have no room.
+    if std::fs::read_to_string(file).is_ok_and(|found| found == line) {
+        return Ok(());
+    }
+    std::fs::write(&draft, line)?;
     std::fs::rename(draft, file)
 }
 

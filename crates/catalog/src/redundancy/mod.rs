@@ -117,6 +117,18 @@ pub fn risks(catalog: &Catalog, answers: &Answers) -> Vec<Problem> {
     problems
 }
 
+/// Why the cluster cannot do without a member's disk, unless each of its groups has two sound copies and a
+/// sound majority that are not its own.
+pub fn why_needed(catalog: &Catalog, answers: &Answers, member: MemberId) -> Option<String> {
+    if answers.values().any(|node| node.catalog_version > catalog.version) {
+        return Some("the catalog is changing".into());
+    }
+    let needed = groups(catalog, answers).filter(|group| group.needs(member));
+    let needed: Vec<_> = needed.map(|group| group.id).collect();
+    let groups = name_groups(&needed, catalog.partitions().count());
+    (!needed.is_empty()).then(|| format!("too few others are sound in {groups}"))
+}
+
 /// Why a node does not yet stand in for the one that it was before it lost its disk or its mark.
 ///
 /// This needs no other node's report, and is `None` on a node that merely takes over a replica.
@@ -267,6 +279,16 @@ impl Group<'_> {
             gone.map(|node| format!("a replica is moving to node {node}, which is silent")),
         );
         found
+    }
+
+    /// Whether it would lack a majority, or a second copy, without `member`.
+    fn needs(&self, member: MemberId) -> bool {
+        let is_sound = |other: &&MemberId| **other != member && self.flaw(**other).is_none();
+        let sound = |members: &[MemberId]| members.iter().filter(is_sound).count();
+        let reports = self.members().filter_map(|it| self.report(it));
+        let mut rolls = reports.flat_map(|it| [&it.voters].into_iter().chain(&it.next_voters));
+        (self.members().any(|it| it == member) && sound(&self.wanted) < REPLICAS - 1)
+            || rolls.any(|voters| voters.contains(&member) && sound(voters) <= voters.len() / 2)
     }
 
     /// Whether any member knows of voters of which a majority can vote.

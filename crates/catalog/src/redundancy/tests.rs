@@ -183,3 +183,30 @@ fn a_node_falls_short_only_for_what_it_has_lost_itself() {
         assert_eq!(found.is_some(), falls_short, "case {number}: {found:?}");
     }
 }
+
+#[test]
+fn a_disk_is_needed_unless_each_of_its_groups_has_a_majority_and_two_copies_without_it() {
+    let cases: [(Case, bool); 9] = [
+        (("all is well", |_| {}), false),
+        (("its node is down", |it| it.stop("3")), false),
+        (("a node that shares only the catalog is down too", |it| it.stop("35")), false),
+        (("another replica is down", |it| it.stop("23")), true),
+        (("the catalog would lack a majority", |it| it.stop("45")), true),
+        (("another replica is damaged", |it| it.member(1).lacks_copy = true), true),
+        (("another replica is in doubt", |it| it.member(1).doubt = Some("?".into())), true),
+        (("it has been replaced", |it| it.move_replica("124")), false),
+        (
+            ("its successor has no vote, and another is down", |it| {
+                (it.move_replica("123"), it.stop("1")).1
+            }),
+            true,
+        ),
+    ];
+    for ((case, arrange), is_needed) in cases {
+        let mut scene = Scene::new();
+        arrange(&mut scene);
+        let answers = scene.nodes.iter().map(|(&node, report)| (node, report)).collect();
+        let why = why_needed(&scene.catalog, &answers, members("3")[0]);
+        assert_eq!(why.is_some(), is_needed, "{case}");
+    }
+}

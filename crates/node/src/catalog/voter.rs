@@ -164,14 +164,14 @@ impl Voter {
         loop {
             let founder = latest.wait_for(has_seat).await.expect("the copy is held here").founder;
             let applied = self.save_for_seat().await;
-            let spec = GroupSpec {
+            let spec = || GroupSpec {
                 id: PartitionId::CATALOG,
                 founders: vec![founder.unwrap_or(me)],
                 newcomer: founder.is_some(),
                 preferred_leader: None,
                 applied,
             };
-            let group = log.start(spec).await?;
+            let group = until_read(|| log.start(spec())).await?;
             *self.group.lock() = Some(group.clone());
 
             let has_left = |saved: &Option<Arc<Catalog>>| {
@@ -222,8 +222,10 @@ impl Voter {
                     Err(error) => tracing::warn!("cannot save the catalog's state: {error}"),
                 }
             } else if applied < now.committed {
-                let reader = group.clone();
-                let entries = blocking(move || reader.read(LogIndex(applied.0 + 1), READ_BYTES));
+                let entries = until_read(|| {
+                    let reader = group.clone();
+                    blocking(move || reader.read(LogIndex(applied.0 + 1), READ_BYTES))
+                });
                 entries.await?.iter().try_for_each(|entry| self.apply(entry))?;
             } else if status.changed().await.is_err() {
                 return Err(why_stopped(group));
@@ -249,9 +251,11 @@ impl Voter {
             if let Ok(state) = self.peers.call(voter.node, &CopyState).await
                 && state.applied.index >= at_least.max(self.state.borrow().applied.index)
             {
-                match self.save(state.clone()).await {
-                    Err(error) if error.kind == ErrorKind::DiskFull => break,
-                    outcome => outcome?,
+                // The next attempt writes a new file.
+                if let Err(error) = self.save(state.clone()).await {
+                    tracing::warn!("cannot save a copy of the catalog's state: {error}");
+                    tokio::time::sleep(SAVE_AGAIN_AFTER).await;
+                    break;
                 }
                 self.copy.accept(Update::Whole(state.catalog.clone().into()));
                 let position = state.applied;
@@ -266,5 +270,18 @@ impl Voter {
     async fn save(&self, state: State) -> Result<()> {
         let (disk, applied) = (self.disk.clone(), state.applied);
         blocking(move || state.save(&disk)).await.map(|()| *self.saved.lock() = applied)
+    }
+}
+
+/// Waits for a failure to read the log to pass. One that lasts is for [`crate::bad_sector`] to deal with.
+async fn until_read<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Result<T> {
+    loop {
+        match read().await {
+            Err(error) if error.kind == ErrorKind::Io => {
+                tracing::warn!("cannot read the catalog's log yet: {error}");
+                tokio::time::sleep(SAVE_AGAIN_AFTER).await;
+            }
+            outcome => return outcome,
+        }
     }
 }

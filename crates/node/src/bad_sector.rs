@@ -1,0 +1,164 @@
+//! A file of the log, or of the catalog, that the disk keeps failing to read.
+//!
+//! No error shows that it will last, and the same one may strike every node at once. So the node goes on
+//! trying, and [retires](crate::renew) the disk only once its peers say that every group does well without it.
+//! Even then nothing is deleted before it has been rebuilt.
+//!
+//! Nodes that are in this state must not vouch for one another. Each says that it is, long before it asks.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::why_needed;
+use trefoil_log::Log;
+use trefoil_model::{Error, ErrorKind, MemberId, Result, Severity};
+
+use crate::catalog::client::CatalogClient;
+use crate::disk::Disk;
+use crate::join::{Identity, call_seed};
+use crate::net::call::{Call, Handlers};
+use crate::net::peers::Peers;
+use crate::report::{Notices, Report};
+use crate::threads::blocking;
+use crate::{Config, recovery, renew};
+
+const PROBLEM: &str = "unreadable_log";
+/// How long an error must last to be worth a rebuild. A purge of the log waits for longer than this.
+const PATIENCE: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+/// What a node cannot start without, besides its log, and need not read to start afresh.
+const SMALL_FILES: [&str; 3] = ["catalog", "voter", "disk"];
+
+/// Asks any node whether its cluster can do without a member's disk. An error says why not.
+#[derive(Serialize, Deserialize)]
+struct MayGo(MemberId);
+
+impl Call for MayGo {
+    type Reply = Result<()>;
+    const NAME: &'static str = "may-go";
+}
+
+pub(crate) fn serve(client: Arc<CatalogClient>, peers: Arc<Peers>, handlers: &mut Handlers) {
+    handlers.serve(&Arc::new((client, peers)), |parts, MayGo(member)| async move {
+        let (client, peers) = &*parts;
+        // A stamp comes with the latest catalog.
+        client.stamp().await?;
+        let catalog = client.copy.get();
+        let ask = async |&node| Some((node, peers.call(node, &Report).await.ok()?));
+        let others = catalog.nodes.keys().filter(|&&node| node != member.node);
+        let reports = join_all(others.map(ask)).await;
+        let readable = (reports.iter().flatten())
+            .filter(|(_, report)| report.problems.iter().all(|problem| problem.kind != PROBLEM));
+        let answers = readable.map(|(node, report)| (*node, &report.memberships)).collect();
+        let why = why_needed(&client.copy.get(), &answers, member);
+        why.map_or(Ok(()), |why| Err(ErrorKind::Unavailable.error(why)))
+    });
+}
+
+/// Looks into the `error` with which a start has failed. If that is a bad sector and the node has peers, this
+/// blocks until the sector can be read, which gives `Restart`, or until the disk may go, which gives `StaleDisk`.
+pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Error {
+    let verdict = || {
+        let identity = Identity::load(disk).ok()??;
+        // A copy that is being restored has no running cluster that could do without it.
+        if recovery::is_restored(disk) != Ok(false) || seeds(config, disk).is_empty() {
+            return None;
+        }
+        let mut files = Vec::from(SMALL_FILES.map(|name| disk.root().join(name)));
+        files.extend(renew::entries_named(&disk.log(), "").into_iter().chain([disk.log()]));
+        let file = files.into_iter().find(|file| read_error(file).is_some())?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+        let passed = runtime.block_on(wait_out(config, disk, identity, file));
+        Some(passed.err().unwrap_or_else(|| ErrorKind::Restart.error("the disk reads again")))
+    };
+    (error.kind == ErrorKind::Io).then(verdict).flatten().unwrap_or(error)
+}
+
+/// Does the same for a running node, which reads most of its log's entries only when they are needed.
+pub(crate) async fn keep_watching(
+    config: Config,
+    disk: Arc<Disk>,
+    identity: Identity,
+    log: Arc<Log>,
+    notices: Arc<Notices>,
+) -> Result<()> {
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let Some(file) = log.take_unreadable() else { continue };
+        let message = format!(
+            "node {} cannot read {}; if that lasts, it starts afresh once the cluster can do without its disk",
+            identity.member.node,
+            file.display()
+        );
+        notices.post(PROBLEM, Severity::Warning.problem(PROBLEM, message));
+        wait_out(&config, &disk, identity, file).await?;
+        notices.withdraw(PROBLEM);
+    }
+}
+
+/// Returns when `file` can be read or is gone, and fails with `StaleDisk` if the disk may go before that.
+async fn wait_out(
+    config: &Config,
+    disk: &Arc<Disk>,
+    Identity { cluster, member }: Identity,
+    file: PathBuf,
+) -> Result<()> {
+    let (began, mut may_go, mut turn, mut said) = (Instant::now(), false, 0, None);
+    loop {
+        let (path, disk, config_copy) = (file.clone(), disk.clone(), config.clone());
+        let look = move || read_error(&path).map(|error| (error, seeds(&config_copy, &disk)));
+        let Some((error, seeds)) = blocking(look).await else { return Ok(()) };
+        let failure = format!("cannot read {}: {error}", file.display());
+        // Only after one more look, since the answer may have waited for an error on other nodes to pass.
+        if may_go {
+            return Err(ErrorKind::StaleDisk.error(failure));
+        }
+        let mut obstacle = ErrorKind::Unavailable.error("the error may pass");
+        if began.elapsed() > PATIENCE && !seeds.is_empty() {
+            let seed = &seeds[turn % seeds.len()];
+            turn += 1;
+            match call_seed(seed, cluster, config.tls.as_ref(), &MayGo(member)).await.flatten() {
+                Ok(()) => {
+                    may_go = true;
+                    continue;
+                }
+                Err(error) => obstacle = error.context("it may not go yet"),
+            }
+        }
+        let is_news =
+            |(last, at): &(Error, Instant)| *last != obstacle || at.elapsed() > COMPLAIN_EVERY;
+        if said.as_ref().is_none_or(is_news) {
+            tracing::warn!("{failure}; the node keeps its disk, and tries again ({obstacle})");
+            said = Some((obstacle, Instant::now()));
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+fn seeds(config: &Config, disk: &Disk) -> Vec<String> {
+    let mut seeds = [renew::saved_peers(disk), config.join.clone()].concat();
+    seeds.retain(|seed| *seed != config.advertise.peer && !seed.is_empty());
+    seeds
+}
+
+/// Reads a whole file or folder. Only an error of the medium counts, and not one of rights or descriptors.
+fn read_error(path: &Path) -> Option<io::Error> {
+    let read = || {
+        let (mut file, mut buffer) = (File::open(path)?, vec![0; 1 << 20]);
+        while file.read(&mut buffer)? > 0 {}
+        Ok(())
+    };
+    let outcome = read().or_else(|error: io::Error| match error.kind() {
+        io::ErrorKind::IsADirectory => fs::read_dir(path)?.try_for_each(|entry| entry.map(drop)),
+        _ => Err(error),
+    });
+    let is_mediums = |errno| errno == Errno::IO || errno == Errno::BADMSG;
+    outcome.err().filter(|error| Errno::from_io_error(error).is_some_and(is_mediums))
+}

@@ -1,0 +1,17 @@
+# A log with a bad sector needed an operator
+
+**How it showed.** A node that could never read some part of its log exited at every start. If only a partition's entries lay there, it ran on with that replica `failed` for good.
+
+**The cause.** [An error is not evidence](bug-failed-read-cuts-off-the-log.md), so the node left its files alone, and nothing else ever decided.
+
+**The fix.** The node still concludes nothing from the error. It [keeps reading the file](../crates/node/src/bad_sector.rs), and after 15 s asks its peers whether the cluster can do without its disk: each of its
+groups must have a sound majority and two sound copies elsewhere. Only then is the disk retired like a damaged one, and its files are kept until they have been rebuilt. If the error passes first, the node goes on.
+
+An error on shared storage may strike all nodes while each still votes. So a running node says that it cannot read its log from the first failure on, and such a node does not count as sound for another.
+
+**The tests.** In `tests/test_failing_log.py`: `test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator`, `test_a_running_node_that_cannot_read_its_entries_is_rebuilt_without_an_operator`,
+`test_logs_that_cannot_be_read_are_kept_while_the_cluster_needs_them` and `test_running_nodes_that_all_fail_to_read_their_logs_do_not_vouch_for_one_another`. The verdict has a table in `catalog/src/redundancy/tests.rs`.
+
+**The cost.** An error on one node that would have passed after more than 15 s now costs a rebuild. A start that fails for an error of I/O reads the whole log once more, to look for the sector.
+
+**An attempt that failed.** At first a yes was acted on at once. Two nodes had the error, so the question waited for a majority, and was answered just because the error had passed. The file is now read once more after a yes.

@@ -1,0 +1,188 @@
+"""A node outlives a call of its log that fails, a full disk and a flush that hangs, and replaces a log that cannot be read."""
+
+import contextlib
+import errno
+import itertools
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness import Load, eventually, readings, wait_until
+from harness.fsync import Power
+from harness.readings import LAYOUTS, grid
+from test_failing_calls import CHURNING, filled, forget_panics, fsyncs, pytestmark, revive, rows_served
+
+
+def incarnation(cluster, number):
+    return cluster.value(f"SELECT incarnation FROM system.nodes WHERE node = {number}")
+
+
+def starts(node):
+    return node.log().count("serving clients")
+
+
+@pytest.mark.parametrize(
+    "files, call, error, times",
+    [
+        ("*.raftlog", "write", errno.EIO, 1),
+        ("*.raftlog", "write", errno.EDQUOT, 3),
+        ("*.raftlog", "create", errno.EIO, 3),
+        ("*.raftlog", "stat", errno.EIO, 7),
+        ("*.raftlog", "unlink", errno.EIO, 3),
+        ("*.rewrite", "write", errno.EIO, 3),
+        ("*/mark", "write", errno.EIO, 3),
+        ("*/log", "open", errno.EMFILE, 1),
+        ("*/log", "open", errno.EIO, 3),
+    ],
+)
+def test_a_node_outlives_a_failed_call_of_its_log(unstarted, fsyncs, files, call, error, times):
+    cluster = unstarted(nodes=1, **CHURNING | {"wal_size": "64KiB"})
+    node, power = cluster.node(1), Power(cluster.node(1))
+    cluster.start(fsyncs.env).sql(readings.create())
+    # A purge that cannot open the folder has a test of its own.
+    threads = "log-writer" if call == "open" else "*"
+    with Load([node]) as load:
+        with fsyncs.failing(files, call, error, times=times, threads=threads) as failed:
+            wait_until(lambda: len(failed()) == times or not node.is_running(), "the calls have failed")
+        assert node.is_running()
+        load.advance(batches=4)
+    assert starts(node) == 1
+    power.cut()
+    rows_served(cluster, fsyncs)
+    load.check(node)
+
+
+def test_a_purge_outlives_reads_that_fail(unstarted, fsyncs):
+    cluster = unstarted(nodes=1, wal_size="256KiB").start(fsyncs.env)
+    rows, node = filled(cluster), cluster.node(1)
+    cluster.sql(readings.create("busy"))
+    with fsyncs.failing("*.raftlog", "read", times=10, threads="log-purger") as failed:
+        wait_until(lambda: readings.copy(node, grid(10), "busy") or len(failed()) == 10, "the purge has tried again")
+    wait_until(lambda: not (node.data / "log" / f"{1:016}.raftlog").exists(), "the first file is purged")
+    assert starts(node) == 1
+    node.kill()
+    assert rows_served(cluster, fsyncs) == rows
+
+
+def test_a_node_starts_over_by_itself_if_a_purge_cannot_open_the_logs_folder(unstarted, fsyncs):
+    cluster = unstarted(nodes=1, wal_size="64KiB").start(fsyncs.env)
+    node, tables = cluster.node(1), (f"quiet_{number}" for number in itertools.count())
+    cluster.sql(readings.create())
+
+    def has_changed_files():
+        """A purge moves the entries of quiet groups, and those of each table fill a file."""
+        with contextlib.suppress(psycopg.Error):
+            node.sql(readings.create(table := next(tables), shards=1))
+            readings.copy(node, grid(100), table)
+        return failed()
+
+    with Load([node]) as load:
+        with fsyncs.failing("*/log", "open", errno.EMFILE, times=1, threads="log-purger") as failed:
+            wait_until(has_changed_files, "a purge has changed files")
+        wait_until(lambda: starts(node) == 2 or not node.is_running(), "it serves again, or has ended")
+        assert node.is_running()
+        load.advance(batches=4)
+    load.check(node)
+
+
+@pytest.mark.parametrize("files", ["*.raftlog", "*/log"])
+def test_a_failed_fsync_of_the_log_is_not_tried_again(unstarted, fsyncs, files):
+    cluster = unstarted(nodes=1, **CHURNING).start(fsyncs.env)
+    cluster.sql(readings.create())
+    node = cluster.node(1)
+    with Load([node]), fsyncs.failing(files, threads="log-writer") as failed:
+        wait_until(lambda: not node.is_running(), "the node has stopped")
+        assert len(failed()) == 1
+    forget_panics(cluster)
+
+
+@pytest.mark.parametrize("file", ["log/*.raftlog", "catalog"])
+def test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator(unstarted, fsyncs, file):
+    cluster = unstarted().start(fsyncs.env)
+    rows, node = filled(cluster), cluster.node(3)
+    node.kill()
+    with fsyncs.failing(f"{node.data}/{file}", "read"):
+        revive(cluster, fsyncs)
+        wait_until(lambda: not node.is_running() or "start afresh" in node.log(), "it has decided")
+    assert "start afresh" in node.log()
+    wait_until(lambda: incarnation(cluster, 3) == 1, "it has a new name")
+    for layout in LAYOUTS:
+        assert eventually(lambda: readings.read(cluster, layout=layout)) == rows
+
+
+def test_a_running_node_that_cannot_read_its_entries_is_rebuilt_without_an_operator(unstarted, fsyncs):
+    """A start reads only the end of each batch, and a group reads its entries later."""
+    cluster = unstarted().start(fsyncs.env)
+    rows, node = filled(cluster), cluster.node(3)
+    node.kill()
+    files = f"{node.data}/log/*.raftlog"
+    with fsyncs.failing(files, "read", threads="log-reader"), fsyncs.failing(files, "read", threads="control"):
+        revive(cluster, fsyncs)
+        wait_until(lambda: not node.is_running() or "start afresh" in node.log(), "it has decided")
+    assert starts(node) and "start afresh" in node.log()
+    wait_until(lambda: incarnation(cluster, 3) == 1, "it has a new name")
+    assert eventually(lambda: readings.read(node)) == rows
+
+
+def test_logs_that_cannot_be_read_are_kept_while_the_cluster_needs_them(unstarted, fsyncs):
+    cluster = unstarted().start(fsyncs.env)
+    rows, victims = filled(cluster), cluster.nodes[1:]
+    cluster.kill(victims)
+    with fsyncs.failing("*/node-[23]/data/log/*.raftlog", "read"):
+        revive(cluster, fsyncs)
+        has_asked = lambda node: "may not go yet" in node.log() or not node.is_running()
+        wait_until(lambda: all(map(has_asked, victims)), "both have asked whether they may go")
+    assert len(cluster.running()) == 3
+    for node in cluster.nodes:
+        assert eventually(lambda: readings.read(node)) == rows
+    assert [incarnation(cluster, node.number) for node in victims] == [0, 0]
+
+
+def test_running_nodes_that_all_fail_to_read_their_logs_do_not_vouch_for_one_another(unstarted, fsyncs):
+    cluster = unstarted(wal_size="256KiB").start(fsyncs.env)
+    rows = filled(cluster)
+    cluster.sql(readings.create("busy"))
+    all_say = lambda text: all(text in node.log() for node in cluster.nodes)
+    # The first file has only entries that were applied long ago, so every member stays sound.
+    with fsyncs.failing(f"*/log/{1:016}.raftlog", "read"):
+        wait_until(lambda: readings.copy(cluster, grid(10), "busy") or all_say("keeps its disk"), "all purges have failed")
+        problems = lambda: [it.kind for it in cluster.sql("SELECT kind FROM system.problems")]
+        wait_until(lambda: problems().count("unreadable_log") == 3, "all say so")
+        has_asked = lambda node: "may not go yet" in node.log() or "cannot go on" in node.log()
+        wait_until(lambda: all(map(has_asked, cluster.nodes)), "all have asked whether they may go")
+    assert rows_served(cluster, fsyncs) == rows
+    assert not any("start afresh" in node.log() for node in cluster.nodes)
+
+
+def test_a_node_that_must_retire_a_full_disk_waits_for_room(unstarted, fsyncs):
+    cluster = unstarted().start(fsyncs.env)
+    node = cluster.node(3)
+    node.kill()
+    log = shutil.move(node.data / "log", node.dir / "lost")
+    with fsyncs.failing(node.data / "retired.new", "create", errno.ENOSPC) as failed:
+        revive(cluster, fsyncs)
+        wait_until(failed, "it has found no room for its note")
+        # It must not forget what it has found, even if it would not find that again.
+        shutil.move(log, node.data / "log")
+        wait_until(lambda: not node.is_running() or len(failed()) > 2, "it has ended, or tried again")
+        assert len(failed()) > 2
+    wait_until(lambda: incarnation(cluster, 3) == 1, "it has a new name")
+    eventually(lambda: node.value("SELECT trefoil_snapshot()"))
+
+
+@pytest.mark.parametrize(
+    "files, call",
+    [("lock", "create"), ("disk.new", "write"), ("identity.new", "write"), ("log/*.raftlog", "write"), ("log/mark", "write")],
+)
+def test_nodes_that_find_their_disks_full_as_they_first_start_wait_for_room(unstarted, fsyncs, files, call):
+    cluster = unstarted()
+    with contextlib.ExitStack() as rules:
+        fail = lambda node: fsyncs.failing(node.data / files, call, errno.ENOSPC, times=2)
+        failures = [rules.enter_context(fail(node)) for node in cluster.nodes]
+        cluster.start(fsyncs.env)
+        assert [len(failed()) for failed in failures] == [2, 2, 2]
+    rows = filled(cluster)
+    for layout in LAYOUTS:
+        assert readings.read(cluster, layout=layout) == rows
