@@ -186,3 +186,43 @@ def test_nodes_that_find_their_disks_full_as_they_first_start_wait_for_room(unst
     rows = filled(cluster)
     for layout in LAYOUTS:
         assert readings.read(cluster, layout=layout) == rows
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_queries_go_on_while_no_flush_of_a_partition_ends(unstarted, fsyncs, nodes):
+    cluster = unstarted(nodes, buffer="16KiB").start(fsyncs.env)
+    cluster.sql(readings.create(shards=1))
+    saved = grid(1)
+    eventually(lambda: readings.copy(cluster, saved))
+    cluster.settle()
+
+    def is_refused(start):
+        """Each write is more than the buffer takes."""
+        rows = grid(range(start, start + 100))
+        try:
+            readings.copy(cluster, rows)
+        except psycopg.errors.InsufficientResources:
+            return True
+        saved.extend(rows)
+
+    starts = iter(range(100, 40_000, 100))
+    with fsyncs.hanging("*.segment"), ThreadPoolExecutor(4) as threads:
+        # Writes that come together are all under way before a buffer is full.
+        wait_until(lambda: any(list(threads.map(is_refused, [next(starts) for _ in range(4)]))), "a write is refused")
+        assert cluster.value("SELECT count(*) FROM readings") == len(saved)
+    wait_until(lambda: not is_refused(next(starts)), "writes are taken again")
+    assert readings.read(cluster) == sorted(saved)
+
+
+def test_a_leader_whose_flush_hangs_holds_up_no_writes(unstarted, fsyncs):
+    cluster = unstarted(buffer="1MiB").start(fsyncs.env)
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")
+    # Each takes about half a MiB of the log, and a leader admits two MiB more than it has applied.
+    insert = "INSERT INTO t SELECT '{}', i, md5(random()::text) FROM generate_series({}, {}) AS g(i)"
+    write = lambda number: eventually(lambda: cluster.sql(insert.format(readings.START, 20_000 * number + 1, 20_000 * (number + 1))))
+    write(0)
+    [stuck] = wait_until(lambda: [cluster.node(it.node) for it in cluster.replicas("t") if it.leader], "one leads")
+    with fsyncs.hanging(f"{stuck.data}/*.segment"):
+        for number in range(1, 16):
+            write(number)
+        assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 16 * 20_000

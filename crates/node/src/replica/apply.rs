@@ -45,6 +45,7 @@ impl Replica {
         let mut delay = Delay::default();
         let mut salvager = Salvager::default();
         let mut turn = None;
+        let (mut overdue, mut overdraft) = (self.overdue.subscribe(), workshop.buffers.overdraft());
         loop {
             let now = status.borrow_and_update().clone();
             flushes.mark_unchanged();
@@ -55,6 +56,8 @@ impl Replica {
             if self.awaits_flush.swap(is_full, Ordering::Relaxed) != is_full {
                 self.progress.send_modify(|_| {});
             }
+            let may_overdraw = overdraft.has_room(is_full.then(|| self.store.buffer_bytes()));
+            let is_overdue = applied < *overdue.borrow_and_update();
             turn.take_if(|_| !is_full || self.is_condemned() || self.store.poison().is_some());
             let outcome = if self.is_condemned() {
                 // What looks like damage may be a file of another version, which must be left alone.
@@ -74,7 +77,7 @@ impl Replica {
                 Err(ErrorKind::Corrupt.error(format!("{dir} has lost the entries after {applied}")))
             } else if let Some(at_least) = now.needs_checkpoint {
                 self.copy_checkpoint(at_least, workshop).await
-            } else if applied < now.committed && !is_full {
+            } else if applied < now.committed && (!is_full || (is_overdue && may_overdraw)) {
                 let last = delay.wait(workshop, applied, now.committed).await;
                 let marks = self.store.marks_made();
                 let mut waking = None;
@@ -85,6 +88,7 @@ impl Replica {
                     outcome = self.apply_next(last, false, true).await;
                 }
                 if let Ok(Some(Obstacle::LargeWrite)) = outcome {
+                    drop(turn.take());
                     turn = Some(workshop.buffers.turn().await);
                     outcome = self.apply_next(last, true, waking.is_some()).await;
                 }
@@ -100,6 +104,7 @@ impl Replica {
                 tokio::select! {
                     changed = status.changed() => changed.map_err(|_| why_stopped(&self.group)),
                     _ = flushes.changed() => Ok(()),
+                    _ = overdue.changed() => Ok(()),
                     () = tokio::time::sleep(LONGEST_TURN), if turn.is_some() => {
                         turn = None;
                         Ok(())

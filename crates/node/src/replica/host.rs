@@ -557,6 +557,7 @@ impl Host {
             marked: Default::default(),
             applying: Default::default(),
             awaits_flush: Default::default(),
+            overdue: Default::default(),
             lacks_room: Default::default(),
             peer_strains: Default::default(),
             meter: Meter::start(Task::Sorting, 0, 0).into(),

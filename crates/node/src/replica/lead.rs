@@ -12,6 +12,7 @@
 //!   thrown away, and the partition is reopened before new ones are asked for.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, join_all};
@@ -41,6 +42,8 @@ const LARGE_WRITE: usize = 256 << 10;
 const UNAPPLIED_LARGE_BYTES: usize = 2 << 20;
 /// A write counts as at least this share of its decoded size, however well it is compressed.
 const DECODED_SHARE: usize = 16;
+/// A leader whose buffer stays full for this long no longer holds up peers whose buffers have room.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// Once to find the partition sealed, once more after reopening it, and one to spare.
@@ -184,6 +187,7 @@ pub(super) struct Inbox {
     unapplied_large_bytes: Arc<Semaphore>,
     /// What each committed write took of those and of the room for series, until it is applied.
     shares: Mutex<Vec<(LogIndex, OwnedSemaphorePermit, Claim)>>,
+    is_stuck: AtomicBool,
     last_activity: Mutex<Instant>,
 }
 
@@ -193,7 +197,16 @@ impl Inbox {
         let unapplied_bytes = Semaphore::new(UNAPPLIED_BYTES).into();
         let unapplied_large_bytes = Semaphore::new(UNAPPLIED_LARGE_BYTES).into();
         let (shares, last_activity) = (Mutex::default(), Instant::now().into());
-        (Self { requests, unapplied_bytes, unapplied_large_bytes, shares, last_activity }, waiting)
+        let is_stuck = AtomicBool::new(false);
+        let inbox = Self {
+            requests,
+            unapplied_bytes,
+            unapplied_large_bytes,
+            shares,
+            is_stuck,
+            last_activity,
+        };
+        (inbox, waiting)
     }
 
     /// Puts off sealing.
@@ -242,15 +255,28 @@ impl Replica {
 
     /// Gives back the shares of the writes that have been applied, or all if the store has stopped.
     fn readmit(&self) {
+        let is_left_behind = self.inbox.is_stuck.load(Relaxed) && self.has_peer_with_room();
         let (mut shares, now) = (self.inbox.shares.lock(), self.progress.borrow());
-        shares.retain(|&(index, ..)| now.setback.is_none() && now.applied.index < index);
+        let has_stopped = is_left_behind || now.setback.is_some();
+        shares.retain(|&(index, ..)| !has_stopped && now.applied.index < index);
     }
 
     pub(super) async fn keep_readmitting(&self) {
         let mut progress = self.progress.subscribe();
+        let mut full_since = None;
         loop {
+            full_since = self
+                .awaits_flush
+                .load(Relaxed)
+                .then(|| full_since.unwrap_or_else(tokio::time::Instant::now));
+            let is_stuck = full_since.is_some_and(|since| since.elapsed() >= STUCK_AFTER);
+            self.inbox.is_stuck.store(is_stuck, Relaxed);
             self.readmit();
-            progress.changed().await.expect("the replica holds the sender");
+            tokio::select! {
+                biased;
+                changed = progress.changed() => changed.expect("the replica holds the sender"),
+                () = tokio::time::sleep(STUCK_AFTER / 5), if full_since.is_some() => {}
+            }
         }
     }
 

@@ -121,6 +121,8 @@ pub(crate) struct Replica {
     applying: tokio::sync::Mutex<()>,
     /// Whether applying is waiting for a flush.
     awaits_flush: AtomicBool,
+    /// The last entry that a query needs, and that no flush has made room for in time.
+    overdue: watch::Sender<LogIndex>,
     /// Whether the last flush found the disk full.
     lacks_room: AtomicBool,
     peer_strains: Mutex<strain::PeerStrains>,

@@ -4,6 +4,8 @@
 //! asks its peers, now and then, how their stores are doing, and goes at the pace of a majority: one
 //! slow or full node does not hold the others up.
 //!
+//! While no replica's buffer has room, a write waits. It could be saved, but no query could then be answered.
+//!
 //! A bulk load, though, can outrun the slowest of three healthy replicas until the log that it needs is
 //! dropped, and it has to copy a peer and sort everything again. So while one that answers is far
 //! behind, a partition takes rows at a rate that any healthy replica beats, and that live traffic does
@@ -30,6 +32,8 @@ const LONGEST_DELAY: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// How long a write waits before it is refused: long enough for the peers to be asked again.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// The same while all buffers are full, since a large flush takes seconds.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
 /// The rate of writes while a replica is far behind, which is about a million readings a second, and how long a burst above it may be.
 const CATCH_UP_BYTES_A_SECOND: f64 = 4e6;
 const BURST: Duration = Duration::from_millis(500);
@@ -43,6 +47,7 @@ struct Strain {
     is_far_behind: bool,
     /// Its node's [room for series](super::cardinality).
     room_for_series: u64,
+    awaits_flush: bool,
 }
 
 /// What a leader last heard from its peers.
@@ -90,23 +95,34 @@ impl Replica {
         bytes: usize,
         peers: &Arc<Peers>,
     ) -> Result<()> {
-        let started = Instant::now();
         self.check_some_store_works(peers).await?;
+        let (started, mut progress) = (Instant::now(), self.progress.subscribe());
         loop {
+            progress.mark_unchanged();
             let (replicas, heard) =
                 (self.partition.lock().replicas.len(), self.peer_strains(peers));
             let pace =
                 |delay: Duration| delay.max(self.peer_strains.lock().pace(bytes, Instant::now()));
-            let (kind, why) = match delay(self.strain(), heard, replicas).map(pace) {
-                Ok(Duration::ZERO) => return Ok(()),
-                Ok(delay) => return tokio::time::sleep(delay).map(Ok).await,
-                Err(ErrorKind::DiskFull) => (ErrorKind::DiskFull, "has no room for its segments"),
-                Err(kind) => (kind, "is too far behind with merging"),
+            let own = self.strain();
+            let are_all_full =
+                heard.iter().chain(&own).map(|it| it.awaits_flush).min() == Some(true);
+            let (kind, why, patience) = match delay(own, heard, replicas) {
+                Ok(_) if are_all_full => {
+                    (ErrorKind::Overloaded, "is too far behind with flushing", FLUSH_PATIENCE)
+                }
+                Ok(delay) => match pace(delay) {
+                    Duration::ZERO => return Ok(()),
+                    delay => return tokio::time::sleep(delay).map(Ok).await,
+                },
+                Err(ErrorKind::DiskFull) => {
+                    (ErrorKind::DiskFull, "has no room for its segments", PATIENCE)
+                }
+                Err(kind) => (kind, "is too far behind with merging", PATIENCE),
             };
-            if started.elapsed() > PATIENCE {
+            if started.elapsed() > patience {
                 return Err(kind.error(format!("partition {} {why}", self.id)));
             }
-            tokio::time::sleep(ASK_EVERY / 10).await;
+            let _ = tokio::time::timeout(ASK_EVERY / 10, progress.changed()).await;
         }
     }
 
@@ -136,7 +152,13 @@ impl Replica {
             merge_backlog: self.store.merge_backlog(),
             is_far_behind: self.group.status().borrow().wants_release,
             room_for_series: super::cardinality::room(),
+            awaits_flush: self.awaits_flush.load(Ordering::Relaxed),
         })
+    }
+
+    /// Whether a peer's store was in service when it last answered, and had room in its buffer.
+    pub(super) fn has_peer_with_room(&self) -> bool {
+        self.peer_strains.lock().answers.iter().any(|it| !it.awaits_flush)
     }
 
     /// The least room for series that a peer last had.
@@ -147,7 +169,9 @@ impl Replica {
     /// The latest answers. Nobody waits for new ones.
     fn peer_strains(self: &Arc<Self>, peers: &Arc<Peers>) -> Vec<Strain> {
         let mut known = self.peer_strains.lock();
-        if known.asked.is_none_or(|asked| asked.elapsed() > ASK_EVERY) {
+        let every =
+            if self.awaits_flush.load(Ordering::Relaxed) { ASK_EVERY / 10 } else { ASK_EVERY };
+        if known.asked.is_none_or(|asked| asked.elapsed() > every) {
             known.asked = Some(Instant::now());
             let (replica, peers) = (self.clone(), peers.clone());
             tokio::spawn(async move { replica.ask_peers(&peers).await });

@@ -20,6 +20,9 @@ use crate::net::leaders::{Electorate, Leaders};
 /// How long a write may take from its stamp to this replica, before a fence is placed as well.
 const WRITE_PATIENCE: Duration = Duration::from_millis(20);
 
+/// How long a query waits for a flush, before the buffer is [overdrawn](super::buffers) for it.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
+
 /// The fences that a replica has had placed for its readers.
 #[derive(Default)]
 pub(super) struct OwnFences {
@@ -46,7 +49,7 @@ impl Replica {
         patience: Duration,
     ) -> Result<View> {
         let (stamp, delay) = match threshold {
-            Threshold::Fence(fence) => return self.view(Some(fence), patience).await,
+            Threshold::Fence(fence) => return self.view_for_query(fence, patience).await,
             Threshold::Write(stamp) => (stamp, Some(WRITE_PATIENCE)),
             Threshold::Stamp(stamp) => (stamp, None),
         };
@@ -58,13 +61,29 @@ impl Replica {
             if let Some(delay) = delay.filter(|_| self.own_fences.good_for(stamp).is_none()) {
                 tokio::time::sleep(delay).await;
             }
-            self.view(Some(self.fence_for(stamp, leaders).await?), patience).await
+            self.view_for_query(self.fence_for(stamp, leaders).await?, patience).await
         };
         tokio::select! {
             biased;
             outcome = written => outcome.map(|()| self.store.view()),
             view = fenced => view,
         }
+    }
+
+    async fn view_for_query(&self, fence: Fence, patience: Duration) -> Result<View> {
+        let insist = || self.overdue.send_modify(|last| *last = fence.index.max(*last));
+        let insisting = async {
+            tokio::time::sleep(FLUSH_PATIENCE).await;
+            insist();
+            std::future::pending().await
+        };
+        let view = tokio::select! {
+            biased;
+            view = self.view(Some(fence), patience) => view,
+            never = insisting => never,
+        };
+        // A replica on a full disk sends the query away at once, and can be ready for the next.
+        view.inspect_err(|_| insist())
     }
 
     async fn fence_for(&self, stamp: Stamp, leaders: &Leaders) -> Result<Fence> {

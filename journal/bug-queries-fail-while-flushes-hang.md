@@ -1,0 +1,13 @@
+# Fresh queries failed while all of a partition's flushes hung
+
+**How it showed.** With the fsyncs of segments hanging on every node, writes were still saved, and queries that had to see them failed with `57P03` until a flush ended.
+
+**The cause.** A replica applies nothing while its buffer is full. The leader went on taking writes, which waited in the log.
+
+**The fix.** A write now waits while the buffers of all replicas that answer are full, and is refused with `53000` after 10 s. That alone is not enough, since some writes are under way as the buffers fill. So once a query has
+waited a second, the replica applies what that query needs although its buffer is full. All of a node's buffers share [one bounded overdraft](../crates/node/src/replica/buffers.rs) for this. It serves a full disk too.
+
+**The tests.** `test_queries_go_on_while_no_flush_of_a_partition_ends` in `tests/test_failing_log.py`, and a unit test of the overdraft.
+
+**The cost.** Writes are refused sooner in such a state. A bulk load no longer runs a few MiB ahead of buffers that are all full. The buffers may exceed their share by half, or 256 MiB at most, and by the entries being applied at that
+moment. If the writes that were under way are larger than that, the query still fails, since memory comes first.
