@@ -12,6 +12,7 @@ import pytest
 from harness import Load, eventually, readings, wait_until
 from harness.fsync import Power
 from harness.readings import LAYOUTS, grid
+from harness.waiting import PATIENCE
 from test_failing_calls import CHURNING, filled, forget_panics, fsyncs, pytestmark, revive, rows_served
 
 
@@ -95,6 +96,19 @@ def test_a_failed_fsync_of_the_log_is_not_tried_again(unstarted, fsyncs, files):
     with Load([node]), fsyncs.failing(files, threads="log-writer") as failed:
         wait_until(lambda: not node.is_running(), "the node has stopped")
         assert len(failed()) == 1
+    forget_panics(cluster)
+
+
+def test_a_node_whose_first_batch_fails_to_sync_exits_and_says_why(unstarted, fsyncs):
+    cluster = unstarted(nodes=1).start(fsyncs.env)
+    rows, node = filled(cluster), cluster.node(1)
+    node.kill()
+    # The first fsync is that of what the last process left.
+    with fsyncs.failing("*.raftlog", skip=1):
+        revive(cluster, fsyncs)
+        assert cluster.processes[-1].wait(PATIENCE) == 1
+    assert "the node cannot go on" in node.log()
+    assert rows_served(cluster, fsyncs) == rows
     forget_panics(cluster)
 
 

@@ -348,6 +348,11 @@ impl Handle for LogFile {
 
     fn sync(&self) -> io::Result<()> {
         IS_CHANGING_FILES.set(false);
+        // The engine is being dropped, as after a failed fsync. Nobody relies on this one, and a second
+        // panic would abort the process.
+        if std::thread::panicking() {
+            return Ok(());
+        }
         let synced = self.file.sync_data();
         let synced = synced.inspect_err(|error| self.files.note_failure("sync", &self.path, error));
         synced.map_err(|error| unsynced(&self.path, &error))?;
