@@ -20,6 +20,7 @@ use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, Result, Severity};
 
 use crate::catalog::client::CatalogClient;
+use crate::catalog::copy::HOSTED;
 use crate::disk::Disk;
 use crate::join::{Identity, call_seed};
 use crate::net::call::{Call, Handlers};
@@ -34,7 +35,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// What a node cannot start without, besides its log, and need not read to start afresh.
-const SMALL_FILES: [&str; 3] = ["catalog", "voter", "disk"];
+const SMALL_FILES: [&str; 4] = ["catalog", HOSTED, "voter", "disk"];
 
 /// Asks any node whether its cluster can do without a member's disk. An error says why not.
 #[derive(Serialize, Deserialize)]
