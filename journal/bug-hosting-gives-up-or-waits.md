@@ -14,3 +14,7 @@ start of the same partition waits for that. The log also waits for a descriptor 
 `test_a_node_that_cannot_list_or_remove_its_replicas_does_so_later` and `test_a_replica_that_is_slow_to_stop_holds_up_no_other`.
 
 **The cost.** None. A purged replica's room is still freed only when its audit ends.
+
+**Review.** An independent review ran 187 rounds on one node and on three, in which tables were made, written to, dropped and purged under load while calls failed with `EIO`, `EMFILE`, `ENOMEM`, `EDQUOT` or `ENOSPC`, or the
+real limit on descriptors was lowered. It also kept two nodes from making or listing a new replica's folder for twelve seconds. With [the later fix of the log](bug-one-failed-call-ends-a-node.md) in place, no node ended,
+every replica started, and nothing was lost.

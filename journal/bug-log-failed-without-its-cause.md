@@ -10,4 +10,7 @@ found no cause, and gave `Unavailable`. A node starts afresh only after `StaleDi
 
 **The test.** `a_request_that_meets_the_logs_failure_is_told_its_cause` in `crates/log/tests/real/disks.rs`, which gets "the log has stopped" without the fix.
 
-**The cost.** None. Nobody has yet tried to break this fix.
+**The cost.** None.
+
+**Review.** An independent review read the change, and the other ways in which a failure reaches a caller: a group's own requests, its reads and its status. Each gives the cause.
+The only variant that it ran is a log that fails with `Restart` in a purge, after which the node starts over and does not exit. It found nothing.

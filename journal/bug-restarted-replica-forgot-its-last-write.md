@@ -10,3 +10,5 @@ with a checkpoint.
 **The test.** `test_a_restarted_replica_knows_that_it_has_the_last_write`.
 
 **The cost.** None.
+
+**Review.** An independent review repeated the case with a `DELETE` as the last write, with one that found no rows, and with rows that were sent again. The lone replica gave the right answer each time.

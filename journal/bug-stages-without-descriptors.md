@@ -10,3 +10,6 @@ a client to try again.
 **The test.** `test_a_query_that_finds_no_descriptors_for_its_stages_may_be_tried_again`, in `tests/test_failing_calls.py`.
 
 **The cost.** None.
+
+**Review.** An independent review ran 367 queries in stages while it lowered the limit on descriptors of the asking node, of the other nodes or of their workers, to nothing or to about what was in use.
+Each gave the right answer or `53000`.
