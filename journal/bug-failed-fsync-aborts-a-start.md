@@ -6,4 +6,4 @@
 
 **The fix.** [The log's file system](../crates/log/src/files.rs) skips an fsync on a thread that is already panicking. Nobody relies on that one, and the next start syncs the file and reads it from the disk.
 
-**The test.** `test_a_node_whose_first_batch_fails_to_sync_exits_and_says_why`, in `tests/test_failing_log.py`. The fix costs nothing.
+**The test.** `test_a_node_whose_log_fails_to_sync_as_it_starts_exits_and_says_why`, in `tests/test_failing_log.py`. The fix costs nothing.

@@ -99,12 +99,12 @@ def test_a_failed_fsync_of_the_log_is_not_tried_again(unstarted, fsyncs, files):
     forget_panics(cluster)
 
 
-def test_a_node_whose_first_batch_fails_to_sync_exits_and_says_why(unstarted, fsyncs):
+@pytest.mark.parametrize("skip", range(4))
+def test_a_node_whose_log_fails_to_sync_as_it_starts_exits_and_says_why(unstarted, fsyncs, skip):
     cluster = unstarted(nodes=1).start(fsyncs.env)
     rows, node = filled(cluster), cluster.node(1)
     node.kill()
-    # The first fsync is that of what the last process left.
-    with fsyncs.failing("*.raftlog", skip=1):
+    with fsyncs.failing("*.raftlog", skip=skip):
         revive(cluster, fsyncs)
         assert cluster.processes[-1].wait(PATIENCE) == 1
     assert "the node cannot go on" in node.log()
