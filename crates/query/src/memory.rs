@@ -140,7 +140,10 @@ impl MemoryPool for QueryMemory {
         let (operator, bytes) = (reservation.consumer(), reservation.size().saturating_add(more));
         // An analyst's query may have hundreds of small operators, which must not crowd out panels.
         let kept = if bulk::class() == Class::Analyst { self.capacity / 32 } else { 0 };
-        let ceiling = ceiling(self.capacity, bytes, operator.can_spill()).min(self.capacity - kept);
+        // An operator that holds nothing cannot make room by spilling, and needs one batch to go on.
+        let is_first_batch = reservation.size() == 0 && bytes <= self.capacity / 8;
+        let spills = operator.can_spill() && !is_first_batch;
+        let ceiling = ceiling(self.capacity, bytes, spills).min(self.capacity - kept);
         if self.take(more, ceiling) {
             return Ok(());
         }
@@ -174,6 +177,15 @@ mod tests {
         assert!(panel.try_grow(100).is_ok());
         drop((sort, join, panel));
         assert_eq!(pool.reserved(), 0);
+    }
+
+    #[test]
+    fn a_sort_that_has_nothing_to_spill_gets_a_batch() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(6400));
+        let [sort, merge] = [true, false]
+            .map(|can_spill| MemoryConsumer::new("").with_can_spill(can_spill).register(&pool));
+        assert!(merge.try_grow(2400).is_ok() && sort.try_grow(801).is_err());
+        assert!(sort.try_grow(350).is_ok() && sort.try_grow(350).is_err());
     }
 
     #[test]
