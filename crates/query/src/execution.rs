@@ -39,7 +39,7 @@ use crate::plan::states::ZoneStates;
 use crate::plan::table::UserTable;
 use crate::plan::{native, subqueries, table, tag_lookup};
 use crate::sent::Sent;
-use crate::stages::Staging;
+use crate::stages::{self, Staging};
 use crate::{Answer, Distribute, Snapshot, bounded, memory};
 
 /// How often a query is run without getting any further.
@@ -299,6 +299,11 @@ impl Execution {
         };
         let plan = joins::with_distinct_keys(plan).map_err(from_datafusion)?;
         let mut physical = state.query_planner().create_physical_plan(&plan, state).await;
+        if staging.is_some() && physical.as_ref().is_ok_and(stages::is_too_deep) {
+            let state = &self.states.wide;
+            (size, staging, task) = (Size::Wide, None, self.states.task.clone());
+            physical = state.query_planner().create_physical_plan(&plan, state).await;
+        }
         // DataFusion can lose track of how rows are spread over lanes, and then rejects its own plan.
         let is_rejected =
             |error: &DataFusionError| matches!(error.find_root(), DataFusionError::Plan(_));

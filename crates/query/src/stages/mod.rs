@@ -21,8 +21,9 @@ use datafusion::execution::SessionState;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion_distributed::{
     DesiredTaskCountEvent, DesiredTaskCountEventResponse, DistributedExt, DistributedLeafExec,
-    RouteTasksEvent, RouteTasksEventResponse, ScaleUpLeafNodeEvent, ScaleUpLeafNodeEventResponse,
-    SessionStateBuilderExt, Worker, WorkerQueryContext, WorkerResolver,
+    NetworkBoundaryExt, RouteTasksEvent, RouteTasksEventResponse, ScaleUpLeafNodeEvent,
+    ScaleUpLeafNodeEventResponse, SessionStateBuilderExt, Worker, WorkerQueryContext,
+    WorkerResolver,
 };
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -177,6 +178,22 @@ impl Participant {
             .with_distributed_passthrough_headers(headers)?
             .build())
     }
+}
+
+/// Whether a stage has more operators, one above another, than its node could decode. That allows a
+/// hundred levels, of which each operator takes two, and its expressions the rest.
+pub(crate) fn is_too_deep(plan: &Arc<dyn ExecutionPlan>) -> bool {
+    const MAX_DEPTH: usize = 40;
+    // The topmost stage is not sent anywhere, and so has no depth.
+    let mut open = vec![(plan, None)];
+    while let Some((plan, depth)) = open.pop() {
+        if depth > Some(MAX_DEPTH) {
+            return true;
+        }
+        let below = if plan.is_network_boundary() { Some(1) } else { depth.map(|it| it + 1) };
+        open.extend(plan.children().into_iter().map(|input| (input, below)));
+    }
+    false
 }
 
 #[derive(Clone)]
