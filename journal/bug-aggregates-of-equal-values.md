@@ -9,3 +9,6 @@
 **Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
 
 **Cost.** `sum`, `avg` and `array_agg` with `DISTINCT` keep each group's numerics or intervals in memory, and no longer group by them first.
+
+**Review.** An independent review tried some fifteen such aggregates of numerics, intervals and arrays, with `FILTER` and
+`ROLLUP`, in stages too. They gave PostgreSQL's answers. It did not read the change.

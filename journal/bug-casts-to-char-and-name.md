@@ -10,4 +10,6 @@
 
 **Cost.** Outside queries of `pg_catalog`, a `"char"` must be cast to `text` to be selected.
 
-**Not done.** A `name` and a `regtype` are still described to clients as `text`, and lose their label in a subquery. `tests/test_known_issues_values.py` shows it.
+**A second fix.** A `name` and a `regtype` were described to clients as `text`, and lost their label in a subquery. The binder now keeps a column's label, and the answer's type travels in a mark on the column's name, which the optimiser and cached plans leave alone. `test_a_value_of_one_of_the_catalogs_types_is_described_as_that_type` shows it.
+
+**Still open.** They become `text` where they are merged with other values, as in `CASE`, `UNION` or an array. `tests/test_known_issues_values.py` shows it.

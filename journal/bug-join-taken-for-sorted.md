@@ -14,3 +14,6 @@ number of rows is still passed on, since joins choose their sides by it.
 **Test.** `a_join_of_sorted_sides_is_not_sorted` in `tests/test_optimiser.py`.
 
 **Cost.** Rows above a join are always sorted afresh, and may be shuffled once more in a large plan.
+
+**Review.** An independent review read `plan/relay.rs`, and tried a window, a `DISTINCT` and a grouping above inner, right and
+semi joins of sorted sides, in stages too. Its three queries gave PostgreSQL's answers.

@@ -15,3 +15,11 @@ memory.
 
 **Review.** An independent review ran some twenty sorts, groupings and joins of 1.2 million rows with 256 and 64 MiB.
 None was wrong. With 256 MiB only a join failed. With 64 MiB, four sorts and groupings still failed with `53200`.
+
+**A second fix.** Even one lane failed there, since what a sort sets aside for merging had filled the part for spilling.
+An operator that holds nothing now gets its first batch from the rest of the pool
+(`a_sort_that_has_nothing_to_spill_gets_a_batch`). That review's own queries were not kept. Of nine like
+them, two sorts failed for this reason, one [hung](bug-spilling-lanes-hung.md), and one had a large `LIMIT`.
+
+**Still open.** A sort with a `LIMIT` keeps that many rows, and cannot spill (`test_a_sort_with_a_large_limit_spills`). Nor
+can the replies to a union's scans (`test_a_union_of_many_large_scans_fits_a_small_query_memory`). No fix was tried for either.

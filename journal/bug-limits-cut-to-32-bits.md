@@ -13,3 +13,6 @@ Replicas' fragments already had such a check.
 
 The same test showed two sums that wrapped around in 64 bits: that of an offset and a count in `FETCH ... WITH TIES`,
 which now subtracts instead, and that in the rule which moves limits down, which now leaves such a limit alone.
+
+**Review.** An independent review tried counts beyond 32 bits from a subquery, in the branches of a union, in a lateral
+subquery and in `ROWS` and `GROUPS` frames, in stages too. Its four queries gave PostgreSQL's answers. It did not read the change.

@@ -10,4 +10,4 @@
 
 **Cost.** Nothing. Other uses are still typed by themselves, and a sum that is bound before the other use still needs a cast.
 
-**Review of the fix.** An independent review tried 22 variants in two zones. The fix does not reach into subqueries, which is open (`test_a_parameter_that_is_a_time_stays_one_in_a_subquery`).
+**Review of the fix.** An independent review tried 22 variants in two zones. The fix did not reach into subqueries, which are bound before the expression around them is typed. A comparison with an untyped parameter is now typed as soon as it is read (`test_a_parameter_that_is_a_time_stays_one_in_a_subquery`).

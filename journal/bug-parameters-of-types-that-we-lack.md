@@ -10,4 +10,4 @@
 
 **Cost.** Those types are refused also where their text would have meant the same.
 
-**Still open.** Other types, such as `uuid`, `jsonb`, `inet` and `"char"`, are still taken as they were sent, where PostgreSQL would spell them anew, and a `name` is not cut. Drivers send the first three for text columns, so they are not refused. No attempt was made to write their readers.
+**A second fix.** Other types, such as `uuid`, `jsonb`, `inet` and `"char"`, were still taken as they were sent, and a `name` was not cut. Drivers send the first three for text columns, so they are now read, and spelled as PostgreSQL casts them to text (`postgres/spelling.rs`). Those whose operators differ from text's may only be inserted or cast, and all types that are not listed there are refused. `test_a_parameter_of_a_type_that_is_held_as_text_is_spelled_as_in_postgres` and `test_a_parameter_whose_text_would_not_do_is_refused` show it. An `inet` that is saved now has its mask, and so differs from one that was saved before.

@@ -15,3 +15,7 @@ below 1e-16.
 
 **Review.** An independent review tried `random()` in some ninety places. Conditions stayed where they were, except on a
 key that is itself random. That and more is in [another entry](bug-random-drawn-twice.md).
+
+**A later review** found that `a.x + random() = b.y` became the key of a join, and was drawn for each row of one side
+instead of each pair. The binder now hides such an equality from the optimiser
+(`a_random_equality_is_drawn_for_each_pair_of_rows`). That join compares all pairs, as in PostgreSQL.

@@ -18,8 +18,6 @@ right code is below 1e-40.
 
 **Cost.** A `coalesce` with `random()` before its last argument no longer protects the later ones from errors.
 
-**Still open.** A correlated subquery is run once for each distinct outer value, so outer rows that agree share its
-draws. `test_a_correlated_subquery_draws_anew_for_each_outer_row` shows it. No fix was tried: it needs a number for
-each outer row, and those rows are read twice.
+**The opposite.** Draws that should be several were one. That is in [another entry](bug-random-draws-were-shared.md).
 
-**Review of the fix.** An independent review held about 65 variants against PostgreSQL, and found two bugs of the fix itself. Two equal arguments of one aggregate shared a draw, so `corr(DISTINCT random(), random())` was 1, and an argument was drawn for rows that its `FILTER` left out, where it could fail. Each argument is now drawn by itself, behind the filter (`test_each_random_argument_is_its_own_draw_behind_the_filter`); that change has had no review. It also found an older bug, which is open and for which no fix was tried: equal keys and equal aggregates are computed once (`test_random_values_that_are_written_alike_are_drawn_apart`).
+**Review of the fix.** An independent review held about 65 variants against PostgreSQL, and found two bugs of the fix itself. Two equal arguments of one aggregate shared a draw, so `corr(DISTINCT random(), random())` was 1, and an argument was drawn for rows that its `FILTER` left out, where it could fail. Each argument is now drawn by itself, behind the filter (`test_each_random_argument_is_its_own_draw_behind_the_filter`); a later independent review read that change, and tried ten such aggregates, with `FILTER`, `ROLLUP` and `WITHIN GROUP`, without finding a fault. It also found an older bug, since [fixed](bug-random-draws-were-shared.md): equal keys and equal aggregates were computed once.

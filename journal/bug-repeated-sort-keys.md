@@ -15,3 +15,6 @@ other. The two places that removed repeats are gone.
 
 **Cost.** Each row has its keys encoded as bytes, once for each column of a `DISTINCT ON`. The effect on speed was not
 measured. Partial states of the two have another form between nodes.
+
+**Review.** An independent review tried such keys in `array_agg`, `string_agg`, `lag`, a window's `first_value` and a sort
+with a limit, with cached plans and in stages. Its two queries gave PostgreSQL's answers. It did not read the change.

@@ -13,3 +13,5 @@
 **Not done.** Patching `chrono-tz` for Arrow too would mean keeping a fork of it.
 
 **Review.** An independent review compared 56 queries with PostgreSQL in Vancouver in November 2026, where the old rules differ: casts, `date_bin`, arrays, unions, joins, frames and pruning. It also looked at `COPY`, CSV and JSON. None used the old rules, and the frame of days was refused. It did not try exports.
+
+**Three zones differ from the oracle.** In Winnipeg, Inuvik and Havana the tests' PostgreSQL is an hour behind us from November 2026. Python's `tzdata` of release 2026f, another copy of the rules, agrees with us at every fifth hour of 2026 and 2027, so it is the oracle's rules that are older. `test_zones_that_changed_after_the_oracle_was_built_have_the_rules_of_our_release` holds them.

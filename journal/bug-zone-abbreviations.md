@@ -10,6 +10,6 @@
 
 **Cost.** Nothing.
 
-**Not done.** An abbreviation that only the connection's zone knows, such as `WIB`, is still an error.
+**Not done.** An abbreviation that only the connection's zone knows, such as `WIB`, is refused with `0A000`.
 
 **Review.** An independent review ran queries with `CST` again and again while it changed the connection's zone among Shanghai, Chicago and UTC, and got PostgreSQL's answers. This fix had made `Z` an abbreviation in the general reader of times and not in the quick one. The instant was the same, but the test that compares the two failed. Both now read it as UTC.

@@ -31,6 +31,10 @@ SPELT = """(VALUES (1.50::numeric, interval '1 month'), ('1.50', '1 month'), ('2
 ZEROS = "(VALUES ('-0'::float8, '-0'::real), (0, 0), (1, 1), ('NaN', 'NaN'), (NULL, NULL)) v(x, y)"
 NOBODY = "(SELECT max(faults) FROM health WHERE turbine = 'none')"
 COIN = "floor(random() * 2)"
+#: Many rows that have only two values of `n`, and a column that has another value in each.
+TWINS = "(SELECT i, i % 2 AS n, 's' || i % 2 AS site FROM many WHERE i < 200) o"
+FOUR = "generate_series(1, 4) g"
+SOME_ZEROS = "(VALUES (0), (2), (NULL), (1), (0)) v(n)"
 
 #: Each query ends with a semicolon, and has just one right order.
 CASES = {
@@ -159,6 +163,11 @@ CASES = {
         SELECT count(DISTINCT a.i), count(DISTINCT b.time) FROM many a, power b WHERE a.i < 100 AND random() < 0.8;
         SELECT count(DISTINCT a.i), count(DISTINCT b.i) FROM many a JOIN many b ON a.n = b.n AND random() < 0.8
           WHERE a.i < 700 AND b.i < 700""",
+    "a random equality is drawn for each pair of rows": f"""
+        SELECT count(*) BETWEEN 14000 AND 16000 FROM many JOIN health ON faults + {COIN}::int * 100 = n % 3 + 1;
+        SELECT count(*) BETWEEN 14000 AND 16000 FROM many, health WHERE faults + {COIN} * 100 = n % 3 + 1;
+        SELECT count(*) BETWEEN 14000 AND 16000 FROM many WHERE EXISTS
+          (SELECT FROM health WHERE faults + {COIN}::int * 100 IS NOT DISTINCT FROM n % 3 + 1)""",
     "a subquery sees the sign of an outer zero": f"""
         SELECT (SELECT max(x::text || y::text || turbine) FROM health) FROM {ZEROS} ORDER BY 1;
         SELECT (SELECT count(*) FROM power WHERE kw * 0 = x AND x::text <> '0') FROM {ZEROS} ORDER BY 1;
@@ -177,6 +186,79 @@ CASES = {
         SELECT r FROM (SELECT {COIN} r, count(*) FROM many GROUP BY 1) x WHERE r = 1;
         SELECT {COIN}::numeric, count(*) > 0 FROM many GROUP BY 1 ORDER BY 1;
         SELECT array_agg(DISTINCT {COIN} ORDER BY {COIN}) FROM many""",
+    "a correlated subquery draws anew for each outer row": f"""
+        SELECT count(DISTINCT (SELECT max(random()) FROM {FOUR} WHERE g > n)) > 190 FROM {TWINS};
+        SELECT count(DISTINCT (SELECT max(random()) + n FROM {FOUR})) > 190 FROM {TWINS};
+        SELECT count(DISTINCT (SELECT random() + n)) > 190, count(DISTINCT (SELECT random() - n)) > 190 FROM {TWINS};
+        SELECT count(*), count(DISTINCT pick) > 100, count(*) FILTER (WHERE pick % 2 = n) FROM (SELECT n,
+          (SELECT m.i FROM many m WHERE m.site = o.site AND m.i < 2000 ORDER BY random() LIMIT 1) pick FROM {TWINS}) x;
+        SELECT count(*), count(DISTINCT r) > 690 FROM {TWINS}, LATERAL (SELECT random() r FROM {FOUR} WHERE g > n) l;
+        SELECT count(*), count(r), count(DISTINCT r) > 90 FROM {TWINS}
+          LEFT JOIN LATERAL (SELECT max(random()) r FROM {FOUR} WHERE g <= n GROUP BY g) l ON true;
+        SELECT count(*) BETWEEN 1 AND 99 FROM {TWINS} WHERE EXISTS (SELECT FROM {FOUR} WHERE g = n * 4 AND random() < 0.5);
+        SELECT count(DISTINCT (n, EXISTS (SELECT FROM {FOUR} WHERE g = n + 1 AND random() < 0.5 LIMIT 1))) FROM {TWINS};
+        SELECT count(DISTINCT (SELECT sum(g + n * 0) FROM generate_series(1, 99) g WHERE random() < 0.5)) > 20 FROM {TWINS};
+        SELECT count(DISTINCT (SELECT max((SELECT max(random()) FROM {FOUR} WHERE g >= h.g)) FROM generate_series(1, 2) h(g)
+          WHERE h.g > n)) > 190 FROM {TWINS};
+        SELECT count(DISTINCT (SELECT max(random()) FROM {FOUR} WHERE g > a.n)) > 990
+          FROM (VALUES (1), (9)) a(n) LEFT JOIN (SELECT i FROM many WHERE i < 1000) b ON true;
+        SELECT count(DISTINCT (SELECT max(random()) FROM {FOUR} WHERE g > x OR x IS NULL OR x = 'NaN')) > 140
+          FROM {ZEROS}, generate_series(1, 30)""",
+    "what is drawn once is not drawn for each outer row": f"""
+        WITH c AS (SELECT g, random() r FROM {FOUR}) SELECT count(DISTINCT (SELECT max(r) FROM c WHERE g = n + 1)) FROM {TWINS};
+        SELECT count(DISTINCT (WITH c AS (SELECT random() r) SELECT r + n FROM c)) FROM {TWINS};
+        SELECT count(DISTINCT (SELECT (SELECT random()) + n)) FROM {TWINS};
+        SELECT count(DISTINCT (SELECT max(random()) FROM {FOUR})) FROM {TWINS}""",
+    "random values that are written alike are drawn apart": f"""
+        SELECT {COIN} a, {COIN} b FROM many GROUP BY 1, 2 ORDER BY 2, 1;
+        SELECT count(*) FROM (SELECT {COIN} a, {COIN} b, {COIN} c FROM {TWINS} GROUP BY a, b, c) x;
+        SELECT DISTINCT ON (1, 2) {COIN}, {COIN} FROM many ORDER BY 1, 2;
+        SELECT max(b) < 0.1 FROM (SELECT random() a, random() b FROM many ORDER BY 2 LIMIT 99) x;
+        SELECT sum(random()) <> sum(random()), avg(random()) <> avg(random()) FROM many;
+        SELECT bool_or(a <> b) FROM (SELECT max(kw + random()) a, max(kw + random()) b FROM power GROUP BY turbine) x;
+        SELECT bool_or(a <> b) FROM (SELECT sum(random()) OVER () a, sum(random()) OVER () b FROM power) x;
+        SELECT (SELECT max(random()) FROM health) <> (SELECT max(random()) FROM health);
+        SELECT bool_or((SELECT random() + n) <> (SELECT random() + n)) FROM {TWINS};
+        SELECT bool_or(a <> b) FROM (SELECT unnest(ARRAY[random()]) a, unnest(ARRAY[random()]) b FROM power) x""",
+    "a key that repeats a random output is that output": f"""
+        SELECT {COIN} a, {COIN} b FROM many GROUP BY 1 ORDER BY 1;
+        SELECT {COIN} a, {COIN} b FROM many GROUP BY 2 ORDER BY 2;
+        SELECT {COIN} a, {COIN} b FROM many GROUP BY {COIN}, {COIN} ORDER BY {COIN};
+        SELECT max(r) < 0.1 FROM (SELECT sum(random()) r FROM many GROUP BY i ORDER BY SUM(random()) LIMIT 99) x;
+        SELECT max(r) < 1.1 FROM (SELECT sum(random()), sum(random()) + 1 r FROM many GROUP BY i
+          ORDER BY sum(random()) + 1 LIMIT 99) x;
+        SELECT max(a) < 0.1 FROM (SELECT random(), random() FROM many ORDER BY random LIMIT 99) x(a, b);
+        SELECT DISTINCT max({COIN}) FROM many GROUP BY i ORDER BY max({COIN});
+        SELECT (SELECT {COIN} + n * 0) FROM {TWINS} GROUP BY (SELECT {COIN} + n * 0) ORDER BY 1""",
+    "case protects a correlated subquery": f"""
+        SELECT CASE WHEN n <> 0 THEN (SELECT max(g / n) FROM {FOUR}) END FROM {SOME_ZEROS} ORDER BY 1;
+        SELECT coalesce(known, (SELECT g FROM {FOUR} WHERE g <= n)) FROM (VALUES (7, 2), (NULL, 1)) v(known, n) ORDER BY 1;
+        SELECT CASE n WHEN 0 THEN 0 WHEN 2 THEN (SELECT count(*) FROM {FOUR} WHERE g / n > 0) ELSE -1 END
+          FROM {SOME_ZEROS} ORDER BY 1;
+        SELECT CASE WHEN n = 0 THEN false ELSE EXISTS (SELECT FROM {FOUR} WHERE 4 / n = g AND 2 / n > 1) END
+          FROM {SOME_ZEROS} ORDER BY 1;
+        SELECT CASE WHEN n <> 0 THEN 3 IN (SELECT g / n FROM {FOUR}) END FROM {SOME_ZEROS} ORDER BY 1;
+        SELECT CASE WHEN n <> 0 THEN 4 / n IN (SELECT g FROM {FOUR} WHERE g >= n) END,
+          CASE WHEN n <> 0 THEN 4 / n > ALL (SELECT g FROM {FOUR} WHERE g < 3) END FROM {SOME_ZEROS} ORDER BY n;
+        SELECT n, m FROM {SOME_ZEROS} LEFT JOIN generate_series(0, 2) m
+          ON CASE WHEN m <> 0 THEN (SELECT g FROM {FOUR} WHERE g = n) END = m ORDER BY 1, 2;
+        SELECT n FROM {SOME_ZEROS} WHERE CASE WHEN n <> 0 THEN (SELECT max(g / n) FROM {FOUR}) > 2 ELSE true END ORDER BY 1;
+        SELECT CASE WHEN unit <> 1 THEN (SELECT sum(10 / (q.unit - 1)) FROM power q WHERE q.unit = p.unit) END
+          FROM power p ORDER BY 1;
+        SELECT sum(CASE WHEN n <> 0 THEN (SELECT max(g / n) FROM {FOUR}) END) FROM many;
+        SELECT n, CASE WHEN min(n) <> 0 THEN (SELECT max(g / n) FROM {FOUR}) END FROM many GROUP BY n ORDER BY 1;
+        SELECT CASE WHEN n <> 0 THEN (SELECT max(g / n) FROM {FOUR}) END, count(*) FROM many
+          GROUP BY CASE WHEN n <> 0 THEN (SELECT max(g / n) FROM {FOUR}) END ORDER BY 1;
+        SELECT CASE WHEN n > 1 THEN (SELECT g FROM {FOUR} WHERE g = n) + 1 END FROM {SOME_ZEROS}
+          GROUP BY n > 1, (SELECT g FROM {FOUR} WHERE g = n) + 1 ORDER BY 1;
+        SELECT CASE WHEN n = 1 THEN (SELECT g FROM {FOUR} WHERE g = n) END, (SELECT g FROM {FOUR} WHERE g = n),
+          CASE WHEN n = 2 THEN (SELECT g FROM {FOUR} WHERE g = n) END FROM {SOME_ZEROS} ORDER BY 2;
+        SELECT coalesce((SELECT 7 WHERE n = 0), (SELECT g / n FROM {FOUR} WHERE g = 4), (SELECT g FROM {FOUR} WHERE n > 0))
+          FROM {SOME_ZEROS} ORDER BY 1;
+        SELECT (SELECT max(CASE WHEN n <> 0 THEN (SELECT max(h / n) FROM generate_series(1, g) h) END) FROM {FOUR})
+          FROM {SOME_ZEROS} ORDER BY 1;
+        SELECT count(DISTINCT CASE WHEN i % 4 <> 0 THEN (SELECT max(random() / (g + n)) FROM {FOUR}) END) > 145 FROM {TWINS};
+        SELECT (SELECT count(*) FROM {FOUR} WHERE n <> 0 AND g / n > 0) FROM {SOME_ZEROS} ORDER BY 1""",
     "a bucket needs its origin only for a finite time": """
         SELECT date_bin('90 minutes', NULL::timestamptz, '-infinity'::timestamptz);
         SELECT date_bin('1 hour', t, 'infinity'::timestamptz) FROM (VALUES (timestamptz '-infinity'), (NULL)) v(t)""",
@@ -255,6 +337,18 @@ def test_a_subquery_that_a_row_needs_still_fails(both):
     for _ in each_way(both[0]):
         outcome = reply(both[0], "SELECT CASE WHEN unit = 3 THEN (SELECT faults FROM health) END FROM power")
         assert outcome.sqlstate == "21000"
+        for subquery, state in [(f"g FROM {FOUR} WHERE g <= n", "21000"), (f"max(g / n) FROM {FOUR}", "22012")]:
+            outcome = reply(both[0], f"SELECT CASE WHEN n <> 1 THEN (SELECT {subquery}) END FROM {SOME_ZEROS}")
+            assert outcome.sqlstate == state
+
+
+def test_too_many_scans_are_over_the_limit_as_written_and_unsupported_by_expansion(both):
+    def every(times):
+        return " UNION ALL ".join(["SELECT faults FROM health"] * times)
+
+    uses = ", ".join(f"(SELECT max(faults) + {n} FROM every)" for n in range(10))
+    assert reply(both[0], f"WITH every AS ({every(101)}) SELECT {uses}").sqlstate == "0A000"
+    assert reply(both[0], every(1001)).sqlstate == "54000"
 
 
 @pytest.mark.parametrize(
@@ -306,6 +400,13 @@ def test_a_range_over_infinite_times_is_refused(both):
     assert reply(both[0], sql.format("-infinity")).sqlstate == "0A000"
 
 
+def test_a_range_that_would_pass_the_end_of_the_calendar_is_refused(both):
+    sql = """SELECT count(*) OVER (ORDER BY t RANGE BETWEEN CURRENT ROW AND interval '{} years' FOLLOWING)
+        FROM (VALUES (timestamp '2020-01-01'), ('2021-01-01'), (NULL)) v(t) ORDER BY t"""
+    assert not differences(both, sql.format(10000))
+    assert reply(both[0], sql.format(270000)).sqlstate == "0A000"
+
+
 def test_a_grouping_whose_lanes_crowd_one_another_out_spills_in_one(up):
     cluster = up(threads=8, query_memory=128 * 2**20)
     cluster.sql("CREATE TABLE t (time timestamptz, site text, n int, note text, PRIMARY KEY (time, site)) WITH (shards = 3)")
@@ -318,3 +419,15 @@ def test_a_grouping_whose_lanes_crowd_one_another_out_spills_in_one(up):
             connection.execute(f"SET trefoil.distribute = {staged}")
             assert connection.execute(latest).fetchall() == [(1_000_000, "s99")]
             assert connection.execute("SELECT * FROM t ORDER BY note OFFSET 999999").fetchone()[2] == 40691
+
+
+def test_a_stage_that_is_too_deep_to_send_runs_on_one_node(both):
+    """The first branch has rows at once, after which a query that fails cannot be run again."""
+    deep = "SELECT turbine, count(*) AS n FROM power GROUP BY 1"
+    for level in range(15):
+        deep = f"SELECT turbine, sum(n) OVER (ORDER BY n + {level}, turbine)::bigint AS n FROM ({deep}) x"
+    sql = f"SELECT 'first', 0 UNION ALL SELECT turbine, max(n + faults) FROM ({deep}) y JOIN health USING (turbine) GROUP BY 1"
+    ours, theirs = both
+    ours.execute("SET trefoil.distribute = on")
+    verdict = judge(reply(ours, sql), reply(theirs, sql), ordered=False)
+    assert verdict.kind == EQUAL, verdict.detail

@@ -237,6 +237,106 @@ def test_a_parameter_of_a_type_that_we_lack_is_not_read_as_another_value(both, o
     assert ours == "0A000" and isinstance(theirs, list)
 
 
+UUID, JSON, JSONB, INET, CIDR, CHAR, NAME = 2950, 114, 3802, 869, 650, 18, 19
+SPELT_ANEW = {
+    UUID: ["A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11", "{a0ee-bc999c0b4ef8bb6d6bb9bd380a11}", "a0eebc99", "a0e-ebc999c0b4ef8bb6d6bb9bd380a11"],
+    JSONB: ['{"b":1,"aa":2, "b":[1.50,1e2,-0,1E-3,-0.0, {} ,[]]}', r' "\u00e9\ud83d\ude00\/\b\u001f\u007f\"" ', "null", "{", "01"],
+    JSON: [' {"b":1,  "a":1e2} ', "{"],
+    INET: ["10.0.0.1", "10.0.0.1/8", "2001:0DB8:0:0:1:0:0:1", "::ffff:1.2.3.4/100", "1:0:2:3:4:5:6:7", "::1", "::"],
+    CIDR: ["10.0.0.0/8", "0.0.0.0/0", "2001:DB8::/32"],
+    CHAR: ["abc", ""],
+    NAME: ["x" * 70, "é" * 40],
+}
+
+
+@pytest.mark.parametrize("oid", SPELT_ANEW)
+def test_a_parameter_of_a_type_that_is_held_as_text_is_spelled_as_in_postgres(both, oid):
+    table = next(_names)
+    for connection, kind in zip(both, ("", "TEMPORARY")):
+        run(connection, f"CREATE {kind} TABLE {table} (time timestamptz, k int, note text, PRIMARY KEY (time, k))")
+    for k, text in enumerate(SPELT_ANEW[oid]):
+        find = f"SELECT k, note FROM {table} WHERE note = CAST($1 AS text) ORDER BY k"
+        for sql in ("SELECT $1::text", f"INSERT INTO {table} VALUES ('{DAY}', {k}, $1)", find):
+            ours, theirs = (outcome(it, sql, [text.encode()], [oid]) for it in both)
+            assert ours == theirs, f"{sql} with {text}"
+
+
+def test_uuids_find_their_text_and_a_name_is_cut_for_execute(both):
+    (ours, theirs), uuid = both, SPELT_ANEW[UUID][0]
+    rows = f"SELECT count(*) FROM (VALUES ('{uuid.lower()}'), ('other')) v(id)"
+    assert run(ours, f"{rows} WHERE id = $1", [uuid.encode()], [UUID]) == [[b"1"]]
+    assert run(ours, f"{rows} WHERE id = ANY ($1)", [f"{{{uuid},NULL}}".encode()], [2951]) == [[b"1"]]
+    for connection in both:
+        run(connection, "PREPARE cut(name) AS SELECT length($1)")
+    assert run(ours, f"EXECUTE cut('{'x' * 70}')") == run(theirs, f"EXECUTE cut('{'x' * 70}')")
+
+
+@pytest.mark.parametrize(
+    "oid, text, use",
+    [
+        *((UUID, SPELT_ANEW[UUID][0], "$1"), (JSONB, "[1]", "$1 || $1"), (INET, "9.0.0.1", "$1 < '10.0.0.1'")),
+        *((INET, "10/8", "$1::text"), (INET, "::1.2.3.4", "$1::text"), (CIDR, "10.0.0.0", "$1::text")),
+        *((JSONB, "1e9999", "$1::text"), (JSONB, "[" * 999 + "]" * 999, "$1::text"), (CHAR, "é", "$1::text")),
+        *((829, "08-00-2B-01-02-03", "$1::text"), (3904, "[1,2]", "$1::text")),
+    ],
+    ids=lambda it: str(it)[:20],
+)
+def test_a_parameter_whose_text_would_not_do_is_refused(both, oid, text, use):
+    ours, theirs = (outcome(it, f"SELECT {use}", [text.encode()], [oid]) for it in both)
+    assert ours == "0A000" and isinstance(theirs, list)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT current_user, session_user, 'a'::name, current_database(), current_schema, pg_catalog.current_user()",
+        "SELECT current_user::text, 'trefoil'::text, current_user, 'a'::name::text, current_user || '', upper(user)",
+        "SELECT pg_typeof(1), pg_typeof(1)::text, pg_typeof(ARRAY[now()]), pg_typeof(user), pg_typeof(pg_typeof(1.5))",
+        "SELECT n, n::text, n::varchar, pg_typeof(n), t FROM (SELECT 'a'::name n, pg_typeof(1) t) x",
+        f"WITH x AS (SELECT repeat('x', 70)::name n) SELECT n, n = '{'x' * 64}', (SELECT n), (SELECT user) FROM x",
+        "SELECT g::text::name, max(g::text::name), any_value(user), lag(user) OVER () FROM generate_series(1, 1) g GROUP BY 1",
+        "SELECT DISTINCT pg_typeof(g), pg_typeof(g) FROM generate_series(1, 3) g",
+    ],
+)
+def test_a_value_of_one_of_the_catalogs_types_is_described_as_that_type(both, query):
+    for binary in (False, True):
+        ours, theirs = ([tuple(column) for column in it.execute(query, binary=binary).description] for it in both)
+        assert ours == theirs
+        assert run(both[0], query, binary=binary) == run(both[1], query, binary=binary)
+
+
+def test_a_name_from_a_table_has_its_type_from_a_cached_plan_too(both):
+    ours, table = both[0], next(_names)
+    run(ours, f"CREATE TABLE {table} (time timestamptz, site text, PRIMARY KEY (time, site))")
+    run(ours, f"INSERT INTO {table} SELECT '{DAY}', current_user")
+    for _ in range(3):
+        answer = ours.execute(f"SELECT site::name, pg_typeof(max(time)), site FROM {table} GROUP BY site", prepare=True)
+        assert [it.type_code for it in answer.description] == [NAME, 2206, 25]
+        assert answer.fetchall() == [("trefoil", "timestamp with time zone", "trefoil")]
+
+
+def test_cbrt_has_the_last_digit_that_postgres_has(both):
+    query = "SELECT cbrt(g), ||/ (g / 7e200::float8), cbrt(g * 1e300::float8) FROM generate_series(-999, 999) g ORDER BY g"
+    assert run(both[0], query) == run(both[1], query)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        *("SHOW session_authorization", "SELECT system_user", "SELECT * FROM current_user"),
+        "SELECT pg_catalog.current_user()",
+        *("SELECT U&'d!0061t' UESCAPE '!'", "SELECT timestamptz '2020-07-01 00:00 WIB'"),
+        "SELECT date '5874897-01-01' IN (now(), localtimestamp)",
+        *("SELECT date '5874897-01-01' = ANY (ARRAY[now()])", "SELECT timestamp '2020-07-01' AT TIME ZONE 'WIB'"),
+        *("SELECT to_timestamp('2020 WIB', 'YYYY TZ')", "SELECT * FROM current_date"),
+    ],
+)
+def test_a_rare_form_that_postgres_takes_is_answered_or_refused_as_unsupported(both, query):
+    for connection in both:
+        run(connection, "SET TimeZone = 'Asia/Jakarta'")
+    assert outcome(both[0], query) in (run(both[1], query), "0A000")
+
+
 @pytest.mark.parametrize(
     "condition",
     [
@@ -257,6 +357,13 @@ def test_a_parameter_that_was_used_as_a_time_stays_one_in_a_sum(both, condition)
         assert expected and run(ours, query.format(table), [day]) == expected
     run(ours, f"DELETE FROM {table} WHERE {condition}", [day])
     assert run(ours, f"SELECT k FROM {table} ORDER BY k") == [[b"%d" % k] for k in range(96) if [b"%d" % k] not in expected]
+
+
+@pytest.mark.parametrize("use", ["t >= $1", "$1 <= t", "t BETWEEN $1 AND '2021-01-01'", "t >= $1::timestamptz"])
+def test_a_parameter_that_is_a_time_stays_one_in_a_subquery(both, use):
+    sql = f"""SELECT count(*) FROM generate_series(timestamptz '2019-12-30', '2020-01-05', '1 hour') t
+        WHERE {use} AND EXISTS (SELECT FROM generate_series(1, 2) WHERE t < $1 + interval '1 day')"""
+    assert [run(it, sql, [b"2020-01-01"]) for it in both] == [[[b"24"]]] * 2
 
 
 def test_an_unsigned_parameter_is_a_number(node):
@@ -323,6 +430,12 @@ def test_the_rules_of_time_zones_are_current_wherever_a_time_is_converted(both, 
     noons = "generate_series(timestamptz '2026-09-01 12:00', '2026-11-30', '1 day') t"
     frames = f"SELECT count(*) OVER (ORDER BY t RANGE BETWEEN CURRENT ROW AND '1 day' FOLLOWING) FROM {noons} ORDER BY t"
     assert outcome(ours, frames) in (run(theirs, frames), "0A000")
+
+
+@pytest.mark.parametrize("zone, hour", [("America/Winnipeg", 7), ("America/Inuvik", 6), ("America/Havana", 8)])
+def test_zones_that_changed_after_the_oracle_was_built_have_the_rules_of_our_release(both, zone, hour):
+    """By release 2026f, their clocks do not go back in November 2026."""
+    assert run(both[0], f"SELECT timestamptz '2026-12-01 12:00Z' AT TIME ZONE '{zone}'") == [[b"2026-12-01 %02d:00:00" % hour]]
 
 
 def test_minutes_begin_on_the_zones_clocks_where_its_offset_has_seconds(both):

@@ -191,6 +191,8 @@ class Maker:
                 return f'CAST({a[0]} AS "char")::text'
             case "as_name":
                 return f"CAST({a[0]} AS name)::text"
+            case "as_regtype":
+                return f"pg_typeof({a[0]} || '')::text"
             case "as_timestamp" | "as_timestamptz":
                 return f"{a[0]} {self.random.choice(COMPARISONS)} {self.operand(name[3:], 0)}"
             case "modified":
@@ -263,7 +265,7 @@ class ExpressionTrial:
             self.signatures = signatures(self.clients[0])
             self.by_result = defaultdict(list)
             for signature in self.signatures:
-                is_inexact = signature.name in ("like_escape", "similar_to_escape") or re.search(r"decimal|cbrt|\|\|/", signature.text)
+                is_inexact = signature.name in ("like_escape", "similar_to_escape") or "decimal" in signature.text
                 self.by_result[signature.result] += [signature] * (not is_inexact)
             self.load(Random(self.seed))
             yield self
@@ -326,7 +328,7 @@ class ExpressionTrial:
         )
         ours, theirs = reply(client, sql, parameters), reply(self.oracle, sql, parameters)
         # Libraries of mathematics differ in the last bit of a cube root.
-        verdict = judge(ours, theirs, tolerance=1e-15 * bool(re.search(r"cbrt|\|\|/", sql)))
+        verdict = judge(ours, theirs)
         if verdict.kind == DIFFERENT and getattr(ours, "sqlstate", "").startswith("22"):
             if self.has_failing_part(maker, ours.sqlstate):
                 verdict = Verdict("an error in an operand that PostgreSQL did not need")

@@ -120,6 +120,7 @@ fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
         Type::OID => each::<UInt32Type>(array, |value, out| out.put_u32(value)),
         Type::INT2_VECTOR => strings(array, |text, out| vector(text, &Type::INT2, out)),
         Type::OID_VECTOR => strings(array, |text, out| vector(text, &Type::OID, out)),
+        Type::REGTYPE => strings(array, |name, out| out.put_u32(types::named(name).oid())),
         Type::CHAR => strings(array, |text, out| out.put_u8(text.bytes().next().unwrap_or(0))),
         Type::FLOAT4 => each::<Float32Type>(array, |value, out| out.put_f32(value)),
         Type::FLOAT8 => each::<Float64Type>(array, |value, out| out.put_f64(value)),

@@ -20,6 +20,7 @@ pub(crate) mod parameter;
 mod portal;
 mod request;
 pub(crate) mod results;
+mod spelling;
 mod startup;
 pub(crate) mod types;
 

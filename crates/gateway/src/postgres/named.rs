@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
+use pgwire::api::Type;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_query::Answer;
 use trefoil_query::session::{Arguments, Direction, Named, Statement};
@@ -13,7 +14,7 @@ use trefoil_query::session::{Arguments, Direction, Named, Statement};
 use super::connection::Connection;
 use super::portal::{Prepared, Stage};
 use super::request::Formats;
-use super::types;
+use super::{spelling, types};
 use crate::supervise;
 
 impl Connection<'_> {
@@ -31,7 +32,7 @@ impl Connection<'_> {
                 if let Some(types) = types {
                     let columns = self.session.prepare(&types, &[]).await?.schema;
                     let fields = columns.iter().flat_map(|columns| columns.fields());
-                    given.extend(fields.map(|field| Some(types::postgres(field.data_type()))));
+                    given.extend(fields.map(|field| Some(types::of_column(field))));
                 }
                 let prepared = Prepared::of(&self.session, statement, given).await?;
                 self.statements.insert(&name, Arc::new(prepared))?;
@@ -82,10 +83,15 @@ impl Connection<'_> {
             let message = format!("\"{name}\" takes {wanted} parameters, and is given {given}");
             return Err(ErrorKind::Syntax.error(message));
         }
-        let values = match given {
+        let mut values = match given {
             0 => Vec::new(),
             _ => self.only_row(&arguments.query(|at| prepared.target(at))).await?,
         };
+        for (value, ty) in values.iter_mut().zip(&prepared.parameters) {
+            if let (&Type::NAME, Some(Some(text))) = (ty, value.try_as_str()) {
+                *value = ScalarValue::Utf8(Some(spelling::as_text(ty, text)?.into()));
+            }
+        }
         self.start(statement, &values, Some(&prepared)).await
     }
 

@@ -11,21 +11,9 @@ use trefoil_scalar::{Interval, Numeric, Zone, text, to_array};
 
 use super::encode::DAY;
 use super::request::Reader;
-use super::{numeric, types};
+use super::{numeric, spelling, types};
 
 const MAX_ELEMENTS: usize = 1 << 20;
-
-/// Types that we lack, and whose text would be read as another value: the bits `101` are 5.
-const MISLEADING: &[Type] = &[
-    Type::TIMETZ,
-    Type::TIMETZ_ARRAY,
-    Type::BIT,
-    Type::BIT_ARRAY,
-    Type::VARBIT,
-    Type::VARBIT_ARRAY,
-    Type::MONEY,
-    Type::MONEY_ARRAY,
-];
 
 /// Counts the digits of long numerics. `9e16000` is short to send, but takes half a millisecond to read, in the node.
 #[derive(Default)]
@@ -72,14 +60,17 @@ pub(crate) fn decode(
     let Some(bytes) = bytes else {
         return Ok(ScalarValue::try_from(decoded_type(ty)).unwrap_or(ScalarValue::Null));
     };
-    if MISLEADING.contains(ty) {
-        return Err(ErrorKind::Unsupported.error(format!("the type {ty} is not supported")));
-    }
     // The spaces at the end of a `character(n)` are padding, and are not compared.
     let padding =
         bytes.iter().rev().take_while(|&&byte| byte == b' ' && *ty == Type::BPCHAR).count();
     let bytes = &bytes[..bytes.len() - padding];
-    let Some(element) = types::element(ty) else {
+    let element = match *ty {
+        Type::UUID_ARRAY => Some(&Type::UUID),
+        Type::NAME_ARRAY => Some(&Type::NAME),
+        Type::CHAR_ARRAY => Some(&Type::CHAR),
+        _ => types::element(ty),
+    };
+    let Some(element) = element else {
         return if binary {
             from_binary(ty, bytes)
         } else {
@@ -108,7 +99,9 @@ fn decoded_type(ty: &Type) -> DataType {
 }
 
 fn from_text(ty: &Type, text: &str, zone: Tz) -> Result<ScalarValue> {
-    let arrow = decoded_type(ty);
+    let Some(arrow) = types::arrow(ty).filter(|_| *ty != Type::NAME) else {
+        return Ok(ScalarValue::Utf8(Some(spelling::as_text(ty, text)?.into())));
+    };
     let ty = trefoil_scalar::Type::of(&arrow).unwrap_or(trefoil_scalar::Type::Text);
     let array = to_array(&[text::parse(text, ty, Zone::of_arrow(zone))?], &arrow)?;
     ScalarValue::try_from_array(&array, 0).map_err(|it| ErrorKind::Internal.error(it.to_string()))
@@ -146,9 +139,10 @@ fn from_binary(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
                 (long(&bytes[..8])?, int(&bytes[8..12])?, int(&bytes[12..])?);
             ScalarValue::IntervalMonthDayNano(Some(Interval { months, days, micros }.try_into()?))
         }
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => {
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR => {
             ScalarValue::Utf8(Some(literal::text(bytes)?.into()))
         }
+        Type::NAME => ScalarValue::Utf8(Some(spelling::as_text(ty, literal::text(bytes)?)?.into())),
         _ => return Err(ErrorKind::Unsupported.error(format!("a binary {ty} is not supported"))),
     })
 }

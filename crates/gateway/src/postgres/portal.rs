@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::timezone::Tz;
+use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use trefoil_model::{Error, ErrorKind, Result};
@@ -16,7 +17,7 @@ use trefoil_resources::Budget;
 use super::inbox::protocol;
 use super::request::{Bind, Formats};
 use super::results::{Cursor, check_width};
-use super::{parameter, types};
+use super::{parameter, spelling, types};
 
 #[derive(Default)]
 pub(super) struct Prepared {
@@ -53,6 +54,7 @@ impl Prepared {
         let declared: Vec<_> = given.iter().map(|ty| types::arrow(ty.as_ref()?)).collect();
         let signature = session.prepare(&statement, &declared).await?;
         signature.schema.as_deref().map(check_width).transpose()?;
+        check_lacking_types(&statement, &given, &signature)?;
         let parameter = |at: usize| match (given.get(at), signature.parameters.get(at)) {
             (Some(Some(given)), _) => given.clone(),
             (_, inferred) => inferred.map_or(Type::TEXT, types::postgres),
@@ -87,6 +89,29 @@ impl Prepared {
         }
         decoded
     }
+}
+
+/// Refuses a parameter of a type that we lack, where its text would not do.
+fn check_lacking_types(
+    statement: &Statement,
+    given: &[Option<Type>],
+    signature: &Signature,
+) -> Result<()> {
+    // A UUID compares as its text does, but an answer must not pass it off as one.
+    let is_shown =
+        |at| signature.schema.is_some() && signature.parameters.get(at) == Some(&DataType::Utf8);
+    let needs_cast = |at: usize| {
+        let ty = given.get(at)?.as_ref()?;
+        (spelling::ONLY_FOR_CASTS.contains(ty) || *ty == Type::UUID && is_shown(at)).then_some(ty)
+    };
+    if (0..given.len()).all(|at| needs_cast(at).is_none()) {
+        return Ok(());
+    }
+    let Some(ty) = statement.parameters_not_cast_to_text()?.into_iter().find_map(needs_cast) else {
+        return Ok(());
+    };
+    let error = ErrorKind::Unsupported.error(format!("the type {ty} is not supported here"));
+    Err(error.with_hint("Cast the parameter to text, as in $1::text."))
 }
 
 pub(super) struct Portal {

@@ -69,6 +69,19 @@ pub(super) fn of_column(column: &Field) -> Type {
         .unwrap_or_else(|| postgres(column.data_type()))
 }
 
+/// The type that `pg_typeof` calls by a name.
+pub(super) fn named(name: &str) -> Type {
+    let ours = trefoil_scalar::Type::scalars().filter(|ty| *ty != trefoil_scalar::Type::Decimal);
+    let ours = ours.flat_map(|ty| [ty, ty.array()]).find(|ty| ty.to_string() == name);
+    match (ours, name) {
+        (Some(ty), _) => postgres(&ty.arrow(&"UTC".into())),
+        (_, "name") => Type::NAME,
+        (_, "regtype") => Type::REGTYPE,
+        (_, "\"char\"") => Type::CHAR,
+        _ => Type::UNKNOWN,
+    }
+}
+
 /// The type of a parameter that the client has declared, if Arrow has one for it.
 pub(crate) fn arrow(ty: &Type) -> Option<DataType> {
     Some(match *ty {
@@ -101,9 +114,10 @@ pub(super) fn size(ty: &Type) -> i16 {
     match *ty {
         Type::BOOL | Type::CHAR => 1,
         Type::INT2 => 2,
-        Type::INT4 | Type::OID | Type::FLOAT4 | Type::DATE => 4,
+        Type::INT4 | Type::OID | Type::REGTYPE | Type::FLOAT4 | Type::DATE => 4,
         Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
         Type::INTERVAL => 16,
+        Type::NAME => 64,
         _ => -1,
     }
 }

@@ -37,6 +37,22 @@ use crate::failure::into_datafusion;
 use crate::system::SystemTables;
 use crate::{Settings, Snapshot, pg_catalog};
 
+/// Functions that are called without brackets, which the parser takes for tables in `FROM`.
+const KEYWORD_FUNCTIONS: [&str; 12] = [
+    "current_catalog",
+    "current_date",
+    "current_role",
+    "current_schema",
+    "current_time",
+    "current_timestamp",
+    "current_user",
+    "localtime",
+    "localtimestamp",
+    "session_user",
+    "system_user",
+    "user",
+];
+
 /// What a query needs from the catalog's leader, in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Needs {
@@ -187,6 +203,10 @@ impl ContextProvider for Planner<'_> {
             }
             _ => None,
         };
+        if table.is_none() && name.schema().is_none() && KEYWORD_FUNCTIONS.contains(&name.table()) {
+            let error = ErrorKind::Unsupported.error(format!("{name} in FROM is not supported"));
+            return Err(into_datafusion(error.with_hint("Call it in the select list.")));
+        }
         let table = table.ok_or_else(|| undefined(ErrorKind::UndefinedTable, "table", &name))?;
         Ok(provider_as_source(table))
     }

@@ -21,6 +21,9 @@ pub const STACK_BYTES: usize = 16 << 20;
 /// A deeper one would harm nothing, but its client would wait for minutes of planning.
 const MAX_DEPTH: usize = 200;
 
+/// How often a statement may scan tables. The node keeps each scan's route for as long as it runs.
+pub(crate) const MAX_SCANS: usize = 1000;
+
 /// What a statement wants of its query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Wanted {
@@ -66,7 +69,7 @@ pub(crate) fn admit(statement: &Statement) -> Result<Admitted<'_>> {
     }
     let mut gate = Gate::default();
     match query.visit(&mut gate) {
-        ControlFlow::Continue(()) => Ok(Admitted { query, wanted, reads_table: gate.reads_table }),
+        ControlFlow::Continue(()) => Ok(Admitted { query, wanted, reads_table: gate.scans > 0 }),
         ControlFlow::Break(error) => Err(error),
     }
 }
@@ -78,7 +81,8 @@ fn not_a_query() -> Error {
 #[derive(Default)]
 struct Gate {
     depth: usize,
-    reads_table: bool,
+    /// How often it plainly names a user's table.
+    scans: usize,
     cte_names: HashSet<String>,
 }
 
@@ -103,11 +107,16 @@ impl Visitor for Gate {
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Error> {
         if let TableFactor::Table { name, args: None, .. } = table {
             let folded = |part: &ObjectNamePart| part.as_ident().map(|it| it.value.to_lowercase());
-            self.reads_table |= match &Vec::from_iter(name.0.iter().filter_map(folded))[..] {
+            let is_scan = match &Vec::from_iter(name.0.iter().filter_map(folded))[..] {
                 [name] => !self.cte_names.contains(name),
                 [.., schema, _] => schema == "public",
                 [] => false,
             };
+            self.scans += usize::from(is_scan);
+        }
+        if self.scans > MAX_SCANS {
+            let message = format!("a query scans tables at most {MAX_SCANS} times");
+            return ControlFlow::Break(ErrorKind::TooLarge.error(message));
         }
         ControlFlow::Continue(())
     }

@@ -186,6 +186,11 @@ impl Variables {
 
 fn find(name: &str) -> Result<&'static (&'static str, &'static str, Rule)> {
     VARIABLES.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name)).ok_or_else(|| {
+        if ["session_authorization", "role", "is_superuser"].contains(&&*name.to_lowercase()) {
+            return ErrorKind::Unsupported
+                .error(format!("the setting \"{name}\" is not supported"))
+                .with_hint("SELECT current_user names the user who is connected.");
+        }
         ErrorKind::UndefinedObject
             .error(format!("there is no setting \"{}\"", excerpt(name.as_bytes())))
             .with_hint("SHOW ALL lists the settings.")

@@ -28,11 +28,10 @@ use crate::host::{Host, Statement};
 use crate::leaf::{CancellationId, Dispatcher, Replicas, Route, Tally, TallyId, batches};
 use crate::memory::QueryMemory;
 use crate::monitor::Phase;
+use crate::plan::statement::MAX_SCANS;
 use crate::system::SystemTables;
 use crate::{Snapshot, recency};
 
-/// The node keeps each scan's route for as long as its statement runs.
-const MAX_SCANS: usize = 1000;
 /// How long the `system` tables wait for a current catalog, before making do with this node's.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -147,9 +146,12 @@ impl NodeService {
                     .route(&entry, &filter, grouping.as_ref(), stamp, is_explained)
                     .await?;
                 let mut routes = served.routes.lock();
+                // A statement that is written with more has not passed the gate.
                 if routes.len() >= MAX_SCANS {
-                    let message = format!("a query scans tables at most {MAX_SCANS} times");
-                    return Err(ErrorKind::TooLarge.error(message));
+                    let message =
+                        format!("a query that expands to over {MAX_SCANS} scans is not supported");
+                    let hint = "Each use of a CTE repeats its scans. Split the query into several.";
+                    return Err(ErrorKind::Unsupported.error(message).with_hint(hint));
                 }
                 let id = self.dispatcher.tallies.share(cluster.node(), &route.tally);
                 one((id, &routes.entry(id).or_insert(route).routing))

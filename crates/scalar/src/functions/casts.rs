@@ -33,6 +33,7 @@ pub(super) fn add_to(table: &mut Table) {
     table.strict("as_name(text) text", |a, _| {
         Ok(a[0].text()[..a[0].text().floor_char_boundary(63)].into())
     });
+    table.strict("as_regtype(text) text", |a, _| Ok(a[0].text().into()));
     table.strict("as_char(text) text", |a, _| match a[0].text().as_bytes() {
         [0x80..=0xff, ..] | [b'\\', b'0'..=b'7', b'0'..=b'7', b'0'..=b'7'] => {
             let error = ErrorKind::Unsupported.error("a \"char\" must be written in ASCII");

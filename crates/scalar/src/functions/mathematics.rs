@@ -96,13 +96,30 @@ fn rounding(table: &mut Table) {
     table.strict("sign(numeric) numeric", |a, _| Ok(a[0].numeric().sign().into()));
 }
 
+/// The C library's, which PostgreSQL calls too, as both do for `ln` and `sin`. Rust has its own function
+/// by the name `cbrt`, whose last digit often differs, so this is glibc's other name for it.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code)]
+fn cube_root(value: f64) -> f64 {
+    // SAFETY: it takes any double, gives a double, and touches no memory.
+    unsafe extern "C" {
+        safe fn cbrtf64(value: f64) -> f64;
+    }
+    cbrtf64(value)
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn cube_root(value: f64) -> f64 {
+    value.cbrt()
+}
+
 fn powers(table: &mut Table) {
     table.batch("sqrt |/(float8) float8; sqrt(decimal) decimal", |a, _| {
         let negative =
             || ErrorKind::InvalidPower.error("cannot take square root of a negative number");
         try_each(&a[0], |it| if it < 0.0 { Err(negative()) } else { Ok(it.sqrt()) })
     });
-    table.batch("cbrt ||/(float8) float8", |a, _| each_double(&a[0], f64::cbrt));
+    table.batch("cbrt ||/(float8) float8", |a, _| each_double(&a[0], cube_root));
     table.batch("ln(float8) float8; ln(decimal) decimal", |a, _| {
         try_each(&a[0], |it| Ok(positive(it)?.ln()))
     });

@@ -207,10 +207,11 @@ impl Scan<'_> {
             let named = |length: usize| {
                 Some((length, Zone::abbreviation(&self.rest[..length].to_lowercase())?))
             };
-            let (length, zone) = (1..=letters.min(6))
-                .rev()
-                .find_map(named)
-                .ok_or_else(|| self.bad_value(pattern))?;
+            let unknown = || match Zone::named(&self.rest[..letters]) {
+                Err(error) if error.kind == ErrorKind::Unsupported => error,
+                _ => self.bad_value(pattern),
+            };
+            let (length, zone) = (1..=letters.min(6)).rev().find_map(named).ok_or_else(unknown)?;
             (self.zone, self.rest) = (Some(zone), &self.rest[length..]);
             return Ok(());
         }

@@ -3,7 +3,7 @@
 //! Every conversion goes through here. Arrow has an older copy of the database, so to Arrow a zone
 //! must be no more than a label.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{LazyLock, OnceLock};
 
 use jiff::Timestamp;
@@ -22,6 +22,17 @@ static ABBREVIATIONS: LazyLock<HashMap<&str, Option<i32>>> = LazyLock::new(|| {
     entries
         .map(|it| it.split_once('=').map_or((it, None), |it| (it.0, it.1.parse().ok())))
         .collect()
+});
+
+/// The abbreviations that any place has used, in lower case. PostgreSQL knows those of the connection's zone.
+static LOCAL_ABBREVIATIONS: LazyLock<HashSet<String>> = LazyLock::new(|| {
+    let (mut names, end) =
+        (HashSet::from(["lmt".into()]), listed(days_from_civil(2040, 1, 1) * DAY));
+    for place in PLACES.iter() {
+        let changes = place.rules().following(Timestamp::MIN).take_while(|it| it.timestamp() < end);
+        names.extend(changes.map(|it| it.abbreviation().to_ascii_lowercase()));
+    }
+    names
 });
 
 /// From this year on, every place changes its clocks by one rule, or never.
@@ -138,7 +149,11 @@ impl Zone {
             offset.split_at(offset.find(char::is_alphabetic).unwrap_or(offset.len()));
         match clock_offset(standard.trim_end()) {
             Some(westwards) if summer.is_empty() => Ok(Self::Fixed(-westwards)),
-            None if !ABBREVIATIONS.contains_key(&*lower) => Err(Self::unknown(name)),
+            None if !ABBREVIATIONS.contains_key(&*lower)
+                && !LOCAL_ABBREVIATIONS.contains(&lower) =>
+            {
+                Err(Self::unknown(name))
+            }
             _ => Err(Self::unsupported(name)),
         }
     }

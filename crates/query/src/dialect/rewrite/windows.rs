@@ -183,8 +183,11 @@ impl Layers {
                     && other.params.order_by == call.params.order_by)
         };
         let node = nodes.iter_mut().find(shares_keys);
-        // Several calls often need the same numbering.
-        let is_same = |other: &&Expr| matches!(super::bare(other), Expr::WindowFunction(other) if **other == call);
+        // Several calls often need the same numbering. Those that draw must each do so.
+        let is_same = |other: &&Expr| {
+            matches!(super::bare(other), Expr::WindowFunction(other) if **other == call)
+                && !other.is_volatile()
+        };
         if let Some(Expr::Alias(earlier)) = node.as_ref().and_then(|node| node.iter().find(is_same))
         {
             return Expr::Column(Column::from_name(&earlier.name));

@@ -18,12 +18,13 @@ use super::{Label, Names, Typed, Typer, error, folded, refusal};
 use crate::failure::into_datafusion;
 
 /// The table's functions that stand for syntax, and have no name in SQL.
-const UNNAMED: [&str; 12] = [
+const UNNAMED: [&str; 13] = [
     "all",
     "any",
     "array",
     "as_char",
     "as_name",
+    "as_regtype",
     "as_timestamp",
     "as_timestamptz",
     "compare",
@@ -140,6 +141,9 @@ impl Typer<'_> {
                     .constant(self.user.ok_or_else(shared)?.into(), Type::Text)?
                     .labelled(Label::Name))
             }
+            ("current_database" | "current_catalog" | "current_schema", 0) => Ok(self
+                .cast(self.of_connection(name, arguments)?, Type::Text)?
+                .labelled(Label::Name)),
             (ASSIGN | ASSIGN_TO_COLUMN, 2) => {
                 let ty = arguments[1].ty;
                 self.assign(arguments.remove(0), ty, name == ASSIGN_TO_COLUMN)

@@ -1,9 +1,11 @@
 //! Comparisons, and the expressions that are made of them.
 
+use std::collections::HashSet;
+
 use arrow::array::Array;
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, Like, Operator, binary_expr, cast, lit};
 use datafusion::sql::sqlparser::ast;
@@ -27,6 +29,18 @@ fn joined(mut tests: Vec<Expr>, operator: Operator) -> Expr {
     }
     let second_half = tests.split_off(tests.len() / 2);
     binary_expr(joined(tests, operator), operator, joined(second_half, operator))
+}
+
+/// The columns that an expression uses, those of the queries around it included.
+fn columns_in(expr: &Expr) -> HashSet<&Column> {
+    let mut columns = HashSet::new();
+    let _ = expr.apply(|part| {
+        if let Expr::Column(column) | Expr::OuterReferenceColumn(_, column) = part {
+            columns.insert(column);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    columns
 }
 
 /// A `CASE` of conditions and their results.
@@ -191,6 +205,7 @@ impl Typer<'_> {
     fn in_list(&self, value: Typed, ty: Type, items: Vec<Typed>) -> Result<Expr> {
         let call = trefoil_scalar::resolve("=", &[value.ty, ty]).map_err(into_datafusion)?;
         let items = items.into_iter().map(|item| Ok(self.cast(item, call.arguments[1])?.expr));
+        let value = self.widened(value, ty)?;
         Ok(self.cast(value, call.arguments[0])?.expr.in_list(items.collect::<Result<_>>()?, false))
     }
 
@@ -244,7 +259,7 @@ impl Typer<'_> {
                 }
             }
         };
-        let value = self.cast(value, ty)?;
+        let value = self.cast(self.widened(value, ty)?, ty)?;
         if !items.is_empty() {
             return Ok(value.expr.in_list(items, quantifier == "all"));
         }
@@ -303,13 +318,13 @@ impl Typer<'_> {
         can_fail: bool,
     ) -> Result<Expr> {
         if can_fail {
-            let (columns, decisive) = (right.column_refs(), operator == Operator::Or);
+            let (columns, decisive) = (columns_in(&right), operator == Operator::Or);
             let decides = if decisive { Expr::is_true } else { Expr::is_false };
             let mut guards = Vec::new();
             for test in split_binary(&left, operator) {
                 // An earlier test that has guards of its own gets them from this list too.
                 let test = unguarded(test, &guards).unwrap_or(test);
-                if !test.is_volatile() && !test.column_refs().is_disjoint(&columns) {
+                if !test.is_volatile() && !columns_in(test).is_disjoint(&columns) {
                     guards.push((
                         decides(self.copy(&Typed::new(test.clone(), Type::Bool))?.expr),
                         lit(decisive),

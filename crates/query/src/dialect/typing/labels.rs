@@ -1,20 +1,35 @@
 //! The types that PostgreSQL has for its catalog, and that are held as text here.
 //!
 //! They differ from text in how a literal is read as one: a `name` is cut to 63 bytes, a `"char"` to
-//! one, and the `regtype` `'int4'` is `integer`. A value keeps its label only within one expression, so
-//! a `"char"` is refused wherever a literal might meet it later.
+//! one, and the `regtype` `'int4'` is `integer`. A value keeps its label in a column, but loses it in
+//! a `CASE`, a `UNION` or an array. A `"char"` is refused wherever a literal might meet it later.
 
 use datafusion::common::Result;
+use datafusion::logical_expr::Expr;
 use trefoil_scalar::Type;
 
 use super::type_names::Target;
 use super::{Typed, Typer, refusal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Label {
+pub(crate) enum Label {
     Name,
     Char,
     Regtype,
+}
+
+impl Label {
+    /// Those that a column of an answer can have.
+    pub const SHOWN: [Self; 2] = [Self::Name, Self::Regtype];
+
+    /// The type's number in PostgreSQL.
+    pub fn oid(self) -> u32 {
+        match self {
+            Self::Char => 18,
+            Self::Name => 19,
+            Self::Regtype => 2206,
+        }
+    }
 }
 
 impl Typed {
@@ -61,6 +76,12 @@ impl Typer<'_> {
             }
         };
         Ok(text.labelled(label))
+    }
+
+    /// A labelled value in a form that no text has, so that the binder can tell the two apart.
+    pub fn marked(&self, expr: Expr, label: Label) -> Result<Expr> {
+        let name = if label == Label::Regtype { "as_regtype" } else { "as_name" };
+        Ok(self.call(name, vec![Typed::new(expr, Type::Text)])?.expr)
     }
 
     /// A value that is compared with `other`, and takes its type if it has none.

@@ -29,7 +29,7 @@ use trefoil_scalar::time::Moment;
 use trefoil_scalar::{Call, Function, Interval, Type, Value, Zone, text};
 
 pub(crate) use calls::{ASSIGN, ASSIGN_TO_COLUMN};
-use labels::Label;
+pub(crate) use labels::Label;
 pub(crate) use syntax::as_double;
 pub(crate) use type_names::short_name;
 
@@ -50,7 +50,7 @@ pub(crate) struct Typed {
     /// A decimal literal as it was written, in case it is wanted as an exact `numeric`.
     digits: Option<String>,
     /// Its type in PostgreSQL, if that is one which is held as text.
-    label: Option<Label>,
+    pub label: Option<Label>,
 }
 
 impl Typed {
@@ -148,6 +148,14 @@ impl<'a> Typer<'a> {
             return Err(error(ErrorKind::DatatypeMismatch, message));
         }
         Ok(self.cast(value, Type::Bool)?.expr)
+    }
+
+    /// Whether syntax is a parameter that has no type, and has not been used as a time.
+    pub fn is_untyped(&self, syntax: &ast::Expr) -> bool {
+        let ast::Expr::Value(value) = syntax else { return false };
+        let is_new = |name: &String| !self.used_as_times.borrow().contains_key(name);
+        matches!(value.value, ast::Value::Placeholder(_))
+            && self.value(&value.value).is_ok_and(|it| it.untyped_parameter().is_some_and(is_new))
     }
 
     fn note_use(&self, value: &Typed, ty: Type) {
@@ -282,7 +290,9 @@ impl<'a> Typer<'a> {
     fn call(&self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
         let (call, arguments) = self.resolve(name, arguments)?;
         self.note_hazard(match name {
-            "/" | "%" | "mod" | "div" => arguments[1].any_column_refs(),
+            "/" | "%" | "mod" | "div" => {
+                arguments[1].any_column_refs() || arguments[1].contains_outer()
+            }
             "to_timestamp" => arguments.len() == 2,
             "ln" | "log" | "log10" | "sqrt" | "power" | "pow" | "^" | "asin" | "acos" => true,
             _ => matches!(name, "to_date" | "to_number" | "make_date" | "width_bucket"),
@@ -299,7 +309,12 @@ impl<'a> Typer<'a> {
         self.functions.get_function_meta(name).ok_or_else(missing)
     }
 
-    fn note_hazard(&self, is_one: bool) {
+    /// How many calls that ordinary values can make fail have been met so far.
+    pub fn hazards(&self) -> usize {
+        self.hazards.get()
+    }
+
+    pub fn note_hazard(&self, is_one: bool) {
         self.hazards.set(self.hazards.get() + usize::from(is_one));
     }
 

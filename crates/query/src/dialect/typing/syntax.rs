@@ -287,7 +287,7 @@ impl Typer<'_> {
         fields.into_iter().map(|field| self.bind(field, names)).collect()
     }
 
-    fn value(&self, value: &ast::Value) -> Result<Typed> {
+    pub(super) fn value(&self, value: &ast::Value) -> Result<Typed> {
         use ast::Value as V;
         Ok(match value {
             V::Null => Typed::new(lit(ScalarValue::Null), Type::Unknown),

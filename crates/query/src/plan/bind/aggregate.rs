@@ -126,16 +126,12 @@ impl Binder<'_> {
 
     /// The column that will hold a call's results.
     fn gather(&mut self, call: Expr) -> Result<Expr> {
-        if let Some((column, _)) = self.level().aggregates.iter().find(|known| known.1 == call) {
-            return Ok(column.clone().into());
-        }
         let Expr::AggregateFunction(AggregateFunction { func, .. }) = &call else {
             return Ok(call);
         };
-        let column = self.new_column(func.name(), self.type_of(&call)?);
-        self.inherit_type(&column, &call)?;
-        self.level().aggregates.push((column.clone(), call));
-        Ok(column.into())
+        let name = func.name().to_owned();
+        let define = |this: &mut Self, call: &Expr| Ok(this.define(&name, call.clone())?.0);
+        self.column_for(|level| &mut level.aggregates, call, define)
     }
 
     pub(super) fn aggregate_named(&self, name: &str) -> Result<Arc<AggregateUDF>> {

@@ -15,7 +15,7 @@ use trefoil_scalar::Type;
 
 use super::query::{has_no_tail, is_one_row, keeps_copies, values_of};
 use super::scope::{Named, Scope};
-use super::{Binder, Relation, error, folded, foreign, refusal};
+use super::{Binder, Relation, error, folded, foreign, is_volatile, refusal};
 
 pub(super) struct Cte {
     name: String,
@@ -112,6 +112,9 @@ impl Binder<'_> {
 
         if cte.is_used.replace(true) {
             relation.plan = self.copy(&relation.plan)?;
+        }
+        if is_volatile(&relation.plan)? {
+            self.random_ctes.push(relation.plan.clone());
         }
         relation.columns = Scope::aliased(None, relation.columns, Some(&cte.alias))?.columns;
         Ok(Some(relation))

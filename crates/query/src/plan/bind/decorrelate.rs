@@ -7,6 +7,9 @@
 //!
 //! Finding the domain reads the outer rows a second time. The usual subqueries are spared that. A
 //! condition at the top becomes the join's own, and `inner.x = outer.x` makes `inner.x` the key.
+//!
+//! A subquery that calls `random()` has no one result for a value. Outer rows that agree are then
+//! numbered, and the number is one more key. Both readings find the same numbers for each value.
 
 use std::sync::Arc;
 
@@ -19,13 +22,13 @@ use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Case, Distinct, Expr, Join, Limit, LogicalPlan, Operator, SortExpr,
-    SubqueryAlias, Window, WindowFrame, binary_expr, cast, lit,
+    SubqueryAlias, Window, WindowFrame, binary_expr, cast, lit, when,
 };
 
 use super::query::union;
 use super::{
-    Binder, columns_of, contains, extend, filter, has_column, join, named, project, refusal,
-    replace,
+    Binder, columns_of, contains, extend, filter, has_column, is_volatile, join, named, project,
+    refusal, replace,
 };
 use crate::dialect::{BYTES, can_be_raw};
 
@@ -68,33 +71,103 @@ struct Domain<'a> {
     spelt: Vec<Column>,
     /// The rows that have them.
     rows: &'a LogicalPlan,
+    /// The condition for a row to need the subquery, if that could fail for the others.
+    guard: Option<Expr>,
+    /// What tells rows with the same values apart, if the subquery draws for each.
+    number: Option<Expr>,
+    /// See [`Binder::random_ctes`].
+    random_ctes: Vec<LogicalPlan>,
 }
 
 impl<'a> Domain<'a> {
-    fn of(plan: &LogicalPlan, rows: &'a LogicalPlan) -> Result<Self> {
+    fn of(plan: &LogicalPlan, rows: &'a LogicalPlan, binder: &Binder) -> Result<Self> {
         let columns = correlation(plan, rows)?;
         let is_spelt = |column: &&Column| {
             let field = rows.schema().qualified_field_from_column(column);
             field.is_ok_and(|(_, field)| can_be_raw(field.data_type()))
         };
-        Ok(Self { spelt: columns.iter().filter(is_spelt).cloned().collect(), columns, rows })
+        let spelt = columns.iter().filter(is_spelt).cloned().collect();
+        let random_ctes = binder.random_ctes.clone();
+        Ok(Self { columns, spelt, rows, guard: None, number: None, random_ctes })
     }
 
-    /// The keys of an outer row: its columns, and then the bits of those that are spelt.
+    /// The same for only the rows that meet a condition, unless they cannot be read twice.
+    fn guarded(mut self, guard: Option<Expr>) -> Result<Self> {
+        self.guard = guard.filter(|_| !self.columns.is_empty());
+        if self.guard.is_some() && is_volatile(self.source(true))? {
+            self.guard = None;
+        }
+        Ok(self)
+    }
+
+    /// Rows that have all its values, and perhaps more. If it `counts`, they have each at least as often.
+    ///
+    /// Earlier subqueries have only added columns or removed rows, and need not be run again.
+    fn source(&self, counts: bool) -> &'a LogicalPlan {
+        use JoinType::{Left, LeftAnti, LeftMark, LeftSemi};
+        let needed = self.guard.iter().flat_map(Expr::column_refs).chain(&self.columns);
+        let (needed, mut rows) = (Vec::from_iter(needed), self.rows);
+        loop {
+            let below = match rows {
+                // Only a subquery's total is a bare aggregate, which matches no row twice.
+                LogicalPlan::Join(Join { left, right, join_type: Left, .. })
+                    if !counts || matches!(**right, LogicalPlan::Aggregate(_)) =>
+                {
+                    left
+                }
+                LogicalPlan::Join(Join {
+                    left, join_type: LeftSemi | LeftAnti | LeftMark, ..
+                }) => left,
+                LogicalPlan::Projection(projection) => &projection.input,
+                LogicalPlan::Window(window) => &window.input,
+                _ => return rows,
+            };
+            if !needed.iter().all(|column| has_column(below, column)) {
+                return rows;
+            }
+            rows = below;
+        }
+    }
+
     fn keys(&self) -> Vec<Expr> {
+        self.values().into_iter().chain(self.number.clone()).collect()
+    }
+
+    /// An outer row's columns, and then the bits of those that are spelt.
+    fn values(&self) -> Vec<Expr> {
         let bits = exprs(&self.spelt).into_iter().map(|column| BYTES.call(vec![column]));
         exprs(&self.columns).into_iter().chain(bits).collect()
     }
 
+    /// Whether an expression can differ from one outer row to the next.
     fn is_in(&self, expr: &Expr) -> bool {
-        contains(
-            expr,
-            |it| matches!(it, Expr::OuterReferenceColumn(_, column) if self.columns.contains(column)),
-        )
+        let is_own = |it: &Expr| matches!(it, Expr::OuterReferenceColumn(_, column) if self.columns.contains(column));
+        contains(expr, is_own) || !self.columns.is_empty() && expr.is_volatile()
     }
 
+    /// Whether a plan's rows can differ from one outer row to the next.
     fn reaches(&self, plan: &LogicalPlan) -> Result<bool> {
+        Ok(self.is_used_by(plan)? || self.draws_in(plan)?)
+    }
+
+    fn is_used_by(&self, plan: &LogicalPlan) -> Result<bool> {
         Ok(outer_columns(plan)?.iter().any(|column| self.columns.contains(column)))
+    }
+
+    /// Whether a plan calls `random()` anew for each outer row. A CTE does only if it uses that row.
+    fn draws_in(&self, plan: &LogicalPlan) -> Result<bool> {
+        let walk = plan.apply(|node| {
+            if self.columns.is_empty()
+                || self.random_ctes.contains(node) && !self.is_used_by(node)?
+            {
+                return Ok(TreeNodeRecursion::Jump);
+            }
+            node.apply_expressions(|expr| match expr.is_volatile() {
+                true => Ok(TreeNodeRecursion::Stop),
+                false => Ok(TreeNodeRecursion::Continue),
+            })
+        })?;
+        Ok(walk == TreeNodeRecursion::Stop)
     }
 
     /// An expression with `keys` in place of the outer columns.
@@ -131,13 +204,14 @@ impl<'a> Domain<'a> {
     /// The conditions for two rows to be for the same outer values, of which null is one.
     fn pair(&self, left: Vec<Expr>, right: &[Column]) -> Vec<Expr> {
         let schema = self.rows.schema();
-        let pair = |((outer, a), b): ((&Column, Expr), &Column)| {
-            let is_never_null =
-                schema.qualified_field_from_column(outer).is_ok_and(|it| !it.1.is_nullable());
+        let is_never_null =
+            |outer| schema.qualified_field_from_column(outer).is_ok_and(|it| !it.1.is_nullable());
+        let never_null = self.columns.iter().chain(&self.spelt).map(is_never_null);
+        let pair = |((is_never_null, a), b): ((bool, Expr), &Column)| {
             let op = if is_never_null { Operator::Eq } else { Operator::IsNotDistinctFrom };
             binary_expr(a, op, b.clone().into())
         };
-        self.columns.iter().chain(&self.spelt).zip(left).zip(right).map(pair).collect()
+        never_null.chain([true]).zip(left).zip(right).map(pair).collect()
     }
 }
 
@@ -160,7 +234,7 @@ impl Binder<'_> {
         kind: JoinType,
         on: Vec<Expr>,
     ) -> Result<LogicalPlan> {
-        let domain = Domain::of(&right, &left)?;
+        let domain = Domain::of(&right, &left, self)?;
         if domain.columns.is_empty() {
             return join(left, right, kind, on);
         }
@@ -175,25 +249,41 @@ impl Binder<'_> {
         {
             return filter(plan, on);
         }
-        let (right, on) = self.independent(&left, right, on)?;
+        let (left, right, on) = self.independent(left, right, on, None)?;
         join(left, right, kind, on)
     }
 
-    /// A plan that uses no column of `outer`, and the conditions on which to join it in place of `plan`.
+    /// The outer rows, a plan that uses none of their columns, and the conditions on which to join it
+    /// in place of `plan`. It is right only for the rows that meet the guard.
     pub(super) fn independent(
         &mut self,
-        outer: &LogicalPlan,
+        outer: LogicalPlan,
         plan: LogicalPlan,
         mut on: Vec<Expr>,
-    ) -> Result<(LogicalPlan, Vec<Expr>)> {
-        let domain = Domain::of(&plan, outer)?;
-        if let Some((plan, conditions)) = lift_conditions(&plan, &domain)? {
+        guard: Option<Expr>,
+    ) -> Result<(LogicalPlan, LogicalPlan, Vec<Expr>)> {
+        let mut domain = Domain::of(&plan, &outer, self)?.guarded(guard)?;
+        if domain.guard.is_none()
+            && let Some((plan, conditions)) = lift_conditions(&plan, &domain)?
+        {
             on.extend(domain.restate_all(&conditions, &domain.columns)?);
-            return Ok((plan, on));
+            return Ok((outer, plan, on));
         }
+        let outer = self.outer_rows(&plan, &mut domain)?;
         let Keyed { plan, keys } = self.keyed(&plan, &domain)?;
         on.extend(domain.pair(domain.keys(), &keys));
-        Ok((plan, on))
+        Ok((outer, plan, on))
+    }
+
+    /// The rows to join a subquery to, numbered if it draws for each.
+    fn outer_rows(&mut self, plan: &LogicalPlan, domain: &mut Domain) -> Result<LogicalPlan> {
+        if !domain.draws_in(plan)? {
+            return Ok(domain.rows.clone());
+        }
+        let partition = domain.values().into_iter().chain(domain.guard.clone()).collect();
+        let (rows, number) = self.numbered(domain.rows.clone(), partition, Vec::new())?;
+        domain.number = Some(number);
+        Ok(rows)
     }
 
     /// Adds a column to `outer`: the value of an expression over the one row of an aggregate without keys.
@@ -202,8 +292,10 @@ impl Binder<'_> {
         outer: LogicalPlan,
         total: LogicalPlan,
         value: Expr,
+        guard: Option<Expr>,
     ) -> Result<LogicalPlan> {
-        let (domain, mut columns) = (Domain::of(&total, &outer)?, columns_of(&outer));
+        let mut domain = Domain::of(&total, &outer, self)?.guarded(guard)?;
+        let mut columns = columns_of(&outer);
         let mut value = replace(value, |expr| match expr {
             Expr::OuterReferenceColumn(_, column) if has_column(&outer, column) => {
                 Some(column.clone().into())
@@ -212,6 +304,7 @@ impl Binder<'_> {
         })?;
         let joined = match &total {
             LogicalPlan::Aggregate(aggregate) if !domain.columns.is_empty() => {
+                let outer = self.outer_rows(&total, &mut domain)?;
                 let Keyed { plan, keys } = self.keyed_groups(aggregate, &domain)?;
                 let results = results_or_defaults(aggregate, &plan)?;
                 value = replace(value, |expr| {
@@ -220,7 +313,7 @@ impl Binder<'_> {
                         .find(|it| expr.try_as_col() == Some(&it.0))
                         .map(|it| it.1.clone())
                 })?;
-                join(outer.clone(), plan, JoinType::Left, domain.pair(domain.keys(), &keys))?
+                join(outer, plan, JoinType::Left, domain.pair(domain.keys(), &keys))?
             }
             _ => self.dependent_join(outer.clone(), total, JoinType::Inner, Vec::new())?,
         };
@@ -230,25 +323,20 @@ impl Binder<'_> {
 
     /// The domain itself. It may have more values than are needed.
     fn domain(&mut self, domain: &Domain) -> Result<Keyed> {
-        let mut rows = domain.rows;
-        // Earlier subqueries have only added columns or removed rows, and need not be run again.
-        loop {
-            use JoinType::{Left, LeftAnti, LeftMark, LeftSemi};
-            let below = match rows {
-                LogicalPlan::Join(Join {
-                    left,
-                    join_type: Left | LeftSemi | LeftAnti | LeftMark,
-                    ..
-                }) => left,
-                LogicalPlan::Projection(projection) => &projection.input,
-                _ => break,
-            };
-            if !domain.columns.iter().all(|column| has_column(below, column)) {
-                break;
-            }
-            rows = below;
+        let source = self.copy(domain.source(domain.number.is_some()))?;
+        let (mut rows, mut values) = (filter(source, domain.guard.clone())?, domain.values());
+        if domain.number.is_some() {
+            let number;
+            (rows, number) = self.numbered(rows, values.clone(), Vec::new())?;
+            values.push(number);
         }
-        let (rows, (keys, columns)) = (self.copy(rows)?, self.new_keys(domain.keys())?);
+        // The optimiser may move a condition of the subquery's here, and test it before the guard.
+        if let Some(guard) = &domain.guard {
+            for value in &mut values[..domain.columns.len()] {
+                *value = when(guard.clone(), value.clone()).end()?;
+            }
+        }
+        let (keys, columns) = self.new_keys(values)?;
         Ok(Keyed {
             plan: LogicalPlan::Distinct(Distinct::All(Arc::new(project(rows, columns)?))),
             keys,
@@ -304,7 +392,13 @@ impl Binder<'_> {
                 "Move it to the outermost WITH.",
             )
         };
-        let [input] = plan.inputs()[..] else { return Err(unsupported()) };
+        let [input] = plan.inputs()[..] else {
+            if domain.is_used_by(plan)? {
+                return Err(unsupported());
+            }
+            let what = "random() in VALUES or a recursive CTE, within a correlated subquery,";
+            return Err(refusal(what, "Call it in a select list."));
+        };
         let Keyed { plan: input, mut keys } = self.keyed(input, domain)?;
         let with_keys = |list: &[Expr]| {
             Result::<_>::Ok([domain.restate_all(list, &keys)?, exprs(&keys)].concat())
@@ -346,7 +440,7 @@ impl Binder<'_> {
 
     /// For each column of the domain, an expression of the subquery's own that a condition equates with it.
     fn equated(&self, condition: &Expr, domain: &Domain) -> Result<Option<Vec<Expr>>> {
-        if !domain.spelt.is_empty() {
+        if !domain.spelt.is_empty() || domain.guard.is_some() || domain.number.is_some() {
             return Ok(None);
         }
         let mut values = Vec::new();
@@ -355,7 +449,6 @@ impl Binder<'_> {
             let equals = |outer: &Expr, inner: &Expr| {
                 matches!(outer, Expr::OuterReferenceColumn(_, it) if it == column)
                     && !domain.is_in(inner)
-                    && !inner.is_volatile()
                     && self.type_of(inner).is_ok_and(|it| it == ty)
             };
             let found = split_conjunction(condition).into_iter().find_map(|part| {

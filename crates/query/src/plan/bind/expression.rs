@@ -141,7 +141,8 @@ pub(super) fn binary(left: ast::Expr, op: ast::BinaryOperator, right: ast::Expr)
 impl Binder<'_> {
     pub(super) fn expression(&mut self, syntax: &ast::Expr) -> Result<Expr> {
         let syntax = self.resolved(syntax)?;
-        self.scalar(syntax)
+        let expr = self.scalar(syntax)?;
+        self.with_guards(expr)
     }
 
     pub(super) fn expressions(&mut self, syntax: Vec<&ast::Expr>) -> Result<Vec<Expr>> {
@@ -187,7 +188,10 @@ impl Binder<'_> {
         use ast::Expr as E;
         Ok(Some(match syntax {
             E::Identifier(name) if scalar::bound_index(&name.value).is_some() => return Ok(None),
-            E::Identifier(name) if !is_column(name) => {
+            E::Identifier(name)
+                if !is_column(name)
+                    || folded(name) == "system_user" && self.column("system_user")?.is_none() =>
+            {
                 *syntax = call(&folded(name), []);
                 return Ok(None);
             }
@@ -350,6 +354,23 @@ impl VisitorMut for Resolve<'_, '_> {
             Ok(Some(expr)) => *syntax = self.0.embed(expr),
             Ok(None) => {}
             Err(error) => return ControlFlow::Break(error),
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// A parameter takes its type from its first use, but subqueries are bound before the expression
+    /// around them is typed. So a comparison with an untyped parameter is tried as soon as it is read.
+    fn post_visit_expr(&mut self, syntax: &mut ast::Expr) -> ControlFlow<DataFusionError> {
+        let is_open = |operand: &ast::Expr| self.0.typer.is_untyped(without_brackets(operand));
+        let is_use = match &*syntax {
+            ast::Expr::BinaryOp { left, right, .. } => is_open(left) || is_open(right),
+            ast::Expr::Between { low, high, .. } => is_open(low) || is_open(high),
+            ast::Expr::Cast { expr, .. } => is_open(expr),
+            _ => false,
+        };
+        if is_use {
+            // Any error is met again, in its turn.
+            let _ = self.0.scalar(syntax.clone());
         }
         ControlFlow::Continue(())
     }

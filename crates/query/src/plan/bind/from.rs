@@ -346,6 +346,9 @@ impl Binder<'_> {
             }
             let wanted = [Expr::Column(column.clone())];
             let [left, right] = &sides;
+            if self.needs_columns_of(column, left) && self.needs_columns_of(column, right) {
+                self.drop_guard(column);
+            }
             let Some(side) = [(0, right), (1, left)]
                 .into_iter()
                 .find_map(|(side, other)| (!self.needs_columns_of(column, other)).then_some(side))

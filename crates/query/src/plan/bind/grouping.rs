@@ -16,7 +16,7 @@ use trefoil_model::ErrorKind;
 
 use super::expression::{Call, positional, without_brackets};
 use super::query::union;
-use super::scope::{Named, find};
+use super::scope::{Named, as_written, find};
 use super::select::Clauses;
 use super::{
     Binder, aggregate, contains, error, extend, folded, foreign, named, project, refusal, replace,
@@ -63,12 +63,15 @@ impl Binder<'_> {
                         .collect();
                 }
                 // PostgreSQL then takes the two for different keys, of which a set may have only one.
-                let outputs = &self.level().outputs;
+                let level = &*self.level();
                 let is_repeat = |(at, output): (usize, &Named)| {
-                    outputs[..at].iter().any(|it| it.expr == output.expr)
-                        && names_output(items, at, output)
+                    let written = level.as_written(&output.expr);
+                    names_output(items, at, output)
+                        && level.outputs[..at]
+                            .iter()
+                            .any(|it| level.as_written(&it.expr) == written)
                 };
-                if sets.len() > 1 && outputs.iter().enumerate().any(is_repeat) {
+                if sets.len() > 1 && level.outputs.iter().enumerate().any(is_repeat) {
                     let what = "naming an output that repeats another, in grouping sets,";
                     return Err(refusal(what, "Give the two columns their names in a subquery."));
                 }
@@ -149,7 +152,7 @@ impl Binder<'_> {
                 ast::Expr::Identifier(name) if let Some(output) = self.only_output(name)? => {
                     keys.push(output);
                 }
-                key => keys.push(self.by_position(key)?.map_or_else(|| self.expression(key), Ok)?),
+                key => keys.push(self.key(key)?),
             }
         }
         Ok(keys)
@@ -161,7 +164,7 @@ impl Binder<'_> {
         if find(&level.scope.columns, &name)?.is_some() {
             return Ok(None);
         }
-        Ok(find(&level.outputs, &name)?.map(|output| output.expr.clone()))
+        level.output_named(&name)
     }
 
     /// `grouping(a, b)`: a bit for each argument, which is set if a row is not grouped by it.
@@ -218,8 +221,14 @@ impl Binder<'_> {
             self.provide(plan, &Vec::from_iter(keys.iter().chain(&calls).map(|it| it.1.clone())))?;
 
         // A constant is left alone within other expressions, where it may have to stay one.
-        let key_column =
-            |expr: &Expr| keys.iter().find(|it| it.1 == *expr).map(|it| Expr::from(it.0.clone()));
+        let repeats = self.level().repeats.clone();
+        let written = |expr: &Expr| as_written(expr, &repeats);
+        let key_column = |expr: &Expr| {
+            let is_alike = |key: &Expr| !repeats.is_empty() && written(key) == written(expr);
+            let key = keys.iter().find(|it| it.1 == *expr);
+            key.or_else(|| keys.iter().find(|it| is_alike(&it.1)))
+                .map(|it| Expr::from(it.0.clone()))
+        };
         let restate = |expr: &mut Expr| {
             let inner = |it: &Expr| key_column(it).filter(|_| !super::is_constant(it));
             *expr = key_column(expr).map_or_else(|| replace(expr.clone(), inner), Ok)?;
@@ -228,7 +237,7 @@ impl Binder<'_> {
         clauses.expressions().try_for_each(restate)?;
         let level = self.level();
         level.windows.iter_mut().chain(&mut level.sets).try_for_each(|(_, call)| restate(call))?;
-        level.subqueries.iter_mut().flat_map(|it| it.condition_mut()).try_for_each(restate)?;
+        level.subqueries.iter_mut().flat_map(|it| it.conditions_mut()).try_for_each(restate)?;
 
         let groupings = std::mem::take(&mut level.groupings);
         if groupings.iter().flat_map(|it| &it.1).any(|argument| key_column(argument).is_none()) {

@@ -18,6 +18,7 @@ mod decorrelate;
 mod expression;
 mod from;
 mod grouping;
+mod guard;
 pub(crate) mod names;
 mod query;
 mod scalar;
@@ -39,14 +40,15 @@ use datafusion::common::{
     TableReference, internal_datafusion_err,
 };
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr,
+    Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
+    SortExpr, cast,
 };
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 
 use super::logical::Planner;
 use crate::dialect::series_column;
-use crate::dialect::typing::Typer;
+use crate::dialect::typing::{Label, Typer};
 use crate::failure::into_datafusion;
 use scope::{Level, Named};
 
@@ -63,17 +65,20 @@ pub(super) fn bind(
         planner,
         typer: Typer::new(planner, parameters, planner.is_generic(), planner.user()),
         decimals: RefCell::default(),
+        labels: RefCell::default(),
         types: Types::default(),
         qualifiers: HashSet::new(),
         levels: Vec::new(),
         ctes: Vec::new(),
+        random_ctes: Vec::new(),
         recursions: Vec::new(),
         bound: Vec::new(),
         subquery_name: String::new(),
         size: 0,
     };
     let relation = binder.outermost(query)?;
-    let names = names::distinct(relation.columns.iter().map(|column| column.name.as_str()));
+    let oid = |column: &Named| binder.label_of(&column.expr).map(Label::oid);
+    let names = names::marked(relation.columns.iter().map(|it| (it.name.as_str(), oid(it))));
     let columns = relation.columns.iter().zip(names).map(|(it, name)| it.expr.clone().alias(name));
     let columns = columns.collect();
     project(relation.sorted(), columns)
@@ -84,6 +89,8 @@ struct Binder<'a> {
     typer: Typer<'a>,
     /// The doubles that stand for what is a `numeric` in PostgreSQL, and so round as that does.
     decimals: RefCell<HashSet<Expr>>,
+    /// The texts that stand for a type of PostgreSQL's catalog, such as `name`.
+    labels: RefCell<HashMap<Expr, Label>>,
     types: Types,
     /// The names that scans have in the plan.
     qualifiers: HashSet<String>,
@@ -91,6 +98,8 @@ struct Binder<'a> {
     levels: Vec<Level>,
     /// The CTEs that it can name, outermost first.
     ctes: Vec<Rc<cte::Cte>>,
+    /// The plans of those that call `random()`, which a subquery reads without drawing again.
+    random_ctes: Vec<LogicalPlan>,
     /// The work tables of the recursive terms around it, outermost first.
     recursions: Vec<String>,
     /// Bound expressions that stand in syntax trees: see [`Binder::embed`].
@@ -178,21 +187,29 @@ impl Binder<'_> {
 
     /// A plan that is to be run once more, and must then give the same rows.
     fn copy(&mut self, plan: &LogicalPlan) -> Result<LogicalPlan> {
-        let (mut nodes, mut is_volatile) = (0, false);
-        plan.apply_with_subqueries(|node| {
+        let mut nodes = 0;
+        plan.apply_with_subqueries(|_| {
             nodes += 1;
-            node.apply_expressions(|expr| {
-                is_volatile |= expr.is_volatile();
-                Ok(TreeNodeRecursion::Continue)
-            })
+            Ok(TreeNodeRecursion::Continue)
         })?;
-        if is_volatile {
+        if is_volatile(plan)? {
             let what = "a volatile function such as random() in rows that the query reads twice";
             return Err(refusal(what, "Call it in the outermost SELECT, or use TABLESAMPLE."));
         }
         self.grow(nodes)?;
         Ok(plan.clone())
     }
+}
+
+/// Whether a plan or any of its subqueries calls a function such as `random()`.
+fn is_volatile(plan: &LogicalPlan) -> Result<bool> {
+    let walk = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| match expr.is_volatile() {
+            true => Ok(TreeNodeRecursion::Stop),
+            false => Ok(TreeNodeRecursion::Continue),
+        })
+    })?;
+    Ok(walk == TreeNodeRecursion::Stop)
 }
 
 /// An error for a query that PostgreSQL would not accept either.
@@ -254,8 +271,20 @@ fn extend(plan: LogicalPlan, more: impl IntoIterator<Item = Expr>) -> Result<Log
     project(plan, columns)
 }
 
+/// The conditions as one. An equality with `random()` in it is hidden from the optimiser, which would
+/// make it the key of a join, and so draw for each row of one side instead of each pair.
+fn all_of(conditions: impl IntoIterator<Item = Expr>) -> Option<Expr> {
+    let hidden = |part: &Expr| {
+        let is_equality = matches!(part, Expr::BinaryExpr(it) if matches!(it.op, Operator::Eq | Operator::IsNotDistinctFrom));
+        let is_drawn = is_equality && part.is_volatile();
+        is_drawn.then(|| cast(cast(part.clone(), DataType::Int32), DataType::Boolean))
+    };
+    let all = conditions.into_iter().reduce(Expr::and)?;
+    if all.is_volatile() { replace(all.clone(), hidden).ok().or(Some(all)) } else { Some(all) }
+}
+
 fn filter(plan: LogicalPlan, conditions: impl IntoIterator<Item = Expr>) -> Result<LogicalPlan> {
-    match conditions.into_iter().reduce(Expr::and) {
+    match all_of(conditions) {
         Some(condition) => Filter::try_new(condition, Arc::new(plan)).map(LogicalPlan::Filter),
         None => Ok(plan),
     }
@@ -267,7 +296,7 @@ fn join(
     kind: JoinType,
     on: Vec<Expr>,
 ) -> Result<LogicalPlan> {
-    let (left, right, on) = (Arc::new(left), Arc::new(right), on.into_iter().reduce(Expr::and));
+    let (left, right, on) = (Arc::new(left), Arc::new(right), all_of(on));
     let (constraint, nulls) = (JoinConstraint::On, NullEquality::NullEqualsNothing);
     Join::try_new(left, right, Vec::new(), on, kind, constraint, nulls, false)
         .map(LogicalPlan::Join)

@@ -1,7 +1,8 @@
 //! Names output columns as PostgreSQL does: `count`, `avg`, `?column?`, and any of them twice.
 //!
 //! The columns of a plan must have different names. So a name that is repeated is *marked*: it gets a
-//! suffix that no query would write, which is taken off again as the answer leaves.
+//! suffix that no query would write, which is taken off again as the answer leaves. The suffix
+//! also carries a type that Arrow holds as text, since the optimiser keeps nothing as well as a name.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -9,18 +10,22 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, TrimWhereField};
+use trefoil_pgcatalog::TYPE_OID;
 
 use super::folded;
+use crate::dialect::typing::Label;
 use crate::failure::from_arrow;
 
 /// Unicode's invisible separator. The column's position follows it.
 const MARK: char = '\u{2063}';
 
-/// The same names, with each repeat marked.
-pub(super) fn distinct<'a>(names: impl Iterator<Item = &'a str>) -> Vec<String> {
+/// The same names, with a mark on each repeat, and on each that comes with the OID of a type.
+pub(super) fn marked<'a>(names: impl Iterator<Item = (&'a str, Option<u32>)>) -> Vec<String> {
     let mut taken = HashSet::new();
-    let mark = |(at, name)| {
-        if taken.insert(name) { String::from(name) } else { format!("{name}{MARK}{at}") }
+    let mark = |(at, (name, oid))| match oid {
+        Some(oid) => format!("{name}{MARK}{at}{MARK}{oid}"),
+        None if taken.insert(name) => String::from(name),
+        None => format!("{name}{MARK}{at}"),
     };
     names.enumerate().map(mark).collect()
 }
@@ -31,8 +36,13 @@ pub(crate) fn unmarked(schema: &SchemaRef) -> SchemaRef {
         return schema.clone();
     }
     let unmark = |field: &FieldRef| {
-        let name = field.name().split(MARK).next().unwrap_or_default();
-        field.as_ref().clone().with_name(name)
+        let mut parts = field.name().split(MARK);
+        let field = field.as_ref().clone().with_name(parts.next().unwrap_or_default());
+        match parts.nth(1).filter(|oid| Label::SHOWN.iter().any(|it| it.oid().to_string() == *oid))
+        {
+            Some(oid) => field.with_metadata([(TYPE_OID.into(), oid.into())].into()),
+            None => field,
+        }
     };
     Arc::new(Schema::new(schema.fields().iter().map(unmark).collect::<Vec<_>>()))
 }

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast;
 use trefoil_scalar::Type;
 
 use super::{Binder, refusal};
-use crate::dialect::typing::Typed;
+use crate::dialect::typing::{Label, Typed};
 use crate::failure::into_datafusion;
 
 /// What an identifier that stands for a bound expression starts with. No query's text can hold it.
@@ -43,7 +43,15 @@ impl Binder<'_> {
         };
         let typed = self.typer.bind(&syntax, &names)?;
         typed.check_is_text()?;
+        if let Some(label) = typed.label {
+            let expr = self.typer.marked(typed.expr, label)?;
+            self.labels.borrow_mut().insert(expr.clone(), label);
+            return Ok(expr);
+        }
         let Typed { expr, ty, .. } = typed;
+        if self.label_of(&expr).is_some() {
+            return Ok(cast(expr, self.typer.arrow(ty)));
+        }
         // Casting a decimal to a double changes nothing in the plan, but the two must be told apart.
         let is_named = matches!(
             expr,
@@ -64,6 +72,21 @@ impl Binder<'_> {
         }
     }
 
+    /// The type of an expression, if that is one of the catalog's.
+    pub(super) fn label_of(&self, expr: &Expr) -> Option<Label> {
+        match expr {
+            Expr::OuterReferenceColumn(_, column) => self.label_of(&column.clone().into()),
+            _ => self.labels.borrow().get(expr).copied(),
+        }
+    }
+
+    /// Notes that an expression has the type of another, where its Arrow type does not tell.
+    pub(super) fn inherit_meaning(&self, expr: &Expr, other: &Expr) {
+        let (is_decimal, label) = (self.is_decimal(other), self.label_of(other));
+        self.decimals.borrow_mut().extend(is_decimal.then(|| expr.clone()));
+        self.labels.borrow_mut().extend(label.map(|label| (expr.clone(), label)));
+    }
+
     /// Notes an expression's type, if that is one which its Arrow type does not tell.
     pub(super) fn note_type(&self, expr: &Expr, ty: Type) {
         let is_decimal = ty.element().unwrap_or(ty) == Type::Decimal;
@@ -72,7 +95,9 @@ impl Binder<'_> {
 
     fn typed(&self, expr: Expr) -> Result<Typed> {
         let (arrow, is_decimal) = (self.type_of(&expr)?, self.is_decimal(&expr));
+        let label = self.label_of(&expr);
         let mut typed = Typed::of(expr, arrow)?;
+        typed.label = label;
         if is_decimal {
             typed.ty = typed.ty.element().map_or(Type::Decimal, |_| Type::Decimal.array());
         }
@@ -92,6 +117,9 @@ impl Binder<'_> {
             }
             _ => ("", &[][..]),
         };
+        let picks_one = name.ends_with("_value") || matches!(name, "lag" | "lead" | "mode");
+        let label = self.label_of(arguments.first().filter(|_| picks_one).unwrap_or(expr));
+        self.labels.borrow_mut().extend(label.map(|label| (column.clone().into(), label)));
         let is_decimal = |expr| self.is_decimal(expr);
         let takes_doubles =
             ["percentile_cont", "regr_", "covar", "corr"].iter().any(|it| name.contains(it));

@@ -125,11 +125,62 @@ pub(super) struct Level {
     pub subqueries: Vec<Subquery>,
     /// The subqueries that have been bound, and their names, so that one written twice is the same.
     pub known: Vec<(ast::Expr, Expr, String)>,
+    /// What is computed by itself although it is written like something earlier, and that. Each call of
+    /// `random()` is a draw of its own, and a subquery may be wanted under several guards.
+    pub repeats: Vec<(Expr, Expr)>,
+}
+
+/// An expression in the form that all have which are written like it, given [`Level::repeats`].
+pub(super) fn as_written(expr: &Expr, repeats: &[(Expr, Expr)]) -> Expr {
+    let first = |it: &Expr| repeats.iter().find(|repeat| repeat.0 == *it);
+    let written = replace(expr.clone(), |it| Some(as_written(&first(it)?.1, repeats)));
+    written.unwrap_or_else(|_| expr.clone())
+}
+
+impl Level {
+    pub fn as_written(&self, expr: &Expr) -> Expr {
+        as_written(expr, &self.repeats)
+    }
+
+    /// The first output that is written like an expression. That is what a sort key then means.
+    pub fn output_like(&self, expr: &Expr) -> Option<Expr> {
+        let written = (!self.repeats.is_empty()).then(|| self.as_written(expr))?;
+        self.outputs.iter().map(|it| it.expr.clone()).find(|it| self.as_written(it) == written)
+    }
+
+    /// The output with a name. Several may have it if they are written alike.
+    pub fn output_named(&self, name: &str) -> Result<Option<Expr>> {
+        let named = Vec::from_iter(self.outputs.iter().filter(|it| it.name == name));
+        let written = |it: &&Named| Named { name: name.into(), expr: self.as_written(&it.expr) };
+        find(&Vec::from_iter(named.iter().map(written)), name)?;
+        Ok(named.first().map(|it| it.expr.clone()))
+    }
 }
 
 impl Binder<'_> {
     pub(super) fn level(&mut self) -> &mut Level {
         self.levels.last_mut().expect("expressions are bound within a level")
+    }
+
+    /// The column for a call in one of the level's lists: that of an equal one, unless the call draws.
+    pub(super) fn column_for(
+        &mut self,
+        list: fn(&mut Level) -> &mut Vec<(Column, Expr)>,
+        call: Expr,
+        new_column: impl FnOnce(&mut Self, &Expr) -> Result<Column>,
+    ) -> Result<Expr> {
+        let (is_volatile, mut calls) = (call.is_volatile(), list(self.level()).iter());
+        if let Some((column, _)) = calls.find(|it| it.1 == call && !is_volatile) {
+            return Ok(column.clone().into());
+        }
+        let (column, level) = (new_column(self, &call)?, self.level());
+        if is_volatile || !level.repeats.is_empty() {
+            let (written, calls) = (level.as_written(&call), list(level).clone());
+            let first = calls.into_iter().find(|it| level.as_written(&it.1) == written);
+            level.repeats.extend(first.map(|first| (column.clone().into(), first.0.into())));
+        }
+        list(level).push((column.clone(), call));
+        Ok(column.into())
     }
 
     /// Does some work with a scope as the innermost.

@@ -1,5 +1,6 @@
 //! One `SELECT`: its clauses are bound, and then planned in the order in which SQL applies them.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::{Column, Result};
@@ -9,7 +10,7 @@ use trefoil_model::ErrorKind;
 
 use super::expression::without_brackets;
 use super::from::Source;
-use super::scope::{Named, find};
+use super::scope::Named;
 use super::{
     Binder, Relation, columns_of, error, filter, folded, folded_parts, foreign, is_constant, names,
     project, refusal,
@@ -160,11 +161,21 @@ impl Binder<'_> {
                 _ => return Err(foreign("select list")),
             }
         }
+        // Keys are told apart by their expressions, so each draw must have another.
+        let mut drawn = HashSet::new();
+        for (at, output) in outputs.iter_mut().enumerate() {
+            if output.expr.is_volatile() && !drawn.insert(output.expr.clone()) {
+                let written = output.expr.clone();
+                output.expr = written.clone().alias(format!("output {}", at + 1));
+                self.inherit_meaning(&output.expr, &written);
+                self.level().repeats.push((output.expr.clone(), written));
+            }
+        }
         Ok(outputs)
     }
 
     /// The output column that an expression means, if it is a number.
-    pub(super) fn by_position(&mut self, syntax: &ast::Expr) -> Result<Option<Expr>> {
+    fn by_position(&mut self, syntax: &ast::Expr) -> Result<Option<Expr>> {
         let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) =
             without_brackets(syntax)
         else {
@@ -183,11 +194,20 @@ impl Binder<'_> {
     /// A key of `ORDER BY` or `DISTINCT ON`, where a bare name means an output column before any other.
     fn output_key(&mut self, syntax: &ast::Expr) -> Result<Expr> {
         if let ast::Expr::Identifier(name) = without_brackets(syntax)
-            && let Some(output) = find(&self.level().outputs, &folded(name))?
+            && let Some(output) = self.level().output_named(&folded(name))?
         {
-            return Ok(output.expr.clone());
+            return Ok(output);
         }
-        self.by_position(syntax)?.map_or_else(|| self.expression(syntax), Ok)
+        self.key(syntax)
+    }
+
+    /// A key that is the position of an output, or an expression, which may repeat one.
+    pub(super) fn key(&mut self, syntax: &ast::Expr) -> Result<Expr> {
+        if let Some(output) = self.by_position(syntax)? {
+            return Ok(output);
+        }
+        let key = self.expression(syntax)?;
+        Ok(self.level().output_like(&key).unwrap_or(key))
     }
 
     pub(super) fn output_keys(&mut self, keys: &[ast::OrderByExpr]) -> Result<Vec<SortExpr>> {

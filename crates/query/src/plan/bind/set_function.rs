@@ -54,16 +54,15 @@ impl Binder<'_> {
                 ));
             }
         };
-        if let Some((column, _)) = self.level().sets.iter().find(|known| known.1 == array) {
-            return Ok(column.clone().into());
-        }
         // PostgreSQL has series of numerics, and none of doubles.
         let is_decimal = element == DataType::Float64
             && (name == "generate_series" || self.decimals.get_mut().contains(&array));
-        let column = self.new_column(name, element);
-        self.decimals.get_mut().extend(is_decimal.then(|| column.clone().into()));
-        self.level().sets.push((column.clone(), array));
-        Ok(column.into())
+        let define = |this: &mut Self, _: &Expr| {
+            let column = this.new_column(name, element);
+            this.decimals.get_mut().extend(is_decimal.then(|| column.clone().into()));
+            Ok(column)
+        };
+        self.column_for(|level| &mut level.sets, array, define)
     }
 
     /// The start, the end and the step of a series, in the types that PostgreSQL would choose.

@@ -5,6 +5,7 @@
 //! when an expression first needs it. But a value that depends on no row is left as a subquery, which is
 //! [run beforehand](crate::plan::subqueries).
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -16,11 +17,11 @@ use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 
 use super::decorrelate::{correlation, note_outer_columns, or_else, outer_columns};
-use super::expression::{binary, without_brackets};
+use super::expression::{binary, function_name, without_brackets};
 use super::scope::Level;
 use super::{
-    Binder, Relation, columns_of, error, filter, foreign, has_column, named, project, refusal,
-    replace,
+    Binder, Relation, columns_of, contains, error, filter, foreign, has_column, is_volatile, named,
+    project, refusal, replace,
 };
 use crate::dialect::SINGLE;
 
@@ -31,6 +32,10 @@ pub(super) struct Subquery {
     column: Column,
     plan: LogicalPlan,
     question: Question,
+    /// Whether ordinary values can make its plan fail.
+    can_fail: bool,
+    /// The condition for a row to need it: see [`super::guard`].
+    guard: Option<Expr>,
 }
 
 #[derive(Clone)]
@@ -42,29 +47,48 @@ enum Question {
 }
 
 impl Subquery {
-    pub fn condition_mut(&mut self) -> Option<&mut Expr> {
-        match &mut self.question {
+    pub fn conditions_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let condition = match &mut self.question {
             Question::Exists(condition) => condition.as_mut(),
             Question::Value(_) => None,
-        }
+        };
+        condition.into_iter().chain(&mut self.guard)
     }
 
-    /// The columns of the queries around it that it uses, and those of its condition that are not its own.
+    /// The columns of the queries around it that it uses, and those of its conditions that are not its own.
     fn needs(&self) -> Result<(Vec<Column>, Vec<Column>)> {
-        let mut outer = outer_columns(&self.plan)?;
-        let (Question::Value(expr) | Question::Exists(Some(expr))) = &self.question else {
-            return Ok((outer, Vec::new()));
+        let (mut outer, mut own) = (outer_columns(&self.plan)?, Vec::new());
+        let asked = match &self.question {
+            Question::Value(value) => Some(value),
+            Question::Exists(condition) => condition.as_ref(),
         };
-        note_outer_columns(expr, &mut outer)?;
-        let mut own: Vec<_> = expr
-            .column_refs()
-            .into_iter()
-            .filter(|it| !has_column(&self.plan, it))
-            .cloned()
-            .collect();
+        for expr in asked.into_iter().chain(&self.guard) {
+            note_outer_columns(expr, &mut outer)?;
+            let columns = expr.column_refs().into_iter();
+            own.extend(columns.filter(|it| !has_column(&self.plan, it)).cloned());
+        }
         own.sort();
         Ok((outer, own))
     }
+
+    /// Whether it fails for an outer row that has several of its rows.
+    fn counts_rows(&self) -> bool {
+        let is_single =
+            |it: &Expr| matches!(it, Expr::ScalarFunction(call) if call.func == *SINGLE);
+        matches!(&self.question, Question::Value(value) if contains(value, is_single))
+    }
+}
+
+/// Whether a function such as `random()` is written in an expression, or in its subqueries.
+fn draws(syntax: &ast::Expr) -> bool {
+    let is_volatile = |name: String| trefoil_scalar::named(&name).iter().any(|it| it.is_volatile());
+    let found = ast::visit_expressions(syntax, |expr| match expr {
+        ast::Expr::Function(call) if function_name(&call.name).is_ok_and(is_volatile) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
 }
 
 impl Binder<'_> {
@@ -90,12 +114,12 @@ impl Binder<'_> {
         if !is_subquery {
             return Ok(None);
         }
-        if let Some((_, expr, name)) =
-            self.level().known.iter().find(|known| known.0 == *syntax).cloned()
-        {
+        let known = self.level().known.iter().find(|known| known.0 == *syntax).cloned();
+        if let Some((_, expr, name)) = known.clone().filter(|_| !draws(syntax)) {
             self.subquery_name = name;
             return Ok(Some(expr));
         }
+        let (hazards, earlier) = (self.typer.hazards(), self.level().subqueries.len());
         let query_of = |syntax| query_of(syntax).ok_or_else(|| foreign("subquery"));
         let (expr, is_negated) = match syntax {
             E::Subquery(query) => (self.only_value(query)?, false),
@@ -130,8 +154,50 @@ impl Binder<'_> {
             _ => return Err(foreign("subquery")),
         };
         let (expr, name) = (if is_negated { !expr } else { expr }, self.subquery_name.clone());
-        self.level().known.push((syntax.clone(), expr.clone(), name));
+        let (can_fail, level) = (self.typer.hazards() > hazards, self.level());
+        level.subqueries[earlier..].iter_mut().for_each(|it| it.can_fail = can_fail);
+        let counts_rows = level.subqueries[earlier..].iter().any(Subquery::counts_rows);
+        match known {
+            Some((_, first, _)) => level.repeats.push((expr.clone(), first)),
+            None => level.known.push((syntax.clone(), expr.clone(), name)),
+        }
+        self.typer.note_hazard(counts_rows);
         Ok(Some(expr))
+    }
+
+    /// Whether a column is that of a subquery which can fail, and is computed for every row.
+    pub(super) fn needs_guard(&self, column: &Column) -> bool {
+        let mut all = self.levels.last().into_iter().flat_map(|level| &level.subqueries);
+        all.any(|it| {
+            it.column == *column && it.guard.is_none() && (it.can_fail || it.counts_rows())
+        })
+    }
+
+    /// A column that is a subquery's own for the rows that meet a guard, and anything for the others.
+    pub(super) fn guarded(&mut self, column: &Column, guard: Expr) -> Result<Column> {
+        let Some(subquery) = self.pending(column).filter(|_| !guard.is_volatile()) else {
+            return Ok(column.clone());
+        };
+        let (plain, level) = (Expr::from(column.clone()), self.level());
+        let is_same = |it: &&Subquery| {
+            it.guard.as_ref() == Some(&guard)
+                && level.repeats.contains(&(it.column.clone().into(), plain.clone()))
+        };
+        if let Some(same) = level.subqueries.iter().find(is_same) {
+            return Ok(same.column.clone());
+        }
+        let (column, _) = self.define("guarded", plain.clone())?;
+        self.grow(1)?;
+        let level = self.level();
+        level.repeats.push((column.clone().into(), plain));
+        level.subqueries.push(Subquery { column: column.clone(), guard: Some(guard), ..subquery });
+        Ok(column)
+    }
+
+    /// Has a subquery computed for every row after all.
+    pub(super) fn drop_guard(&mut self, column: &Column) {
+        let all = self.level().subqueries.iter_mut();
+        all.filter(|it| it.column == *column).for_each(|it| it.guard = None);
     }
 
     fn one_column(&mut self, query: &ast::Query) -> Result<(Relation, Expr)> {
@@ -146,9 +212,8 @@ impl Binder<'_> {
 
     fn only_value(&mut self, query: &ast::Query) -> Result<Expr> {
         let (Relation { plan, .. }, value) = self.one_column(query)?;
-        let is_decimal = self.decimals.get_mut().contains(&value);
-        let result = self.value_in_only_row(plan, value)?;
-        self.decimals.get_mut().extend(is_decimal.then(|| result.clone()));
+        let result = self.value_in_only_row(plan, value.clone())?;
+        self.inherit_meaning(&result, &value);
         Ok(result)
     }
 
@@ -158,6 +223,7 @@ impl Binder<'_> {
         }
         if let LogicalPlan::Projection(projection) = &plan
             && matches!(&*projection.input, LogicalPlan::Aggregate(it) if it.group_expr.is_empty())
+            && !(is_volatile(&projection.input)? && outer_columns(&projection.input)?.is_empty())
             && let Some(at) =
                 value.try_as_col().and_then(|it| projection.schema.maybe_index_of_column(it))
         {
@@ -193,12 +259,14 @@ impl Binder<'_> {
     fn value(&mut self, plan: LogicalPlan, value: Expr) -> Result<Expr> {
         let column = self.new_column("subquery", self.type_of(&value)?);
         self.inherit_type(&column, &value)?;
-        self.level().subqueries.push(Subquery {
-            column: column.clone(),
-            plan,
-            question: Question::Value(value),
-        });
-        Ok(column.into())
+        Ok(self.ask(column, plan, Question::Value(value)))
+    }
+
+    fn ask(&mut self, column: Column, plan: LogicalPlan, question: Question) -> Expr {
+        let outcome = column.clone().into();
+        let subquery = Subquery { column, plan, question, can_fail: false, guard: None };
+        self.level().subqueries.push(subquery);
+        outcome
     }
 
     fn array(&mut self, query: &ast::Query) -> Result<Expr> {
@@ -226,12 +294,7 @@ impl Binder<'_> {
 
     fn test(&mut self, plan: LogicalPlan, condition: Option<Expr>) -> Expr {
         let column = self.new_column("exists", DataType::Boolean);
-        self.level().subqueries.push(Subquery {
-            column: column.clone(),
-            plan,
-            question: Question::Exists(condition),
-        });
-        column.into()
+        self.ask(column, plan, Question::Exists(condition))
     }
 
     /// Whether a comparison is true (or false, if `is_inverted`) for any of a query's rows. If it is for
@@ -395,15 +458,31 @@ impl Binder<'_> {
         if let Some(lost) = outer.iter().find(|it| self.is_in_scope(it) && !has_column(&plan, it)) {
             return Err(self.misplaced(lost));
         }
-        let Subquery { column, plan: rows, question } = subquery;
+        let Subquery { column, plan: rows, question, can_fail, guard } = subquery;
+        let needed_if = guard.clone().filter(|_| can_fail);
         match question {
-            Question::Value(value) => self.join_total(plan, rows, named(value, &column)),
+            Question::Value(mut value) => {
+                if let Some(guard) = guard {
+                    value = when(guard, value).end()?;
+                }
+                self.join_total(plan, rows, named(value, &column), needed_if)
+            }
             Question::Exists(condition) if kind != JoinType::LeftMark => {
                 self.dependent_join(plan, rows, kind, condition.into_iter().collect())
             }
-            Question::Exists(condition) => {
-                let (rows, conditions) =
-                    self.independent(&plan, rows, condition.into_iter().collect())?;
+            Question::Exists(mut condition) => {
+                // What is compared with the subquery's rows may be what fails.
+                if let Some(guard) = &needed_if {
+                    let guarded = |part: &Expr| {
+                        let columns = part.column_refs();
+                        let is_outer =
+                            !columns.is_empty() && columns.iter().all(|it| has_column(&plan, it));
+                        is_outer.then(|| when(guard.clone(), part.clone()).end().ok())?
+                    };
+                    condition = condition.map(|it| replace(it, guarded)).transpose()?;
+                }
+                let (plan, rows, conditions) =
+                    self.independent(plan, rows, condition.into_iter().collect(), needed_if)?;
                 self.mark(plan, rows, conditions, &column)
             }
         }

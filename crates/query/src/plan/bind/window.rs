@@ -177,13 +177,8 @@ impl Binder<'_> {
     /// The column that will hold a call's results.
     fn window_column(&mut self, call: WindowFunction) -> Result<Expr> {
         let (name, call) = (call.fun.name().to_owned(), Expr::from(call));
-        if let Some((column, _)) = self.level().windows.iter().find(|known| known.1 == call) {
-            return Ok(column.clone().into());
-        }
-        let column = self.new_column(&name, self.type_of(&call)?);
-        self.inherit_type(&column, &call)?;
-        self.level().windows.push((column.clone(), call));
-        Ok(column.into())
+        let define = |this: &mut Self, call: &Expr| Ok(this.define(&name, call.clone())?.0);
+        self.column_for(|level| &mut level.windows, call, define)
     }
 
     /// The value of an expression, if that is known while the query is planned.
@@ -278,6 +273,10 @@ impl Binder<'_> {
         else {
             return Ok(());
         };
+        // The same happens at the end of Arrow's calendar, to which no time that is let in comes this near.
+        if by.months > 12 * 10_000 || by.days > 365 * 10_000 {
+            return Err(refusal("a frame's offset of over 10,000 years", "Write UNBOUNDED."));
+        }
         if (by.months, by.days) != (0, 0)
             && matches!(self.type_of(&key.expr)?, DataType::Timestamp(_, Some(zone)) if &*zone != "UTC")
         {

@@ -24,6 +24,7 @@ const UNSUPPORTED: &[(&str, &str, &str)] = &[
     (") cycle", "CYCLE", "Keep the path in an array, and stop where it repeats."),
     ("for no key", "locking rows", "Leave out FOR UPDATE: a query reads one snapshot."),
     ("for key share", "locking rows", "Leave out FOR KEY SHARE: a query reads one snapshot."),
+    ("uescape '", "UESCAPE", "Write the escapes with a backslash."),
     ("variadic", "VARIADIC", "List the arguments."),
     ("fetch first (", "an expression in FETCH", "Use LIMIT."),
     (") . *", "expanding a value with .*", "Name the columns."),

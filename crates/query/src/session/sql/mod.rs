@@ -16,6 +16,7 @@ mod trash;
 mod users;
 mod values;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, TableChanges};
@@ -186,6 +187,11 @@ impl Statement {
     /// Whether it is `INSERT ... VALUES`, which reads a text parameter as its column's type.
     pub fn inserts_values(&self) -> bool {
         matches!(*self.0, Command::InsertValues(..))
+    }
+
+    /// The parameters that its query uses without a cast to text, counting from zero.
+    pub fn parameters_not_cast_to_text(&self) -> Result<BTreeSet<usize>> {
+        placeholders::not_cast_to_text(self.query().map_or("", |query| &query.text))
     }
 
     /// About the memory that it takes.

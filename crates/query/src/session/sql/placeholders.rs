@@ -1,6 +1,8 @@
-//! JDBC's and ODBC's `?`, for drivers that pass it on and do not number it as PostgreSQL's own do.
+//! Parameters in a statement's text. Some drivers pass on JDBC's and ODBC's `?`, and do not number it as
+//! PostgreSQL's own do.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use trefoil_model::Result;
@@ -22,6 +24,29 @@ pub fn number_placeholders(sql: &str) -> Result<Cow<'_, str>> {
                 count += 1;
                 write!(numbered, "{before} ${count} ").expect("a string takes any text");
                 copied = lexer;
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The parameters that occur other than as `$1::text` or `CAST($1 AS text)`.
+pub(super) fn not_cast_to_text(sql: &str) -> Result<BTreeSet<usize>> {
+    let is_among = |token: &Token, words: &[&str]| matches!(token, Token::Word(word) if words.iter().any(|it| word.eq_ignore_ascii_case(it)));
+    let (mut lexer, mut found) = (Lexer::new(sql), BTreeSet::new());
+    loop {
+        match lexer.next()? {
+            Token::End => return Ok(found),
+            Token::Parameter(at) => {
+                let (mut ahead, text) = (lexer, ["text", "varchar"]);
+                let is_cast = match [ahead.next()?, ahead.next()?, ahead.next()?] {
+                    [Token::Symbol(b':'), Token::Symbol(b':'), ty] => is_among(&ty, &text),
+                    [word, ty, Token::Symbol(b')')] => {
+                        is_among(&word, &["as"]) && is_among(&ty, &text)
+                    }
+                    _ => false,
+                };
+                found.extend((!is_cast).then_some(at));
             }
             _ => {}
         }

@@ -73,11 +73,15 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
         let start = lexer;
         let plain = match lexer.next()? {
             Token::End => break,
-            // After a table's name this is a column, and the parser would take it for the function.
-            Token::Symbol(b'.') if matches!(lexer.peek()?, Token::Word(it) if it.eq_ignore_ascii_case("user")) =>
+            // After a dot these are names like any other, and the parser would take them for keywords.
+            Token::Symbol(b'.')
+                if let Token::Word(word) = lexer.peek()?
+                    && let Some(name) = ["user", "current_user", "session_user"]
+                        .into_iter()
+                        .find(|it| word.eq_ignore_ascii_case(it)) =>
             {
                 lexer.next()?;
-                ".\"user\"".into()
+                format!(".\"{name}\"")
             }
             Token::Text(value) => {
                 let quoted = format!("'{}'", value.replace('\'', "''"));
