@@ -18,5 +18,8 @@ before it read any, and each of its batches kept all the text of a tag. Nobody k
 **The tests.** Those in `tests/test_eviction.py`.
 
 **The cost.** The manifest has one more field. Busy partitions whose series together pass two fifths of the budget take turns, each with a flush and a reading of its series. If the flush that would make room hangs, dormant replicas wait for it.
-A cursor that began while a partition was being written keeps its series, without a loan, until it ends.
 A scan knows the price only of the partitions that it has planned. Idle cursors that hold a quarter of the budget in series make other scans of old partitions fail after 30 s.
+
+**What is open.** A scan that begins while a replica is awake takes no loan, and keeps the series after the replica has let go. Idle cursors can add those up until the node is near its budget and refuses more, and the next late row
+then passes it (`test_idle_cursors_do_not_keep_the_series_of_partitions_that_were_being_written`, which is expected to fail). A share of a third of the budget for such scans was tried. It lowered one peak only from 520 to about 505 MiB,
+and let idle cursors shut out scans of fresh rows, so it was left out. A smaller share would hold up ordinary scans. The mend is probably to have a stalled scan let go of its dictionary, and borrow it again when it goes on.
