@@ -419,8 +419,7 @@ impl Engine {
             native: *native,
         };
         let order = Order::Query(query.text.clone(), statement.settings.clone().into(), task);
-        let job = self.workers.start(place, order, Some(statement.clone()));
-        let mut job = statement.wait(Phase::Worker, job).await?;
+        let mut job = self.workers.start(place, order, Some(statement.clone())).await?;
         loop {
             match (job.next().await?, keyed) {
                 (Some(Report::Rehearsed(rehearsal)), Some((_, key))) => {

@@ -31,6 +31,7 @@ use crate::EngineOptions;
 use crate::host::Statement;
 use crate::leaf::Dispatcher;
 use crate::memory::QueryMemory;
+use crate::monitor::Phase;
 
 const SHORT_PLACES_PER_THREAD: usize = 4;
 /// There is a long place for each so many bytes of the workers' share, within these bounds.
@@ -121,7 +122,11 @@ impl Pool {
         order: Order,
         statement: Option<Arc<Statement>>,
     ) -> Result<Job> {
-        let process = self.worker().await?;
+        // The wait ends before the order is sent, since the worker may at once move on to another phase.
+        let process = match &statement {
+            Some(statement) => statement.wait(Phase::Worker, self.worker()).await?,
+            None => self.worker().await?,
+        };
         Ok(self.begin(place, process, order, statement))
     }
 
