@@ -10,9 +10,12 @@ no place at which to go on.
 same snapshot, and leaves out one row for each note. That rests on the promise that a snapshot has one answer, and is checked: a note that is
 left over at the end fails the query. It covers a node that is killed as well, and a stopping node waits for nothing.
 
+With a restart every two seconds, a slow scan could also lose each of its three replicas in turn, and fail although two were up. A replica whose
+connection broke now goes to the end of the line, up to three times, and is not struck off.
+
 **Not done.** A stopping node could wait for what it serves. That helps no cursor that is idle, and no query that takes longer than the wait.
 
-**The tests.** `tests/test_long_answers.py`, and those in `sent.rs`.
+**The tests.** `tests/test_long_answers.py`, those in `sent.rs`, and `the_last_replica_that_is_left_is_asked_again_if_its_node_is_back`.
 
 **The cost.** Each row of an answer of over 256 KiB is hashed, and takes 16 bytes of a scratch file. That file grows no larger than the memory
 for queries. An answer that goes on computes its first part twice.

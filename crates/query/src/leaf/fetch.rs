@@ -250,6 +250,11 @@ impl Fetch {
             }
             return Ok(targets);
         }
+        // A node that has only just gone may be back by the time that the others have gone too, as in a
+        // rolling restart. One that is silent would be waited for all over again.
+        let may_return = partitions.is_empty()
+            && error.kind == ErrorKind::Unavailable
+            && !self.dispatcher.is_suspect(node);
         if !targets.iter().any(|target| partitions.contains(&target.partition)) {
             partitions = targets.iter().map(|target| target.partition).collect();
         }
@@ -263,7 +268,8 @@ impl Fetch {
         }
         for target in targets.iter_mut().filter(|target| partitions.contains(&target.partition)) {
             let failed = target.replicas.remove(0);
-            if behind.contains_key(&target.partition) && failed.passes < MOST_PASSES {
+            if (may_return || behind.contains_key(&target.partition)) && failed.passes < MOST_PASSES
+            {
                 target.replicas.push(Choice { passes: failed.passes + 1, ..failed });
             }
             if target.replicas.is_empty() {

@@ -100,7 +100,7 @@ impl Target {
 pub(crate) struct Choice {
     pub node: NodeId,
     pub layout: usize,
-    /// How often it has been passed over for being behind.
+    /// How often it has been passed over for being behind, or for having just gone.
     pub passes: u32,
     /// Its price as a hedge, if it may be one.
     pub hedge_price: Option<Duration>,

@@ -89,6 +89,19 @@ async fn a_long_reply_that_breaks_off_restarts_the_query_unless_it_has_sent_rand
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_last_replica_that_is_left_is_asked_again_if_its_node_is_back() {
+    let (sql, only) = ("SELECT time, turbine, sensor, value FROM readings", on_layout("by_sensor"));
+    let cluster = TestCluster::with_readings(300).await;
+    let mut expected = cluster.rows(sql).await;
+    cluster.link(2).break_once();
+    let mut found = cluster.try_rows(sql, &only).await.unwrap();
+    assert!(!cluster.link(2).is_to_break());
+    expected.sort();
+    found.sort();
+    assert!(found == expected, "{} rows instead of {}", found.len(), expected.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_frozen_node_is_given_up_once_it_is_suspect() {
     let cluster = TestCluster::with_readings(10).await;
     let expected = cluster.rows(TOTALS).await;

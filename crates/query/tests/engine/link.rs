@@ -22,6 +22,7 @@ pub struct Link {
     budget: AtomicUsize,
     is_cut: watch::Sender<bool>,
     is_frozen: AtomicBool,
+    breaks_once: AtomicBool,
 }
 
 fn pipe(stream: TcpStream) -> Pipe {
@@ -51,8 +52,15 @@ impl Link {
         // Never probed, so that only the engine can notice a link that is frozen.
         let leaves = Caller::new(Handle::current(), Duration::from_secs(3600), dial);
         let stages = Endpoint::new(format!("http://{}", stage_front.0)).unwrap().connect_lazy();
-        let (is_cut, is_frozen) = Default::default();
-        let link = Arc::new(Self { leaves, stages, budget: usize::MAX.into(), is_cut, is_frozen });
+        let (is_cut, is_frozen, breaks_once) = Default::default();
+        let link = Arc::new(Self {
+            leaves,
+            stages,
+            budget: usize::MAX.into(),
+            is_cut,
+            is_frozen,
+            breaks_once,
+        });
         for (front, node) in [(leaf_front.1, leaf_back.0), (stage_front.1, stage_back.0)] {
             let link = link.clone();
             tokio::spawn(async move {
@@ -72,6 +80,15 @@ impl Link {
     /// Cuts the link once this much more has gone from the node to its callers.
     pub fn cut_after(&self, bytes: usize) {
         self.budget.store(bytes, SeqCst);
+    }
+
+    /// Closes the next connection on which the node sends much, as a restart would.
+    pub fn break_once(&self) {
+        self.breaks_once.store(true, SeqCst);
+    }
+
+    pub fn is_to_break(&self) -> bool {
+        self.breaks_once.load(SeqCst)
     }
 
     /// Passes on nothing more that the node says, and keeps its connections open.
@@ -98,7 +115,7 @@ impl Link {
         let ((mut requests, mut to_client), (mut replies, mut to_node)) =
             (client.split(), node.split());
         let metered = async {
-            let mut buffer = vec![0; 1 << 14];
+            let (mut buffer, mut sent) = (vec![0; 1 << 14], 0);
             while let length @ 1.. = replies.read(&mut buffer).await? {
                 if self
                     .budget
@@ -106,6 +123,10 @@ impl Link {
                     .is_err()
                 {
                     self.cut();
+                    break;
+                }
+                sent += length;
+                if sent > 100_000 && self.breaks_once.swap(false, SeqCst) {
                     break;
                 }
                 if !self.is_frozen() {
