@@ -121,3 +121,11 @@ TREFOIL_SEEDS=0..3000 cargo test --release -p trefoil-node promises -- --nocaptu
 On the server of 9c6c88a all those seeds passed, in 155 s on eight shared cores. They saved 386,934 writes through
 11,908 changes of the catalog's leader, 45,764 of partitions' leaders, 80,789 reopenings, 7,122 moves, 788 wipes and
 8,438 crashes that lost an unsynced write.
+
+## Errors that pass
+
+In storms of one more kind, [calls on files](../crates/node/src/simulation/failing_calls.rs) fail for a while with `EMFILE` or `ENOSPC`. The log has no
+files here, and no fsync fails. They found [one bug](bug-full-disk-hid-a-replicas-files.md). Every storm but those of recoveries must now also end
+with `status` saying that a node can be lost.
+
+After that, 1,701 new seeds of the plain storms, 1,701 of the operator's and 1,700 of these all passed. They were counted from 100,000 and from 200,000.
