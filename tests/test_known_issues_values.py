@@ -1,5 +1,8 @@
 """Answers that are known to differ from PostgreSQL's. The README's known issues describe them."""
 
+import contextlib
+
+import psycopg
 import pytest
 
 
@@ -9,3 +12,14 @@ def test_a_name_keeps_its_type_among_other_values(shared_cluster, postgres, valu
     with shared_cluster.connect() as ours, postgres.connect() as theirs:
         [[own], [expected]] = (it.execute(f"SELECT {value}").description for it in (ours, theirs))
     assert own.type_code == expected.type_code
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PostgreSQL rounds after each part")
+def test_the_epoch_of_an_interval_has_the_last_digit_that_postgres_has(shared_cluster):
+    assert shared_cluster.value("SELECT date_part('epoch', interval '1 year 2 mons 3 days 04:05:06.789')") == 37015506.789000005
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.NumericValueOutOfRange, reason="a numeric has fewer digits here")
+def test_a_numeric_that_only_postgres_can_hold_is_answered_or_unsupported(shared_cluster):
+    with contextlib.suppress(psycopg.errors.FeatureNotSupported):
+        shared_cluster.value("SELECT power(10::numeric, 20000) > 0")
