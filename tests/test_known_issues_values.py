@@ -23,3 +23,10 @@ def test_the_epoch_of_an_interval_has_the_last_digit_that_postgres_has(shared_cl
 def test_a_numeric_that_only_postgres_can_hold_is_answered_or_unsupported(shared_cluster):
     with contextlib.suppress(psycopg.errors.FeatureNotSupported):
         shared_cluster.value("SELECT power(10::numeric, 20000) > 0")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DatatypeMismatch, reason="the argument is not in the plan")
+def test_a_parameter_within_pg_typeof_takes_its_type_from_its_use(shared_cluster):
+    with shared_cluster.connect() as connection:
+        answer = psycopg.RawCursor(connection).execute("SELECT pg_typeof(CASE WHEN $1 THEN $2::text END)::text", ["t", "a"])
+        assert answer.fetchall() == [("text",)]
