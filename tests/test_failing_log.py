@@ -20,6 +20,11 @@ def incarnation(cluster, number):
     return cluster.value(f"SELECT incarnation FROM system.nodes WHERE node = {number}")
 
 
+def keeping_its_files(fsyncs, node):
+    """A rule names files by their paths. So it must end before new ones take those, as a bad sector would not hit them."""
+    return fsyncs.hanging(node.data / "former-*", calls="mkdir")
+
+
 def starts(node):
     return node.log().count("serving clients")
 
@@ -117,7 +122,7 @@ def test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator(unsta
     cluster = unstarted().start(fsyncs.env)
     rows, node = filled(cluster), cluster.node(3)
     node.kill()
-    with fsyncs.failing(f"{node.data}/{file}", "read"):
+    with keeping_its_files(fsyncs, node), fsyncs.failing(f"{node.data}/{file}", "read"):
         revive(cluster, fsyncs)
         wait_until(lambda: not node.is_running() or "start afresh" in node.log(), "it has decided")
     assert "start afresh" in node.log()
@@ -132,7 +137,8 @@ def test_a_running_node_that_cannot_read_its_entries_is_rebuilt_without_an_opera
     rows, node = filled(cluster), cluster.node(3)
     node.kill()
     files = f"{node.data}/log/*.raftlog"
-    with fsyncs.failing(files, "read", threads="log-reader"), fsyncs.failing(files, "read", threads="control"):
+    failing = lambda threads: fsyncs.failing(files, "read", threads=threads)
+    with keeping_its_files(fsyncs, node), failing("log-reader"), failing("control"):
         revive(cluster, fsyncs)
         wait_until(lambda: not node.is_running() or "start afresh" in node.log(), "it has decided")
     assert starts(node) and "start afresh" in node.log()
@@ -229,14 +235,15 @@ def test_queries_go_on_while_no_flush_of_a_partition_ends(unstarted, fsyncs, nod
 
 
 def test_a_leader_whose_flush_hangs_holds_up_no_writes(unstarted, fsyncs):
-    cluster = unstarted(buffer="1MiB").start(fsyncs.env)
+    cluster = unstarted(buffer="256KiB").start(fsyncs.env)
     cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")
     # Each takes about half a MiB of the log, and a leader admits two MiB more than it has applied.
     insert = "INSERT INTO t SELECT '{}', i, md5(random()::text) FROM generate_series({}, {}) AS g(i)"
     write = lambda number: eventually(lambda: cluster.sql(insert.format(readings.START, 20_000 * number + 1, 20_000 * (number + 1))))
-    write(0)
-    [stuck] = wait_until(lambda: [cluster.node(it.node) for it in cluster.replicas("t") if it.leader], "one leads")
-    with fsyncs.hanging(f"{stuck.data}/*.segment"):
-        for number in range(1, 16):
-            write(number)
-        assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 16 * 20_000
+    # The lead may move while the partition is new, so each node has its turn, and the first has another.
+    for turn, stuck in enumerate([*cluster.nodes, cluster.node(1)]):
+        with fsyncs.hanging(f"{stuck.data}/*.segment"):
+            for number in range(9 * turn, 9 * (turn + 1)):
+                write(number)
+        cluster.settle()
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 36 * 20_000
