@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import itertools
+import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -237,13 +238,13 @@ def test_queries_go_on_while_no_flush_of_a_partition_ends(unstarted, fsyncs, nod
 def test_a_leader_whose_flush_hangs_holds_up_no_writes(unstarted, fsyncs):
     cluster = unstarted(buffer="256KiB").start(fsyncs.env)
     cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")
-    # Each takes about half a MiB of the log, and a leader admits two MiB more than it has applied.
-    insert = "INSERT INTO t SELECT '{}', i, md5(random()::text) FROM generate_series({}, {}) AS g(i)"
-    write = lambda number: eventually(lambda: cluster.sql(insert.format(readings.START, 20_000 * number + 1, 20_000 * (number + 1))))
+    rng, now = random.Random(0), cluster.value("SELECT now()")
+    # Each write takes a MiB of the log, and a leader admits ten at most beyond what it has applied.
+    write = lambda k: eventually(lambda: cluster.sql("INSERT INTO t VALUES (%s, %s, %s)", [now, k, rng.randbytes(1 << 19).hex()]))
     # The lead may move while the partition is new, so each node has its turn, and the first has another.
     for turn, stuck in enumerate([*cluster.nodes, cluster.node(1)]):
         with fsyncs.hanging(f"{stuck.data}/*.segment"):
-            for number in range(9 * turn, 9 * (turn + 1)):
-                write(number)
+            for k in range(16 * turn, 16 * (turn + 1)):
+                write(k)
         cluster.settle()
-    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 36 * 20_000
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 64
