@@ -15,3 +15,6 @@ Replicas now refuse both, as `replicas_refuse_a_query_that_had_its_snapshot_befo
 `a_restore_from_a_backup_that_spans_a_recovery_shows_no_table`.
 
 **Cost.** Both statements fail and must be run again, also where their own partitions lost nothing.
+
+**Review.** An independent review read the fix, and looked for a count that is made between the catalog's note of a recovery and the forcing of a group. It found none that could be wrong: a survivor that
+lacks the last write answers only after a fence, which it gets once it has been forced.

@@ -13,3 +13,7 @@ aside. A partition that cannot be forced is left to a new epoch, and if that can
 `test_a_survivor_whose_manifest_is_damaged_holds_up_no_other_partition_and_is_kept`.
 
 **Cost.** Such a recovery restarts every node.
+
+**Review.** An independent review damaged the manifest or the segments of the latest copy, with and without a table from a backup, an added column and a deletion. Calling a replica hollow
+also threw away its log, [with writes that no other had](bug-restore-ignored-a-damaged-replicas-log.md). If a partition's only replica has damaged segments and no whole log, it still carries on
+from that one: nothing is deleted, and its queries fail and name the damage.

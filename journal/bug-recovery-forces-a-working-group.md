@@ -11,3 +11,5 @@ meanwhile, and the new replica took the lead. Nobody that the old catalog named 
 **Tests.** `a_group_is_not_forced_while_a_member_that_joined_during_the_survey_leads_it`.
 
 **Cost.** Such a recovery may restart every node.
+
+**Review.** An independent review read the fix, and found nothing wrong with it. The same choice passed over a survivor with a longer log if its store was hollow. Such a group is now left to a new epoch.

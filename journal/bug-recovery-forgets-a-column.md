@@ -13,3 +13,5 @@ columns contradict the table's is no holder.
 **Tests.** `test_a_column_that_only_a_replica_remembers_keeps_its_place`.
 
 **Cost.** The survey decodes the writes that a store has not applied.
+
+**Review.** An independent review read the fix, and restored copies of which only a damaged one knew of an added column. The column came back under its name, from that copy's catalog.

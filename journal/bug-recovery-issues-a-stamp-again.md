@@ -23,6 +23,9 @@ epochs before it did not have. A pin with another remainder is refused. The lead
 The tests are `a_snapshot_from_before_a_recovery_is_refused_with_slow_clocks_that_are_past_the_copies`,
 `test_slow_clocks_that_lead_a_restore_over_forgotten_stamps_bring_back_no_snapshot` and `stamps_do_not_outrun_time_however_many_queries_there_are`.
 
+The first form of this fix broke an `INSERT` with expressions after a recovery, since that pins a stamp which it got along with the writes' ones. That stamp now names its epoch
+too, as `test_every_statement_of_a_restored_cluster_has_a_snapshot_that_can_be_pinned` shows.
+
 **Still open.** Two restores of one copy know nothing of each other, and pick the same remainder one time in ten, or at worst in six. If the second has slow
 clocks, it may answer a snapshot of the first. No fix is complete: both must count microseconds from about the same stamp, so they can only share those out by
 chance, and each halving of the chance halves the queries that a cluster can take.

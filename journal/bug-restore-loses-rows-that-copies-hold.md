@@ -22,3 +22,7 @@ replicas, their voter's state or their catalog. Each came back whole, or was ref
 seed 1127, `test_a_restore_carries_on_from_a_replica_that_its_own_catalog_had_just_moved_away`, which fails on the old program. After seed
 3301 the simulation had ceased to ask a node that was not restored for any replica that had been moved away. The old check was indeed
 wrong, since such a node rightly removes it. It now excuses only a replica that its node has really begun to remove.
+
+A later run of new seeds had one failure that was the simulation's own, seed 20243. A write was saved by two nodes, and acknowledged in the instant in which both were lost. The checker had
+just set aside all earlier acknowledgements, and held this one against a client that was still reading after the recovery. It now sets aside those of the next two seconds with them,
+and takes them up again if nothing was given up.

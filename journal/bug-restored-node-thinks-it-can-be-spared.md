@@ -12,3 +12,5 @@ group where it has any place.
 **Tests.** `a_restored_node_is_spare_only_if_the_real_voters_have_a_majority_without_it`.
 
 **Cost.** Restoring one node during a move may lead to a new epoch that was not needed.
+
+**Review.** An independent review read the fix, and found nothing wrong with it.

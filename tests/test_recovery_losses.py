@@ -591,3 +591,35 @@ def test_a_rehearsal_at_a_lost_members_address_leaves_a_stopped_lone_node_alone(
     assert_stays_apart(lone)
     assert eventually(lambda: readings.read(lone)) == sorted(rows)
     assert "can neither vote nor answer" not in lone.log()
+
+
+@pytest.mark.parametrize("damaged", ["catalog", "voter"])
+def test_a_restore_goes_on_without_a_copy_that_cannot_be_used_only_when_it_is_named(up, damaged):
+    cluster, rows, _ = start_with_one_partition(up, 3)
+    *early, late = cluster.nodes
+    for node in early:
+        back_up(node)
+    write(cluster, day(0, second=1))
+    until_whole(cluster)
+    stop_and_copy(cluster, [late])
+    (late.dir / "copy" / damaged).write_bytes(b"damage")
+
+    restore_all(cluster)
+    assert_refused(early[0], f"node {late.number} has a damaged copy")
+    recover(early[0], late)
+    assert_everywhere(cluster, rows)
+    assert list(late.data.glob("former-*/replicas/*"))
+
+
+def test_every_statement_of_a_restored_cluster_has_a_snapshot_that_can_be_pinned(up):
+    cluster = up(nodes=1)
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, stamp bigint, PRIMARY KEY (time, k))")
+    stop_and_copy(cluster, cluster.nodes)
+    restore_all(cluster)
+    for k in range(0, 40, 2):
+        eventually(lambda: cluster.sql(f"INSERT INTO t VALUES ('2026-01-01', {k}, trefoil_snapshot())"))
+        eventually(lambda: cluster.sql(f"INSERT INTO t SELECT '2026-01-01', {k + 1}, trefoil_snapshot()"))
+    for k, stamp in cluster.sql("SELECT k, stamp FROM t"):
+        assert eventually(lambda: cluster.value(f"SELECT count(*) FROM t WHERE k <> {k}", snapshot=stamp)) == k
+    eventually(lambda: cluster.sql("DELETE FROM t WHERE time < '2026-01-02'"))
+    assert cluster.value("SELECT count(*) FROM t") == 0

@@ -75,8 +75,11 @@ impl Cluster for ClusterHandle {
 
     async fn snapshot_to_write(&self) -> Result<Snapshot> {
         let refused = |_: &_| _ = metrics::WRITES.with(["refused"]).inc();
-        let stamp = self.catalog.write_stamps(None, 1).await.inspect_err(refused)?;
-        Ok(Snapshot { stamp, catalog: self.catalog() })
+        // A statement reads at it too, so it must be one that can be pinned.
+        let reads = self.catalog().epoch.read_stamps();
+        let first =
+            self.catalog.write_stamps(None, reads.step as u32).await.inspect_err(refused)?;
+        Ok(Snapshot { stamp: reads.from(first), catalog: self.catalog() })
     }
 
     fn lease_cuts(&self) -> CutLease {

@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 use trefoil_catalog::{Applicant, Catalog, Epoch};
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Severity};
 
-use crate::catalog::client::CatalogClient;
+use crate::catalog::client::{CatalogClient, Past};
 use crate::catalog::copy::{Update, Whole};
 use crate::catalog::voter::Voter;
 use crate::disk::Disk;
@@ -119,7 +119,7 @@ pub(crate) struct Introduction {
     /// Whether this process has looked for a later epoch, found none, and heard from a leader of its own.
     pub has_served: bool,
     /// The nodes with unknown disks that have just asked it for admission.
-    pub applicants: Vec<Applicant>,
+    pub applicants: Vec<(Applicant, Past)>,
     /// Where it has found other nodes, and where it expects the catalog's voters.
     pub hints: Vec<(NodeId, String)>,
 }

@@ -20,7 +20,7 @@ use trefoil_catalog::{Applicant, Catalog, REPLICAS};
 use trefoil_model::{ErrorKind, MemberId, NodeId, Result};
 
 use crate::acquaintances::Acquaintances;
-use crate::catalog::client::Join;
+use crate::catalog::client::{Join, Past};
 use crate::catalog::copy;
 use crate::disk::Disk;
 use crate::net::call::{self, Call};
@@ -107,7 +107,8 @@ pub(crate) async fn enter(
     let founding = Founding { first_seed, not_before, peers_files: &files, door };
     let seeds = || [config.join.clone(), door.callers()].concat();
     let (identity, catalog) =
-        find_cluster(seeds, known, Some(founding), applicant, config.tls.as_ref()).await?;
+        find_cluster(seeds, known, Some(founding), (applicant, Past::Nothing), config.tls.as_ref())
+            .await?;
     identity.save(disk, &catalog)
 }
 
@@ -176,7 +177,7 @@ pub(crate) async fn find_cluster(
     seeds: impl Fn() -> Vec<String>,
     known: Option<Acquaintances>,
     founding: Option<Founding<'_>>,
-    applicant: &Applicant,
+    (applicant, past): (&Applicant, Past),
     tls: Option<&Arc<Tls>>,
 ) -> Result<(Identity, Catalog)> {
     let mut quiet_since = Instant::now();
@@ -211,7 +212,7 @@ pub(crate) async fn find_cluster(
         }
         for (seed, answer) in others {
             let outcome = match answer.map(|answer| answer.cluster) {
-                Ok(Some(cluster)) => apply(&seed, cluster, applicant, tls).await,
+                Ok(Some(cluster)) => apply(&seed, cluster, (applicant, past), tls).await,
                 Ok(None) => Err(ErrorKind::Unavailable.error("it has no cluster yet")),
                 Err(error) => Err(ErrorKind::Unavailable.error(error.to_string())),
             };
@@ -248,10 +249,10 @@ pub(crate) async fn which_cluster(
 async fn apply(
     seed: &str,
     cluster: ClusterId,
-    applicant: &Applicant,
+    (applicant, past): (&Applicant, Past),
     tls: Option<&Arc<Tls>>,
 ) -> Result<(Identity, Catalog)> {
-    let catalog = call_seed(seed, cluster, tls, &Join(applicant.clone())).await??;
+    let catalog = call_seed(seed, cluster, tls, &Join(applicant.clone(), past)).await??;
     let entry = catalog.node_with_disk(applicant.disk);
     let member = entry.ok_or_else(|| ErrorKind::Unavailable.error("it did not list us"))?.member;
     tracing::info!("joined as node {} through {seed}", member.node);

@@ -21,6 +21,7 @@ use trefoil_catalog::FORMER_DISKS;
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
+use crate::catalog::client::Past;
 use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, exists};
 use crate::net::call::{Call, Handlers};
@@ -97,8 +98,9 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     let peers = if recovery::may_be_rehearsal(config, disk).await { Vec::new() } else { peers };
     let seeds = || [&config.join[..], &peers].concat();
     let applicant = join::applicant(config, next_disk_id);
+    let past = if recovery::is_suspended(disk)? { Past::DamagedCopy } else { Past::Nothing };
     let (identity, catalog) =
-        join::find_cluster(seeds, None, None, &applicant, config.tls.as_ref()).await?;
+        join::find_cluster(seeds, None, None, (&applicant, past), config.tls.as_ref()).await?;
 
     let former = disk.root().join(format!("{}{next_disk_id:032x}", former::PREFIX));
     // Every step can be repeated, as it is after a crash, or once a full disk has room.

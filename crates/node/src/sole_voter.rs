@@ -189,7 +189,7 @@ impl Inquiry {
 
     /// Whether the node at `address` has no disk of this cluster's, and so remembers nothing.
     async fn has_no_disk(&self, address: &str) -> bool {
-        if self.client.applicants().iter().any(|it| it.addresses.peer == address) {
+        if self.client.applicants().iter().any(|(it, _)| it.addresses.peer == address) {
             return true;
         }
         #[cfg(all(test, target_os = "linux"))]

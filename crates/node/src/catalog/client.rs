@@ -40,7 +40,16 @@ const MOST_APPLICANTS: usize = 64;
 
 /// Asks any node of a cluster to have the catalog admit the caller.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Join(pub Applicant);
+pub(crate) struct Join(pub Applicant, pub Past);
+
+/// What an applicant's machine has besides its new disk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Past {
+    /// Nothing that an operator is counting on.
+    Nothing,
+    /// A disk that was to take part in a forced recovery, and has turned out to be damaged.
+    DamagedCopy,
+}
 
 impl Call for Join {
     type Reply = Result<Catalog>;
@@ -66,7 +75,7 @@ pub(crate) struct CatalogClient {
     /// What every request is told, once the node is waiting for a forced recovery.
     refusal: Mutex<Option<Error>>,
     /// Who has asked to be admitted, and when.
-    applicants: Mutex<VecDeque<(Applicant, Instant)>>,
+    applicants: Mutex<VecDeque<(Applicant, Past, Instant)>>,
     pub(super) leaders: Arc<Leaders>,
     /// The most nodes that share a proxy.
     pub(super) stamp_group: usize,
@@ -108,13 +117,13 @@ impl CatalogClient {
             reopeners,
         });
         batch::serve(&client, handlers);
-        handlers.serve(&client, |client, Join(applicant)| async move {
+        handlers.serve(&client, |client, Join(applicant, past)| async move {
             // The catalog takes its first node for the founder of its group. Another node in that
             // place would elect itself, and lead a second catalog.
             if client.copy.get().nodes.is_empty() {
                 return Err(ErrorKind::Unavailable.error("it has yet to enter its own catalog"));
             }
-            client.note_applicant(&applicant);
+            client.note_applicant(&applicant, past);
             client.check_not_suspended()?;
             let catalog = client.copy.get();
             // A replacement that asks for a node's number at a new address says the same of that node's disk.
@@ -198,10 +207,10 @@ impl CatalogClient {
     }
 
     /// The nodes that are asking this one for admission.
-    pub fn applicants(&self) -> Vec<Applicant> {
+    pub fn applicants(&self) -> Vec<(Applicant, Past)> {
         let applicants = self.applicants.lock();
-        let waiting = applicants.iter().filter(|(_, asked)| asked.elapsed() < APPLICANT_WAITS_FOR);
-        waiting.map(|(applicant, _)| applicant.clone()).collect()
+        let waiting = applicants.iter().filter(|(.., asked)| asked.elapsed() < APPLICANT_WAITS_FOR);
+        waiting.map(|(applicant, past, _)| (applicant.clone(), *past)).collect()
     }
 
     /// After a power cut, the voters may be waiting for the very disk that is gone. One that is leaving
@@ -211,10 +220,10 @@ impl CatalogClient {
         join_all(voters.map(|voter| self.peers().call(voter.node, news))).await;
     }
 
-    fn note_applicant(&self, applicant: &Applicant) {
+    fn note_applicant(&self, applicant: &Applicant, past: Past) {
         let mut applicants = self.applicants.lock();
-        applicants.retain(|(earlier, _)| earlier.disk != applicant.disk);
-        applicants.push_front((applicant.clone(), Instant::now()));
+        applicants.retain(|(earlier, ..)| earlier.disk != applicant.disk);
+        applicants.push_front((applicant.clone(), past, Instant::now()));
         applicants.truncate(MOST_APPLICANTS);
     }
 

@@ -395,7 +395,7 @@ impl Reign {
         let total = total.map_err(too_many)?;
         // Stamps must not outrun time, however many queries there are.
         let excess = self.issuer.excess(self.timekeeper.running());
-        if wanted.reads > 0 && excess > TOLERATED_EXCESS {
+        if excess > TOLERATED_EXCESS {
             tokio::time::sleep(Duration::from_micros(total.into()).min(excess)).await;
         }
         let first = self.issue(total, time).await?;

@@ -88,6 +88,11 @@ pub(crate) fn is_restored(disk: &Disk) -> Result<bool> {
     Ok(disk.load::<Suspension>(SUSPENSION)?.is_some_and(|it| !it.is_surveyed))
 }
 
+/// Whether the disk is waiting for a recovery, however damaged it may be.
+pub(crate) fn is_suspended(disk: &Disk) -> Result<bool> {
+    crate::disk::exists(&disk.root().join(SUSPENSION))
+}
+
 /// Whether the disk may be a copy in a rehearsal, which must keep away from the nodes in its catalog.
 pub(crate) async fn may_be_rehearsal(config: &Config, disk: &Disk) -> bool {
     if matches!(disk.load(SUSPENSION), Ok(None | Some(Suspension { is_restored: false, .. }))) {

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Applicant, Catalog, MemberReport, Partition};
+use trefoil_catalog::{Catalog, MemberReport, Partition};
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result};
 
+use crate::catalog::client::Past;
 use crate::discovery::Introduction;
 
 /// The nodes that take part in a recovery.
@@ -186,16 +187,21 @@ impl Party {
     /// That is any node that has not been removed: its copy may be from another time than this catalog, and
     /// hold what the catalog has elsewhere. A node that has come back with an empty disk has nothing. But its
     /// folder may only be unmounted, so it takes an operator to give it up where a majority depends on it.
+    /// A damaged copy is not empty, and must always be named.
     pub fn check_is_enough_for(&self, catalog: &Catalog) -> Result<()> {
-        let applicants = self.nodes.iter().flat_map(|node| &node.applicants);
-        let predecessor = |applicant: &Applicant| catalog.predecessor_of(applicant);
-        let emptied: BTreeSet<_> = applicants.filter_map(predecessor).map(|it| it.node).collect();
+        let [emptied, damaged] = [Past::Nothing, Past::DamagedCopy].map(|wanted| {
+            let applicants = self.nodes.iter().flat_map(|node| &node.applicants);
+            let applicants = applicants.filter(|(_, past)| *past == wanted);
+            let predecessors = applicants.filter_map(|(it, _)| catalog.predecessor_of(it));
+            BTreeSet::from_iter(predecessors.map(|it| it.node))
+        });
         let is_named = |node: NodeId| self.losses.has_disk_of(node, catalog);
         let mut absent = BTreeSet::from_iter(catalog.nodes.keys().copied());
         absent.retain(|&node| !self.has(node) && !is_named(node) && !catalog.is_removed(node));
         if let Some(silent) = absent.difference(&emptied).next() {
-            let silent =
-                format!("node {silent} does not answer, and may have more than the others");
+            let why =
+                if damaged.contains(silent) { "has a damaged copy" } else { "does not answer" };
+            let silent = format!("node {silent} {why}, and may have more than the others");
             let advice = self.losses.advice(absent.into_iter());
             return Err(ErrorKind::Unavailable.error(silent).with_hint(advice));
         }

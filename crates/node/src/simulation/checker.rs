@@ -8,11 +8,13 @@
 //! - A write takes effect once: the register moves only to a write that has just appeared.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
+
+use super::ambient;
 
 /// How often each kind of thing happened, to show that a run tested something.
 pub type Tally = BTreeMap<String, u64>;
@@ -60,6 +62,10 @@ struct History {
     answers: Vec<Answer>,
     /// Each fresh stamp, and when it was given.
     stamps: Vec<(Stamp, Instant)>,
+    /// The writes before this one may have been saved before a disaster, if they end by this time.
+    disaster: (i64, Duration),
+    /// When those were acknowledged. They are set aside like the ones before them.
+    late: Vec<(i64, Instant)>,
     tally: Tally,
 }
 
@@ -91,8 +97,12 @@ impl Checker {
         self.count_if(outcome.is_ok(), "writes saved");
         self.count_if(is_refused, "writes refused");
         self.count_if(outcome.is_err() && !is_refused, "writes of unknown outcome");
-        let write = &mut self.0.lock().writes[number as usize];
+        let History { writes, disaster: (first, until), late, .. } = &mut *self.0.lock();
+        let write = &mut writes[number as usize];
         (write.acknowledged, write.is_refused) = (outcome.is_ok().then(Instant::now), is_refused);
+        if number < *first && ambient::elapsed() < *until {
+            late.extend(write.acknowledged.take().map(|at| (number, at)));
+        }
         outcome.ok()
     }
 
@@ -188,9 +198,20 @@ impl Checker {
         Past { acknowledged: acknowledged.collect(), answers: std::mem::take(answers) }
     }
 
+    /// Sets aside the acknowledgements that are on their way as a disaster strikes, for writes before `first`.
+    /// No recovery within an epoch is over in this time, and any other ends the requests that are under way.
+    pub fn note_disaster(&self, first: i64) {
+        let History { disaster, late, .. } = &mut *self.0.lock();
+        *disaster = (first, ambient::elapsed() + Duration::from_secs(2));
+        late.clear();
+    }
+
     /// Holds the cluster to what was set aside after all.
     pub fn take_up(&self, past: Past) {
-        let History { writes, answers, .. } = &mut *self.0.lock();
+        let History { writes, answers, late, .. } = &mut *self.0.lock();
+        for (number, at) in late.drain(..) {
+            writes[number as usize].acknowledged = Some(at);
+        }
         for (write, earlier) in writes.iter_mut().zip(past.acknowledged) {
             write.acknowledged = write.acknowledged.or(earlier);
         }

@@ -23,7 +23,7 @@ use super::network::Socket;
 use super::weather::{any, ms, up_to};
 use super::world::{new_runtime, run_what_is_ready, world};
 use super::{ambient, failing_calls, recoveries};
-use crate::catalog::client::Join;
+use crate::catalog::client::{Join, Past};
 use crate::catalog::copy::CatalogCopy;
 use crate::cluster::ClusterHandle;
 use crate::disk::Disk;
@@ -272,7 +272,7 @@ impl Machine {
     async fn join(&self, applicant: &Applicant) -> (MemberId, Catalog) {
         let seeds: Vec<NodeId> = world().machines.iter().map(|machine| machine.id).collect();
         loop {
-            let join = call::encode(&Join(applicant.clone()));
+            let join = call::encode(&Join(applicant.clone(), Past::Nothing));
             let reply = world().call((self.id, any(&seeds)), None, Join::NAME, join);
             if let Ok(Ok(reply)) = timeout(Join::TIMEOUT, reply).await
                 && let Ok(Ok(catalog)) = call::decode::<Join>(&reply)

@@ -155,6 +155,7 @@ pub async fn tell(world: &'static World, clients: Clients, weather: Weather) {
         world.checker.finish();
         let first_write = world.checker.next_write();
         let history = world.checker.set_aside(first_write);
+        world.checker.note_disaster(first_write);
 
         let (absent, owed) = story.disaster(round).await;
         story.recover(&absent).await;
