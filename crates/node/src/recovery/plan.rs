@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, Change, NodeEntry, Partition, Phase, Placement, REPLICAS, Step};
 use trefoil_log::FORCED_TERMS;
 use trefoil_model::{
-    Column, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Stamp, Table,
-    TableId, Term,
+    Column, ErrorKind, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Stamp,
+    Table, TableId, Term,
 };
 
 use super::party::Losses;
@@ -66,6 +66,12 @@ pub(super) fn latest_catalog(all: &[Holdings]) -> &Arc<Catalog> {
 impl Plan {
     /// `id` is drawn at random, and names the new epoch. Fails if that would give up more than these `losses`.
     pub fn make(all: &[Holdings], losses: &Losses, id: u64) -> Result<Self> {
+        // Such a disk may adopt the earlier plan at any moment, and would then have missed this one.
+        let earlier = BTreeSet::from_iter(all.iter().flat_map(|it| &it.earlier_tickets));
+        if let Some(late) = all.iter().find(|it| earlier.contains(&it.ticket)) {
+            let late = format!("node {} has yet to finish the last recovery", late.member.node);
+            return Err(ErrorKind::Unavailable.error(late));
+        }
         let mut catalog = Catalog::clone(latest_catalog(all));
         // The end of a restore may be among the changes that were lost, so its replicas are kept.
         let known = BTreeSet::from_iter(catalog.partitions().map(|it| it.id));
@@ -358,4 +364,48 @@ fn refound(
     };
     let kept = holders.iter().filter(can_follow).map(|&(node, _)| node).collect();
     Beginning { source: nodes[0], first, kept, replays }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_catalog::{Addresses, Applicant};
+
+    use super::*;
+
+    fn empty_disk(node: u32, ticket: u64) -> Holdings {
+        let addresses = Addresses { peer: format!("node-{node}"), ..Addresses::default() };
+        Holdings {
+            member: MemberId { node: NodeId(node), incarnation: 0 },
+            applicant: Applicant {
+                node: None,
+                disk: node.into(),
+                addresses,
+                zone: None,
+                expected_nodes: 1,
+            },
+            ticket,
+            earlier_tickets: BTreeSet::new(),
+            catalog: Arc::default(),
+            tentative: None,
+            catalog_term: Term::default(),
+            ceiling: Stamp::default(),
+            clock: 0,
+            replicas: BTreeMap::new(),
+        }
+    }
+
+    #[test]
+    fn no_plan_counts_on_a_disk_that_may_yet_adopt_an_earlier_one() {
+        let make = |all: &[Holdings]| Plan::make(all, &Losses::default(), 7);
+        let first = make(&[empty_disk(1, 10), empty_disk(2, 20)]).unwrap();
+        let adopted = |node, ticket| Holdings {
+            catalog: first.catalog.clone(),
+            earlier_tickets: first.tickets.clone(),
+            ..empty_disk(node, ticket)
+        };
+        assert!(make(&[adopted(1, 11), empty_disk(2, 20)]).is_err());
+        assert!(make(&[adopted(1, 11), adopted(2, 21)]).is_ok());
+        // An operator has restored it once more.
+        assert!(make(&[adopted(1, 11), empty_disk(2, 22)]).is_ok());
+    }
 }

@@ -1,6 +1,6 @@
 //! Taking stock of what a suspended node holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,8 @@ use trefoil_catalog::{Applicant, Catalog};
 use trefoil_log::{Log, Outline};
 use trefoil_model::{Column, LogIndex, MemberId, PartitionId, Result, Stamp, Term};
 
-use super::Parts;
+use super::plan::Plan;
+use super::{PLAN, Parts};
 use crate::catalog::voter::State;
 use crate::replica::holding::{Fitness, Stored, needs_files};
 use crate::threads::blocking;
@@ -19,6 +20,8 @@ pub(super) struct Holdings {
     pub member: MemberId,
     pub applicant: Applicant,
     pub ticket: u64,
+    /// Those of the plan that began its epoch.
+    pub earlier_tickets: BTreeSet<u64>,
     /// The latest catalog that it knows to have been committed.
     pub catalog: Arc<Catalog>,
     /// A later one, if the end of its log has a change that may have been committed too.
@@ -57,6 +60,7 @@ pub(super) async fn take(parts: &Parts, ticket: u64) -> Result<Holdings> {
         member: parts.discovery.peers.me,
         applicant: parts.applicant.clone(),
         ticket,
+        earlier_tickets: BTreeSet::new(),
         ceiling: copy.changed,
         catalog: copy,
         tentative: None,
@@ -64,8 +68,12 @@ pub(super) async fn take(parts: &Parts, ticket: u64) -> Result<Holdings> {
         clock: voter.times().0,
         replicas: BTreeMap::new(),
     };
-    let log = log.clone();
+    let (log, disk) = (log.clone(), parts.disk.clone());
     blocking(move || {
+        // A plan that cannot be read cannot be fetched either.
+        let plan = disk.load::<Plan>(PLAN).ok().flatten();
+        let plan = plan.filter(|it| it.catalog.epoch == holdings.catalog.epoch);
+        holdings.earlier_tickets.extend(plan.into_iter().flat_map(|it| it.tickets));
         holdings.add_catalog(&log, state)?;
         stores.into_iter().try_for_each(|(id, store)| holdings.add_replica(&log, id, store))?;
         Ok(holdings)
