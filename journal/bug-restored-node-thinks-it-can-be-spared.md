@@ -13,4 +13,5 @@ group where it has any place.
 
 **Cost.** Restoring one node during a move may lead to a new epoch that was not needed.
 
-**Review.** An independent review read the fix, and found nothing wrong with it.
+**Review.** An independent review read the fix, and ran about 2,700 new seeds. One of them showed a race that is still open. Two nodes were restored while a replica moved to one of them. The
+move made that one a voter while they were judging, and both took themselves for spare, so two of the group's four voters started afresh. It seems that they went by a catalog and reports from before that step.
