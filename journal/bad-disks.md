@@ -51,3 +51,5 @@ The hunt for errors of the disk left some things that were seen once, or only su
 
 Once the log outlived its failed calls, `test_random_failing_calls_and_power_cuts_lose_nothing_and_need_no_operator` ran 1,000 new rounds: ten seeds of 50 on one node, and ten on three. None lost a row or
 retired a disk. The test starts a node again that has exited, as a supervisor does.
+
+The sweep of every call of a start (`START_SWEEP=all`) served all rows after each. It found that [failed fsyncs could abort the process](bug-failed-fsync-aborts-a-start.md), and its fsyncs were swept again after that fix.

@@ -15,3 +15,5 @@ An error on shared storage may strike all nodes while each still votes. So a run
 **The cost.** An error on one node that would have passed after more than 15 s now costs a rebuild. A start that fails for an error of I/O reads the whole log once more, to look for the sector.
 
 **An attempt that failed.** At first a yes was acted on at once. Two nodes had the error, so the question waited for a majority, and was answered just because the error had passed. The file is now read once more after a yes.
+
+**Still open.** A node that can never read `identity` does not know which member to ask about, and still exits. Finding that out from its peers was not tried. The test is in `tests/test_known_issues_io.py`.
