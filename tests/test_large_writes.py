@@ -1,9 +1,11 @@
-"""Writes that are small on the wire and large in a replica are saved in parts, or refused whole."""
+"""Writes that are small on the wire and large in a replica are saved whole, or refused whole."""
 
 import contextlib
 import http.client
+import os
 import re
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_manager
 import numpy as np
@@ -13,6 +15,7 @@ import pytest
 
 from harness import PATIENCE, eventually, flight, wait_until
 from harness.command import spawn
+from harness.fsync import Fsyncs
 
 START = 1_780_272_000_000_000
 KEY = "time timestamptz, k int, PRIMARY KEY (time, k)"
@@ -65,6 +68,72 @@ def test_one_column_of_a_wide_table_is_filled_within_a_nodes_memory(small, way):
     BACKFILLS[way](small.node(1))
     small.sql("CHECKPOINT")
     assert after_a_restart(small, "SELECT count(*), sum(v0), count(v253) FROM t") == (ROWS, ROWS, 0)
+
+
+# The copy of empty fields is over 64 MiB as it is sent, and so is saved in batches.
+@pytest.mark.parametrize("way", ["copy", "upload", "values", "select"])
+def test_no_query_sees_part_of_a_backfill_of_a_wide_table(cluster, way):
+    cluster.sql(f"{WIDE} WITH (shards = 1)")
+    seen = set()
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(BACKFILLS[way], cluster.node(1))
+        while not load.done():
+            seen.add(eventually(lambda: cluster.node(2).value("SELECT count(*) FROM t")))
+        load.result()
+    assert seen <= {0, ROWS}
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == ROWS
+
+
+def test_a_small_copy_into_one_partition_of_a_wide_table_is_all_or_nothing(small):
+    small.sql(f"CREATE TABLE t ({KEY}, {', '.join(f'v{n} float8' for n in range(12))})")
+    # Its 18 MB have more series than the node has room for.
+    rows = 1_000_000
+    with contextlib.suppress(psycopg.OperationalError):
+        copy(small.node(1), "t (time, k)", "".join(f"2026-06-01\t{k}\n" for k in range(rows)))
+    assert eventually(lambda: small.value("SELECT count(*) FROM t")) in (0, rows)
+
+
+def test_a_series_that_is_in_every_part_of_a_write_takes_its_room_once(small):
+    series, rounds = 7000, 20
+    small.sql(WIDE.replace("k int", "k text"))
+    tags = pa.DictionaryArray.from_arrays(np.arange(series * rounds, dtype="int32") % series, [f"{n:1000}" for n in range(series)])
+    data = pa.table({"time": times(np.arange(series * rounds) // series), "k": tags})
+    assert flight.ingest(small.node(1), "t", data) == series * rounds
+
+
+def test_a_write_is_whole_after_a_crash_that_had_flushed_some_of_it(unstarted, tmp_path):
+    fsyncs, rows = Fsyncs(tmp_path), 3000
+    cluster = unstarted(nodes=1).start(env=fsyncs.env)
+    cluster.sql(f"{NOTES}; INSERT INTO t VALUES ('2026-06-01Z', 0, 'old'); CHECKPOINT")
+    # The last row has the key of the first, and so has the row that was there.
+    notes = pa.DictionaryArray.from_arrays(np.arange(rows + 1, dtype="int32") // rows, ["x" * 100_000, "last"])
+    data = pa.table({"time": times(np.arange(rows + 1) % rows), "k": np.zeros(rows + 1, "int32"), "note": notes})
+    with fsyncs.killing("*/replicas/*/manifest*", skip=1, times=1) as hits:
+        with contextlib.suppress(adbc_driver_manager.Error):
+            flight.ingest(cluster.node(1), "t", data)
+        wait_until(hits, "it dies in its second flush")
+    wait_until(lambda: not cluster.node(1).is_running(), "it has gone")
+    cluster.node(1).start()
+    query = "SELECT count(*), count(*) FILTER (WHERE note = 'last') FROM t"
+    assert tuple(eventually(lambda: cluster.sql(query))[0]) == (rows, 1)
+    cluster.verify()
+
+
+def test_a_long_text_for_all_rows_is_not_logged_for_each(small):
+    rows = 2000
+    small.sql(NOTES)
+    data = {"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "note": repeated(os.urandom(50_000).hex(), rows)}
+    assert flight.ingest(small.node(1), "t", pa.table(data)) == rows
+    assert eventually(lambda: small.value("SELECT count(*) FROM t")) == rows
+
+
+def test_rows_that_no_log_entry_can_hold_are_refused_whole(small):
+    texts, rows = 160, 2000
+    small.sql(NOTES)
+    notes = pa.DictionaryArray.from_arrays(np.arange(rows, dtype="int32") % texts, [os.urandom(50_000).hex() for _ in range(texts)])
+    with pytest.raises(adbc_driver_manager.Error, match="even when compressed; 0 rows were saved"):
+        flight.ingest(small.node(1), "t", pa.table({"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "note": notes}))
+    assert small.value("SELECT count(*) FROM t") == 0
 
 
 def test_an_upload_of_one_row_at_a_time_is_saved_within_a_nodes_memory(small):
@@ -151,6 +220,10 @@ def test_new_series_are_refused_before_they_take_a_nodes_memory(small):
     data = pa.Table.from_batches(data.to_batches(500_000))
     with pytest.raises(adbc_driver_manager.Error, match="no room for more series"):
         flight.ingest(small.node(1), "t", data)
+    assert small.value("SELECT count(*) FROM t") == 0
+    with pytest.raises(adbc_driver_manager.Error, match="no room for more series"):
+        for first in range(0, rows, 100_000):
+            flight.ingest(small.node(1), "t", data.slice(first, 100_000))
     saved = small.value("SELECT count(*) FROM t")
     known = data.slice(0, saved).set_column(0, "time", times(np.ones(saved, "int64")))
     known = pa.Table.from_batches(known.to_batches(500_000))

@@ -37,8 +37,9 @@ pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };
 pub use rows::{
-    CUT_WRITE_BYTES, DISTINCT_TAG_BYTES, EncodedRows, MAX_TAG_BYTES, MAX_WRITE_BYTES, Rows, Tag,
-    TagColumn, row_too_large,
+    DISTINCT_TAG_BYTES, EncodedRows, Gathered, MAX_ENCODED_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES,
+    Nulls, PART_BYTES, Parts, Rows, Tag, TagColumn, is_all_null, row_too_large,
+    too_large_for_the_log,
 };
 pub use sharding::{ShardKey, ShardMap};
 pub use stamp::Stamp;

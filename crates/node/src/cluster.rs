@@ -12,7 +12,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
 use trefoil_model::{
-    Error, ErrorKind, NodeId, PartitionId, ReplicaAudit, Result, Rows, Stamp, Table, TableId,
+    Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Stamp, Table, TableId,
     Threshold, format,
 };
 use trefoil_query::{
@@ -168,8 +168,8 @@ impl Cluster for ClusterHandle {
         upgrade::finish(&self.catalog, &self.leaders).await
     }
 
-    async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Rows) -> Result<()> {
-        let (count, write) = (rows.len(), self.writer.clone());
+    async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Gathered) -> Result<()> {
+        let (count, write) = (rows.rows(), self.writer.clone());
         finish(tokio::spawn(counted(count, write.write(snapshot.stamp, table, rows)))).await
     }
 

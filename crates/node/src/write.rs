@@ -4,25 +4,31 @@
 //! again until a leader confirms it, always under the same [`WriteId`], so that a late copy can never
 //! undo a correction that came after it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
-use trefoil_model::{EncodedRows, ErrorKind, Result, Rows, Stamp, TableId, TimeRange, WriteId};
+use trefoil_model::{
+    EncodedRows, ErrorKind, Gathered, MAX_ENCODED_BYTES, PART_BYTES, Parts, Result, Rows, Stamp,
+    TableId, TimeRange, WriteId, too_large_for_the_log,
+};
 
 use crate::catalog::client::CatalogClient;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
 use crate::replica::delete::LogDelete;
-use crate::replica::lead::Save;
+use crate::replica::lead::{AwaitApplying, Save};
 use crate::replica::repeats::may_be_repeats;
 use crate::threads::blocking;
 
 const WRITES_AT_ONCE: usize = 256;
 /// Fewer rows than this are encoded in about the time that it takes to find a thread for it, and back.
 const ENCODE_IN_PLACE_BELOW: usize = 32 << 10;
+/// A write that takes this much memory may take longer to apply than a query waits. So it is not confirmed
+/// while its leader is at work on it, or the writer's next statement would fail.
+const LONG_WRITE: usize = 4 * PART_BYTES;
 /// How long before a window ends, at most, the next one is opened.
 const OPEN_AHEAD: Duration = Duration::from_secs(600);
 
@@ -41,20 +47,25 @@ impl Writer {
     }
 
     /// Saves rows whose times the table accepts at `stamp`.
-    pub async fn write(self: Arc<Self>, stamp: Stamp, table: TableId, rows: Rows) -> Result<()> {
+    pub async fn write(
+        self: Arc<Self>,
+        stamp: Stamp,
+        table: TableId,
+        rows: Gathered,
+    ) -> Result<()> {
         let entry = self.table(table)?;
         let windows = rows.windows(&entry.table);
         let entry = self.open_windows(entry, &windows, stamp).await?;
         let now = self.catalog.copy.get().time.at(stamp);
         self.open_ahead(&entry, &windows, stamp, now);
 
-        let total = rows.len();
-        let writes = if total < ENCODE_IN_PLACE_BELOW {
+        let total = rows.rows();
+        let writes = if total < ENCODE_IN_PLACE_BELOW && rows.earlier.is_empty() {
             encode(&entry, rows, now)?
         } else {
             blocking(move || encode(&entry, rows, now)).await?
         };
-        let save = |part| self.clone().save(part);
+        let save = |write| self.clone().save(write);
         let outcomes = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
         outcome_of_statement(outcomes.collect().await, total, "saved")
     }
@@ -113,12 +124,19 @@ impl Writer {
     }
 
     /// Returns the number of rows saved.
-    async fn save(self: Arc<Self>, part: Part) -> Result<usize, Unconfirmed> {
-        let Part { partition, count, rows, may_be_repeats } = part;
+    async fn save(self: Arc<Self>, write: Write) -> Result<usize, Unconfirmed> {
+        let Write { partition, count, rows, may_be_repeats } = write;
+        let (electorate, is_long) =
+            (Electorate::from(&*partition), rows.decoded_bytes() > LONG_WRITE);
         let id = self.ledger.lock().begin();
         let save = Save { partition: partition.id, id, rows, may_be_repeats };
-        let outcome = self.leaders.ask(&Electorate::from(&*partition), &save).await;
+        let outcome = self.leaders.ask(&electorate, &save).await;
         self.ledger.lock().settle(id);
+        drop(save);
+        if outcome.is_ok() && is_long {
+            while let Ok(true) = self.leaders.ask(&electorate, &AwaitApplying(partition.id)).await {
+            }
+        }
         outcome.map(|()| count)
     }
 
@@ -138,24 +156,42 @@ impl Writer {
 }
 
 /// The rows of a statement that fall in one partition.
-struct Part {
+struct Write {
     partition: Arc<Partition>,
     count: usize,
-    rows: EncodedRows,
+    rows: Parts,
     may_be_repeats: bool,
 }
 
-fn encode(entry: &TableEntry, rows: Rows, now: i64) -> Result<Vec<Part>> {
+fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
     let partitions = |window: i64| &entry.windows[&window].partitions;
-    let write = |((window, shard), rows): ((i64, u32), Rows)| {
-        let encoded = rows.encode()?;
-        let partition = partitions(window)[shard as usize].clone();
-        let may_be_repeats = may_be_repeats(&rows, now);
-        Ok(Part { partition, count: rows.len(), rows: encoded, may_be_repeats })
-    };
     let shards = |window| (partitions(window).len() as u32, &*entry.windows[&window].map);
-    let split = rows.split(&entry.table, shards);
-    split.into_iter().map(write).collect()
+    let (mut writes, mut bytes) = (BTreeMap::new(), 0);
+    let mut deal = |rows: Rows, encoded: Option<&EncodedRows>| {
+        let split = rows.split(&entry.table, shards);
+        let whole = encoded.filter(|_| split.len() == 1);
+        for ((window, shard), rows) in split {
+            let write = writes.entry((window, shard)).or_insert_with(|| {
+                let partition = partitions(window)[shard as usize].clone();
+                Write { partition, count: 0, rows: Parts::default(), may_be_repeats: false }
+            });
+            let part = whole.map_or_else(|| rows.encode(), |whole| Ok(whole.clone()))?;
+            // A tag or a text that many rows share is now in each of their partitions.
+            bytes += part.size();
+            if bytes > 2 * MAX_ENCODED_BYTES {
+                return Err(too_large_for_the_log());
+            }
+            write.rows.push(part)?;
+            write.count += rows.len();
+            write.may_be_repeats |= may_be_repeats(&rows, now);
+        }
+        Ok(())
+    };
+    for part in rows.earlier.iter() {
+        deal(part.decode()?, Some(part))?;
+    }
+    rows.last.map_or(Ok(()), |rows| deal(rows, None))?;
+    Ok(writes.into_values().collect())
 }
 
 /// A statement is refused only if none of its writes can have been saved.

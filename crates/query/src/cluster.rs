@@ -11,8 +11,8 @@ use tonic::transport::Channel;
 use trefoil_auth::CertificateReport;
 use trefoil_catalog::{Catalog, Change, Memberships, Partition};
 use trefoil_model::{
-    Content, Deletion, ErrorKind, NodeId, PartitionId, Problem, ReplicaAudit, ReplicaReport,
-    Result, Rows, Stamp, Table, TableId, Threshold,
+    Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, Problem, ReplicaAudit,
+    ReplicaReport, Result, Stamp, Table, TableId, Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
@@ -171,7 +171,7 @@ pub trait Cluster: Send + Sync + 'static {
     ///
     /// `Ok` means that a majority holds every row durably. `OutcomeUnknown` means that some may be
     /// saved. Any other error means that none is. Dropping the future does not stop the write.
-    async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Rows) -> Result<()>;
+    async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Gathered) -> Result<()>;
 
     /// Counts the rows that a deletion would remove at a fresh snapshot. It changes nothing.
     async fn count_to_delete(&self, _: &Snapshot, _: TableId, _: Deletion) -> Result<Counted> {

@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use trefoil_exact::Digest;
-use trefoil_model::{ErrorKind, Result, Rows, Stamp, Table, WriteId};
+use trefoil_model::{EncodedRows, ErrorKind, Result, Rows, Stamp, Table, WriteId, is_all_null};
 
 use crate::View;
 use crate::buffer::Chunk;
+use crate::cells::Cells;
 use crate::changes::Touches;
 use crate::lookup::{Findings, look_up};
 use crate::marks::{Mark, Marked};
@@ -20,7 +21,7 @@ use crate::writers::Writers;
 /// Joining copies both chunks, so those with more text than this are not small.
 const MAX_JOINED_TEXT: usize = 1 << 20;
 
-/// The rows of one statement that fall in one partition: one log entry, all or nothing.
+/// The rows of one statement that fall in one partition, or a [part](crate::Replica::apply_part) of them.
 #[derive(Clone, Debug)]
 pub struct Write {
     /// The same in every retry, so that only the first copy counts.
@@ -174,11 +175,20 @@ impl Change {
 }
 
 impl View {
-    /// About how much more memory the replica's series would take with those of `rows`.
-    pub fn growth_of_series(&self, rows: &Rows) -> Result<u64> {
+    /// About how much more memory the replica's series would take with those of a write's parts. It stops
+    /// counting once that is over `enough`.
+    pub fn growth_of_series(&self, parts: &[EncodedRows], enough: u64) -> Result<u64> {
         let version = &self.0.awake()?;
-        check_shape(&version.table, rows)?;
-        Ok(version.dictionary.growth(rows))
+        let (mut bytes, mut counted) = (0, Default::default());
+        for part in parts {
+            let rows = part.decode()?;
+            check_shape(&version.table, &rows)?;
+            bytes += version.dictionary.growth(&rows, &mut counted);
+            if bytes > enough {
+                break;
+            }
+        }
+        Ok(bytes)
     }
 
     /// Whether writing `rows` now would change nothing. It takes as long as applying them would if
@@ -199,13 +209,14 @@ impl View {
 }
 
 fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
-    let mut set = RowSet { series, times: rows.times.clone(), ..RowSet::new(table) };
-    for (cells, array) in set.values.iter_mut().zip(&rows.values) {
+    // A column that is all null gets no cells, except for the first, whose nulls count in a digest.
+    let kept = rows.values.iter().enumerate().filter(|&(at, array)| at == 0 || !is_all_null(array));
+    let cells = kept.map(|(value, array)| {
+        let mut cells = Cells::new(table, value);
         cells.extend_from_arrow(array);
-    }
-    // Columns that were added since the write was made get no cells, since its size did not count them.
-    set.values.truncate(rows.values.len());
-    set
+        cells
+    });
+    RowSet { series, times: rows.times.clone(), ..RowSet::of(cells.collect()) }
 }
 
 /// Cuts `rows` into blocks, leaving out those that are `dropped`, if that says anything.

@@ -227,6 +227,13 @@ impl Cells {
     }
 }
 
+/// One of a table's values among some of them, which are in its order.
+#[inline]
+pub fn find(some: &[Cells], value: usize) -> Option<&Cells> {
+    let search = || some.binary_search_by_key(&value, |it| it.value).ok().map(|at| &some[at]);
+    some.get(value).filter(|cells| cells.value == value).or_else(search)
+}
+
 /// Takes the items at these ascending positions out of `list`.
 pub fn remove_at<T: Copy>(list: &mut Vec<T>, positions: &[usize]) {
     let ends = positions.iter().copied().skip(1).chain([list.len()]);

@@ -263,6 +263,20 @@ impl Replica {
     ///
     /// An entry that has been applied already changes nothing, and neither does a failure.
     pub fn apply(&self, position: LogPosition, write: Option<&Write>) -> Result<()> {
+        self.apply_rows(position, write, true)
+    }
+
+    /// Applies a part of the next entry's write. Its last part is left to [`apply`](Self::apply).
+    ///
+    /// Each part has a stamp of its own, and is a write like any other to flushes, merges and peers that copy
+    /// the replica. But the position stays before the entry, so the log keeps it, and brings it again after
+    /// a crash. The stamps are consecutive, so no snapshot lies between them, and a reader of a later one waits
+    /// for the last.
+    pub fn apply_part(&self, position: LogPosition, part: &Write) -> Result<()> {
+        self.apply_rows(position, Some(part), false)
+    }
+
+    fn apply_rows(&self, position: LogPosition, write: Option<&Write>, ends: bool) -> Result<()> {
         self.directory.check_healthy()?;
         let mut applier = self.applier.lock();
         let mut version = self.version();
@@ -286,14 +300,16 @@ impl Replica {
 
         let mut current = self.current.write();
         let version = Arc::make_mut(&mut current);
-        version.applied.position = position;
         if let Some((write, change)) = write.zip(change) {
             if let bytes @ 1.. = change.mark_bytes() {
                 self.mark_bytes.set(self.mark_bytes() + bytes);
                 self.marks_made.fetch_add(bytes, Ordering::Relaxed);
             }
             change.commit(version, write.stamp);
-            applier.writers.record(write.id);
+        }
+        if ends {
+            version.applied.position = position;
+            write.inspect(|write| applier.writers.record(write.id));
         }
         Ok(())
     }

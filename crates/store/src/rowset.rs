@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use trefoil_model::{Band, ColumnType, Stamp, Table, TimeRange};
 
-use crate::cells::{Cells, key, remove_at};
+use crate::cells::{Cells, find, key, remove_at};
 
 /// When a row was written, and when it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +48,7 @@ pub struct RowSet {
     pub life: Vec<u32>,
     /// A whole write shares one life, so there are few.
     pub lives: Vec<Life>,
-    /// All the table's values, or those that a scan wants.
+    /// All the table's values, those that a scan wants, or those that a write does not leave null.
     pub values: Vec<Cells>,
     /// Stretches of rows, ascending, that are known to be of one series each, with rising times.
     pub long_runs: Vec<Range<u32>>,
@@ -160,12 +160,12 @@ impl RowSet {
         }
     }
 
-    /// As [`extend`](Self::extend), for consecutive rows, which can be copied whole.
+    /// Appends consecutive rows of `other`, which has the same values, without their lives.
     pub fn extend_by_range(&mut self, other: &Self, rows: Range<usize>) {
         self.series.extend_from_slice(&other.series[rows.clone()]);
         self.times.extend_from_slice(&other.times[rows.clone()]);
-        for cells in &mut self.values {
-            cells.extend_by_range(&other.values[cells.value], rows.clone());
+        for (cells, others) in self.values.iter_mut().zip(&other.values) {
+            cells.extend_by_range(others, rows.clone());
         }
     }
 
@@ -203,8 +203,8 @@ impl RowSet {
     /// Whether a row's values are bit for bit those of a row of `other`.
     #[inline]
     pub fn same_values(&self, row: usize, other: &Self, other_row: usize) -> bool {
-        // These rows may lack the last of the other's values, and are then null in them.
-        other.values.iter().enumerate().all(|(at, theirs)| match self.values.get(at) {
+        // These rows may lack some of the other's values, and are then null in them.
+        other.values.iter().all(|theirs| match find(&self.values, theirs.value) {
             Some(own) => own.same(row, theirs, other_row),
             None => theirs.is_null(other_row),
         })

@@ -1,13 +1,13 @@
 //! Rows as they travel to a leader and lie in its log.
 //!
 //! The gateway encodes them once and each replica decodes them once; in between they are opaque.
-//! Times and codes are [`steps`], and doubles are [`narrow`] if they can be. Other values are an
-//! Arrow IPC stream. All but the narrow doubles go through LZ4. A hash covers the whole way, network
-//! included.
+//! Times and codes are [`steps`], and doubles are [`narrow`] if they can be. A column that is all null is
+//! only its type, and other values are an Arrow IPC stream. All but the narrow doubles go through LZ4. A
+//! hash covers the whole way, network included.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StringViewBuilder};
 use arrow::buffer::Buffer;
 use arrow::datatypes::Float64Type;
 use arrow::ipc::reader::StreamDecoder;
@@ -16,8 +16,32 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Rows, TagColumn, arrow_failure, narrow, steps};
-use crate::{Error, ErrorKind, Result, decode_untrusted};
+use super::{Nulls, Rows, TagColumn, arrow_failure, is_all_null, narrow, steps};
+use crate::{Column, ColumnType, Error, ErrorKind, Result, decode_untrusted};
+
+/// LZ4 finds a text again only if it lies within so many bytes.
+const LZ4_WINDOW: usize = 64 << 10;
+
+/// How a value column is kept.
+#[derive(Serialize, Deserialize)]
+enum Form<B> {
+    InStream,
+    Narrow(B),
+    Null(ColumnType),
+}
+
+impl Form<Bytes> {
+    fn of(array: &ArrayRef) -> Self {
+        if is_all_null(array)
+            && let Some(column) = Column::unnamed(array.data_type())
+        {
+            return Self::Null(column.ty);
+        }
+        let doubles = array.as_primitive_opt::<Float64Type>().filter(|it| it.null_count() == 0);
+        let narrow = doubles.and_then(|doubles| narrow::put(doubles.values()));
+        narrow.map_or(Self::InStream, |bytes| Self::Narrow(bytes.into()))
+    }
+}
 
 /// Compressed, checksummed [`Rows`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,16 +52,12 @@ pub struct EncodedRows {
 }
 
 impl Rows {
-    /// Encodes the rows for the log. Every write passes here, so this refuses one that is more than a
-    /// replica can be asked to apply. That also keeps the plain form far below the 4 GiB that LZ4 can count.
+    /// Encodes the rows for the log. Every part of a write passes here, so this refuses one that is more
+    /// than a replica can be asked to apply. That also keeps the plain form far below the 4 GiB that LZ4 can count.
     pub fn encode(&self) -> Result<EncodedRows> {
         let decoded_bytes = self.checked_bytes()?;
-        let narrow = |array: &ArrayRef| {
-            let doubles = array.as_primitive_opt::<Float64Type>();
-            narrow::put(doubles.filter(|_| array.null_count() == 0)?.values())
-        };
-        let narrow: Vec<Option<Vec<u8>>> = self.values.iter().map(narrow).collect();
-        let others = self.values.iter().zip(&narrow).filter(|(_, narrow)| narrow.is_none());
+        let forms = Vec::from_iter(self.values.iter().map(Form::of));
+        let others = self.values.iter().zip(&forms).filter(|it| matches!(it.1, Form::InStream));
         let others = encode_values(others.map(|(array, _)| array).collect());
 
         let mut plain = Vec::new();
@@ -50,11 +70,8 @@ impl Rows {
         put(&mut plain, &Bytes::from(others.map_err(arrow_failure)?));
 
         let packed = Bytes::from(lz4_flex::compress_prepend_size(&plain));
-        let narrow: Vec<Option<Bytes>> = narrow.into_iter().map(|it| it.map(Bytes::from)).collect();
-        let parts = narrow.iter().flatten().chain([&packed]);
-        let mut bytes = Vec::with_capacity(parts.map(|part| part.len() + 16).sum());
-        put(&mut bytes, &(packed, narrow));
-        let bytes = Bytes::from(bytes);
+        drop(plain);
+        let bytes = encode_exactly(&(packed, forms));
         Ok(EncodedRows { hash: xxh3_64(&bytes), decoded_bytes, bytes })
     }
 }
@@ -90,6 +107,14 @@ fn put(out: &mut Vec<u8>, part: &impl Serialize) {
     postcard::to_io(part, out).expect("plain data serialises");
 }
 
+/// Serialises a message into a buffer of just its size. One that grew would copy a long message many times.
+fn encode_exactly(message: &impl Serialize) -> Bytes {
+    let size = postcard::experimental::serialized_size(message).expect("plain data serialises");
+    let mut bytes = Vec::with_capacity(size);
+    put(&mut bytes, message);
+    bytes.into()
+}
+
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     let (part, rest) = postcard::take_from_bytes(bytes).ok()?;
     *bytes = rest;
@@ -97,7 +122,7 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 }
 
 fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
-    let (packed, narrow): (&[u8], Vec<Option<&[u8]>>) = take(&mut bytes)?;
+    let (packed, forms): (&[u8], Vec<Form<&[u8]>>) = take(&mut bytes)?;
     let (length, packed) = lz4_flex::block::uncompressed_size(packed).ok()?;
     // No byte of LZ4 stands for more than 255.
     (length <= 255 * packed.len()).then_some(())?;
@@ -109,13 +134,16 @@ fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
     let tag = |_| Some(TagColumn { dictionary: take(bytes)?, codes: steps::take(bytes, len)? });
     let tags = (0..tags).map(tag).collect::<Option<_>>()?;
 
-    let others = take(bytes)?;
+    let others = Buffer::from(take::<&[u8]>(bytes)?);
+    drop(plain);
     let mut others = decode_untrusted(|| decode_values(others))?.ok()?.into_iter();
-    let array = |narrow: Option<&[u8]>| match narrow {
-        Some(bytes) => Some(Arc::new(Float64Array::from(narrow::take(bytes, len)?)) as ArrayRef),
-        None => others.next(),
+    let mut nulls = Nulls::new(len);
+    let array = |form: Form<&[u8]>| match form {
+        Form::InStream => others.next(),
+        Form::Narrow(bytes) => Some(Arc::new(Float64Array::from(narrow::take(bytes, len)?)) as _),
+        Form::Null(ty) => Some(nulls.of(&ty.arrow())),
     };
-    Some(Rows { times, tags, values: narrow.into_iter().map(array).collect::<Option<_>>()? })
+    Some(Rows { times, tags, values: forms.into_iter().map(array).collect::<Option<_>>()? })
 }
 
 fn encode_values(values: Vec<&ArrayRef>) -> arrow::error::Result<Vec<u8>> {
@@ -130,19 +158,25 @@ fn encode_values(values: Vec<&ArrayRef>) -> arrow::error::Result<Vec<u8>> {
     writer.into_inner()
 }
 
-/// Views may have come with buffers of any size, which the stream would carry whole.
+/// Views may have come with buffers of any size, which the stream would carry whole. And a text that
+/// was sent once for many rows must not be written out for each.
 fn compacted(array: &ArrayRef) -> ArrayRef {
     let Some(texts) = array.as_string_view_opt() else { return array.clone() };
+    if texts.len() > 1 && texts.total_buffer_bytes_used() > LZ4_WINDOW {
+        let mut distinct = StringViewBuilder::with_capacity(texts.len()).with_deduplicate_strings();
+        distinct.extend(texts);
+        return Arc::new(distinct.finish());
+    }
     let held: usize = texts.data_buffers().iter().map(|buffer| buffer.len()).sum();
     if held > texts.total_buffer_bytes_used() { Arc::new(texts.gc()) } else { array.clone() }
 }
 
-fn decode_values(bytes: &[u8]) -> arrow::error::Result<Vec<ArrayRef>> {
+fn decode_values(mut bytes: Buffer) -> arrow::error::Result<Vec<ArrayRef>> {
     if bytes.is_empty() {
         return Ok(Vec::new());
     }
     // Unlike `StreamReader`, this takes no memory for lengths that are only announced.
-    let batch = StreamDecoder::new().decode(&mut Buffer::from(bytes))?;
+    let batch = StreamDecoder::new().decode(&mut bytes)?;
     Ok(batch.map(|batch| batch.columns().to_vec()).unwrap_or_default())
 }
 
@@ -157,7 +191,8 @@ mod tests {
         let tag = TagColumn { dictionary: vec!["a".into(), "b".into()], codes: vec![0, 1, 1] };
         let doubles: ArrayRef = Arc::new(Float64Array::from(vec![1.5, 0.1, 1e300]));
         let texts: ArrayRef = Arc::new(StringArray::from(vec![Some("x"), None, Some("")]));
-        let valid = [vec![doubles.clone()], vec![doubles, texts]].map(|values| {
+        let nulls = Nulls::new(3).of(doubles.data_type());
+        let valid = [vec![doubles.clone()], vec![doubles, nulls, texts]].map(|values| {
             Rows { times: vec![5, 6, 9], tags: vec![tag.clone()], values }.encode().unwrap().bytes
         });
         trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {

@@ -2,13 +2,12 @@
 
 use arrow::array::{
     Array, ArrayRef, AsArray, RecordBatch, StringViewArray, downcast_dictionary_array,
-    new_empty_array,
 };
 use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{ArrowNativeType, DataType, Int64Type, TimestampMicrosecondType};
 use foldhash::HashMap;
 
-use super::{Rows, Tag, TagColumn, arrow_failure};
+use super::{Nulls, Rows, Tag, TagColumn, arrow_failure, is_all_null};
 use crate::{ErrorKind, Result, Table};
 
 /// A dictionary is taken whole unless it has over so many values for each row.
@@ -33,11 +32,12 @@ impl Rows {
             }
         }
 
+        let mut nulls = Nulls::new(rows);
         let value = |&column: &usize| -> Result<ArrayRef> {
             let parts: Vec<&dyn Array> =
                 batches.iter().map(|batch| batch.column(column).as_ref()).collect();
-            if parts.is_empty() {
-                return Ok(new_empty_array(&table.columns[column].ty.arrow()));
+            if parts.iter().all(|part| is_all_null(*part)) {
+                return Ok(nulls.of(&table.columns[column].ty.arrow()));
             }
             concat(&parts).map_err(arrow_failure)
         };

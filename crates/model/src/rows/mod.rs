@@ -6,19 +6,20 @@
 mod encode;
 mod import;
 mod narrow;
+mod parts;
 mod size;
 mod split;
 mod steps;
 
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{Array, ArrayRef, new_null_array};
+use arrow::datatypes::DataType;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use encode::EncodedRows;
-pub use size::{
-    CUT_WRITE_BYTES, DISTINCT_TAG_BYTES, MAX_TAG_BYTES, MAX_WRITE_BYTES, row_too_large,
-};
+pub use parts::{Gathered, MAX_ENCODED_BYTES, Parts, too_large_for_the_log};
+pub use size::{DISTINCT_TAG_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, PART_BYTES, row_too_large};
 
 /// The value of a tag. Text orders by its bytes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -86,6 +87,32 @@ impl Rows {
     /// Whether there are no rows.
     pub fn is_empty(&self) -> bool {
         self.times.is_empty()
+    }
+}
+
+/// Whether a column is one that its statement left out, or might as well have.
+pub fn is_all_null(array: &dyn Array) -> bool {
+    array.null_count() == array.len()
+}
+
+/// Columns that are all null. Those of one type share an array, however many they are.
+pub struct Nulls {
+    rows: usize,
+    made: Vec<ArrayRef>,
+}
+
+impl Nulls {
+    /// For columns of so many rows.
+    pub fn new(rows: usize) -> Self {
+        Self { rows, made: Vec::new() }
+    }
+
+    /// A column of this type.
+    pub fn of(&mut self, ty: &DataType) -> ArrayRef {
+        if let Some(array) = self.made.iter().find(|array| array.data_type() == ty) {
+            return array.clone();
+        }
+        self.made.push_mut(new_null_array(ty, self.rows)).clone()
     }
 }
 

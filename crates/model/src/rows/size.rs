@@ -3,20 +3,20 @@
 //! The bytes that a client sends say little about it: a column that is left out still has a cell in
 //! each row, and one text may stand in a million rows. So does the size of a log entry, which is
 //! compressed. Every replica must apply an entry, at every start until it is flushed, so this is
-//! the size that is limited.
+//! the size by which a write is cut into [parts](super::Parts).
 
 use std::ops::Range;
 
-use arrow::array::AsArray;
+use arrow::array::{AsArray, StringViewArray};
 use arrow::datatypes::DataType;
 
-use super::{Rows, Tag};
+use super::{Rows, Tag, is_all_null};
 use crate::{Error, ErrorKind, Result, Table};
 
-/// The most that one write may take in memory. Applying it takes about three times as much.
-pub const MAX_WRITE_BYTES: usize = 80 << 20;
-/// Rows that are too many for one write are cut into writes of this size.
-pub const CUT_WRITE_BYTES: usize = 16 << 20;
+/// The most that one part of a write may take in memory. Applying it takes about three times as much.
+pub const MAX_PART_BYTES: usize = 80 << 20;
+/// Rows are cut into parts of this size. Only a long row makes a much larger one.
+pub const PART_BYTES: usize = 16 << 20;
 /// The longest value of a tag.
 pub const MAX_TAG_BYTES: usize = 4096;
 /// What each distinct value of a tag takes, apart from its text.
@@ -63,10 +63,7 @@ impl Tag {
 impl Rows {
     /// About the memory that they take in a replica, where no cell is shared or left out.
     pub fn bytes(&self) -> usize {
-        let mut bytes = self.len() * self.row_bytes();
-        for texts in self.values.iter().filter_map(|array| array.as_string_view_opt()) {
-            bytes += texts.lengths().map(|length| length as usize).sum::<usize>();
-        }
+        let mut bytes = self.len() * self.row_bytes() + self.text_bytes();
         for tag in &self.tags {
             bytes += tag.dictionary.iter().map(Tag::bytes_once).sum::<usize>();
             if tag.dictionary.iter().any(|value| value.bytes_in_each_row() > 0) {
@@ -77,9 +74,24 @@ impl Rows {
         bytes
     }
 
-    /// Consecutive ranges of about [`CUT_WRITE_BYTES`] each. Fails if one row is too large for any write.
+    /// Whether they are few enough to need no cutting. Those who gather rows stop only once they have passed
+    /// a part's size, so this allows more.
+    pub fn is_one_part(&self) -> bool {
+        self.bytes() <= PART_BYTES + PART_BYTES / 2
+    }
+
+    /// The length of all the texts among their values.
+    pub(super) fn text_bytes(&self) -> usize {
+        self.texts().flat_map(|texts| texts.lengths()).map(|length| length as usize).sum()
+    }
+
+    fn texts(&self) -> impl Iterator<Item = &StringViewArray> {
+        self.values.iter().filter(|it| !is_all_null(it)).filter_map(|it| it.as_string_view_opt())
+    }
+
+    /// Consecutive ranges of about [`PART_BYTES`] each. Fails if one row is too large for any part.
     pub fn cuts(&self) -> Result<Vec<Range<usize>>> {
-        let texts = Vec::from_iter(self.values.iter().filter_map(|it| it.as_string_view_opt()));
+        let texts = Vec::from_iter(self.texts());
         // For each distinct tag, where the last range that has it begins.
         let mut seen = Vec::from_iter(self.tags.iter().map(|it| vec![None; it.dictionary.len()]));
         let fixed = self.row_bytes();
@@ -97,11 +109,11 @@ impl Rows {
         let (mut cuts, mut start, mut bytes) = (Vec::new(), 0, 0);
         for row in 0..self.len() {
             bytes += bytes_of(row, start);
-            if bytes > CUT_WRITE_BYTES && row > start {
+            if bytes > PART_BYTES && row > start {
                 cuts.push(start..row);
                 (start, bytes) = (row, bytes_of(row, row));
             }
-            if bytes > MAX_WRITE_BYTES {
+            if bytes > MAX_PART_BYTES {
                 return Err(row_too_large());
             }
         }
@@ -109,13 +121,15 @@ impl Rows {
         Ok(cuts)
     }
 
-    /// Their [size](Self::bytes), if every replica can apply them as one write.
+    /// Their [size](Self::bytes), if every replica can apply them as one part.
     pub(super) fn checked_bytes(&self) -> Result<usize> {
         let mut tags = self.tags.iter().flat_map(|tag| &tag.dictionary);
         tags.try_for_each(|tag| Tag::check_length(tag.text_bytes()))?;
-        let (bytes, most) = (self.bytes(), MAX_WRITE_BYTES >> 20);
-        if bytes > MAX_WRITE_BYTES {
-            return Err(ErrorKind::TooLarge.error(format!("a write takes over {most} MiB")));
+        let (bytes, most) = (self.bytes(), MAX_PART_BYTES >> 20);
+        if bytes > MAX_PART_BYTES {
+            return Err(
+                ErrorKind::TooLarge.error(format!("a part of a write takes over {most} MiB"))
+            );
         }
         Ok(bytes)
     }
@@ -126,9 +140,9 @@ impl Rows {
     }
 }
 
-/// The error for a row that is larger than [`MAX_WRITE_BYTES`].
+/// The error for a row that is larger than [`MAX_PART_BYTES`].
 pub fn row_too_large() -> Error {
-    ErrorKind::TooLarge.error(format!("a row takes over {} MiB", MAX_WRITE_BYTES >> 20))
+    ErrorKind::TooLarge.error(format!("a row takes over {} MiB", MAX_PART_BYTES >> 20))
 }
 
 /// A time, a series, and a code for each tag.
@@ -161,7 +175,7 @@ mod tests {
     }
 
     #[test]
-    fn rows_that_are_small_only_as_they_are_sent_are_no_write_until_they_are_cut() {
+    fn rows_that_are_small_only_as_they_are_sent_are_no_part_until_they_are_cut() {
         for large in [
             rows(50_000, "k", vec![new_null_array(&DataType::Float64, 50_000); 254]),
             rows(100, "k", vec![repeated(100, 1 << 20)]),
@@ -171,7 +185,7 @@ mod tests {
             let cuts = large.cuts().unwrap();
             assert!(cuts.iter().cloned().flatten().eq(0..large.len()));
             for part in cuts.into_iter().map(|cut| large.slice(cut)) {
-                assert!(part.bytes() <= CUT_WRITE_BYTES);
+                assert!(part.bytes() <= PART_BYTES);
                 assert_eq!(part.encode().unwrap().decode().unwrap(), part);
             }
         }
@@ -181,6 +195,33 @@ mod tests {
     fn what_cannot_be_cut_is_refused() {
         assert!(rows(1, &"k".repeat(MAX_TAG_BYTES + 1), Vec::new()).encode().is_err());
         assert_eq!(rows(2, "k", vec![repeated(2, 1 << 20); 81]).cuts(), Err(row_too_large()));
+    }
+
+    #[test]
+    fn columns_that_are_left_out_take_no_room_in_the_log() {
+        let nulls = [DataType::Float64, DataType::Utf8View].map(|ty| new_null_array(&ty, 5000));
+        let wide = rows(5000, "k", nulls.iter().cycle().take(254).cloned().collect());
+        let encoded = wide.encode().unwrap();
+        assert!(encoded.size() < 1500, "{}", encoded.size());
+        assert_eq!(encoded.decode().unwrap(), wide);
+    }
+
+    #[test]
+    fn a_text_that_many_rows_have_is_logged_once_in_a_part() {
+        let hash = |n: u64| format!("{:x}", xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()));
+        let text = String::from_iter((0..10_000).map(hash));
+        let texts = StringViewArray::from_iter([Some(&text), None].into_iter().cycle().take(100));
+        let alike = rows(100, "k", vec![Arc::new(texts)]);
+        let encoded = alike.encode().unwrap();
+        assert!(encoded.size() < 2 * text.len());
+        assert_eq!(encoded.decode().unwrap(), alike);
+    }
+
+    #[test]
+    fn no_length_in_a_part_comes_near_4_gib() {
+        let long = rows(4400, "k", vec![repeated(4400, 1 << 20)]);
+        assert!(long.bytes() > u32::MAX as usize);
+        assert_eq!(long.encode().err().map(|it| it.kind), Some(ErrorKind::TooLarge));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::ops::Range;
 use arrow::array::{ArrayRef, AsArray, UInt32Array};
 use arrow::compute::take;
 
-use super::{Rows, TagColumn};
+use super::{Nulls, Rows, TagColumn, is_all_null};
 use crate::{ColumnRole, ShardKey, ShardMap, Table, TimeRange};
 
 impl Rows {
@@ -81,8 +81,11 @@ impl Rows {
         let rows: Vec<u32> = ranges.into_iter().flatten().collect();
         let times = rows.iter().map(|&row| self.times[row as usize]).collect();
         let tags = self.tags.iter().map(|tag| tag.take(&rows)).collect();
-        let rows = UInt32Array::from(rows);
+        let (mut nulls, rows) = (Nulls::new(rows.len()), UInt32Array::from(rows));
         let value = |array: &ArrayRef| -> ArrayRef {
+            if is_all_null(array) {
+                return nulls.of(array.data_type());
+            }
             let taken = take(array, &rows, None).expect("the rows are in range");
             // Views would otherwise drag the other partitions' text into this one's log.
             match taken.as_string_view_opt() {

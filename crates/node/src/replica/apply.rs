@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use trefoil_log::Entry;
-use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, Result, Stamp};
+use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, Parts, Result, Stamp, WriteId};
 use trefoil_store::Write;
 
 use super::backup::Installation;
@@ -58,7 +58,14 @@ impl Replica {
             }
             let may_overdraw = overdraft.has_room(is_full.then(|| self.store.buffer_bytes()));
             let is_overdue = applied < *overdue.borrow_and_update();
-            turn.take_if(|_| !is_full || self.is_condemned() || self.store.poison().is_some());
+            let is_stopped = self.is_condemned() || self.store.poison().is_some();
+            // Others get their turns between the parts of a write, unless its entry itself takes much memory.
+            let holds_much = {
+                let mut unfinished = self.unfinished.lock();
+                unfinished.take_if(|entry| is_stopped || entry.position.index.0 != applied.0 + 1);
+                unfinished.as_ref().is_some_and(|entry| entry.data.len() > READ_BYTES)
+            };
+            turn.take_if(|_| is_stopped || !(is_full || holds_much));
             let outcome = if self.is_condemned() {
                 // What looks like damage may be a file of another version, which must be left alone.
                 let dir = self.store.dir().to_owned();
@@ -81,11 +88,11 @@ impl Replica {
                 let last = delay.wait(workshop, applied, now.committed).await;
                 let marks = self.store.marks_made();
                 let mut waking = None;
-                let mut outcome = self.apply_next(last, false, false).await;
+                let mut outcome = self.apply_next(last, turn.is_some(), false).await;
                 if let Ok(Some(Obstacle::Dormant(bytes))) = outcome {
                     let Workshop { eviction, flushes, .. } = workshop;
                     waking = Some(eviction.make_room_for_series(bytes, flushes).await);
-                    outcome = self.apply_next(last, false, true).await;
+                    outcome = self.apply_next(last, turn.is_some(), true).await;
                 }
                 if let Ok(Some(Obstacle::LargeWrite)) = outcome {
                     drop(turn.take());
@@ -107,6 +114,7 @@ impl Replica {
                     _ = overdue.changed() => Ok(()),
                     () = tokio::time::sleep(LONGEST_TURN), if turn.is_some() => {
                         turn = None;
+                        self.unfinished.lock().take();
                         Ok(())
                     }
                     () = self.condemned.notified() => Ok(()),
@@ -138,7 +146,8 @@ impl Replica {
     ) -> Result<Option<Obstacle>> {
         let (mut bytes, marks) = (0, self.store.marks_made());
         let next = LogIndex(self.store.applied().index.0 + 1);
-        let entries = self.group.read(next, READ_BYTES)?;
+        let begun = self.unfinished.lock().clone().filter(|entry| entry.position.index == next);
+        let entries = begun.map_or_else(|| self.group.read(next, READ_BYTES), |it| Ok(vec![it]))?;
         for entry in entries.into_iter().take_while(|entry| entry.position.index <= last) {
             let at_entry = |error: Error| error.context(format!("entry {}", entry.position.index));
             let (position, command) = (entry.position, decode(&entry).map_err(at_entry)?);
@@ -162,7 +171,17 @@ impl Replica {
             }
             #[cfg(all(test, target_os = "linux"))]
             crate::simulation::panic_if_poisoned(self.id);
-            let written = self.apply(position, command).map_err(at_entry)?;
+            let written = match command {
+                Some(Command::Write { id, stamp, rows }) => {
+                    if !self.apply_parts(position, id, stamp, &rows).map_err(at_entry)? {
+                        *self.unfinished.lock() = Some(entry);
+                        self.progress.send_modify(|_| {});
+                        break;
+                    }
+                    Some(stamp)
+                }
+                command => self.apply(position, command).map_err(at_entry)?,
+            };
             self.progress.send_modify(|progress| {
                 progress.applied = entry.position;
                 progress.last_write = written.unwrap_or(progress.last_write);
@@ -175,14 +194,34 @@ impl Replica {
         Ok(None)
     }
 
-    /// Returns the entry's stamp, if it is a write.
+    /// Applies the next parts of a write, and says whether that was all. The store's last stamp tells which
+    /// those are, also after a crash, or once it has copied a peer that was in the middle of the write.
+    fn apply_parts(
+        &self,
+        at: LogPosition,
+        id: WriteId,
+        last: Stamp,
+        parts: &Parts,
+    ) -> Result<bool> {
+        let (reached, mut bytes) = (self.store.view().last_write(), 0);
+        for (part, stamp) in parts.iter().zip((last.0 + 1 - parts.len() as i64..).map(Stamp)) {
+            if bytes > APPLY_BYTES {
+                return Ok(false);
+            } else if stamp == last {
+                self.store.apply(at, Some(&Write { id, stamp, rows: part.decode()? }))?;
+            } else if stamp > reached {
+                self.store.apply_part(at, &Write { id, stamp, rows: part.decode()? })?;
+                bytes += part.decoded_bytes();
+            }
+        }
+        Ok(true)
+    }
+
+    /// Applies an entry that has no rows. Returns its stamp, if it has one.
     fn apply(&self, position: LogPosition, command: Option<Command>) -> Result<Option<Stamp>> {
         match command {
             None => self.store.apply(position, None).map(|()| None),
-            Some(Command::Write { id, stamp, rows }) => {
-                self.store.apply(position, Some(&Write { id, stamp, rows: rows.decode()? }))?;
-                Ok(Some(stamp))
-            }
+            Some(Command::Write { .. }) => unreachable!("a write is applied in parts"),
             Some(Command::Delete { stamp, delete }) => {
                 self.store.apply_delete(position, stamp, &delete).map(|()| Some(stamp))
             }

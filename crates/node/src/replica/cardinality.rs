@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trefoil_model::{EncodedRows, ErrorKind, Result};
+use trefoil_model::{ErrorKind, Parts, Result};
 use trefoil_resources::Budget;
 use trefoil_store::written_series_bytes;
 
@@ -57,7 +57,7 @@ pub(super) fn room() -> u64 {
 impl Replica {
     pub(super) async fn claim_room_for_series(
         &self,
-        rows: &EncodedRows,
+        rows: &Parts,
         workshop: &Workshop,
     ) -> Result<Claim> {
         // A dormant partition does not count, and could otherwise outgrow the node a step at a time.
@@ -71,7 +71,8 @@ impl Replica {
         }
         let (view, sent) = (self.store.view(), rows.clone());
         let is_quick = view.is_at_hand() && rows.decoded_bytes() < SMALL_BYTES;
-        let measure = move || view.growth_of_series(&sent.decode()?);
+        let measure =
+            move || view.growth_of_series(&sent, Budget::current().total() / BUDGET_SHARE);
         let growth = match is_quick {
             true => blocking(measure).await,
             false => workshop.comparisons.run(measure).await,

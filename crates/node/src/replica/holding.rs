@@ -64,7 +64,8 @@ impl Stored {
         let stamp = match command {
             Command::Verify => return,
             Command::Write { id: _, stamp, rows } => {
-                let values = rows.decode().map(|rows| rows.values).unwrap_or_default();
+                let part = rows.first().and_then(|part| part.decode().ok());
+                let values = part.map(|rows| rows.values).unwrap_or_default();
                 let added = values.iter().skip(self.reach.values.len());
                 self.reach.values.extend(added.map_while(|it| Column::unnamed(it.data_type())));
                 stamp

@@ -556,6 +556,7 @@ impl Host {
             flushes: watch::Sender::default(),
             marked: Default::default(),
             applying: Default::default(),
+            unfinished: Default::default(),
             awaits_flush: Default::default(),
             overdue: Default::default(),
             lacks_room: Default::default(),

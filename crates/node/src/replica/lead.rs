@@ -5,6 +5,7 @@
 //! - A write gets its stamp after it has reached the leader, and is appended in the term in which
 //!   the stamp was asked for, or not at all. One batch is stamped at a time, so the log is in
 //!   stamp order.
+//! - A write gets a stamp for each of its parts, all in one request, so no query's lies between them.
 //! - A fence comes after the writes of earlier batches, which were already waiting for stamps. It
 //!   need not wait for those of its own batch: they have yet to ask, and so will be stamped above
 //!   the query, which had its stamp before it sent for the fence.
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use trefoil_catalog::{Phase, table_was_dropped, window_has_expired};
 use trefoil_log::Failure;
-use trefoil_model::{EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Stamp, Term, WriteId};
+use trefoil_model::{ErrorKind, Fence, LogIndex, PartitionId, Parts, Stamp, Term, WriteId};
 
 use super::cardinality::Claim;
 use super::host::{Host, Workshop};
@@ -46,6 +47,8 @@ const DECODED_SHARE: usize = 16;
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
+/// A leader that applies no part of a write for so long is not waited for.
+const APPLYING_PATIENCE: Duration = Duration::from_secs(20);
 /// Once to find the partition sealed, once more after reopening it, and one to spare.
 const STAMPINGS: usize = 3;
 
@@ -54,7 +57,7 @@ const STAMPINGS: usize = 3;
 pub(crate) struct Save {
     pub partition: PartitionId,
     pub id: WriteId,
-    pub rows: EncodedRows,
+    pub rows: Parts,
     /// Whether the leader should first see if they are [repeats](super::repeats).
     pub may_be_repeats: bool,
 }
@@ -64,6 +67,17 @@ impl Call for Save {
     const NAME: &'static str = "save";
     const LANE: Lane = Lane::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
+}
+
+/// Waits a while until the leader has applied all that is saved, and says whether it is still at work on that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AwaitApplying(pub PartitionId);
+
+impl Call for AwaitApplying {
+    type Reply = Result<bool, Rebuff>;
+    const NAME: &'static str = "await-applying";
+    const TIMEOUT: Duration = Duration::from_secs(30);
+    const IS_AWAITED: bool = false;
 }
 
 /// When the reply with a fence comes.
@@ -129,6 +143,13 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         };
         replica.save(save.id, rows, &host.workshop).await
     });
+    handlers.serve(host, |host, AwaitApplying(partition)| async move {
+        let replica = host.member_of(partition)?;
+        let fence = replica.committed_fence().await?;
+        let before = replica.store.view().last_write();
+        let is_behind = replica.view(Some(fence), APPLYING_PATIENCE).await.is_err();
+        Ok(is_behind && replica.store.view().last_write() > before)
+    });
     handlers.serve(host, |host, Mark(partition)| async move {
         let group = &host.member_of(partition)?.group;
         let proposal = group.propose(leading_term(group)?, Command::Verify.encode());
@@ -151,7 +172,7 @@ pub(super) struct PendingWrite {
 
 /// A change to a partition's rows, which has yet to get its stamp.
 pub(super) enum Payload {
-    Rows(WriteId, EncodedRows),
+    Rows(WriteId, Parts),
     Install(trefoil_model::Content),
     Delete(trefoil_store::Delete),
 }
@@ -171,6 +192,14 @@ impl Payload {
         })
     }
 
+    fn stamps(&self) -> u32 {
+        match self {
+            Self::Rows(_, parts) => parts.len().max(1) as u32,
+            Self::Delete(_) | Self::Install(_) => 1,
+        }
+    }
+
+    /// Takes the last of its stamps.
     fn stamped(self, stamp: Stamp) -> Command {
         match self {
             Self::Rows(id, rows) => Command::Write { id, stamp, rows },
@@ -223,11 +252,11 @@ impl Replica {
     async fn save(
         self: Arc<Self>,
         id: WriteId,
-        rows: EncodedRows,
+        rows: Parts,
         workshop: &Workshop,
     ) -> Result<(), Rebuff> {
         // Damaged rows would stop every replica that tried to apply them.
-        rows.check().map_err(Rebuff::Refused)?;
+        rows.iter().try_for_each(|part| part.check()).map_err(Rebuff::Refused)?;
         let size = rows.size().max(rows.decoded_bytes() / DECODED_SHARE);
         let allowance = match size < LARGE_WRITE {
             true => &self.inbox.unapplied_bytes,
@@ -322,12 +351,14 @@ impl Replica {
                 continue;
             }
 
-            let count = writes.len() as u32;
+            let count = writes.iter().map(|write| write.payload.stamps()).sum();
             let stamped = async { self.stamp_while_open(term?, count, catalog, peers).await }.await;
-            for (nth, PendingWrite { payload, ticket }) in (0..).zip(writes) {
+            let mut taken = 0;
+            for PendingWrite { payload, ticket } in writes {
+                taken += i64::from(payload.stamps());
                 let checked = stamped.clone().and_then(|it| payload.check(catalog).map(|()| it));
                 let append = |(term, first): (Term, Stamp)| {
-                    let stamp = Stamp(first.0 + nth);
+                    let stamp = Stamp(first.0 + taken - 1);
                     self.group.propose(term, payload.stamped(stamp).encode())
                 };
                 let _ = ticket.send(checked.map(append));
@@ -335,7 +366,7 @@ impl Replica {
         }
     }
 
-    /// Gets stamps for `count` writes, at which the partition was open.
+    /// Gets `count` consecutive stamps, at which the partition was open.
     async fn stamp_while_open(
         &self,
         term: Term,

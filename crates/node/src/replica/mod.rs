@@ -64,7 +64,7 @@ use tokio::sync::{Notify, watch};
 use trefoil_catalog::Partition;
 use trefoil_log::Group;
 use trefoil_model::{
-    EncodedRows, Error, ErrorKind, Fence, LogIndex, LogPosition, MemberId, PartitionId, Problem,
+    Error, ErrorKind, Fence, LogIndex, LogPosition, MemberId, PartitionId, Parts, Problem,
     ReplicaReport, ReplicaState, Result, Severity, Stamp, Task, WriteId,
 };
 use trefoil_store::View;
@@ -75,10 +75,11 @@ const CATCHING_UP_BEYOND: u64 = 64;
 /// An entry of a partition's log.
 #[derive(Serialize, Deserialize)]
 enum Command {
+    /// Its parts have consecutive stamps, of which this is the last.
     Write {
         id: WriteId,
         stamp: Stamp,
-        rows: EncodedRows,
+        rows: Parts,
     },
     /// Marks the position at which every replica is about to be audited.
     Verify,
@@ -119,6 +120,8 @@ pub(crate) struct Replica {
     marked: Mutex<VecDeque<(View, Instant)>>,
     /// Held while entries are applied, and by whoever needs a moment without any.
     applying: tokio::sync::Mutex<()>,
+    /// The entry of a write that has parts left to apply, so that it is not read again for each.
+    unfinished: Mutex<Option<trefoil_log::Entry>>,
     /// Whether applying is waiting for a flush.
     awaits_flush: AtomicBool,
     /// The last entry that a query needs, and that no flush has made room for in time.

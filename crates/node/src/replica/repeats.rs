@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use trefoil_model::{EncodedRows, Result, Rows};
+use trefoil_model::{Parts, Result, Rows};
 
 use super::Replica;
 use super::host::Workshop;
@@ -31,13 +31,20 @@ pub(crate) fn may_be_repeats(rows: &Rows, now: i64) -> bool {
 
 impl Replica {
     /// No rows, if these would change nothing. Otherwise, or if that cannot be told, the same rows.
-    pub(super) async fn unless_held(&self, rows: EncodedRows, workshop: &Workshop) -> EncodedRows {
+    pub(super) async fn unless_held(&self, rows: Parts, workshop: &Workshop) -> Parts {
         let Ok(fence) = self.committed_fence().await else { return rows };
         let Ok(view) = self.view(Some(fence), CATCH_UP_PATIENCE).await else { return rows };
         let sent = rows.clone();
-        let compare = move || -> Result<Option<EncodedRows>> {
-            let rows = sent.decode()?;
-            view.holds(&rows)?.then(|| rows.slice(0..0).encode()).transpose()
+        let compare = move || -> Result<Option<Parts>> {
+            let mut none = None;
+            for part in sent.iter() {
+                let rows = part.decode()?;
+                if !view.holds(&rows)? {
+                    return Ok(None);
+                }
+                none = Some(rows.slice(0..0).encode()?.into());
+            }
+            Ok(none)
         };
         workshop.comparisons.run(compare).await.ok().flatten().unwrap_or(rows)
     }

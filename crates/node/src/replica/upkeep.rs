@@ -68,7 +68,9 @@ impl Replica {
         let phase = Instant::now() + FLUSH_EVERY.mul_f64(rand::random());
         loop {
             let flushed = self.store.stats().flushed;
-            let _ = progress.wait_for(|now| now.applied.index > flushed).await;
+            // The first parts of a write fill the buffer, and do not move the position.
+            let has_rows = || self.store.buffer_bytes() > 0;
+            let _ = progress.wait_for(|now| now.applied.index > flushed || has_rows()).await;
             let _in_use = workshop.buffers.count_one();
             let began = Instant::now();
             let turn = next_turn(phase, began);

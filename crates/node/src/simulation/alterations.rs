@@ -96,7 +96,10 @@ async fn alter(node: Arc<RunningNode>, choice: u32) -> Option<()> {
             };
             let batch = RecordBatch::try_from_iter(entry.table.columns.iter().map(column));
             let rows = Rows::from_batches(&entry.table, &[batch.expect("they are of one length")]);
-            cluster.write(&snapshot, entry.id, rows.expect("they fit the table")).await.ok()?;
+            cluster
+                .write(&snapshot, entry.id, rows.expect("they fit the table").into())
+                .await
+                .ok()?;
         }
     }
     Some(())

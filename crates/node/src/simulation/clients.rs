@@ -181,7 +181,7 @@ impl Clients {
             sleep(up_to(ms(any(&[0, 0, 0, 0, 1500])))).await;
             let number = checker.sent(partitions.iter().map(|&at| Cell::Partition(at)).collect());
             let rows = rows(&entry.table, &partitions, number).expect("they fit the table");
-            checker.ended(number, node.cluster.write(&snapshot, entry.id, rows).await)
+            checker.ended(number, node.cluster.write(&snapshot, entry.id, rows.into()).await)
         };
         self.on(self.0.any_machine().id, write).await
     }

@@ -40,7 +40,7 @@ async fn write(node: Arc<RunningNode>, shard: u32, spoil: fn(&mut Rows)) -> Opti
     let entry = snapshot.catalog.table_at(TABLE, snapshot.stamp)?.clone();
     let mut rows = clients::rows(&entry.table, &[(0, shard)], 1).expect("they fit");
     spoil(&mut rows);
-    node.cluster.write(&snapshot, entry.id, rows).await.ok()?;
+    node.cluster.write(&snapshot, entry.id, rows.into()).await.ok()?;
     let catalog = node.cluster.catalog();
     catalog.tables[&entry.id].partitions().find(|it| it.shard == shard).map(|it| it.id)
 }

@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use tonic::transport::Channel;
 use trefoil_catalog::{Addresses, Applicant, Catalog, Change, Partition, place};
 use trefoil_model::{
-    Column, ColumnType, Error, ErrorKind, LogIndex, LogPosition, NodeId, PartitionId, ReplicaAudit,
-    ReplicaReport, ReplicaState, Result, Rows, Stamp, Table, TableDefinition, TableId, Term,
-    Threshold, WriteId,
+    Column, ColumnType, Error, ErrorKind, Gathered, LogIndex, LogPosition, NodeId, PartitionId,
+    ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Stamp, Table, TableDefinition,
+    TableId, Term, Threshold, WriteId,
 };
 use trefoil_query::{
     Class, Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Query, Settings, Snapshot,
@@ -204,7 +204,9 @@ impl Cluster for Node {
         Err(ErrorKind::Unsupported.error("these nodes have no clocks"))
     }
 
-    async fn write(&self, _: &Snapshot, id: TableId, rows: Rows) -> Result<()> {
+    async fn write(&self, _: &Snapshot, id: TableId, rows: Gathered) -> Result<()> {
+        assert!(rows.earlier.is_empty(), "these tests write little");
+        let rows = rows.last.unwrap();
         let table = self.catalog().tables[&id].table.clone();
         let map = Default::default();
         for ((time, shard), rows) in rows.split(&table, |_| (table.shards, &map)) {
@@ -406,7 +408,7 @@ impl TestCluster {
         ];
         let batch = RecordBatch::try_new(entry.table.arrow_schema(), columns).unwrap();
         let rows = Rows::from_batches(&entry.table, &[batch]).unwrap();
-        cluster.write(&snapshot, entry.id, rows).await.unwrap();
+        cluster.write(&snapshot, entry.id, rows.into()).await.unwrap();
     }
 
     pub fn link(&self, node: u32) -> &Link {

@@ -141,7 +141,7 @@ async fn write_assets(cluster: &TestCluster, turbines: std::ops::Range<i32>, per
     ];
     let batch = RecordBatch::try_new(entry.table.arrow_schema(), columns).unwrap();
     let rows = Rows::from_batches(&entry.table, &[batch]).unwrap();
-    cluster.write(&snapshot, entry.id, rows).await.unwrap();
+    cluster.write(&snapshot, entry.id, rows.into()).await.unwrap();
 }
 
 /// Some of the turbines have no asset, and some of the assets no readings.

@@ -21,8 +21,8 @@ pub struct Condensed {
     keys: Keys,
     /// The chunk's rows in each set.
     rows: Vec<u32>,
-    /// For each value column, a summary of each set, unless it is text. Stems have none: they are for
-    /// asking which sources there are, and their values have nothing in common.
+    /// For each value column, a summary of each set, unless it is text or the chunk lacks it. Stems have
+    /// none: they are for asking which sources there are, and their values have nothing in common.
     summaries: Vec<Vec<Summary>>,
 }
 
@@ -49,15 +49,16 @@ impl Condensed {
         drop(series);
 
         sets.iter().for_each(|&set| rows[set] += 1);
-        let summaries = chunk.values.iter().filter(|_| grain == Grain::Cohort).map(|cells| {
-            let len = if cells.ty == ColumnType::Text { 0 } else { rows.len() };
-            let mut summaries = vec![Summary::default(); len];
+        let mut summaries = Vec::new();
+        let numbers = chunk.values.iter().filter(|cells| cells.ty != ColumnType::Text);
+        for cells in numbers.filter(|_| grain == Grain::Cohort) {
+            summaries.resize(cells.value, Vec::new());
+            let of_sets = summaries.push_mut(vec![Summary::default(); rows.len()]);
             for (row, &set) in sets.iter().enumerate() {
-                cells.number(row).inspect(|&bits| summaries[set].add(cells.ty, bits));
+                cells.number(row).inspect(|&bits| of_sets[set].add(cells.ty, bits));
             }
-            summaries
-        });
-        Some(Self { keys, summaries: summaries.collect(), rows })
+        }
+        Some(Self { keys, summaries, rows })
     }
 
     /// Gives `visit` the time, the leader and the position of each set whose leader passes.
@@ -75,7 +76,7 @@ impl Condensed {
     /// Of a cohort, in one of the table's values that is a number.
     pub fn summary(&self, set: usize, value: usize) -> &Summary {
         static OF_NULLS: LazyLock<Summary> = LazyLock::new(Summary::default);
-        self.summaries.get(value).map_or(&OF_NULLS, |all| &all[set])
+        self.summaries.get(value).and_then(|all| all.get(set)).unwrap_or(&OF_NULLS)
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 use trefoil_exact::Digest;
 use trefoil_model::{Result, Stamp, TimeRange};
 
-use crate::cells::Cells;
+use crate::cells::{Cells, find};
 use crate::marks::{Absorber, Marked, series_of};
 use crate::rowset::{Life, RowSet, range_of, runs};
 use crate::scan::Sieve;
@@ -36,7 +36,7 @@ pub struct Chunk {
     /// The least and the greatest of its series.
     series: [u32; 2],
     keys: Keys,
-    /// It lacks those that were added after its rows were sent, which are null.
+    /// It may lack those that are null in all its rows.
     values: Vec<Cells>,
     rows: usize,
     /// By each grain, once a query has wanted that.
@@ -177,7 +177,7 @@ impl Chunk {
             after(instant, out);
         }
         for cells in &mut out.values {
-            match self.values.get(cells.value) {
+            match find(&self.values, cells.value) {
                 Some(own) => cells.extend(own, picks.iter().copied()),
                 None => cells.push_nulls(picks.len()),
             }
@@ -208,7 +208,7 @@ impl Chunk {
         out.series.truncate(end);
         out.times.resize(end, time);
         for cells in &mut out.values {
-            match self.values.get(cells.value) {
+            match find(&self.values, cells.value) {
                 Some(own) => cells.extend_by_range(own, rows.clone()),
                 None => cells.push_nulls(rows.len()),
             }
@@ -263,8 +263,10 @@ impl Marked<Chunk> {
     /// One chunk with the rows of this one and of the next.
     pub fn joined(&self, next: &Chunk) -> Result<Chunk> {
         let own = &self.data;
-        let wider = if own.values.len() < next.values.len() { next } else { own };
-        let mut rows = RowSet::of(wider.values.iter().map(Cells::emptied).collect());
+        let mut values = Vec::from_iter(own.values.iter().chain(&next.values).map(Cells::emptied));
+        values.sort_by_key(|cells| cells.value);
+        values.dedup_by_key(|cells| cells.value);
+        let mut rows = RowSet::of(values);
         rows.reserve(own.rows + next.rows);
         self.read_stored(&Sieve::ALL, &mut rows)?;
         next.read_with_lives(&Sieve::ALL, &mut rows);

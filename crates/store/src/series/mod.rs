@@ -161,23 +161,29 @@ impl Dictionary {
         (SERIES_BYTES * series.len() + series.tags.iter().map(tag).sum::<usize>()) as u64
     }
 
-    /// About how much more memory it would take with the series of these rows.
-    pub fn growth(&self, rows: &Rows) -> u64 {
-        let series = self.read();
+    /// About how much more memory it would take with the series of these rows. `counted` has a hash of
+    /// each new series and tag that earlier rows have brought.
+    pub fn growth(&self, rows: &Rows, counted: &mut HashSet<u64>) -> u64 {
+        let (series, state) = (self.read(), foldhash::quality::FixedState::default());
         let unknown = series.find(rows).into_iter().enumerate().filter(|&(_, id)| id == UNKNOWN);
-        let mut bytes = 0;
-        for (known, column) in series.tags.iter().zip(&rows.tags) {
-            let new = column.dictionary.iter().filter(|value| known.code(value) == UNKNOWN);
-            bytes += new.map(|it| VALUE_BYTES + TEXT_COPIES * it.text_bytes()).sum::<usize>();
+        let (mut bytes, mut hashes) = (0, Vec::<Vec<u64>>::new());
+        for (tag, (known, column)) in series.tags.iter().zip(&rows.tags).enumerate() {
+            let own = column.dictionary.iter().map(|value| state.hash_one((tag, value)));
+            for (value, &hash) in column.dictionary.iter().zip(&*hashes.push_mut(own.collect())) {
+                if known.code(value) == UNKNOWN && counted.insert(hash) {
+                    bytes += VALUE_BYTES + TEXT_COPIES * value.text_bytes();
+                }
+            }
         }
         drop(series);
-        let state = foldhash::fast::RandomState::default();
         let key_hash = |(row, _): (usize, u32)| {
             let mut hasher = state.build_hasher();
-            rows.tags.iter().for_each(|tag| hasher.write_u32(tag.codes[row]));
+            for (tag, hashes) in rows.tags.iter().zip(&hashes) {
+                hasher.write_u64(hashes[tag.codes[row] as usize]);
+            }
             hasher.finish()
         };
-        let new = unknown.map(key_hash).collect::<HashSet<u64>>().len();
+        let new = unknown.map(key_hash).filter(|&hash| counted.insert(hash)).count();
         (bytes + new * (SERIES_BYTES + TAG_BYTES * rows.tags.len())) as u64
     }
 

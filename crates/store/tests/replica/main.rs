@@ -10,6 +10,7 @@ mod groupings;
 mod histories;
 mod layouts;
 mod model;
+mod parts;
 mod random;
 mod rollups;
 mod runs;

@@ -12,7 +12,7 @@ use super::builder::{Field, RowsBuilder, in_column};
 use super::copy::{Step, malformed};
 use crate::session::sql::CopyFormat;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct BinaryReader {
     past_header: bool,
     past_trailer: bool,

@@ -13,7 +13,7 @@ use arrow::array::{
 };
 use foldhash::HashMap;
 use trefoil_model::{
-    ColumnRole, ColumnType, DISTINCT_TAG_BYTES, Error, ErrorKind, Result, Rows, Table, Tag,
+    ColumnRole, ColumnType, DISTINCT_TAG_BYTES, Error, ErrorKind, Nulls, Result, Rows, Table, Tag,
     TagColumn,
 };
 use trefoil_scalar::Zone;
@@ -337,7 +337,7 @@ impl RowsBuilder {
     }
 
     /// One for the same columns, with no rows.
-    pub fn emptied(&self) -> Self {
+    fn emptied(&self) -> Self {
         let columns: Vec<usize> = self.targets.iter().map(|&(column, _)| column).collect();
         Self::new(self.table.clone(), &columns, self.zone)
     }
@@ -375,32 +375,13 @@ impl RowsBuilder {
         let mut nulls = Nulls::new(times.len());
         let array = |(builder, &column): (Option<ArrayBuilder>, &usize)| match builder {
             Some(builder) => builder.finish(),
-            None => nulls.of(table.columns[column].ty),
+            None => nulls.of(&table.columns[column].ty.arrow()),
         };
         Rows {
             values: values.into_iter().zip(&table.values).map(array).collect(),
             tags: tags.into_iter().map(|tag| tag.column).collect(),
             times,
         }
-    }
-}
-
-/// The columns that a statement leaves out. Those of one type share an array, however many they are.
-pub(super) struct Nulls {
-    rows: usize,
-    made: Vec<(ColumnType, ArrayRef)>,
-}
-
-impl Nulls {
-    pub fn new(rows: usize) -> Self {
-        Self { rows, made: Vec::new() }
-    }
-
-    pub fn of(&mut self, ty: ColumnType) -> ArrayRef {
-        if let Some((_, array)) = self.made.iter().find(|(made, _)| *made == ty) {
-            return array.clone();
-        }
-        self.made.push_mut((ty, arrow::array::new_null_array(&ty.arrow(), self.rows))).1.clone()
     }
 }
 

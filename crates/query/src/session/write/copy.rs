@@ -1,9 +1,8 @@
 //! `COPY ... FROM STDIN`: bytes in pieces of any size, and rows out in batches.
 //!
-//! A short line may make a wide row. So once a batch's rows are too many for one write, the rest of it is
-//! kept as it was sent, and read twice: to check it as it comes, and then to save it a part at a time.
+//! A short line may make a wide row, so the rows are handed on whenever they are enough for a part.
 
-use trefoil_model::{CUT_WRITE_BYTES, Error, ErrorKind, MAX_WRITE_BYTES, Result};
+use trefoil_model::{Error, ErrorKind, PART_BYTES, Result};
 
 use super::binary::BinaryReader;
 use super::builder::RowsBuilder;
@@ -33,7 +32,6 @@ pub(super) fn malformed(message: impl Into<String>) -> Error {
     ErrorKind::BadCopyFormat.error(message)
 }
 
-#[derive(Clone)]
 enum Reader {
     Delimited(DelimitedReader),
     Binary(BinaryReader),
@@ -59,12 +57,6 @@ impl Decoder {
         };
         let numbering = Numbering::Lines(header.into());
         Ok(Self { reader, builder, numbering, pending: Vec::new(), rows: 0 })
-    }
-
-    /// One that will read the same rows as this, from the next on.
-    fn fork(&self) -> Self {
-        let (reader, builder) = (self.reader.clone(), self.builder.emptied());
-        Self { reader, builder, pending: self.pending.clone(), ..*self }
     }
 
     /// Reads every whole row that is pending, and says so, unless the builder passes `limit` bytes first.
@@ -111,10 +103,10 @@ fn check_row_size(bytes: usize) -> Result<()> {
 pub struct CopyIn {
     load: Load,
     decoder: Decoder,
-    /// Goes ahead while the decoder is full, and keeps no rows.
-    checker: Option<Decoder>,
-    /// Bytes received since the last batch was saved, and since the decoder last ran.
+    /// Bytes received since the last batch was saved, since rows were last handed on, and since the decoder
+    /// last ran.
     batch_bytes: usize,
+    part_bytes: usize,
     chunk_bytes: usize,
 }
 
@@ -128,7 +120,7 @@ impl CopyIn {
         let builder = RowsBuilder::new(load.table.clone(), &columns, load.zone);
         let decoder = Decoder::new(format, builder)?;
         load.numbering = decoder.numbering;
-        Ok(Self { load, decoder, checker: None, batch_bytes: 0, chunk_bytes: 0 })
+        Ok(Self { load, decoder, batch_bytes: 0, part_bytes: 0, chunk_bytes: 0 })
     }
 
     /// The number of fields in a row.
@@ -150,22 +142,24 @@ impl CopyIn {
     pub async fn feed(&mut self, bytes: &[u8]) -> Result<()> {
         for piece in bytes.chunks(CHUNK_BYTES) {
             self.batch_bytes += piece.len();
+            self.part_bytes += piece.len();
             self.chunk_bytes += piece.len();
-            let rows = self.decoder.builder.fixed_bytes();
-            let held = self.batch_bytes.max(rows + self.decoder.pending.len());
-            self.load.memory.grow_to(held).await?;
-            for decoder in [&mut self.decoder].into_iter().chain(&mut self.checker) {
-                decoder.pending.extend_from_slice(piece);
-            }
+            let rows = self.decoder.builder.fixed_bytes().min(PART_BYTES);
+            let is_first = self.part_bytes == self.batch_bytes;
+            let held = if is_first { rows + self.decoder.pending.len() } else { 0 };
+            self.load.reserve(held.max(self.batch_bytes)).await?;
+            self.decoder.pending.extend_from_slice(piece);
 
             let full = self.batch_bytes > BATCH_BYTES;
             if full || self.chunk_bytes >= CHUNK_BYTES {
-                self.check(false).await?;
+                self.read(false).await?;
             }
             if full {
-                self.save_all_but_the_last_part(false).await?;
                 self.load.save(self.decoder.builder.take()).await?;
                 self.batch_bytes = self.decoder.pending.len();
+                self.part_bytes = self.batch_bytes;
+            } else if self.part_bytes > PART_BYTES {
+                self.hand_on().await?;
             }
         }
         Ok(())
@@ -173,45 +167,23 @@ impl CopyIn {
 
     /// Saves what is left, and returns the number of rows in the whole `COPY`.
     pub async fn finish(mut self) -> Result<usize> {
-        self.check(true).await?;
-        self.save_all_but_the_last_part(true).await?;
+        self.read(true).await?;
         self.load.finish(self.decoder.builder.take()).await
     }
 
-    /// Reads the rows that have come, and keeps those that there is room for.
-    async fn check(&mut self, ended: bool) -> Result<()> {
-        let Self { load, decoder, checker, chunk_bytes, .. } = self;
-        *chunk_bytes = 0;
-        if checker.is_none() {
-            if off_the_reactor(decoder.pending.len(), || decoder.read(ended, MAX_WRITE_BYTES))? {
-                return Ok(());
-            }
-            load.memory.grow_to(decoder.builder.fixed_bytes()).await?;
-        }
-        let checker = checker.get_or_insert_with(|| decoder.fork());
-        loop {
-            let first = checker.rows;
-            let is_done =
-                off_the_reactor(checker.pending.len(), || checker.read(ended, CUT_WRITE_BYTES))?;
-            load.keep_fresh().await?;
-            load.check_times(checker.builder.times(), first)?;
-            checker.builder = checker.builder.emptied();
-            if is_done {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Leaves the last rows of a batch in the builder. Those are all of them, unless it was full.
-    async fn save_all_but_the_last_part(&mut self, ended: bool) -> Result<()> {
-        let Self { load, decoder, checker, .. } = self;
-        let mut is_last = checker.take().is_none();
-        while !is_last {
-            load.save_part(decoder.builder.take()).await?;
-            is_last =
-                off_the_reactor(decoder.pending.len(), || decoder.read(ended, CUT_WRITE_BYTES))?;
+    /// Reads the rows that have come, and leaves the last of them in the builder.
+    async fn read(&mut self, ended: bool) -> Result<()> {
+        self.chunk_bytes = 0;
+        while !off_the_reactor(self.decoder.pending.len(), || self.decoder.read(ended, PART_BYTES))?
+        {
+            self.hand_on().await?;
         }
         Ok(())
+    }
+
+    async fn hand_on(&mut self) -> Result<()> {
+        self.part_bytes = 0;
+        self.load.hold(self.decoder.builder.take()).await
     }
 }
 

@@ -15,7 +15,6 @@ use crate::session::sql::{Delimited, Quoting};
 /// A line of only this ends the data.
 const END_MARK: &[u8] = b"\\.";
 
-#[derive(Clone)]
 pub(super) struct DelimitedReader {
     format: Delimited,
     /// For each position, whether the null string means null when it is bare, and when quoted.

@@ -1,13 +1,13 @@
 //! Writes Arrow batches: those of a bulk ingest, and those of `INSERT ... SELECT`.
 //!
-//! Batches are brought to the table's types a [slice](super::slices) at a time. Once they are too many for
-//! one write, further slices are only checked, and are kept as they were sent until their turn comes.
+//! Batches are brought to the table's types a [slice](super::slices) at a time. They are handed on whenever
+//! they are enough for a part.
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
-use trefoil_model::{CUT_WRITE_BYTES, ErrorKind, MAX_WRITE_BYTES, Result, Rows};
+use trefoil_model::{ErrorKind, Gathered, Nulls, PART_BYTES, Result, Rows};
 
-use super::builder::{Nulls, in_column};
+use super::builder::in_column;
 use super::conform::conform;
 use super::slices::slices;
 use super::{BATCH_BYTES, Load, target_columns};
@@ -21,15 +21,12 @@ pub struct Ingest {
     load: Load,
     /// The table's column for each of a batch's.
     columns: Vec<usize>,
-    /// Not saved yet, and already in the table's types.
+    /// Not handed on yet, and already in the table's types.
     batches: Vec<RecordBatch>,
     /// About what those take.
     batch_bytes: usize,
-    /// The slices that follow them, as they were sent, each with what it will take.
-    waiting: Vec<(RecordBatch, usize)>,
-    /// What both took as they were sent, and about what they take now.
+    /// What all that is not yet saved took as it was sent.
     sent_bytes: usize,
-    held_bytes: usize,
     /// Rows taken so far, saved or not.
     rows: usize,
 }
@@ -37,8 +34,8 @@ pub struct Ingest {
 impl Ingest {
     pub(in crate::session) fn new(load: Load, names: &[String], width: usize) -> Result<Self> {
         let columns = target_columns(&load.table, names, width)?;
-        let (batches, waiting, batch_bytes, sent_bytes, held_bytes, rows) = Default::default();
-        Ok(Self { load, columns, batches, batch_bytes, waiting, sent_bytes, held_bytes, rows })
+        let (batches, batch_bytes, sent_bytes, rows) = Default::default();
+        Ok(Self { load, columns, batches, batch_bytes, sent_bytes, rows })
     }
 
     /// The memory that it holds.
@@ -48,31 +45,25 @@ impl Ingest {
 
     /// Waits for room for so many more bytes, which are about to be inflated.
     pub async fn make_room(&mut self, bytes: usize) -> Result<()> {
-        self.load.memory.grow_to(self.held_bytes + bytes).await
+        self.load.reserve(self.batch_bytes.max(self.sent_bytes) + bytes).await
     }
 
     /// Takes the next batch, which was sent as this many bytes.
     pub async fn append(&mut self, batch: &RecordBatch, bytes: usize) -> Result<()> {
-        self.sent_bytes += self.as_sent(bytes);
+        self.sent_bytes += bytes;
         for (slice, will_take) in self.slices(batch)? {
-            let fits = self.waiting.is_empty() && self.batch_bytes + will_take <= MAX_WRITE_BYTES;
-            self.held_bytes += if fits { will_take } else { 0 };
-            self.held_bytes = self.held_bytes.max(self.sent_bytes);
-            self.make_room(if fits { 0 } else { will_take }).await?;
-            let conformed = self.conform(&slice, self.rows, will_take)?;
-            if fits {
-                self.batches.push(conformed);
-                self.batch_bytes += will_take;
-            } else {
-                self.load.keep_fresh().await?;
-                self.check_times(&conformed, self.rows)?;
-                self.waiting.push((slice.clone(), will_take));
-                tokio::task::yield_now().await;
+            if self.batch_bytes + will_take > PART_BYTES {
+                let rows = self.take()?;
+                self.load.hold(rows).await?;
             }
+            self.batch_bytes += will_take;
+            self.make_room(0).await?;
+            self.batches.push(self.conform(&slice, self.rows, will_take)?);
             self.rows += slice.num_rows();
         }
         if self.sent_bytes > BATCH_BYTES {
-            let rows = self.save_all_but_the_last_part().await?;
+            self.sent_bytes = 0;
+            let rows = self.take()?;
             self.load.save(rows).await?;
         }
         Ok(())
@@ -80,33 +71,13 @@ impl Ingest {
 
     /// Saves what is left, and returns the number of rows in all the batches.
     pub async fn finish(mut self) -> Result<usize> {
-        let rows = self.save_all_but_the_last_part().await?;
+        let rows = self.take()?;
         self.load.finish(rows).await
-    }
-
-    /// Returns the last rows that it holds. Those are all of them, unless some were waiting.
-    async fn save_all_but_the_last_part(&mut self) -> Result<Rows> {
-        for (slice, will_take) in std::mem::take(&mut self.waiting) {
-            if self.batch_bytes + will_take > CUT_WRITE_BYTES {
-                let rows = self.take()?;
-                self.load.save_part(rows).await?;
-            }
-            let first = self.load.saved + self.held_rows();
-            self.batches.push(self.conform(&slice, first, will_take)?);
-            self.batch_bytes += will_take;
-        }
-        (self.sent_bytes, self.held_bytes) = (0, 0);
-        self.take()
     }
 
     /// Whether appending this many bytes would save a batch.
     pub(super) fn would_save(&self, bytes: usize) -> bool {
-        self.sent_bytes + self.as_sent(bytes) > BATCH_BYTES
-    }
-
-    /// A batch of one row takes far more than its buffers.
-    fn as_sent(&self, bytes: usize) -> usize {
-        bytes.max(self.columns.len() * ARRAY_BYTES)
+        self.sent_bytes + bytes > BATCH_BYTES
     }
 
     /// Checks a batch in every way, and keeps nothing of it.
@@ -120,13 +91,13 @@ impl Ingest {
 
     /// Checks what has been appended, none of which may be saved yet, and forgets it.
     pub(super) fn check_and_forget(&mut self) -> Result<()> {
-        let mut first = 0;
+        let mut first = self.load.next_row();
         for batch in std::mem::take(&mut self.batches) {
             self.check_times(&batch, first)?;
             first += batch.num_rows();
         }
-        self.waiting.clear();
-        (self.batch_bytes, self.sent_bytes, self.held_bytes) = (0, 0, 0);
+        (self.load.held, self.load.oldest) = (Gathered::default(), None);
+        (self.batch_bytes, self.sent_bytes) = (0, 0);
         self.load.memory.release();
         Ok(())
     }
@@ -161,7 +132,7 @@ impl Ingest {
         let array = |column: usize| -> Result<(&str, ArrayRef)> {
             let name = &table.columns[column].name;
             let array = match self.columns.iter().position(|&target| target == column) {
-                None => nulls.of(table.columns[column].ty),
+                None => nulls.of(&table.columns[column].ty.arrow()),
                 Some(position) => conform(batch.column(position), table, column, *zone).map_err(
                     |(row, error)| numbering.locate(in_column(error, name), first + row),
                 )?,
@@ -174,12 +145,9 @@ impl Ingest {
             .map_err(|error| ErrorKind::Internal.error(error.to_string()))
     }
 
-    fn held_rows(&self) -> usize {
-        self.batches.iter().map(RecordBatch::num_rows).sum()
-    }
-
     fn take(&mut self) -> Result<Rows> {
-        let (rows, batches) = (self.held_rows(), std::mem::take(&mut self.batches));
+        let batches = std::mem::take(&mut self.batches);
+        let rows = batches.iter().map(RecordBatch::num_rows).sum();
         self.batch_bytes = 0;
         off_the_reactor(rows, || Rows::from_batches(&self.load.table, &batches))
     }

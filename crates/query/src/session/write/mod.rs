@@ -3,8 +3,8 @@
 //! A [`Load`] finds the table in a snapshot. Its source (`INSERT`, `COPY` or Arrow)
 //! gathers rows and checks their types. The load then checks their times and saves them. Nothing is
 //! saved before the input ends or passes [`BATCH_BYTES`], so a statement of up to that size is
-//! refused whole or not at all. Rows that take more memory than [one write may](MAX_WRITE_BYTES) are
-//! saved as several, in order, once all have been checked.
+//! refused whole or not at all. Its rows may take far more memory than that, so a source hands them over
+//! a [part](PART_BYTES) at a time, and the load keeps those encoded.
 //!
 //! A statement can fail at any moment, also by being dropped. So what it has saved is kept outside
 //! it, in a [`Progress`], which gives the error its final form.
@@ -29,7 +29,8 @@ use arrow::array::timezone::Tz;
 use chrono::DateTime;
 use parking_lot::Mutex;
 use trefoil_model::{
-    Client, Error, ErrorKind, MAX_WRITE_BYTES, Result, Role, Rows, Table, TableId,
+    Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, PART_BYTES, Result, Role, Rows, Table,
+    TableId,
 };
 
 pub(super) use batch::Batch;
@@ -130,6 +131,9 @@ pub(super) struct Load {
     zone: Tz,
     numbering: Numbering,
     memory: Reservation,
+    /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
+    held: Gathered,
+    oldest: Option<(i64, usize)>,
     saved: usize,
     progress: Arc<Mutex<Progress>>,
     recency: Recency,
@@ -152,6 +156,8 @@ impl Load {
             zone: session.zone(),
             numbering,
             memory: session.loads.reservation(),
+            held: Gathered::default(),
+            oldest: None,
             saved,
             progress,
             recency: session.variables.settings.recency.clone(),
@@ -190,35 +196,61 @@ impl Load {
         Ok(())
     }
 
-    /// Saves the last rows of a batch, and gives back its memory.
+    /// Waits for the memory for what it holds, and for so many bytes of its source's.
+    async fn reserve(&mut self, bytes: usize) -> Result<()> {
+        let own =
+            if self.held.earlier.is_empty() { 0 } else { self.held.earlier.size() + PART_BYTES };
+        self.memory.grow_to(own + bytes).await
+    }
+
+    /// The number in the statement of the next row that it is given.
+    fn next_row(&self) -> usize {
+        self.saved + self.held.rows()
+    }
+
+    /// Checks the next rows, and has the memory for them.
+    async fn admit(&mut self, rows: &Rows) -> Result<()> {
+        let bytes = off_the_reactor(rows.len() / 4, || rows.bytes());
+        self.memory.grow_to(self.held.earlier.size() + bytes.min(MAX_PART_BYTES)).await?;
+        self.keep_fresh().await?;
+        self.check_times(&rows.times, self.next_row())
+    }
+
+    /// Keeps rows until the last of their batch have come.
+    async fn hold(&mut self, rows: Rows) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        self.admit(&rows).await?;
+        let numbered = rows.times.iter().copied().zip(self.next_row()..);
+        self.oldest = numbered.chain(self.oldest).min();
+        off_the_reactor(usize::MAX, || self.held.push(&self.table, &rows))?;
+        // Nothing else here need wait, and a time-out must be seen.
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+
+    /// Saves a batch, given its last rows, and gives back its memory.
     async fn save(&mut self, rows: Rows) -> Result<()> {
-        let saved = self.save_part(rows).await;
+        let saved = self.save_keeping_memory(rows).await;
         self.memory.release();
         saved
     }
 
-    /// Saves some rows of a batch, in as many writes as they need.
-    async fn save_part(&mut self, rows: Rows) -> Result<()> {
-        if rows.is_empty() {
-            return Ok(());
+    async fn save_keeping_memory(&mut self, rows: Rows) -> Result<()> {
+        if !off_the_reactor(rows.len() / 4, || rows.is_one_part()) {
+            self.hold(rows).await?;
+        } else if !rows.is_empty() {
+            self.admit(&rows).await?;
+            self.held.last = Some(rows);
         }
-        let bytes = off_the_reactor(rows.len() / 4, || rows.bytes());
-        self.memory.grow_to(bytes.min(MAX_WRITE_BYTES)).await?;
-        self.keep_fresh().await?;
-        self.check_times(&rows.times, self.saved)?;
-        if bytes <= MAX_WRITE_BYTES {
-            return self.write(rows).await;
+        // It may have passed out of the retention since it was checked.
+        if let Some((time, row)) = self.oldest.take() {
+            self.keep_fresh().await?;
+            self.check_times(&[time], row)?;
         }
-        for cut in off_the_reactor(bytes, || rows.cuts())? {
-            let first = cut.start;
-            let part = off_the_reactor(bytes, || rows.slice(cut));
-            if first > 0 {
-                self.keep_fresh().await?;
-                self.check_times(&part.times, self.saved)?;
-            }
-            self.write(part).await?;
-        }
-        Ok(())
+        let rows = std::mem::take(&mut self.held);
+        if rows.rows() == 0 { Ok(()) } else { self.write(rows).await }
     }
 
     /// Takes a new snapshot, if the last is too old to judge times by.
@@ -229,8 +261,8 @@ impl Load {
         Ok(())
     }
 
-    async fn write(&mut self, rows: Rows) -> Result<()> {
-        let count = rows.len();
+    async fn write(&mut self, rows: Gathered) -> Result<()> {
+        let count = rows.rows();
         self.record(count);
         let written = self.cluster.write(&self.snapshot, self.id, rows).await;
         self.recency.note_write();

@@ -8,7 +8,7 @@ use std::fmt::Write;
 use arrow::array::UInt32Array;
 use arrow::compute::take;
 use foldhash::HashMap;
-use trefoil_model::{Error, ErrorKind, MAX_WRITE_BYTES, Result, Rows, Table};
+use trefoil_model::{Error, ErrorKind, MAX_PART_BYTES, Result, Rows, Table};
 use trefoil_resources::Budget;
 
 use super::builder::{Field, RowsBuilder, in_column, null_key};
@@ -23,7 +23,7 @@ const LINES_AT_ONCE: usize = 2048;
 /// A short line makes a whole row however wide its table is, so the rows need a limit of their own. They
 /// are all held at once, and copied on their way, whatever the share of loads has left.
 fn max_row_bytes() -> usize {
-    (Budget::current().total() as usize / 8).clamp(MAX_WRITE_BYTES, 4 * BATCH_BYTES)
+    (Budget::current().total() as usize / 8).clamp(MAX_PART_BYTES, 4 * BATCH_BYTES)
 }
 
 /// The rows of one table.
@@ -81,7 +81,8 @@ impl Session {
             (load.saved, load.numbering) = (saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
             std::mem::swap(&mut load.memory, &mut memory);
-            load.save_part(off_the_reactor(text.len() / 8, || merge_fields(rows.take()))).await?;
+            load.save_keeping_memory(off_the_reactor(text.len() / 8, || merge_fields(rows.take())))
+                .await?;
             (saved, memory) = (load.saved, load.memory);
         }
         self.progress.lock().unfinished = None;

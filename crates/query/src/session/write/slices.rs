@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, downcast_dictionary_array};
 use arrow::datatypes::{ArrowNativeType, DataType};
-use trefoil_model::{CUT_WRITE_BYTES, Error, MAX_WRITE_BYTES, Table, Tag, row_too_large};
+use trefoil_model::{Error, MAX_PART_BYTES, PART_BYTES, Table, Tag, row_too_large};
 
 use super::builder::in_column;
 
@@ -16,7 +16,7 @@ pub(super) type Slice = (Range<usize>, usize);
 /// The length of each row's text.
 type Lengths<'a> = Box<dyn Fn(usize) -> usize + 'a>;
 
-/// Slices of about [`CUT_WRITE_BYTES`], or the first row that is too large and why. `columns` has the
+/// Slices of about [`PART_BYTES`], or the first row that is too large and why. `columns` has the
 /// table's column for each of the batch's.
 pub(super) fn slices(
     batch: &RecordBatch,
@@ -31,7 +31,7 @@ pub(super) fn slices(
         }
     }
     let (rows, fixed) = (batch.num_rows(), table.row_bytes());
-    if texts.is_empty() && rows * fixed <= CUT_WRITE_BYTES {
+    if texts.is_empty() && rows * fixed <= PART_BYTES {
         return Ok(vec![(0..rows, rows * fixed)]);
     }
 
@@ -48,7 +48,7 @@ pub(super) fn slices(
         if own > MAX_ROW_BYTES {
             return Err((row, row_too_large()));
         }
-        if bytes + own > CUT_WRITE_BYTES && row > start {
+        if bytes + own > PART_BYTES && row > start {
             slices.push((start..row, bytes));
             (start, bytes) = (row, 0);
         }
@@ -59,7 +59,7 @@ pub(super) fn slices(
 }
 
 /// Leaves room for what a row's tags take in a write's dictionaries.
-const MAX_ROW_BYTES: usize = MAX_WRITE_BYTES - (2 << 20);
+const MAX_ROW_BYTES: usize = MAX_PART_BYTES - (2 << 20);
 
 /// The usual form of a tag, which need not be looked at row by row.
 pub(super) fn has_few_short_texts(array: &ArrayRef) -> bool {

@@ -1,0 +1,117 @@
+//! Rows that are too many to hold at once, as a list of encoded parts.
+//!
+//! A write must be all or nothing, so it is one log entry however much memory its rows would take. Nobody
+//! decodes more than one of its parts at a time: neither the node that splits it, nor a replica.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{EncodedRows, Rows};
+use crate::{Error, ErrorKind, Result, Table, TimeRange};
+
+/// The most that a write's parts may take as they are encoded. A `COPY` of 64 MiB comes to less.
+pub const MAX_ENCODED_BYTES: usize = 128 << 20;
+/// The most text that a statement may come to. Its partitions answer no query while they apply it.
+const MAX_TEXT_BYTES: usize = 8 << 30;
+
+/// Some rows in order, in parts that each fit in memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parts(Vec<EncodedRows>);
+
+impl Parts {
+    /// Adds a part at the end, unless they would be too large for the log.
+    pub fn push(&mut self, part: EncodedRows) -> Result<()> {
+        if self.size() + part.size() > MAX_ENCODED_BYTES {
+            return Err(too_large_for_the_log());
+        }
+        self.0.push(part);
+        Ok(())
+    }
+
+    /// Their encoded size in bytes.
+    pub fn size(&self) -> usize {
+        self.iter().map(EncodedRows::size).sum()
+    }
+
+    /// What all their rows would [take in memory](Rows::bytes).
+    pub fn decoded_bytes(&self) -> usize {
+        self.iter().map(EncodedRows::decoded_bytes).sum()
+    }
+}
+
+impl std::ops::Deref for Parts {
+    type Target = [EncodedRows];
+
+    fn deref(&self) -> &[EncodedRows] {
+        &self.0
+    }
+}
+
+impl From<EncodedRows> for Parts {
+    fn from(only: EncodedRows) -> Self {
+        Self(vec![only])
+    }
+}
+
+/// The error for rows that pass [`MAX_ENCODED_BYTES`].
+pub fn too_large_for_the_log() -> Error {
+    too_large(format!("take over {} MiB even when compressed", MAX_ENCODED_BYTES >> 20))
+}
+
+fn too_large(why: String) -> Error {
+    let error = ErrorKind::TooLarge.error(format!("the statement's rows {why}"));
+    error.with_hint("Send fewer rows in each statement.")
+}
+
+/// The rows of a statement that are saved together, before they are split by partition.
+#[derive(Debug, Default)]
+pub struct Gathered {
+    /// All but the last rows.
+    pub earlier: Parts,
+    /// These need not be encoded until they are split, and are all that most statements have.
+    pub last: Option<Rows>,
+    /// The number of rows, the bytes of text and the windows of `earlier`.
+    rows: usize,
+    text_bytes: usize,
+    windows: BTreeMap<i64, TimeRange>,
+}
+
+impl Gathered {
+    /// Adds rows to the earlier ones, in as many parts as they need. The table must accept their times.
+    pub fn push(&mut self, table: &Table, rows: &Rows) -> Result<()> {
+        self.text_bytes += rows.text_bytes();
+        if self.text_bytes > MAX_TEXT_BYTES {
+            return Err(too_large(format!("have over {} GiB of text", MAX_TEXT_BYTES >> 30)));
+        }
+        if rows.is_one_part() {
+            self.earlier.push(rows.encode()?)?;
+        } else {
+            for cut in rows.cuts()? {
+                self.earlier.push(rows.slice(cut).encode()?)?;
+            }
+        }
+        self.rows += rows.len();
+        self.windows.extend(rows.windows(table).into_iter().map(|window| (window.first, window)));
+        Ok(())
+    }
+
+    /// The number of rows.
+    pub fn rows(&self) -> usize {
+        self.rows + self.last.as_ref().map_or(0, Rows::len)
+    }
+
+    /// The windows that the rows fall in, oldest first.
+    pub fn windows(&self, table: &Table) -> Vec<TimeRange> {
+        let mut windows = self.windows.clone();
+        let of_last = self.last.iter().flat_map(|rows| rows.windows(table));
+        windows.extend(of_last.map(|window| (window.first, window)));
+        windows.into_values().collect()
+    }
+}
+
+impl From<Rows> for Gathered {
+    fn from(rows: Rows) -> Self {
+        Self { last: Some(rows), ..Self::default() }
+    }
+}
