@@ -1,14 +1,18 @@
-# A batch that an import gave up on can replace a later one
+# A batch that an import gave up on could replace a later one
 
-This bug is still open. An independent review found it.
+An independent review found it.
 
-**How it shows.** An import of two files with the same key loses its connection as the first ends. It sends that batch again, then the second file, and says "ok".
+**How it showed.** An import of two files with the same key loses its connection as the first ends. It sends that batch again, then the second file, and says "ok".
 The first attempt, which was held up on its way, then lands, and the key has the first file's values. An attempt that ended in `40003` may land as late.
 
-**The cause.** Sending a batch again is harmless only if no later batch has one of its keys. Nothing calls off a write whose outcome is unknown.
+**The cause.** Sending a batch again is harmless only if no later batch has one of its keys. Nothing called off a write whose outcome is unknown.
 
-**Why it is not fixed.** No fix was built, and these were considered. Ending the old session misses a write that has left its node, and a node that cannot be reached.
-The command cannot tell whether two batches have a key in common, since the server reads CSV's fields. Stopping at every doubt would end imports at each election, and
-running them again has the same race. A sound fix needs each partition to refuse a client's write once it has taken a later one, which is a new entry in its log and state.
+**The fix.** Replicas already ignore a gateway's write once that gateway has said that it no longer waits for it. An import now takes the gateway's place in that scheme. It draws an id, and numbers
+each `COPY` with the option `ATTEMPT`. A batch that is sent again reaches the same partitions as before, so once it is acknowledged, each of them ignores the earlier attempt. Nobody waits.
 
-**Test.** `test_a_batch_that_an_import_gave_up_on_does_not_replace_a_later_one` in `tests/test_known_issues_backups.py` is expected to fail.
+**What was not done.** Ending the old session misses a write that has left its node. A deadline set by the node misses a `COPY` whose end is held up before it arrives, and one set by the client would
+have it wait at each election. So other clients' writes of unknown outcome can still land late, as the guarantees say, and so can the last batch of an import that failed.
+
+**The tests.** `tests/test_attempts.py`.
+
+**The cost.** A partition keeps about 30 bytes for each import that has written to it.

@@ -123,3 +123,36 @@ pub struct WriteId {
     /// them, and ignores any copy of them that arrives later.
     pub settled_below: u64,
 }
+
+/// A client's own number for a statement, by which it calls off all that it has sent before.
+///
+/// A statement of unknown outcome may land at any later time. So a client that sends its rows again, and then
+/// others, takes the place of the gateway in the [`WriteId`]: a partition that has had one of its attempts
+/// ignores the earlier ones, whichever node they come through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attempt {
+    /// Drawn at random by the client.
+    pub client: u64,
+    /// Rises with each statement that it sends.
+    pub number: u32,
+}
+
+impl Attempt {
+    /// The id of a write of this attempt. One attempt may make several in a partition, which `nth` tells apart.
+    pub fn write_id(self, nth: u32) -> WriteId {
+        let settled_below = u64::from(self.number) << 32;
+        WriteId { writer: self.client, sequence: settled_below | u64::from(nth), settled_below }
+    }
+
+    /// Reads it as it is displayed.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (client, number) = text.split_once('/').filter(|(client, _)| client.len() == 16)?;
+        Some(Self { client: u64::from_str_radix(client, 16).ok()?, number: number.parse().ok()? })
+    }
+}
+
+impl std::fmt::Display for Attempt {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}/{}", self.client, self.number)
+    }
+}

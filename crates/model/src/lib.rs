@@ -30,7 +30,8 @@ pub use grouping::{
     Condition, Formula, Function, Grid, Grouping, Measure, Operand, ValueSet, WHOLE_NUMBER,
 };
 pub use id::{
-    Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold, WriteId,
+    Attempt, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold,
+    WriteId,
 };
 pub use problem::{Problem, Severity};
 pub use report::{

@@ -12,8 +12,8 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
 use trefoil_model::{
-    EncodedRows, ErrorKind, Gathered, MAX_ENCODED_BYTES, PART_BYTES, Parts, Result, Rows, Stamp,
-    TableId, TimeRange, WriteId, too_large_for_the_log,
+    Attempt, EncodedRows, ErrorKind, Gathered, MAX_ENCODED_BYTES, PART_BYTES, Parts, Result, Rows,
+    Stamp, TableId, TimeRange, WriteId, too_large_for_the_log,
 };
 
 use crate::catalog::client::CatalogClient;
@@ -59,13 +59,13 @@ impl Writer {
         let now = self.catalog.copy.get().time.at(stamp);
         self.open_ahead(&entry, &windows, stamp, now);
 
-        let total = rows.rows();
+        let (total, attempt) = (rows.rows(), rows.attempt);
         let writes = if total < ENCODE_IN_PLACE_BELOW && rows.earlier.is_empty() {
             encode(&entry, rows, now)?
         } else {
             blocking(move || encode(&entry, rows, now)).await?
         };
-        let save = |write| self.clone().save(write);
+        let save = |write| self.clone().save(write, attempt);
         let outcomes = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
         outcome_of_statement(outcomes.collect().await, total, "saved")
     }
@@ -124,14 +124,20 @@ impl Writer {
     }
 
     /// Returns the number of rows saved.
-    async fn save(self: Arc<Self>, write: Write) -> Result<usize, Unconfirmed> {
+    async fn save(
+        self: Arc<Self>,
+        write: Write,
+        attempt: Option<Attempt>,
+    ) -> Result<usize, Unconfirmed> {
         let Write { partition, count, rows, may_be_repeats } = write;
         let (electorate, is_long) =
             (Electorate::from(&*partition), rows.decoded_bytes() > LONG_WRITE);
-        let id = self.ledger.lock().begin();
+        let own = self.ledger.lock().begin();
+        let id =
+            attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let save = Save { partition: partition.id, id, rows, may_be_repeats };
         let outcome = self.leaders.ask(&electorate, &save).await;
-        self.ledger.lock().settle(id);
+        self.ledger.lock().settle(own);
         drop(save);
         if outcome.is_ok() && is_long {
             while let Ok(true) = self.leaders.ask(&electorate, &AwaitApplying(partition.id)).await {

@@ -1,11 +1,13 @@
 //! `trefoil import`: CSV and Parquet files into a table, by `COPY`.
 //!
 //! A file is sent in batches, each of which the cluster checks whole before it saves any of it. A row that
-//! is sent again replaces itself, so a batch is simply sent again if its node or its leader fails. The
+//! is sent again replaces itself, so a batch is simply sent again if its node or its leader fails. Each
+//! `COPY` is a numbered [`Attempt`], so that one which was given up cannot land after a later batch. The
 //! server reads CSV's fields itself, so that they mean just what they mean to `COPY`. Parquet's values are
 //! converted here, by the server's own code.
 
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -26,7 +28,7 @@ use parquet::arrow::arrow_reader::{
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio_postgres::types::Type;
-use trefoil_model::ColumnType;
+use trefoil_model::{Attempt, ColumnType};
 
 use crate::client::{self, Client, explain, quoted_name, quoted_text};
 use crate::display::{self, count, counted};
@@ -79,7 +81,7 @@ struct CsvOptions {
 
 /// Some rows of one file, ready to be sent.
 struct Batch {
-    /// What follows `COPY table`.
+    /// What follows `COPY table`, up to the last of its options.
     clauses: String,
     data: Bytes,
     /// For each row, its line in a CSV file, or its number in a Parquet file, from 1.
@@ -99,8 +101,10 @@ pub async fn run(options: Options) -> Result<()> {
         }
     };
     let bar = display::progress_bar(files.iter().map(size).sum::<Result<u64>>()?);
+    let attempt = Attempt { client: RandomState::new().hash_one(()), number: 0 };
+    let table_name = client::quoted_table(&table);
     let mut sender =
-        Sender { client: Client::connect(&url).await?, url, table: client::quoted_table(&table) };
+        Sender { client: Client::connect(&url).await?, url, table: table_name, attempt };
     let columns = sender.columns().await?;
 
     let (started, mut saved) = (Instant::now(), 0);
@@ -152,6 +156,7 @@ struct Sender {
     client: Client,
     url: String,
     table: String,
+    attempt: Attempt,
 }
 
 impl Sender {
@@ -169,6 +174,7 @@ impl Sender {
     async fn send(&mut self, batch: &Batch) -> Result<u64> {
         let mut first_failure = None;
         loop {
+            self.attempt.number += 1;
             let error = match self.copy(batch).await {
                 Ok(rows) => return Ok(rows),
                 Err(error) => error,
@@ -191,7 +197,8 @@ impl Sender {
 
     async fn copy(&self, batch: &Batch) -> Result<u64, tokio_postgres::Error> {
         const MESSAGE_BYTES: usize = 256 << 10;
-        let statement = format!("COPY {} {}", self.table, batch.clauses);
+        let statement =
+            format!("COPY {} {}, ATTEMPT '{}')", self.table, batch.clauses, self.attempt);
         let mut sink = pin!(self.client.driver().copy_in(&statement).await?);
         for piece in batch.data.chunks(MESSAGE_BYTES) {
             sink.send(batch.data.slice_ref(piece)).await?;
@@ -241,7 +248,7 @@ fn read_csv(
         columns = column_list(header_names(header.trim_end(), options.delimiter).iter());
     }
     let clauses = format!(
-        "{columns} FROM STDIN (FORMAT csv, DELIMITER {}, NULL {})",
+        "{columns} FROM STDIN (FORMAT csv, DELIMITER {}, NULL {}",
         quoted_text(&options.delimiter.to_string()),
         quoted_text(options.null.as_deref().unwrap_or_default())
     );
@@ -338,7 +345,7 @@ fn read_parquet(
         column.map(|(_, ty)| *ty).with_context(|| format!("the table has no column \"{name}\""))
     };
     let types = names.iter().map(type_of).collect::<Result<Vec<_>>>()?;
-    let clauses = format!("{} FROM STDIN (FORMAT binary)", column_list(names.iter()));
+    let clauses = format!("{} FROM STDIN (FORMAT binary", column_list(names.iter()));
 
     let (mut data, mut places, mut read) = (COPY_HEADER.to_vec(), Vec::new(), 0);
     let flush = |data: &mut Vec<u8>, places: &mut Vec<u64>| {

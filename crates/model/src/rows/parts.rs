@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{EncodedRows, Rows};
-use crate::{Error, ErrorKind, Result, Table, TimeRange};
+use crate::{Attempt, Error, ErrorKind, Result, Table, TimeRange};
 
 /// The most that a write's parts may take as they are encoded. A `COPY` of 64 MiB comes to less.
 pub const MAX_ENCODED_BYTES: usize = 128 << 20;
@@ -71,6 +71,8 @@ pub struct Gathered {
     pub earlier: Parts,
     /// These need not be encoded until they are split, and are all that most statements have.
     pub last: Option<Rows>,
+    /// The client's number for the statement, if it gave one.
+    pub attempt: Option<Attempt>,
     /// The number of rows, the bytes of text and the windows of `earlier`.
     rows: usize,
     text_bytes: usize,

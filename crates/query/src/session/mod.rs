@@ -257,7 +257,7 @@ impl Session {
                 (Box::pin(types).await?, None)
             }
             // Some drivers lose their place in the protocol if a COPY fails only when it is executed.
-            Command::CopyIn(target, _) => {
+            Command::CopyIn(target, ..) => {
                 self.check_writable()?;
                 write::check_target(&engine.cluster().snapshot(None).await?, target)?;
                 (as_declared(), None)
@@ -413,9 +413,9 @@ impl Session {
                 );
                 Outcome::Inserted(rows.await?)
             }
-            Command::CopyIn(target, format) => {
+            Command::CopyIn(target, format, attempt) => {
                 let load = self.load(&target.table).await?;
-                Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format)?))
+                Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format, *attempt)?))
             }
             Command::CreateTable { table, if_not_exists } => {
                 let harmless = if_not_exists.then_some(ErrorKind::DuplicateTable);

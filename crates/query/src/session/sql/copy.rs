@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Attempt, Error, ErrorKind, Result};
 
 use super::lexer::{Lexer, Token};
 use super::query::Allowance;
@@ -63,12 +63,19 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
         }
         _ => return Err(touches_files()),
     }
-    let format = format(options(lexer)?)?;
+    let mut options = options(lexer)?;
+    let attempt = from.then(|| one(&mut options, "attempt")).flatten();
+    let attempt = attempt.map(|text| {
+        let wrong =
+            || invalid("ATTEMPT is 16 random hexadecimal digits, a slash and a number".into());
+        Attempt::parse(&text).ok_or_else(wrong)
+    });
+    let format = format(options)?;
     if from {
         let mut lexer = start;
         let target = target(&mut lexer)?;
         lexer.expect_keywords("from")?;
-        return Ok(Command::CopyIn(target, format));
+        return Ok(Command::CopyIn(target, format, attempt.transpose()?));
     }
     let query = match subject.split_once('(') {
         Some((table, _)) if table.trim().is_empty() => subject.to_owned(),
@@ -240,6 +247,7 @@ mod tests {
             "(DELIMITER ',,')",
             "(FORMAT csv, DELIMITER '\"')",
             "(ON_ERROR ignore)",
+            "(ATTEMPT '1/1')",
             "CSV CSV",
         ] {
             let error = parsed(&format!("t FROM STDIN {options}")).unwrap_err();

@@ -62,7 +62,7 @@ pub(super) enum Command {
     },
     InsertValues(Target, Values),
     InsertQuery(Target, Query),
-    CopyIn(Target, CopyFormat),
+    CopyIn(Target, CopyFormat, Option<trefoil_model::Attempt>),
     CopyOut(Query, CopyFormat),
     Set {
         name: String,
@@ -154,7 +154,9 @@ impl Statement {
         match (&*self.0, &self.1) {
             (_, Some(text)) => text.to_string(),
             (
-                Command::InsertValues(to, _) | Command::InsertQuery(to, _) | Command::CopyIn(to, _),
+                Command::InsertValues(to, _)
+                | Command::InsertQuery(to, _)
+                | Command::CopyIn(to, ..),
                 _,
             ) => writing_to(&to.table),
             (Command::Delete(delete), _) => writing_to(&delete.table),

@@ -2,7 +2,7 @@
 //!
 //! A short line may make a wide row, so the rows are handed on whenever they are enough for a part.
 
-use trefoil_model::{Error, ErrorKind, PART_BYTES, Result};
+use trefoil_model::{Attempt, Error, ErrorKind, PART_BYTES, Result};
 
 use super::binary::BinaryReader;
 use super::builder::RowsBuilder;
@@ -115,11 +115,12 @@ impl CopyIn {
         mut load: Load,
         names: &[String],
         format: &CopyFormat,
+        attempt: Option<Attempt>,
     ) -> Result<Self> {
         let columns = copied_columns(&load.table, names)?;
         let builder = RowsBuilder::new(load.table.clone(), &columns, load.zone);
         let decoder = Decoder::new(format, builder)?;
-        load.numbering = decoder.numbering;
+        (load.numbering, load.attempt) = (decoder.numbering, attempt);
         Ok(Self { load, decoder, batch_bytes: 0, part_bytes: 0, chunk_bytes: 0 })
     }
 
@@ -205,7 +206,7 @@ mod tests {
              COPY t FROM STDIN {options}"
         );
         let statements = Statement::parse_all(&sql).unwrap();
-        let (Command::CreateTable { table, .. }, Command::CopyIn(_, format)) =
+        let (Command::CreateTable { table, .. }, Command::CopyIn(_, format, _)) =
             (&*statements[0].0, &*statements[1].0)
         else {
             unreachable!()

@@ -29,8 +29,8 @@ use arrow::array::timezone::Tz;
 use chrono::DateTime;
 use parking_lot::Mutex;
 use trefoil_model::{
-    Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, PART_BYTES, Result, Role, Rows, Table,
-    TableId,
+    Attempt, Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, PART_BYTES, Result, Role, Rows,
+    Table, TableId,
 };
 
 pub(super) use batch::Batch;
@@ -130,6 +130,7 @@ pub(super) struct Load {
     table: Arc<Table>,
     zone: Tz,
     numbering: Numbering,
+    attempt: Option<Attempt>,
     memory: Reservation,
     /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
     held: Gathered,
@@ -155,6 +156,7 @@ impl Load {
             table,
             zone: session.zone(),
             numbering,
+            attempt: None,
             memory: session.loads.reservation(),
             held: Gathered::default(),
             oldest: None,
@@ -249,6 +251,7 @@ impl Load {
             self.keep_fresh().await?;
             self.check_times(&[time], row)?;
         }
+        self.held.attempt = self.attempt;
         let rows = std::mem::take(&mut self.held);
         if rows.rows() == 0 { Ok(()) } else { self.write(rows).await }
     }

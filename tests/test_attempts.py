@@ -1,17 +1,11 @@
-"""Bugs of backups that are still open. Each test is expected to fail, at its last assertion."""
+"""A `COPY` that its client gave up on, and numbered, cannot land after the client's later ones."""
 
 import contextlib
 import select
 import socket
 import threading
 
-import pytest
-
-from harness import PATIENCE, trefoil
-
-
-class Overwritten(AssertionError):
-    pass
+from harness import PATIENCE, eventually, trefoil
 
 
 @contextlib.contextmanager
@@ -46,7 +40,6 @@ def holding_back_the_first_copy(port):
         listener.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.xfail(strict=True, raises=Overwritten, reason="nothing calls off a write whose outcome is unknown")
 def test_a_batch_that_an_import_gave_up_on_does_not_replace_a_later_one(up, tmp_path):
     cluster = up(nodes=1)
     cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))")
@@ -57,5 +50,27 @@ def test_a_batch_that_an_import_gave_up_on_does_not_replace_a_later_one(up, tmp_
         trefoil("import", "t", *files, "--url", f"postgres://trefoil@127.0.0.1:{port}/trefoil")
         assert cluster.value("SELECT v FROM t") == "corrected"
         deliver()
-    if cluster.value("SELECT v FROM t") != "corrected":
-        raise Overwritten
+    assert cluster.value("SELECT v FROM t") == "corrected"
+
+
+def test_an_earlier_attempt_is_ignored_through_any_node_and_after_a_restart(cluster):
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))")
+
+    def send(node, attempt, value):
+        def copy():
+            with cluster.node(node).connect() as connection, connection.cursor().copy(f"COPY t FROM STDIN (ATTEMPT '{attempt}')") as sink:
+                sink.write("".join(f"2020-01-0{day}\t{k}\t{value}\n" for day in (1, 2) for k in range(20)))
+
+        eventually(copy)
+        return eventually(lambda: cluster.value("SELECT string_agg(DISTINCT v, ',') FROM t"))
+
+    client, other = "8f3a0c6d51e2b947", "1d4e7a90c3b6f285"
+    assert send(1, f"{client}/2", "second") == "second"
+    assert send(2, f"{client}/1", "first") == "second"
+    assert send(3, f"{client}/2", "same number") == "same number"
+    cluster.sql("CHECKPOINT")
+    cluster.kill(cluster.nodes)
+    for node in cluster.nodes:
+        node.start()
+    assert send(3, f"{client}/1", "first") == "same number"
+    assert send(1, f"{other}/1", "another client") == "another client"
