@@ -39,7 +39,7 @@ pub use report::{
 };
 pub use rows::{
     DISTINCT_TAG_BYTES, EncodedRows, Gathered, MAX_ENCODED_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES,
-    Nulls, PART_BYTES, Parts, Rows, Tag, TagColumn, is_all_null, row_too_large,
+    Nulls, PART_BYTES, Parts, Rows, Tag, TagColumn, decode_sharing, is_all_null, row_too_large,
     too_large_for_the_log,
 };
 pub use sharding::{ShardKey, ShardMap};

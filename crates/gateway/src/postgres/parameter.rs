@@ -102,6 +102,10 @@ fn from_text(ty: &Type, text: &str, zone: Tz) -> Result<ScalarValue> {
     let Some(arrow) = types::arrow(ty).filter(|_| *ty != Type::NAME) else {
         return Ok(ScalarValue::Utf8(Some(spelling::as_text(ty, text)?.into())));
     };
+    // A text may be long, and the way through an array would copy it three times.
+    if arrow == DataType::Utf8 {
+        return Ok(text.into());
+    }
     let ty = trefoil_scalar::Type::of(&arrow).unwrap_or(trefoil_scalar::Type::Text);
     let array = to_array(&[text::parse(text, ty, Zone::of_arrow(zone))?], &arrow)?;
     ScalarValue::try_from_array(&array, 0).map_err(|it| ErrorKind::Internal.error(it.to_string()))

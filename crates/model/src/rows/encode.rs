@@ -5,6 +5,7 @@
 //! only its type, and other values are an Arrow IPC stream. All but the narrow doubles go through LZ4. A
 //! hash covers the whole way, network included.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StringViewBuilder};
@@ -13,7 +14,8 @@ use arrow::datatypes::Float64Type;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Nulls, Rows, TagColumn, arrow_failure, is_all_null, narrow, steps};
@@ -48,7 +50,29 @@ impl Form<Bytes> {
 pub struct EncodedRows {
     hash: u64,
     decoded_bytes: usize,
+    #[serde(deserialize_with = "shared_with_message")]
     bytes: Bytes,
+}
+
+thread_local! {
+    /// The message that [`decode_sharing`] is reading.
+    static MESSAGE: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+}
+
+/// Reads a message. Any [`EncodedRows`] in it keep its buffer, where they would otherwise be copied.
+pub fn decode_sharing<T: DeserializeOwned>(message: &Bytes) -> postcard::Result<T> {
+    MESSAGE.set(message.clone());
+    let decoded = postcard::from_bytes(message);
+    MESSAGE.take();
+    decoded
+}
+
+fn shared_with_message<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    let bytes = <&[u8]>::deserialize(deserializer)?;
+    Ok(MESSAGE.with_borrow(|message| match message.as_ptr_range().contains(&bytes.as_ptr()) {
+        true => message.slice_ref(bytes),
+        false => Bytes::copy_from_slice(bytes),
+    }))
 }
 
 impl Rows {
@@ -59,6 +83,7 @@ impl Rows {
         let forms = Vec::from_iter(self.values.iter().map(Form::of));
         let others = self.values.iter().zip(&forms).filter(|it| matches!(it.1, Form::InStream));
         let others = encode_values(others.map(|(array, _)| array).collect());
+        let others = pack(others.map_err(arrow_failure)?);
 
         let mut plain = Vec::new();
         put(&mut plain, &(self.len(), self.tags.len()));
@@ -67,11 +92,7 @@ impl Rows {
             put(&mut plain, &tag.dictionary);
             steps::put(&mut plain, &tag.codes);
         }
-        put(&mut plain, &Bytes::from(others.map_err(arrow_failure)?));
-
-        let packed = Bytes::from(lz4_flex::compress_prepend_size(&plain));
-        drop(plain);
-        let bytes = encode_exactly(&(packed, forms));
+        let bytes = encode_exactly(&(pack(plain), others, forms));
         Ok(EncodedRows { hash: xxh3_64(&bytes), decoded_bytes, bytes })
     }
 }
@@ -115,6 +136,17 @@ fn encode_exactly(message: &impl Serialize) -> Bytes {
     bytes.into()
 }
 
+fn pack(plain: Vec<u8>) -> Bytes {
+    lz4_flex::compress_prepend_size(&plain).into()
+}
+
+fn unpack(packed: &[u8]) -> Option<Vec<u8>> {
+    let (length, packed) = lz4_flex::block::uncompressed_size(packed).ok()?;
+    // No byte of LZ4 stands for more than 255.
+    (length <= 255 * packed.len()).then_some(())?;
+    lz4_flex::decompress(packed, length).ok()
+}
+
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     let (part, rest) = postcard::take_from_bytes(bytes).ok()?;
     *bytes = rest;
@@ -122,11 +154,8 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 }
 
 fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
-    let (packed, forms): (&[u8], Vec<Form<&[u8]>>) = take(&mut bytes)?;
-    let (length, packed) = lz4_flex::block::uncompressed_size(packed).ok()?;
-    // No byte of LZ4 stands for more than 255.
-    (length <= 255 * packed.len()).then_some(())?;
-    let plain = lz4_flex::decompress(packed, length).ok()?;
+    let (keys, others, forms) = take::<(_, _, Vec<_>)>(&mut bytes)?;
+    let plain = unpack(keys)?;
     let bytes = &mut &plain[..];
     let (len, tags): (u32, usize) = take(bytes)?;
     let len = len as usize;
@@ -134,8 +163,7 @@ fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
     let tag = |_| Some(TagColumn { dictionary: take(bytes)?, codes: steps::take(bytes, len)? });
     let tags = (0..tags).map(tag).collect::<Option<_>>()?;
 
-    let others = Buffer::from(take::<&[u8]>(bytes)?);
-    drop(plain);
+    let others = Buffer::from_vec(unpack(others)?);
     let mut others = decode_untrusted(|| decode_values(others))?.ok()?.into_iter();
     let mut nulls = Nulls::new(len);
     let array = |form: Form<&[u8]>| match form {

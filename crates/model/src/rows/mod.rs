@@ -17,7 +17,7 @@ use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Deserializer, Serialize};
 
-pub use encode::EncodedRows;
+pub use encode::{EncodedRows, decode_sharing};
 pub use parts::{Gathered, MAX_ENCODED_BYTES, Parts, too_large_for_the_log};
 pub use size::{DISTINCT_TAG_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, PART_BYTES, row_too_large};
 

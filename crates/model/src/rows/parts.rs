@@ -86,7 +86,7 @@ impl Gathered {
         if self.text_bytes > MAX_TEXT_BYTES {
             return Err(too_large(format!("have over {} GiB of text", MAX_TEXT_BYTES >> 30)));
         }
-        if rows.is_one_part() {
+        if rows.is_one_part() || rows.len() == 1 {
             self.earlier.push(rows.encode()?)?;
         } else {
             for cut in rows.cuts()? {

@@ -125,13 +125,7 @@ impl Rows {
     pub(super) fn checked_bytes(&self) -> Result<usize> {
         let mut tags = self.tags.iter().flat_map(|tag| &tag.dictionary);
         tags.try_for_each(|tag| Tag::check_length(tag.text_bytes()))?;
-        let (bytes, most) = (self.bytes(), MAX_PART_BYTES >> 20);
-        if bytes > MAX_PART_BYTES {
-            return Err(
-                ErrorKind::TooLarge.error(format!("a part of a write takes over {most} MiB"))
-            );
-        }
-        Ok(bytes)
+        Some(self.bytes()).filter(|&bytes| bytes <= MAX_PART_BYTES).ok_or_else(row_too_large)
     }
 
     fn row_bytes(&self) -> usize {

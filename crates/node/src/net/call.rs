@@ -75,7 +75,8 @@ impl Handlers {
     {
         let service = service.clone();
         let handler = move |request: Bytes| {
-            let reply = postcard::from_bytes(&request).ok().map(|c| method(service.clone(), c));
+            let reply =
+                trefoil_model::decode_sharing(&request).ok().map(|c| method(service.clone(), c));
             async move { Some(encode(&reply?.await)) }.boxed()
         };
         let taken = self.0.insert(C::NAME, Box::new(handler));

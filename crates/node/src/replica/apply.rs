@@ -252,6 +252,6 @@ impl Replica {
 
 /// `None` for an entry of the log's own.
 fn decode(Entry { data, .. }: &Entry) -> Result<Option<Command>> {
-    let command = (!data.is_empty()).then(|| postcard::from_bytes(data)).transpose();
+    let command = (!data.is_empty()).then(|| trefoil_model::decode_sharing(data)).transpose();
     command.map_err(|error| ErrorKind::Corrupt.error(error.to_string()))
 }

@@ -57,9 +57,10 @@ const STAMPINGS: usize = 3;
 pub(crate) struct Save {
     pub partition: PartitionId,
     pub id: WriteId,
-    pub rows: Parts,
     /// Whether the leader should first see if they are [repeats](super::repeats).
     pub may_be_repeats: bool,
+    /// Last, since one more byte after them would have the buffer of the message copied.
+    pub rows: Parts,
 }
 
 impl Call for Save {
