@@ -2,13 +2,13 @@
 //!
 //! The gateway encodes them once and each replica decodes them once; in between they are opaque.
 //! Times and codes are [`steps`], and doubles are [`narrow`] if they can be. A column that is all null is
-//! only its type, and other values are an Arrow IPC stream. All but the narrow doubles go through LZ4. A
-//! hash covers the whole way, network included.
+//! only its type. Those of a large part may be [`coded`], and the others are an Arrow IPC stream. All but the narrow
+//! doubles go through LZ4. A hash covers the whole way, network included.
 
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StringViewBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::datatypes::Float64Type;
 use arrow::ipc::reader::StreamDecoder;
@@ -18,11 +18,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Nulls, Rows, TagColumn, arrow_failure, is_all_null, narrow, steps};
+use super::{Nulls, Rows, TagColumn, arrow_failure, coded, is_all_null, narrow, steps};
 use crate::{Column, ColumnType, Error, ErrorKind, Result, decode_untrusted};
 
-/// LZ4 finds a text again only if it lies within so many bytes.
-const LZ4_WINDOW: usize = 64 << 10;
+/// A smaller part is short enough as it is, and live writes are spared the hashing.
+const CODED_FROM: usize = 512 << 10;
 
 /// How a value column is kept.
 #[derive(Serialize, Deserialize)]
@@ -30,14 +30,22 @@ enum Form<B> {
     InStream,
     Narrow(B),
     Null(ColumnType),
+    /// A stream of the distinct values, and the codes.
+    Coded(B, B),
 }
 
 impl Form<Bytes> {
-    fn of(array: &ArrayRef) -> Self {
+    fn of(array: &ArrayRef, is_large: bool) -> Self {
         if is_all_null(array)
             && let Some(column) = Column::unnamed(array.data_type())
         {
             return Self::Null(column.ty);
+        }
+        if is_large
+            && let Some((distinct, codes)) = coded::put(array)
+            && let Ok(distinct) = encode_values(vec![&distinct])
+        {
+            return Self::Coded(pack(distinct), pack(codes));
         }
         let doubles = array.as_primitive_opt::<Float64Type>().filter(|it| it.null_count() == 0);
         let narrow = doubles.and_then(|doubles| narrow::put(doubles.values()));
@@ -80,7 +88,8 @@ impl Rows {
     /// than a replica can be asked to apply. That also keeps the plain form far below the 4 GiB that LZ4 can count.
     pub fn encode(&self) -> Result<EncodedRows> {
         let decoded_bytes = self.checked_bytes()?;
-        let forms = Vec::from_iter(self.values.iter().map(Form::of));
+        let is_large = decoded_bytes >= CODED_FROM && self.len() > 1;
+        let forms = Vec::from_iter(self.values.iter().map(|array| Form::of(array, is_large)));
         let others = self.values.iter().zip(&forms).filter(|it| matches!(it.1, Form::InStream));
         let others = encode_values(others.map(|(array, _)| array).collect());
         let others = pack(others.map_err(arrow_failure)?);
@@ -163,12 +172,18 @@ fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
     let tag = |_| Some(TagColumn { dictionary: take(bytes)?, codes: steps::take(bytes, len)? });
     let tags = (0..tags).map(tag).collect::<Option<_>>()?;
 
-    let others = Buffer::from_vec(unpack(others)?);
-    let mut others = decode_untrusted(|| decode_values(others))?.ok()?.into_iter();
+    let stream = |packed: &[u8]| {
+        let bytes = Buffer::from_vec(unpack(packed)?);
+        decode_untrusted(|| decode_values(bytes))?.ok()
+    };
+    let mut others = stream(others)?.into_iter();
     let mut nulls = Nulls::new(len);
     let array = |form: Form<&[u8]>| match form {
         Form::InStream => others.next(),
         Form::Narrow(bytes) => Some(Arc::new(Float64Array::from(narrow::take(bytes, len)?)) as _),
+        Form::Coded(distinct, codes) => {
+            coded::take_all(stream(distinct)?.first()?, &unpack(codes)?)
+        }
         Form::Null(ty) => Some(nulls.of(&ty.arrow())),
     };
     Some(Rows { times, tags, values: forms.into_iter().map(array).collect::<Option<_>>()? })
@@ -186,15 +201,9 @@ fn encode_values(values: Vec<&ArrayRef>) -> arrow::error::Result<Vec<u8>> {
     writer.into_inner()
 }
 
-/// Views may have come with buffers of any size, which the stream would carry whole. And a text that
-/// was sent once for many rows must not be written out for each.
+/// Views may have come with buffers of any size, which the stream would carry whole.
 fn compacted(array: &ArrayRef) -> ArrayRef {
     let Some(texts) = array.as_string_view_opt() else { return array.clone() };
-    if texts.len() > 1 && texts.total_buffer_bytes_used() > LZ4_WINDOW {
-        let mut distinct = StringViewBuilder::with_capacity(texts.len()).with_deduplicate_strings();
-        distinct.extend(texts);
-        return Arc::new(distinct.finish());
-    }
     let held: usize = texts.data_buffers().iter().map(|buffer| buffer.len()).sum();
     if held > texts.total_buffer_bytes_used() { Arc::new(texts.gc()) } else { array.clone() }
 }

@@ -3,6 +3,7 @@
 //! Tags repeat heavily, so each tag column is a short dictionary and a code for each row. Splitting
 //! by shard, and finding a row's series, then look at each distinct string once.
 
+mod coded;
 mod encode;
 mod import;
 mod narrow;

@@ -98,6 +98,11 @@ impl Gathered {
         Ok(())
     }
 
+    /// Whether one more part might be refused.
+    pub fn is_nearly_full(&self) -> bool {
+        self.earlier.size() > MAX_ENCODED_BYTES / 2 || self.text_bytes > MAX_TEXT_BYTES / 8 * 7
+    }
+
     /// The number of rows.
     pub fn rows(&self) -> usize {
         self.rows + self.last.as_ref().map_or(0, Rows::len)

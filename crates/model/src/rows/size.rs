@@ -212,6 +212,17 @@ mod tests {
     }
 
     #[test]
+    fn digits_and_categories_are_logged_in_about_as_few_bytes_as_they_were_sent_in() {
+        let digits = || (0..100_000u64).map(|n| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()) % 10);
+        let doubles = arrow::array::Float64Array::from_iter_values(digits().map(|it| it as f64));
+        let texts = StringViewArray::from_iter_values(digits().map(|it| format!("{it:30}")));
+        let sent = rows(100_000, "k", vec![Arc::new(doubles), Arc::new(texts)]);
+        let encoded = sent.encode().unwrap();
+        assert!(encoded.size() < 3 * sent.len(), "{}", encoded.size());
+        assert_eq!(encoded.decode().unwrap(), sent);
+    }
+
+    #[test]
     fn no_length_in_a_part_comes_near_4_gib() {
         let long = rows(4400, "k", vec![repeated(4400, 1 << 20)]);
         assert!(long.bytes() > u32::MAX as usize);

@@ -2,6 +2,12 @@
 //!
 //! Batches are brought to the table's types a [slice](super::slices) at a time. They are handed on whenever
 //! they are enough for a part.
+//!
+//! With a large dictionary, they may come to more than a log entry holds. That is an error if the statement is
+//! short enough to be all or nothing, and a reason to save a batch early if it is not. So the slices that might not fit
+//! wait as they were sent, until it is known which.
+
+use std::collections::VecDeque;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
@@ -25,6 +31,8 @@ pub struct Ingest {
     batches: Vec<RecordBatch>,
     /// About what those take.
     batch_bytes: usize,
+    /// The slices that follow them, each with what it will take.
+    waiting: VecDeque<(RecordBatch, usize)>,
     /// What all that is not yet saved took as it was sent.
     sent_bytes: usize,
     /// Rows taken so far, saved or not.
@@ -34,8 +42,8 @@ pub struct Ingest {
 impl Ingest {
     pub(in crate::session) fn new(load: Load, names: &[String], width: usize) -> Result<Self> {
         let columns = target_columns(&load.table, names, width)?;
-        let (batches, batch_bytes, sent_bytes, rows) = Default::default();
-        Ok(Self { load, columns, batches, batch_bytes, sent_bytes, rows })
+        let (batches, batch_bytes, waiting, sent_bytes, rows) = Default::default();
+        Ok(Self { load, columns, batches, batch_bytes, waiting, sent_bytes, rows })
     }
 
     /// The memory that it holds.
@@ -50,17 +58,10 @@ impl Ingest {
 
     /// Takes the next batch, which was sent as this many bytes.
     pub async fn append(&mut self, batch: &RecordBatch, bytes: usize) -> Result<()> {
-        self.sent_bytes += bytes;
-        for (slice, will_take) in self.slices(batch)? {
-            if self.batch_bytes + will_take > PART_BYTES {
-                let rows = self.take()?;
-                self.load.hold(rows).await?;
-            }
-            self.batch_bytes += will_take;
-            self.make_room(0).await?;
-            self.batches.push(self.conform(&slice, self.rows, will_take)?);
-            self.rows += slice.num_rows();
-        }
+        self.sent_bytes += if self.waiting.is_empty() { bytes } else { as_held(batch, bytes) };
+        self.make_room(0).await?;
+        self.waiting.extend(self.slices(batch)?);
+        self.take_in(false).await?;
         if self.sent_bytes > BATCH_BYTES {
             self.sent_bytes = 0;
             let rows = self.take()?;
@@ -69,15 +70,37 @@ impl Ingest {
         Ok(())
     }
 
+    /// Brings the slices that wait to the table's types, as far as it can be told where they belong.
+    async fn take_in(&mut self, ended: bool) -> Result<()> {
+        let is_long = self.load.saved > 0 || self.sent_bytes > BATCH_BYTES;
+        while (is_long || ended || !self.load.held.is_nearly_full())
+            && let Some((slice, will_take)) = self.waiting.pop_front()
+        {
+            if self.batch_bytes + will_take > PART_BYTES {
+                let rows = self.take()?;
+                match is_long && self.load.held.is_nearly_full() {
+                    true => self.load.save_keeping_memory(rows).await?,
+                    false => self.load.hold(rows).await?,
+                }
+            }
+            self.batch_bytes += will_take;
+            self.make_room(0).await?;
+            self.batches.push(self.conform(&slice, self.rows, will_take)?);
+            self.rows += slice.num_rows();
+        }
+        Ok(())
+    }
+
     /// Saves what is left, and returns the number of rows in all the batches.
     pub async fn finish(mut self) -> Result<usize> {
+        self.take_in(true).await?;
         let rows = self.take()?;
         self.load.finish(rows).await
     }
 
     /// Whether appending this many bytes would save a batch.
     pub(super) fn would_save(&self, bytes: usize) -> bool {
-        self.sent_bytes + bytes > BATCH_BYTES
+        self.sent_bytes + bytes > BATCH_BYTES || !self.waiting.is_empty()
     }
 
     /// Checks a batch in every way, and keeps nothing of it.
@@ -95,6 +118,9 @@ impl Ingest {
         for batch in std::mem::take(&mut self.batches) {
             self.check_times(&batch, first)?;
             first += batch.num_rows();
+        }
+        for (slice, _) in std::mem::take(&mut self.waiting) {
+            self.check(&slice)?;
         }
         (self.load.held, self.load.oldest) = (Gathered::default(), None);
         (self.batch_bytes, self.sent_bytes) = (0, 0);
@@ -117,7 +143,10 @@ impl Ingest {
         assert_eq!(batch.num_columns(), self.columns.len(), "a batch has its stream's schema");
         let Load { table, numbering, .. } = &self.load;
         let slices = off_the_reactor(batch.num_rows(), || slices(batch, table, &self.columns))
-            .map_err(|(row, error)| numbering.locate(error, self.rows + row))?;
+            .map_err(|(row, error)| {
+                let waiting: usize = self.waiting.iter().map(|it| it.0.num_rows()).sum();
+                numbering.locate(error, self.rows + waiting + row)
+            })?;
         let overhead = table.columns.len() * ARRAY_BYTES;
         Ok(slices
             .into_iter()
@@ -151,6 +180,11 @@ impl Ingest {
         self.batch_bytes = 0;
         off_the_reactor(rows, || Rows::from_batches(&self.load.table, &batches))
     }
+}
+
+/// A batch of one row takes far more than its buffers, for as long as it is kept as it is.
+fn as_held(batch: &RecordBatch, bytes: usize) -> usize {
+    bytes.max(batch.num_columns() * ARRAY_BYTES)
 }
 
 /// The bytes of a batch's own rows, though it may be a slice of larger arrays.
