@@ -9,7 +9,8 @@ for each part in one request, so they are consecutive and no snapshot is issued 
 moves only with the last part, so the log keeps the entry, and after a crash the store's last stamp says where to go on. A reader of a later snapshot waits for the last stamp, as for any write.
 New series are counted over all the parts before the write is admitted.
 
-Two things keep the entry small and quick to apply. A column that is all null is neither logged nor buffered, and a text that many rows share is logged once in each part.
+Two things keep the entry small and quick to apply. A column that is all null is neither logged nor buffered, and texts, or numbers with few distinct values, are logged as a
+dictionary for each part. Without that, 64 MiB of digits came to more than an entry may hold (`test_a_copy_of_nothing_but_digits_fits_a_log_entry`).
 
 **What was not done.** One stamp for all parts would break the rule that a flush at a stamp holds all that was replaced by then. Several entries would need rows that are durable and not yet
 visible, and a way to drop them when their leader is lost.
@@ -18,5 +19,6 @@ visible, and a way to drop them when their leader is lost.
 `test_a_write_is_whole_after_a_crash_that_had_flushed_some_of_it`. The store's `a_write_in_parts_is_applied_whole_and_once_whatever_happens_between_them` holds it against the model.
 
 **The cost.** While a replica applies a write, its fresh queries wait, and after some seconds fail with `57P03`. That takes gigabytes of text or of replaced rows. The writer is kept waiting while the
-leader is at work, so that its own next query does not fail. A statement of over 128 MiB when compressed, or 8 GiB of text, is refused. A load of over 16 MiB for several partitions is encoded twice.
+leader is at work, so that its own next query does not fail. A statement of over 128 MiB when compressed, or 8 GiB of text, is refused. Only Arrow with large dictionaries is known to get there, and
+an upload of over 64 MiB is cut sooner instead. A load of over 16 MiB for several partitions is encoded twice.
 A number that `trefoil_snapshot()` never gave may lie between two parts, and is then answered with some of them.

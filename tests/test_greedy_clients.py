@@ -132,6 +132,14 @@ def test_connections_leave_a_node_the_descriptors_that_it_needs(unstarted):
         assert writer.execute("SELECT count(*) FROM t").fetchone() == (5,)
 
 
+def test_a_small_node_takes_only_as_many_connections_as_it_has_memory_for(up):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    node = up(1, memory="512MiB").node(1)
+    with contextlib.ExitStack() as held, pytest.raises(psycopg.OperationalError, match="connections"):
+        for _ in range(1100):
+            held.enter_context(node.connect())
+
+
 def test_what_connections_keep_has_one_limit_for_the_node(small):
     node = small.node(1)
     node.sql(TABLE)

@@ -15,6 +15,7 @@ import pytest
 
 from harness import PATIENCE, eventually, flight, wait_until
 from harness.command import spawn
+from harness.container import MIB
 from harness.fsync import Fsyncs
 
 START = 1_780_272_000_000_000
@@ -134,6 +135,39 @@ def test_rows_that_no_log_entry_can_hold_are_refused_whole(small):
     with pytest.raises(adbc_driver_manager.Error, match="even when compressed; 0 rows were saved"):
         flight.ingest(small.node(1), "t", pa.table({"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "note": notes}))
     assert small.value("SELECT count(*) FROM t") == 0
+
+
+def test_a_long_upload_is_cut_into_batches_that_log_entries_can_hold(up):
+    node, texts, rows = up(1).node(1), 160, 2000
+    node.sql(NOTES)
+    notes = pa.array([os.urandom(50_000).hex() for _ in range(texts)])
+    # The nulls make it over 64 MiB as it is sent.
+    keys = pa.array(np.arange(rows + 5_000_000, dtype="int32") % texts, mask=np.arange(rows + 5_000_000) >= rows)
+    data = pa.table({"time": times(np.arange(len(keys))), "k": np.zeros(len(keys), "int32"), "note": pa.DictionaryArray.from_arrays(keys, notes)})
+    assert flight.ingest(node, "t", pa.Table.from_batches(data.to_batches(500_000))) == len(keys)
+    assert tuple(eventually(lambda: node.sql("SELECT count(*), count(note) FROM t"))[0]) == (len(keys), rows)
+
+
+def test_a_copy_of_nothing_but_digits_fits_a_log_entry(up):
+    node, rows = up(1).node(1), 128_000
+    node.sql(WIDE)
+    cells = np.full((rows, 2 * 254), ord("\t"), "uint8")
+    cells[:, 1::2] = np.random.default_rng(1).integers(ord("0"), ord("9") + 1, (rows, 254), "uint8")
+    copy(node, "t", b"".join(b"epoch\t%d%s\n" % (k, line.tobytes()) for k, line in enumerate(cells)))
+    assert tuple(eventually(lambda: node.sql("SELECT count(*), sum(v253) FROM t"))[0]) == (rows, (cells[:, -1] - ord("0")).sum())
+
+
+def test_the_longest_rows_fit_the_smallest_node(small):
+    small.sql(NOTES)
+    insert = lambda k, text: eventually(lambda: small.sql(f"INSERT INTO t VALUES ('2026-06-01', {k}, %s)", [text]))
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="row 1: it has over 25 MiB of text"):
+        insert(0, os.urandom(31 * MIB).hex())
+    for k in range(24):
+        insert(k, os.urandom(25 * MIB // 2).hex())
+        if k % 8 == 7:
+            eventually(lambda: small.sql("CHECKPOINT"))
+    assert eventually(lambda: small.value("SELECT peak_memory_bytes FROM system.nodes")) <= 512 * MIB
+    assert eventually(lambda: small.value("SELECT count(*) FROM t")) == 24
 
 
 def test_an_upload_of_one_row_at_a_time_is_saved_within_a_nodes_memory(small):

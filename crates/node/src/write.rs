@@ -15,6 +15,7 @@ use trefoil_model::{
     Attempt, EncodedRows, ErrorKind, Gathered, MAX_ENCODED_BYTES, PART_BYTES, Parts, Result, Rows,
     Stamp, TableId, TimeRange, WriteId, too_large_for_the_log,
 };
+use trefoil_resources::Share;
 
 use crate::catalog::client::CatalogClient;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
@@ -26,9 +27,6 @@ use crate::threads::blocking;
 const WRITES_AT_ONCE: usize = 256;
 /// Fewer rows than this are encoded in about the time that it takes to find a thread for it, and back.
 const ENCODE_IN_PLACE_BELOW: usize = 32 << 10;
-/// A write that takes this much memory may take longer to apply than a query waits. So it is not confirmed
-/// while its leader is at work on it, or the writer's next statement would fail.
-const LONG_WRITE: usize = 4 * PART_BYTES;
 /// How long before a window ends, at most, the next one is opened.
 const OPEN_AHEAD: Duration = Duration::from_secs(600);
 
@@ -51,8 +49,9 @@ impl Writer {
         self: Arc<Self>,
         stamp: Stamp,
         table: TableId,
-        rows: Gathered,
+        mut rows: Gathered,
     ) -> Result<()> {
+        let _room = rows.room.take();
         let entry = self.table(table)?;
         let windows = rows.windows(&entry.table);
         let entry = self.open_windows(entry, &windows, stamp).await?;
@@ -130,8 +129,7 @@ impl Writer {
         attempt: Option<Attempt>,
     ) -> Result<usize, Unconfirmed> {
         let Write { partition, count, rows, may_be_repeats } = write;
-        let (electorate, is_long) =
-            (Electorate::from(&*partition), rows.decoded_bytes() > LONG_WRITE);
+        let (electorate, is_long) = (Electorate::from(&*partition), is_long(&rows));
         let own = self.ledger.lock().begin();
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
@@ -159,6 +157,12 @@ impl Writer {
         self.ledger.lock().settle(id);
         outcome
     }
+}
+
+/// Whether a write is confirmed only once its leader has applied it. Or else the writer's next query could give up
+/// waiting for that, and a small node would hold the next large write beside this one.
+fn is_long(rows: &Parts) -> bool {
+    rows.decoded_bytes() > 4 * PART_BYTES || rows.size() as u64 > Share::Loads.bytes()
 }
 
 /// The rows of a statement that fall in one partition.

@@ -20,6 +20,8 @@ use trefoil_node::{Addresses, Config};
 
 use crate::logging::LogFormat;
 
+/// A connection may hold about 100 KiB that no share counts, with part of a message.
+const BUDGET_FOR_A_CONNECTION: u64 = 512 << 10;
 /// The PostgreSQL port of a node, or of a local cluster's first node, unless one is given.
 pub const DEFAULT_BASE_PORT: u16 = 5432;
 
@@ -114,7 +116,8 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
 
-    /// Connections that have logged in, on each of the three ports for clients [default: 5000]
+    /// Connections that have logged in, on each of the three ports for clients [default: 5000, or
+    /// two for each MiB of --memory]
     #[arg(long, env = "TREFOIL_MAX_CONNECTIONS", value_name = "N")]
     pub max_connections: Option<NonZeroUsize>,
 
@@ -289,8 +292,10 @@ impl Settings {
              and give it --tls-dir certs/hosts/HOST; or give it --insecure, to let in whoever can reach it"
         );
         let (usual, tuning) = (Limits::default(), &self.tuning);
+        let fitting = crate::memory::budget(tuning)?.total() / BUDGET_FOR_A_CONNECTION;
+        let connections = usual.connections.min(fitting as usize);
         let limits = Limits {
-            connections: tuning.max_connections.map_or(usual.connections, NonZeroUsize::get),
+            connections: tuning.max_connections.map_or(connections, NonZeroUsize::get),
             login_time: tuning.login_timeout.map_or(usual.login_time, |span| span.0),
             ..usual
         };

@@ -65,7 +65,7 @@ fn too_large(why: String) -> Error {
 }
 
 /// The rows of a statement that are saved together, before they are split by partition.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Gathered {
     /// All but the last rows.
     pub earlier: Parts,
@@ -73,6 +73,8 @@ pub struct Gathered {
     pub last: Option<Rows>,
     /// The client's number for the statement, if it gave one.
     pub attempt: Option<Attempt>,
+    /// Their room in the node's memory. A write goes on when its statement is cancelled.
+    pub room: Option<Box<dyn Send + Sync>>,
     /// The number of rows, the bytes of text and the windows of `earlier`.
     rows: usize,
     text_bytes: usize,

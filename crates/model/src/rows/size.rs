@@ -80,6 +80,14 @@ impl Rows {
         self.bytes() <= PART_BYTES + PART_BYTES / 2
     }
 
+    /// The first row whose values have more than so many bytes of text.
+    pub fn first_longer_than(&self, bytes: usize) -> Option<usize> {
+        let texts = Vec::from_iter(self.texts());
+        let text =
+            |row: usize| texts.iter().map(|it| it.views()[row] as u32 as usize).sum::<usize>();
+        (0..self.len()).find(|&row| text(row) > bytes)
+    }
+
     /// The length of all the texts among their values.
     pub(super) fn text_bytes(&self) -> usize {
         self.texts().flat_map(|texts| texts.lengths()).map(|length| length as usize).sum()

@@ -44,7 +44,7 @@ pub struct Budget {
 pub struct Reservation {
     budget: Budget,
     bytes: usize,
-    permits: Vec<OwnedSemaphorePermit>,
+    permits: Vec<Arc<OwnedSemaphorePermit>>,
     /// What it was asked to cover when it last made progress, and when that was.
     progress: Option<(usize, Instant)>,
 }
@@ -149,9 +149,14 @@ impl Reservation {
                 return Err(ErrorKind::Overloaded.error("this node is receiving too much at once"));
             }
         };
-        self.permits.push(permit);
+        self.permits.push(permit.into());
         self.bytes = covered;
         Ok(began.elapsed() > SHORT_PAUSE)
+    }
+
+    /// Keeps what is reserved now from being given back before this is dropped too.
+    pub fn pin(&self) -> Box<dyn Send + Sync> {
+        Box::new(self.permits.clone())
     }
 
     /// Gives everything back.
@@ -166,6 +171,18 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn the_memory_of_a_write_that_outlives_its_statement_stays_reserved() {
+        let budget = Budget::new(8 << 20);
+        let mut statement = budget.reservation();
+        statement.grow_to(3 << 20).await.unwrap();
+        let write = statement.pin();
+        drop(statement);
+        assert_eq!(budget.used(), 3 << 20);
+        drop(write);
+        assert_eq!(budget.used(), 0);
+    }
 
     #[tokio::test]
     async fn an_empty_pool_lets_one_load_finish_and_small_ones_pass() {

@@ -47,6 +47,8 @@ use crate::{Cluster, Recency, Snapshot};
 
 /// Input beyond this many bytes is saved in batches of this size.
 pub const BATCH_BYTES: usize = 64 << 20;
+/// A row cannot be cut. With the one before it being flushed, and another merged, a node holds a dozen copies.
+const BUDGET_FOR_A_ROW: u64 = 20;
 /// A snapshot older than this no longer says well enough which times are accepted.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 
@@ -213,6 +215,14 @@ impl Load {
     /// Checks the next rows, and has the memory for them.
     async fn admit(&mut self, rows: &Rows) -> Result<()> {
         let bytes = off_the_reactor(rows.len() / 4, || rows.bytes());
+        let most = (trefoil_resources::Budget::current().total() / BUDGET_FOR_A_ROW) as usize;
+        if bytes > most
+            && let Some(row) = off_the_reactor(bytes, || rows.first_longer_than(most))
+        {
+            let why = format!("it has over {} MiB of text, a twentieth of --memory", most >> 20);
+            let error = ErrorKind::TooLarge.error(why).with_hint("Give the nodes more memory.");
+            return Err(self.numbering.locate(error, self.next_row() + row));
+        }
         self.memory.grow_to(self.held.earlier.size() + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
         self.check_times(&rows.times, self.next_row())
@@ -251,7 +261,7 @@ impl Load {
             self.keep_fresh().await?;
             self.check_times(&[time], row)?;
         }
-        self.held.attempt = self.attempt;
+        (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
         let rows = std::mem::take(&mut self.held);
         if rows.rows() == 0 { Ok(()) } else { self.write(rows).await }
     }
