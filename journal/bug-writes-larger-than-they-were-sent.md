@@ -10,7 +10,7 @@ any number of rows share a text. The first write came to 4.3 GB, and LZ4 keeps a
 writes of their own, which was [a new bug](bug-large-statement-was-torn.md). Columns that are left out share one array, and views are compacted before they are logged. An upload counts what each array costs however short it is, and reserves its memory before it is inflated.
 A leader's allowance counts the decoded size, and a node applies one large write at a time for each GiB of its budget.
 
-A section of a store's file may now have any length, so that a series file of over 4 GiB can be read back. A piece of a segment that is that long is an error, where its length wrapped. Neither has a test, since each needs 4 GiB.
+A section of a store's file may now have any length, so that a series file of over 4 GiB can be read back. A piece of a segment that is that long is an error, where its length wrapped. The tests of both use zeros that are never touched, in `wire.rs` and `segment/output.rs`.
 
 As a second defence, a panic in applying, flushing or merging fails only that replica, and `status` says so.
 There is still [no way](bug-entry-that-cannot-be-applied.md) to get a partition past an entry that no replica can apply, except to restore its table.

@@ -188,3 +188,20 @@ impl<'a> Compressed<'a> {
         (len.ok()? == self.len).then_some(Cursor(scratch))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The zeros are never touched, and so take no memory.
+    #[test]
+    fn a_section_may_be_longer_than_4_gib() {
+        let (len, mut head) = ((1 << 32) + 5, Vec::new());
+        put_unsigned(&mut head, len as u64);
+        put_unsigned(&mut head, len as u64);
+        let mut bytes = vec![0; head.len() + len];
+        bytes[..head.len()].copy_from_slice(&head);
+        let section = Cursor(&bytes).compressed().unwrap();
+        assert_eq!(section.expand(&mut Vec::new()).unwrap().0.len(), len);
+    }
+}

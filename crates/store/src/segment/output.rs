@@ -111,3 +111,17 @@ impl Output {
         Ok(Segment::new(file, index_extent, index.into()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The zeros are never touched, and so take no memory.
+    #[test]
+    fn a_piece_whose_length_would_wrap_is_not_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut out = Output::create(&dir.path().join("segment")).unwrap();
+        let outcome = out.put_bytes(&vec![0; (1 << 32) + 5]);
+        assert_eq!(outcome.err().map(|error| error.kind), Some(ErrorKind::Internal));
+    }
+}
