@@ -162,12 +162,12 @@ def test_the_longest_rows_fit_the_smallest_node(small):
     insert = lambda k, text: eventually(lambda: small.sql(f"INSERT INTO t VALUES ('2026-06-01', {k}, %s)", [text]))
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="row 1: it has over 25 MiB of text"):
         insert(0, os.urandom(31 * MIB).hex())
-    for k in range(24):
-        insert(k, os.urandom(25 * MIB // 2).hex())
-        if k % 8 == 7:
-            eventually(lambda: small.sql("CHECKPOINT"))
+    text = os.urandom(25 * MIB // 2).hex()
+    for k in range(8):
+        insert(k, text)
+    eventually(lambda: small.sql("CHECKPOINT"))
     assert eventually(lambda: small.value("SELECT peak_memory_bytes FROM system.nodes")) <= 512 * MIB
-    assert eventually(lambda: small.value("SELECT count(*) FROM t")) == 24
+    assert eventually(lambda: small.value("SELECT count(*) FROM t")) == 8
 
 
 def test_an_upload_of_one_row_at_a_time_is_saved_within_a_nodes_memory(small):

@@ -1,0 +1,19 @@
+# Writes and connections took a small node past its budget
+
+This bug is mended in part.
+
+**How it showed.** Rows of 62 MiB took a node of 512 MiB to about 700 MiB, and a dozen backfills of a wide table at once to 620 MiB. 4,900 connections, each with part of a message, took it to 536 MiB.
+
+**The cause.** A write was copied about ten times between the socket and its segment, and the share `loads` counted one copy. A cancelled write gave that back while it still had its rows. Nothing tied connections to the budget.
+
+**What was done.** A load is held [in encoded parts](bug-large-statement-was-torn.md), so the same backfills take 180 to 340 MiB. A leader and a replica read an entry's rows in place, and values are compressed without another copy.
+That alone left rows of 62 MiB at 650 MiB, since one is flushed and another merged while the next arrives. So a row's text may now take a twentieth of the budget. A write keeps its reservation until it ends,
+and one that is larger than the share keeps it until its leader has applied it. The default limit on connections follows the budget.
+
+**What is left.** The gateway's parts, its message, the entry and the log's own batch are still four copies. A dozen loads of 60 MB that do not compress took the node to 590 MiB, and entries of 128 MiB to 860 MiB.
+A lower limit on entries would refuse an ordinary `COPY` of 64 MiB. The log would have to take an entry in pieces.
+
+**The tests.** `test_the_longest_rows_fit_the_smallest_node`, `test_a_small_node_takes_only_as_many_connections_as_it_has_memory_for` and `the_memory_of_a_write_that_outlives_its_statement_stays_reserved`.
+`test_the_largest_writes_fit_the_smallest_node` is expected to fail.
+
+**The cost.** A node of under 1.6 GiB refuses rows that it used to take, and one of under 2.5 GiB takes fewer connections unless it is told otherwise. Large loads that come at once wait longer for one another, and are sooner refused with `53000`.
