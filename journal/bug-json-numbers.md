@@ -9,3 +9,6 @@
 **Tests.** `test_doubles_in_json_keep_every_bit` in `tests/test_values.py`.
 
 **Cost.** Nothing.
+
+**Review.** An independent review sent `-0`, the least subnormal double, integers beyond 2^53, and `real`s that would go wrong if they were rounded twice. All were saved exactly, and numbers that do not fit were refused.
+A number with an exponent, such as `1e3`, is refused for an integer column, as its text would be.

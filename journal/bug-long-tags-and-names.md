@@ -11,3 +11,6 @@ counts in each row towards the size of a write, which bounds the hashing that on
 **The test.** `test_a_long_tag_or_name_is_refused_by_every_way_in`.
 
 **The cost.** Longer tags and names are refused with `54000`.
+
+**Review.** An independent review tried tags of 4,096 and 4,097 bytes with letters of two bytes, by line protocol, CSV, views and large strings, a `numeric` of 5,001 digits as a tag, and a long value
+that no row of a dictionary uses. It also tried long names for a user, a prepared statement, a cursor and `RESTORE ... AS`. All held.

@@ -9,3 +9,5 @@
 **Tests.** `test_an_upload_that_has_saved_rows_is_not_begun_again` in `tests/test_outcomes.py`. It shows the second attempt by the rows written, since the false refusal itself needs a race with the retention.
 
 **Cost.** A small upload waits for a snapshot.
+
+**Review.** An independent review ended uploads of 36 and 84 MB with a bad time. The first was refused and left nothing, and the second gave `40003` with the true count. By reading, a second schema in one upload cannot begin a new count either.

@@ -22,3 +22,5 @@ Having the leader check the name would have kept the shortcut, but it would not 
 
 **The cost.** One more request for a stamp for each small upload, and for each batch of several `INSERT`s. In return, an upload
 to a node that has just been cut off is refused, where its outcome was unknown.
+
+**Review.** An independent review set a table aside twenty times, and each time wrote to its name at once by line protocol and by `COPY`. Every row reached the new table. It only read the paths of uploads and pipelines.
