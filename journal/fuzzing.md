@@ -38,6 +38,23 @@ flips, and the log also has a torn or damaged batch, recovery asks for as much m
 that I saw. The node would have died at every start, instead of finding its log damaged and rebuilding. I first blamed the forged checksums,
 and turned them off for this target, and it failed again. Our files never have an alignment, so one is now reported as damage.
 
+## Writes that are larger than they are sent
+
+Mutation seldom makes a well-formed load, so `cargo xtask hostile --writes SECONDS` draws them: wide tables, long tags and texts, dictionaries, views and compression, by an upload, `COPY`, `INSERT ... SELECT` or line protocol.
+Each seed also sends 24 arrays of any of Arrow's types, nested, as parameters and columns. Its node has 512 MiB, is killed at twice that, and is restarted and read back. A few seeds are in `tests/test_isolation.py`.
+
+It ran for 58 minutes on a crowded host, over seeds 1000 to 1405, on three builds as the fixes came. 269 loads were saved and 131 refused. No acknowledged row was lost and nothing panicked, but six nodes were killed.
+
+| seeds | cause | since |
+| --- | --- | --- |
+| 1052, 1058, 1099 | [reading long texts](bug-long-texts-were-read-by-the-row.md) | mended, and the first was run again |
+| 1101, 1118 | probably [replaced rows](bug-replaced-rows-of-wide-tables.md) | both loads were run again and lived, though 1118 took 620 MiB |
+| 1314 | an upload with twenty tags of 393,216 values | it took about 510 MiB once large writes were kept in parts |
+
+The two targets for Arrow's messages ran for 45 minutes each, with seed 29 and about 360 million tries. `fuzz_arrow_streams` found nothing. The other found two panics in Arrow's cast of a parameter's list, which are **not mended**.
+One is a null behind a dictionary in a list whose type forbids nulls. On a real node it fails only its statement (`test_a_list_with_nulls_that_its_type_forbids_is_answered_or_refused`, which is expected to fail).
+The other is an index out of bounds in a malformed list, probably of a fixed size, at try 105,402. It was not reproduced on a node. So no fuzzer of the two kinds has yet had a whole hour without a finding.
+
 ## What it does not show
 
 - **Behind a checksum that fits, raft-engine's own parser still panics** on some records, in `log_batch.rs`. That takes a collision of
