@@ -32,6 +32,8 @@ struct Follower {
     /// Until when the last probe may still be on its way.
     probing_until: usize,
     condition: Condition,
+    /// Whether that is its own word, which only the answer to a heartbeat brings.
+    has_told_condition: bool,
     floor: Option<Floor>,
 }
 
@@ -91,6 +93,7 @@ impl Followers {
         match message.msg_type {
             MessageType::MsgHeartbeatResponse => {
                 follower.condition = Condition::decode(message.index);
+                follower.has_told_condition = true;
                 if let Ok(sent) = <[u8; 4]>::try_from(&message.context[..]) {
                     let ticks = (self.ticks as u32).wrapping_sub(u32::from_le_bytes(sent));
                     follower.round_trip = ticks as usize;
@@ -176,11 +179,15 @@ impl Followers {
     pub fn presence(&self, raft: &Raft<Storage>, peer: u64) -> Presence {
         let (answers, matched) = (self.answers(peer), matched(raft, peer));
         let floor = self.floor(peer).map_or(0, |floor| floor.index);
+        // An earlier leader may have vouched for it. If it were promoted, and restarted before it had saved that
+        // it is no newcomer, it would wait for a leader that could not be elected without it.
+        let may_be_new = raft.prs().conf().learners().contains(&peer)
+            && !self.known.get(&peer).is_some_and(|follower| follower.has_told_condition);
         if peer == raft.id {
             Presence::CaughtUp
         } else if !answers && self.ticks - self.listening_since > ELECTION_TICKS {
             Presence::Silent
-        } else if !answers || self.condition(peer).is_in_doubt || matched < floor {
+        } else if !answers || may_be_new || self.condition(peer).is_in_doubt || matched < floor {
             Presence::Unsure
         } else if matched < self.marks[0] {
             Presence::Answering
@@ -244,6 +251,23 @@ mod tests {
         let rejection = Message { msg_type, from: 2, index: 1, reject: true, ..Message::default() };
         followers.hear(&mut raft, &rejection);
         assert_eq!(matched(&raft, 2), 0);
+    }
+
+    #[test]
+    fn a_learner_has_not_caught_up_until_it_has_said_that_it_is_in_no_doubt() {
+        let mut raft = leader();
+        let old = raft.store().record().membership.clone();
+        Membership { since: 1, learners: vec![member_id(4)], ..old }.adopt(&mut raft).unwrap();
+        let mut followers = Followers::new(&raft);
+        raft.mut_prs().get_mut(4).unwrap().matched = 1;
+        for (msg_type, index, presence) in [
+            (MessageType::MsgAppendResponse, 1, Presence::Unsure),
+            (MessageType::MsgHeartbeatResponse, Condition::default().encode(), Presence::CaughtUp),
+        ] {
+            let message = Message { msg_type, from: 4, index, log_term: 1, ..Message::default() };
+            followers.hear(&mut raft, &message);
+            assert_eq!(followers.presence(&raft, 4), presence);
+        }
     }
 
     #[test]
