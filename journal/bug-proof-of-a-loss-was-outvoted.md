@@ -7,14 +7,32 @@ forked, the sound node panicked at every start, with "a change does to every cop
 
 **The fix.** A member holds each committed position that a peer names against its own (`log/src/member/fork.rs`). If they cannot be of one log, all members save that and stop,
 the replicas are not served, and `status` has the problem `forked` until `trefoil recover --lost` chooses a side. Two runs from one copy would use the same next term, and so look alike. So a member that
-goes on without its silent voters skips a random number of terms, up to 256. The scrub outvotes a replica only at a new entry that all have applied. Changes of the catalog come with the stamp of the one before, and a copy
+goes on without its silent voters skips a random number of terms, up to 16 million. The scrub outvotes a replica only at a new entry that all have applied. Changes of the catalog come with the stamp of the one before, and a copy
 that they do not fit refuses requests.
 
 **Tests.** `a_group_that_has_forked_keeps_both_logs_and_stops_until_it_is_forced`, `test_the_only_holder_of_lost_writes_keeps_them_and_nothing_is_served_until_an_operator_chooses` and
 `changes_from_another_history_are_not_taken_for_those_with_the_same_numbers`. Every storm of the log fails if a group claims a fork.
 
-**The cost.** A forked catalog stops the whole cluster until an operator acts. The fork goes unseen if the holder is replaced before it returns, if it never learnt that its entries had committed, if the
-leader's log no longer reaches back to them, or if both sides drew the same term.
+**The cost.** A forked catalog stops the whole cluster until an operator acts.
 
 **Review.** An independent review forked a cluster, with and without different tables on the two sides, and chose each side in turn. The command that `status` names ended the fork each time, once it also named the node that had gone back, as its refusal advises.
-A fork from before the leader's first entry does go unseen, and `a_fork_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it` is expected to fail. A fix would have every log and checkpoint keep where each earlier term ended, and was not tried.
+It found that a fork from before the leader's first entry went unseen.
+
+## Forks that still went unseen
+
+Each of these let the last copy of the lost writes be overwritten or deleted without a word.
+
+| the fork | the fix | the test |
+| --- | --- | --- |
+| It is older than the leader's log. | A log keeps where each term began (`log/src/terms.rs`). A leader sends that when it asks for a checkpoint, and a member that has skipped to one gets it with the membership. | `a_fork_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it`, `a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted_since` |
+| The holder has been replaced. | A node asks the new replicas before it deletes one that never stored its own demotion (`node/src/replica/departure.rs`). It keeps one that conflicts. | `test_the_only_holder_of_lost_writes_keeps_them_although_it_has_been_replaced` |
+| The holder had not saved that its last entry had committed, since only the next entry did that. | A commit that no entry follows is saved within 0.6 s. | `a_follower_saves_that_its_last_entry_has_committed_although_no_other_follows` |
+| Both sides have one term, since they drew the same of 256, or a member started after its node's roll call and drew none. | Every such member draws, from 16 million. | `a_member_that_starts_after_the_roll_call_has_ended_skips_terms_too` |
+| Both sides have one term, since a leader was resumed with its memory. | A member that finds a leader sends it a checksum of the start of its last committed entry. A leader that is not so far yet answers with its own. | `a_fork_within_one_term_is_noticed` |
+
+**The cost.** A group keeps 16 bytes for each of its last 1,024 terms, and writes them when it drops the first entry of one. A node does up to three more fsyncs a second while some of its groups are going quiet. A replica
+that was replaced in its absence stays on its disk until half of its successors answer. A slot of the log takes 8 more bytes of memory.
+
+**Still open.** A fork within one term is not seen once the leader has dropped the holder's last entry, and `a_fork_within_one_term_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it` is expected to fail.
+A running digest does not help, since the leader would need its value at an index that it cannot know beforehand. To begin a new term whenever a follower returns would, for an election each time, and was not built.
+A holder that is killed before it has saved a commit holds just what it would if the leader had crashed before its own fsync, and Raft must overwrite that. A holder that misses over 1,024 terms is taken on trust.

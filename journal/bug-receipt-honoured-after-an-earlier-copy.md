@@ -11,5 +11,13 @@ The first version revoked for committed entries too. A new replica that read an 
 
 **The cost.** That entry is 16 bytes longer.
 
-**Still open.** The holders are the catalog's voters. If the node is not one, they may share no group with it. A fix would have it wait for the revocation before it votes, and was not built.
-`a_receipt_is_void_even_if_its_holder_shares_no_group_with_the_earlier_copy_that_ran` is expected to fail.
+**Review.** An independent review read this fix, and took up the case that it had left open. The holders are the catalog's voters, and a node that is not one may share no group with them.
+Its earlier copy could also get its vote from a follower that it never talked to, or by a survey before it had saved a batch by which peers could know its run.
+
+Now a member in doubt saves a batch before it asks to be vouched for, or moves the voters to a new term. The vouching entry carries that mark, and whoever stores the entry remembers it (`log/src/lineage.rs`).
+So every majority has a member that knows of the earlier copy's run, and it refuses the stopped disk, whatever the holders say. To have the copy wait for its revocations was dropped: it has an old list of voters,
+and every reboot would have depended on the catalog.
+
+The test that was expected to fail took the receipt off one disk and put it back on the same, with packets' marks blanked, so its disk lacked nothing. Two stories with real copies replace it:
+`a_disk_with_a_receipt_is_refused_by_a_follower_that_only_stored_the_word_for_an_earlier_copy` and `a_disk_with_a_receipt_is_refused_by_a_voter_that_an_earlier_copy_surveyed`.
+A doubt now ends one fsync later, a packet is one byte longer, and a vouching entry eight.

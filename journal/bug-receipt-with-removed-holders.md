@@ -11,3 +11,5 @@ after a power cut. It is not taken for an emptied disk in any other way, since t
 **The test.** `test_a_node_whose_receipt_is_with_removed_nodes_votes_again`.
 
 **The cost.** None.
+
+**Review.** An independent review read the fix. A removed holder that still runs keeps its number unspent, and could honour it for a later copy of the stopped disk. [The peers](bug-receipt-honoured-after-an-earlier-copy.md) that settled the doubt in between now refuse that copy.

@@ -12,6 +12,7 @@ use crate::lineage;
 use crate::member::Fork;
 use crate::membership::Membership;
 use crate::receipt::Receipt;
+use crate::terms::Terms;
 
 /// What a write may take besides its data: whole blocks, a new file, the file system's own records.
 const SLACK_BYTES: u64 = 128 << 10;
@@ -29,7 +30,7 @@ pub(crate) struct Record {
     pub ballot: Ballot,
     /// The entry before the first that is kept.
     pub base: LogPosition,
-    /// May trail, as it is not worth an fsync. But it never trails what came with the last entry,
+    /// May trail for a moment, as it is not worth an fsync of its own. But it never trails what came with the last entry,
     /// so a member that holds a change of membership knows that the one before is committed.
     pub commit: u64,
     pub last: u64,
@@ -53,6 +54,8 @@ pub(crate) struct Update {
     pub entries: Vec<Entry>,
     /// Entries up to its base can go.
     pub record: Record,
+    /// Those of the entries up to the base, if they have changed.
+    pub terms: Option<Terms>,
 }
 
 /// What one fsync makes durable, all of it or none.
@@ -69,8 +72,10 @@ pub(crate) struct Batch {
 impl Batch {
     /// How much of the disk it may take.
     pub fn bytes(&self) -> u64 {
-        let bytes =
-            |it: &Update| size_of::<Update>() + it.entries.iter().map(weight).sum::<usize>();
+        let bytes = |it: &Update| {
+            let terms = it.terms.as_ref().map_or(0, Terms::bytes);
+            size_of::<Update>() + terms + it.entries.iter().map(weight).sum::<usize>()
+        };
         self.updates.iter().map(bytes).sum::<usize>() as u64 + SLACK_BYTES
     }
 }
@@ -78,6 +83,8 @@ impl Batch {
 /// Reads what batches have written. Any thread may, while another writes.
 pub(crate) trait Disk {
     fn record(&self, group: PartitionId) -> Result<Option<Record>>;
+
+    fn terms(&self, group: PartitionId) -> Result<Terms>;
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>>;
 

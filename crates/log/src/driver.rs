@@ -45,6 +45,7 @@ pub(crate) enum Input {
     Hold(PartitionId, Option<String>),
     HeardFrom(MemberId, oneshot::Sender<Result<RunMark>>),
     Check(MemberId, RunMark, oneshot::Sender<Result<()>>),
+    Compare(PartitionId, LogPosition, oneshot::Sender<Result<bool>>),
     ForceAlone(PartitionId, u64, oneshot::Sender<Result<()>>),
     Suspend(oneshot::Sender<Result<()>>),
     /// What to write and what to remove, of groups that have not been started.
@@ -153,7 +154,9 @@ impl Driver {
         seed: u64,
     ) -> Self {
         let reboots_at_stop = receipt.as_ref().map_or(reboots, |receipt| receipt.reboots);
-        let receipts = Receipts::new(seed, receipt.map(|receipt| receipt.serials));
+        // Zero is the run of a disk that has had none.
+        let run = seed.max(1);
+        let receipts = Receipts::new(run, receipt.map(|receipt| receipt.serials));
         let (rng, outbox) = (SmallRng::seed_from_u64(seed), Outbox::default());
         let mut driver = Self {
             context: Context {
@@ -164,8 +167,7 @@ impl Driver {
                 reboots,
                 emptied: BTreeSet::new(),
                 receipts,
-                // Zero is the run of a disk that has had none.
-                lineage: Lineage::new(seed.max(1), lineage),
+                lineage: Lineage::new(run, lineage),
                 roll_call: RollCall::default(),
                 health: Health::default(),
                 detector: Detector::default(),
@@ -244,6 +246,10 @@ impl Driver {
                 let verdict = self.context.lineage.check(peer, heard);
                 self.failure = self.failure.take().or(verdict.clone().err());
                 let _ = reply.send(verdict);
+            }
+            Input::Compare(group, theirs, reply) => {
+                let member = self.members.get(&group).ok_or_else(removed);
+                let _ = reply.send(member.map(|member| member.conflicts_with(theirs)));
             }
             Input::ForceAlone(group, revision, reply) => match self.force_alone(group, revision) {
                 Ok(()) => self.awaiting_next.push(reply),

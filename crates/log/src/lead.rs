@@ -17,7 +17,7 @@ use crate::packet::{Note, Outbox};
 use crate::stall::{Progress, Stall};
 use crate::steering::{Presence, Step};
 use crate::storage::Storage;
-use crate::{Failure, Options, Roster};
+use crate::{Failure, Options, Roster, RunMark};
 
 /// What only a leader can do.
 pub(crate) enum Request {
@@ -74,16 +74,18 @@ fn peers(raft: &Raft<Storage>) -> impl Iterator<Item = u64> {
     members.copied().map(raft_id).filter(|peer| *peer != raft.id)
 }
 
-/// Names the process that it vouches for. Its data is empty, as the state machine expects.
-fn vouching_entry(peer: u64, process: u64) -> Entry {
-    Entry { context: [peer, process].map(u64::to_le_bytes).concat().into(), ..Entry::default() }
+/// Names the run that it vouches for. Its data is empty, as the state machine expects.
+fn vouching_entry(peer: u64, RunMark { run, batches }: RunMark) -> Entry {
+    let context = [peer, run, batches].map(u64::to_le_bytes).concat().into();
+    Entry { context, ..Entry::default() }
 }
 
-/// The member and the process that an entry vouches for, if it does.
-pub(crate) fn vouched_for(entry: &Entry) -> Option<(MemberId, u64)> {
-    let ([peer, process], []) = entry.context.as_chunks() else { return None };
+/// The member and the run that an entry vouches for, if it does.
+pub(crate) fn vouched_for(entry: &Entry) -> Option<(MemberId, RunMark)> {
+    let (&[peer, run, batches], []) = entry.context.as_chunks() else { return None };
+    let [peer, run, batches] = [peer, run, batches].map(u64::from_le_bytes);
     let is_normal = entry.entry_type == EntryType::EntryNormal;
-    is_normal.then(|| (member_id(u64::from_le_bytes(*peer)), u64::from_le_bytes(*process)))
+    is_normal.then_some((member_id(peer), RunMark { run, batches }))
 }
 
 impl Lead {
@@ -172,7 +174,7 @@ impl Lead {
         raft: &mut Raft<Storage>,
         peer: u64,
         nonce: u64,
-        process: u64,
+        mark: RunMark,
     ) -> Option<LogPosition> {
         if let Some(floor) = self.followers.floor(peer).filter(|floor| floor.nonce == nonce) {
             let position = LogPosition { index: LogIndex(floor.index), term: Term(self.term) };
@@ -182,7 +184,7 @@ impl Lead {
             && !self.holds_proposals(raft)
             && raft.prs().get(peer).is_some()
         {
-            let index = self.append(raft, vouching_entry(peer, process));
+            let index = self.append(raft, vouching_entry(peer, mark));
             self.followers.doubt(raft, peer, Floor { nonce, index });
         }
         None

@@ -68,6 +68,7 @@ mod status;
 mod steering;
 mod stepped;
 mod storage;
+mod terms;
 mod threads;
 mod trace;
 mod transport;

@@ -11,6 +11,10 @@
 //! that has checked what the peer remembers, so neither an old disk nor a copy that was started elsewhere
 //! can wipe out the evidence.
 //!
+//! A run in [doubt](crate::doubt) can earn its vote from a leader and a follower that it never talks to. So the entry
+//! that vouches for it carries its mark, and whoever stores that entry remembers the mark too. Every majority
+//! then has a member that knows of the run, and refuses any other copy of the disk, even one with a receipt.
+//!
 //! Not caught: a copy that was made after the peers within reach last heard from its node.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +34,12 @@ pub struct RunMark {
     pub(crate) batches: u64,
 }
 
+impl RunMark {
+    fn covers(self, other: Self) -> bool {
+        self.run == other.run && self.batches >= other.batches
+    }
+}
+
 /// What each packet says about the disks at its two ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Marks {
@@ -38,6 +48,17 @@ pub(crate) struct Marks {
     pub receiver: RunMark,
     /// What the receiver last said of the sender, which this run has found to be on its disk.
     pub checked: Option<RunMark>,
+    /// A run of the receiver's that a leader has vouched for, unless `receiver` says as much.
+    pub vouched: Option<RunMark>,
+}
+
+/// What a node knows of one peer's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Heard {
+    /// From the peer's own packets.
+    directly: RunMark,
+    /// From the last entry that vouched for it. That may be for another copy of the disk, and then both are old.
+    vouched: RunMark,
 }
 
 /// What a disk holds of all this, or what a batch changes of it.
@@ -46,7 +67,7 @@ pub(crate) struct Record {
     pub last: RunMark,
     /// Where the runs before that one ended, oldest first. Only the first batch of a run has them.
     pub earlier: Option<Vec<RunMark>>,
-    pub heard: BTreeMap<MemberId, RunMark>,
+    pub heard: BTreeMap<MemberId, Heard>,
 }
 
 impl Record {
@@ -64,7 +85,7 @@ pub(crate) struct Lineage {
     last: RunMark,
     /// Where the runs before this one ended, oldest first.
     earlier: Vec<RunMark>,
-    heard: BTreeMap<MemberId, RunMark>,
+    heard: BTreeMap<MemberId, Heard>,
     /// The peers whose entries in `heard` are not yet in a batch.
     unsaved: BTreeSet<MemberId>,
     checked: BTreeMap<MemberId, RunMark>,
@@ -82,8 +103,18 @@ impl Lineage {
         self.earlier.is_empty()
     }
 
+    /// How far this run has got, once it has saved a batch by which it can be told from any other.
+    pub fn own_mark(&self) -> Option<RunMark> {
+        (self.last.run == self.run).then_some(self.last)
+    }
+
     pub fn heard_from(&self, peer: MemberId) -> RunMark {
-        self.heard.get(&peer).copied().unwrap_or_default()
+        self.heard.get(&peer).map(|heard| heard.directly).unwrap_or_default()
+    }
+
+    pub fn note_vouched(&mut self, peer: MemberId, mark: RunMark) {
+        self.heard.entry(peer).or_default().vouched = mark;
+        self.unsaved.insert(peer);
     }
 
     /// Whether this run has held its disk against what `peer` remembers.
@@ -93,12 +124,14 @@ impl Lineage {
 
     pub fn marks_for(&self, peer: MemberId) -> Marks {
         let checked = self.checked.get(&peer).copied();
-        Marks { sender: self.last, receiver: self.heard_from(peer), checked }
+        let Heard { directly, vouched } = self.heard.get(&peer).copied().unwrap_or_default();
+        let vouched = Some(vouched).filter(|it| it.batches > 0 && !directly.covers(*it));
+        Marks { sender: self.last, receiver: directly, checked, vouched }
     }
 
     /// Fails if the disk lacks what `peer` has `heard` from this node.
     pub fn check(&self, peer: MemberId, heard: RunMark) -> Result<()> {
-        let covers = |end: &RunMark| end.run == heard.run && end.batches >= heard.batches;
+        let covers = |end: &RunMark| end.covers(heard);
         let forgotten = if self.earlier.len() == RUNS { self.earlier[0].batches } else { 0 };
         if heard.batches <= forgotten || covers(&self.last) || self.earlier.iter().rev().any(covers)
         {
@@ -113,12 +146,13 @@ impl Lineage {
     /// Takes in the marks of a packet, unless they show that the disk is old.
     pub fn receive(&mut self, peer: MemberId, marks: Marks) -> Result<()> {
         self.check(peer, marks.receiver)?;
+        self.check(peer, marks.vouched.unwrap_or_default())?;
         self.checked.insert(peer, marks.receiver);
         let known = self.heard_from(peer);
         if marks.sender.batches > known.batches
             && (marks.sender.run == known.run || marks.checked == Some(known))
         {
-            self.heard.insert(peer, marks.sender);
+            self.heard.entry(peer).or_default().directly = marks.sender;
             self.unsaved.insert(peer);
         }
         Ok(())
@@ -126,7 +160,7 @@ impl Lineage {
 
     /// For a forced recovery, in which an operator has accepted old disks.
     pub fn forget_peers(&mut self) {
-        self.heard.values_mut().for_each(|mark| *mark = RunMark::default());
+        self.heard.values_mut().for_each(|heard| *heard = Heard::default());
         self.unsaved.extend(self.heard.keys());
     }
 

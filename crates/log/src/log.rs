@@ -8,10 +8,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
-use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result};
+use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, MemberId, PartitionId, Result};
 
 use crate::budget::Budget;
-use crate::disk::Disk;
+use crate::disk::{Disk, Record};
 use crate::driver::Input;
 use crate::packet::Packet;
 use crate::threads::{Threads, closed, without_panic};
@@ -116,6 +116,26 @@ impl Log {
     /// this and the log fail with `StaleDisk`.
     pub async fn check_against(&self, peer: MemberId, heard: RunMark) -> Result<()> {
         self.ask(|reply| Input::Check(peer, heard, reply)).await
+    }
+
+    /// The last entry of a group that the disk knows to be committed, if it has `member` for a voter. May read the
+    /// disk, on the caller's thread.
+    pub fn last_committed_as_voter(
+        &self,
+        group: PartitionId,
+        member: MemberId,
+    ) -> Result<Option<LogPosition>> {
+        let record = self.wal.record(group)?.filter(|it| it.membership.voters.contains(&member));
+        let Some(Record { base, commit, last, .. }) = record else { return Ok(None) };
+        match LogIndex(commit.min(last)) {
+            index if index <= base.index => Ok(Some(base)),
+            index => Ok(Some(self.saved_entry(group, index)?.position)),
+        }
+    }
+
+    /// Whether an entry that a former member had committed is from another history than this node's member has.
+    pub async fn conflicts_with(&self, group: PartitionId, theirs: LogPosition) -> Result<bool> {
+        self.ask(|reply| Input::Compare(group, theirs, reply)).await
     }
 
     /// Says that a member's disk is gone, so that members in doubt stop waiting for its report.

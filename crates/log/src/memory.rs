@@ -9,10 +9,12 @@ use crate::disk::{Batch, Disk, Record};
 use crate::doubt::Reboots;
 use crate::lineage;
 use crate::receipt::Receipt;
+use crate::terms::Terms;
 
 #[derive(Clone, Default)]
 pub(crate) struct MemoryDisk {
     pub groups: BTreeMap<PartitionId, (Record, BTreeMap<u64, Entry>)>,
+    terms: BTreeMap<PartitionId, Terms>,
     pub reboots: Reboots,
     pub receipt: Option<Receipt>,
     pub lineage: lineage::Record,
@@ -32,14 +34,22 @@ impl MemoryDisk {
             entries.retain(|index, _| !update.reset && kept.contains(index));
             entries.extend(update.entries.iter().map(|entry| (entry.index, entry.clone())));
             *record = update.record.clone();
+            if update.reset || update.terms.is_some() {
+                self.terms.insert(update.group, update.terms.clone().unwrap_or_default());
+            }
         }
         self.groups.retain(|group, _| !batch.removals.contains(group));
+        self.terms.retain(|group, _| !batch.removals.contains(group));
     }
 }
 
 impl Disk for MemoryDisk {
     fn record(&self, group: PartitionId) -> Result<Option<Record>> {
         Ok(self.groups.get(&group).map(|(record, _)| record.clone()))
+    }
+
+    fn terms(&self, group: PartitionId) -> Result<Terms> {
+        Ok(self.terms.get(&group).cloned().unwrap_or_default())
     }
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {

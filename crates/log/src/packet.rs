@@ -15,10 +15,11 @@ use trefoil_model::{LogPosition, MemberId, PartitionId};
 
 use crate::Lane;
 use crate::doubt::Report;
-use crate::lineage::Marks;
+use crate::lineage::{Marks, RunMark};
 use crate::member::Fork;
 use crate::membership::{Membership, member_id, raft_id};
 use crate::receipt;
+use crate::terms::Terms;
 
 const VERSION: u8 = 3;
 const RAFT: u8 = 0;
@@ -47,11 +48,11 @@ pub(crate) enum Note {
     Started,
     /// The sender has skipped to this committed entry, perhaps past changes of membership.
     AskMembership(LogPosition),
-    /// The membership once all entries up to `as_of` have taken effect.
-    Membership { as_of: u64, membership: Membership },
-    /// The sender is in doubt, and asks its leader to vouch for it under this nonce. With its process, as
-    /// [receipts](crate::receipt) know it.
-    Doubting { nonce: u64, process: u64 },
+    /// The membership once all entries up to `as_of` have taken effect, and their terms.
+    Membership { as_of: u64, membership: Membership, terms: Terms },
+    /// The sender is in doubt, and asks its leader to vouch for it under this nonce. With a mark of its
+    /// run, whose number is that of its process, as [receipts](crate::receipt) know it.
+    Doubting { nonce: u64, mark: RunMark },
     /// This entry was appended after it asked, and has committed.
     Vouch { nonce: u64, floor: LogPosition },
     /// The sender is in doubt, and asks the receiver to move to `term` at least, and to report.
@@ -74,6 +75,8 @@ pub(crate) enum Note {
     Present,
     /// The group has forked.
     Forked(Fork),
+    /// The sender's last committed entry that has data, and a checksum of that.
+    Sample(LogPosition, u32),
 }
 
 impl Message {
@@ -307,7 +310,11 @@ mod tests {
         outbox.note(
             PartitionId(1),
             TO,
-            Note::Membership { as_of: 3, membership: Membership::default() },
+            Note::Membership {
+                as_of: 3,
+                membership: Membership::default(),
+                terms: Terms::default(),
+            },
         );
         let packets = [encoded(append(5, 10)), outbox.take_packets(member_id(FROM))[0].encode()];
         let bodies = packets.map(|packet| packet.slice(..packet.len() - 4));

@@ -18,7 +18,7 @@ use crate::membership::Membership;
 
 /// How far a forced recovery raises a group's term. Members that took no part in it cannot have got
 /// so far, so their entries are never taken for those that come after it.
-pub const FORCED_TERMS: u64 = 1 << 20;
+pub const FORCED_TERMS: u64 = 1 << 40;
 
 /// Which entries one member's log holds, without their data.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +119,7 @@ impl Refounding {
             }
             Origin::Follower | Origin::Empty => {}
         }
-        Ok(Update { group, reset, entries, record })
+        Ok(Update { group, reset, entries, record, terms: None })
     }
 }
 

@@ -14,6 +14,7 @@ use trefoil_model::{MemberId, PartitionId, Result};
 use crate::disk::{Batch, Disk, Record};
 use crate::driver::{Driver, Input};
 use crate::memory::MemoryDisk;
+use crate::terms::Terms;
 use crate::threads::{Event, Threads};
 use crate::{Log, Options, Transport};
 
@@ -37,6 +38,10 @@ impl SimulatedDisk {
 impl Disk for SimulatedDisk {
     fn record(&self, group: PartitionId) -> Result<Option<Record>> {
         self.0.lock().record(group)
+    }
+
+    fn terms(&self, group: PartitionId) -> Result<Terms> {
+        self.0.lock().terms(group)
     }
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {

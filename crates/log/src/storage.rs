@@ -16,6 +16,7 @@ use crate::GroupSpec;
 use crate::cache::{Cache, weight};
 use crate::disk::{Ballot, Disk, Record, Update};
 use crate::membership::Membership;
+use crate::terms::Terms;
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -23,6 +24,14 @@ struct Slot {
     /// A running total of the entries' bytes, before this one and with it.
     start: u64,
     end: u64,
+    checksum: u32,
+}
+
+/// Of the start of an entry's data, which is enough to tell two writes apart. Zero if it has none.
+fn checksum(entry: &Entry) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(entry.data.len() as u32);
+    hasher.update(&entry.data[..entry.data.len().min(128)]);
+    hasher.finalize()
 }
 
 #[derive(Default)]
@@ -31,6 +40,9 @@ pub(crate) struct Storage {
     /// Whether the record has changed since the last update, and whether by a reset.
     amended: bool,
     was_reset: bool,
+    /// Those of the entries up to the base, and whether they have changed since the last update.
+    terms: Terms,
+    has_new_terms: bool,
     /// One for each entry after the record's base.
     slots: VecDeque<Slot>,
     /// Changes of membership that are in the log and have not taken effect.
@@ -52,7 +64,7 @@ impl Storage {
             ..Record::default()
         });
         let indexes = record.base.index.0 + 1..=record.last;
-        let mut storage = Self { record, ..Self::default() };
+        let mut storage = Self { record, terms: disk.terms(spec.id)?, ..Self::default() };
         for index in indexes {
             let missing =
                 || ErrorKind::Corrupt.error(format!("entry {index} is missing from the log"));
@@ -85,7 +97,8 @@ impl Storage {
 
     fn note(&mut self, entry: &Entry) {
         let start = self.slots.back().map_or(0, |slot| slot.end);
-        self.slots.push_back(Slot { term: entry.term, start, end: start + weight(entry) as u64 });
+        let end = start + weight(entry) as u64;
+        self.slots.push_back(Slot { term: entry.term, start, end, checksum: checksum(entry) });
         self.changes.extend(Membership::from_entry(entry));
     }
 
@@ -108,7 +121,49 @@ impl Storage {
         self.record.last = self.base() + self.slots.len() as u64;
         self.amended = false;
         let reset = std::mem::take(&mut self.was_reset);
-        Update { group, reset, entries, record: self.record.clone() }
+        let terms = std::mem::take(&mut self.has_new_terms).then(|| self.terms.clone());
+        Update { group, reset, entries, record: self.record.clone(), terms }
+    }
+
+    /// The first entry whose term is known.
+    pub fn remembered_from(&self) -> u64 {
+        self.terms.first().map_or(self.base(), |first| first.0)
+    }
+
+    /// An entry before the base, if its term is remembered.
+    pub fn dropped(&self, index: u64) -> Option<LogPosition> {
+        self.terms.at(LogIndex(index)).filter(|_| index < self.base())
+    }
+
+    /// The terms of the entries up to `index`, dropped or not.
+    pub fn terms_through(&self, index: u64) -> Terms {
+        let mut terms = self.terms.clone();
+        terms.note(self.record.base);
+        for (index, slot) in (self.base() + 1..=index).zip(&self.slots) {
+            terms.note(LogPosition { index: LogIndex(index), term: Term(slot.term) });
+        }
+        terms
+    }
+
+    /// The last entry up to `index` that has data, with its checksum.
+    pub fn sample(&self, index: u64) -> Option<(LogPosition, u32)> {
+        let slots = self.slots.iter().take(index.saturating_sub(self.base()) as usize);
+        let (at, slot) = slots.enumerate().rfind(|(_, slot)| slot.checksum != 0)?;
+        let index = LogIndex(self.base() + 1 + at as u64);
+        Some((LogPosition { index, term: Term(slot.term) }, slot.checksum))
+    }
+
+    /// Whether it has an entry at that very position, with other data.
+    pub fn contradicts(&self, position: LogPosition, checksum: u32) -> bool {
+        let slot = self.slot(position.index.0);
+        slot.is_some_and(|slot| slot.term == position.term.0 && slot.checksum != checksum)
+    }
+
+    /// Learns from a peer's terms what it has skipped.
+    pub fn recall(&mut self, terms: Terms) {
+        if let Some(terms) = terms.through(self.record.base) {
+            (self.terms, self.has_new_terms, self.amended) = (terms, true, true);
+        }
     }
 
     pub fn changes(&self) -> impl Iterator<Item = &Membership> {
@@ -132,7 +187,7 @@ impl Storage {
         self.changes.clear();
         self.cache.set_readable(position.index.0, position.index.0);
         self.cache.evict_through(u64::MAX);
-        self.was_reset = true;
+        (self.was_reset, self.terms) = (true, Terms::default());
         let record = self.amend();
         (record.base, record.commit, record.last) = (position, position.index.0, position.index.0);
         record.ballot = ballot;
@@ -142,6 +197,9 @@ impl Storage {
     /// Drops the entries up to `index`, which has taken effect.
     pub fn truncate_through(&mut self, index: u64) {
         let term = Term(self.slot(index).expect("only entries of the log are dropped").term);
+        let terms = self.terms_through(index);
+        self.has_new_terms |= terms != self.terms;
+        self.terms = terms;
         self.slots.drain(..(index - self.base()) as usize);
         self.cache.evict_through(index);
         self.amend().base = LogPosition { index: LogIndex(index), term };
@@ -221,11 +279,13 @@ impl raft::Storage for Storage {
         Ok(self.record.last)
     }
 
-    /// Only says where the log begins. The data is the state machine's to fetch.
+    /// Only says where the log begins, and which terms led there. The data is the state machine's to fetch.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
         let mut snapshot = Snapshot::default();
         snapshot.mut_metadata().index = self.base();
         snapshot.mut_metadata().term = self.record.base.term.0;
+        let terms = postcard::to_stdvec(&self.terms_through(self.base()));
+        snapshot.data = terms.expect("numbers serialise").into();
         Ok(snapshot)
     }
 }

@@ -30,9 +30,11 @@ use crate::lineage;
 use crate::mark::Mark;
 use crate::receipt::Receipt;
 use crate::reserve::Reserve;
+use crate::terms::Terms;
 use crate::threads::without_panic;
 
 const RECORD: &[u8] = b"record";
+const TERMS: &[u8] = b"terms";
 const SEQUENCE: &[u8] = b"sequence";
 const REWRITTEN: &[u8] = b"rewritten";
 const REBOOTS: &[u8] = b"reboots";
@@ -215,6 +217,7 @@ impl Wal {
             }
             out.add_entries::<Entries>(group, &update.entries).map_err(failure)?;
             put(&mut out, group, RECORD, &update.record)?;
+            update.terms.iter().try_for_each(|terms| put(&mut out, group, TERMS, terms))?;
         }
         batch.removals.iter().for_each(|group| out.add_command(group.0, Command::Clean));
 
@@ -258,6 +261,10 @@ impl Disk for Wal {
 
     fn record(&self, group: PartitionId) -> Result<Option<Record>> {
         get(&self.engine, group.0, RECORD)
+    }
+
+    fn terms(&self, group: PartitionId) -> Result<Terms> {
+        Ok(get(&self.engine, group.0, TERMS)?.unwrap_or_default())
     }
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
@@ -304,7 +311,7 @@ mod tests {
             log.extend(entries.iter().cloned());
         }
         record.last = record.base.index.0 + log.len() as u64;
-        let update = Update { group, reset, entries, record: record.clone() };
+        let update = Update { group, reset, entries, record: record.clone(), terms: None };
         Batch { updates: vec![update], ..Batch::default() }
     }
 

@@ -24,9 +24,10 @@ impl Member {
         let Some(doubt) = &self.doubt else { return true };
         match (message.msg_type, doubt.floor) {
             (MessageType::MsgHeartbeat, None) => {
-                let note =
-                    Note::Doubting { nonce: doubt.nonce, process: context.receipts.process() };
-                context.outbox.note(self.group, message.from, note);
+                if let Some(mark) = context.lineage.own_mark() {
+                    let note = Note::Doubting { nonce: doubt.nonce, mark };
+                    context.outbox.note(self.group, message.from, note);
+                }
                 false
             }
             (_, None) => false,
@@ -105,6 +106,8 @@ impl Member {
                     }
                     return;
                 }
+                // Those who report in the new term must learn of this run, and save that with the term.
+                Finding::Term(_) if context.lineage.own_mark().is_none() => return,
                 Finding::Term(term) => {
                     (doubt.term, asks) = (term, true);
                     self.raise_term(term);

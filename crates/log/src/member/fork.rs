@@ -49,6 +49,71 @@ impl Member {
         peer == self.raft.leader_id || members.any(|member| raft_id(*member) == peer)
     }
 
+    /// The committed entry here that cannot be of one log with `theirs`, which is committed too.
+    fn rival_of(&self, theirs: LogPosition) -> Option<LogPosition> {
+        let log = &self.raft.raft_log;
+        let index = theirs.index.0.clamp(log.store.remembered_from(), log.committed);
+        let ours = log.store.dropped(index).unwrap_or_else(|| self.position(index));
+        let differs = match theirs.index.cmp(&ours.index) {
+            std::cmp::Ordering::Less => theirs.term > ours.term,
+            std::cmp::Ordering::Equal => theirs.term != ours.term,
+            std::cmp::Ordering::Greater => theirs.term < ours.term,
+        };
+        differs.then_some(ours)
+    }
+
+    /// Whether an entry that a peer knows to be committed shows a fork.
+    pub fn conflicts_with(&self, theirs: LogPosition) -> bool {
+        let now = forcings(self.raft.term);
+        self.rival_of(theirs).is_some_and(|it| [it.term.0, theirs.term.0].map(forcings) == [now; 2])
+    }
+
+    /// The same, and stops the group if so.
+    pub(super) fn finds_fork(
+        &mut self,
+        from: u64,
+        theirs: LogPosition,
+        context: &mut Context,
+    ) -> bool {
+        let is_fork = self.conflicts_with(theirs) && self.counts_on(from);
+        if is_fork {
+            self.fork_from(from, context);
+        }
+        is_fork
+    }
+
+    fn fork_from(&mut self, peer: u64, context: &mut Context) {
+        let mut sides = [context.me.node, member_id(peer).node];
+        sides.sort();
+        self.note_fork(Fork { sides, forcings: forcings(self.raft.term) }, context);
+    }
+
+    /// A leader that was resumed with its memory may have given one position to two entries. Only their data shows that.
+    pub(super) fn send_sample(&self, to: u64, context: &mut Context) {
+        let log = &self.raft.raft_log;
+        if let Some((position, checksum)) = log.store.sample(log.applied) {
+            context.outbox.note(self.group, to, Note::Sample(position, checksum));
+        }
+    }
+
+    pub(super) fn compare_sample(
+        &mut self,
+        from: u64,
+        position: LogPosition,
+        checksum: u32,
+        context: &mut Context,
+    ) {
+        let log = &self.raft.raft_log;
+        if position.index.0 > log.applied {
+            self.send_sample(from, context);
+        } else if log.store.contradicts(position, checksum)
+            && forcings(position.term.0) == forcings(self.raft.term)
+            && self.counts_on(from)
+        {
+            self.fork_from(from, context);
+        }
+    }
+
     /// Holds an entry that a peer knows to be committed against those that this member does.
     pub(super) fn compare(
         &mut self,
@@ -56,23 +121,12 @@ impl Member {
         theirs: LogPosition,
         context: &mut Context,
     ) -> Result<()> {
-        let log = &self.raft.raft_log;
-        let ours = self.position(theirs.index.0.clamp(log.store.base(), log.committed));
-        let differs = match theirs.index.cmp(&ours.index) {
-            std::cmp::Ordering::Less => theirs.term > ours.term,
-            std::cmp::Ordering::Equal => theirs.term != ours.term,
-            std::cmp::Ordering::Greater => theirs.term < ours.term,
-        };
-        if !differs || !self.counts_on(from) {
-            return Ok(());
-        }
-        let now = forcings(self.raft.term);
-        if [ours.term.0, theirs.term.0].map(forcings) == [now; 2] {
-            let mut sides = [context.me.node, member_id(from).node];
-            sides.sort();
-            self.note_fork(Fork { sides, forcings: now }, context);
-        } else if forcings(ours.term.0) < now && theirs.index <= ours.index && self.follows(from) {
-            let index = ours.index;
+        if let Some(LogPosition { index, term }) = self.rival_of(theirs)
+            && !self.finds_fork(from, theirs, context)
+            && forcings(term.0) < forcings(self.raft.term)
+            && theirs.index <= index
+            && self.follows(from)
+        {
             return Err(ErrorKind::StaleDisk.error(format!(
                 "a forced recovery has given up entry {index}, which was applied here"
             )));

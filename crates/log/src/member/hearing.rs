@@ -8,6 +8,7 @@ use super::{Context, Member, internal};
 use crate::lead::vouched_for;
 use crate::membership::member_id;
 use crate::packet::{Message, Note};
+use crate::terms::Terms;
 
 impl Member {
     pub fn receive(&mut self, from: u64, message: Message, context: &mut Context) -> Result<()> {
@@ -56,14 +57,22 @@ impl Member {
         }
         // One that has committed may be for a process long before the one that left the receipt.
         let pending = message.entries.iter().filter(|entry| entry.index > message.commit);
-        for (member, process) in pending.filter_map(vouched_for) {
-            context.receipts.note_start(member, process);
+        for (term, (member, mark)) in pending.filter_map(|it| Some((it.term, vouched_for(it)?))) {
+            context.receipts.note_start(member, mark.run);
+            // One of an earlier term vouches for nobody now, and may be from before a forced recovery.
+            if term == message.term && member != context.me {
+                context.lineage.note_vouched(member, mark);
+            }
         }
         if !self.screen(&mut message, context) {
             return Ok(());
         }
-        if matches!(message.msg_type, MsgHeartbeat | MsgAppend) && self.follows(message.from) {
-            context.detector.note_gap(message.from, self.raft.election_elapsed);
+        if matches!(message.msg_type, MsgHeartbeat | MsgAppend) {
+            if self.follows(message.from) {
+                context.detector.note_gap(message.from, self.raft.election_elapsed);
+            } else if is_current {
+                self.send_sample(message.from, context);
+            }
         }
         match message.msg_type {
             MsgAppend | MsgHeartbeat
@@ -114,9 +123,14 @@ impl Member {
             }
             MsgSnapshot => {
                 // As an empty append, it is acknowledged if this log reaches that far after all.
-                let base = message.take_snapshot().take_metadata();
+                let mut snapshot = message.take_snapshot();
+                let base = snapshot.take_metadata();
                 let position = LogPosition { index: LogIndex(base.index), term: Term(base.term) };
-                self.compare(message.from, position, context)?;
+                let terms: Terms = postcard::from_bytes(&snapshot.data).unwrap_or_default();
+                let shared = LogIndex(base.index.min(self.raft.raft_log.committed));
+                if !terms.at(shared).is_some_and(|it| self.finds_fork(message.from, it, context)) {
+                    self.compare(message.from, position, context)?;
+                }
                 if self.fork().is_some() {
                     return Ok(());
                 }
@@ -158,11 +172,14 @@ impl Member {
                     self.announce(position);
                 }
             }
+            Note::Sample(position, checksum) => {
+                self.compare_sample(from, position, checksum, context)
+            }
             Note::Forked(fork) => self.told_of_fork(from, fork, context),
-            Note::Doubting { nonce, process } => {
-                context.receipts.note_start(member_id(from), process);
+            Note::Doubting { nonce, mark } => {
+                context.receipts.note_start(member_id(from), mark.run);
                 if let Some((lead, raft)) = self.lead_in(self.raft.term)
-                    && let Some(floor) = lead.vouch(raft, from, nonce, process)
+                    && let Some(floor) = lead.vouch(raft, from, nonce, mark)
                 {
                     context.outbox.note(self.group, from, Note::Vouch { nonce, floor });
                 }
@@ -184,13 +201,19 @@ impl Member {
                 self.apply()?;
                 let log = &self.raft.raft_log;
                 let (as_of, membership) = (log.applied, log.store.record().membership.clone());
-                context.outbox.note(self.group, from, Note::Membership { as_of, membership });
+                let terms = log.store.terms_through(as_of);
+                context.outbox.note(
+                    self.group,
+                    from,
+                    Note::Membership { as_of, membership, terms },
+                );
             }
-            Note::Membership { as_of, membership }
+            Note::Membership { as_of, membership, terms }
                 if record.membership_in_doubt && as_of >= record.base.index.0 =>
             {
                 membership.adopt(&mut self.raft).map_err(internal)?;
                 self.raft.mut_store().amend().membership_in_doubt = false;
+                self.raft.mut_store().recall(terms);
             }
             _ => {}
         }

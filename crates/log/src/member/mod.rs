@@ -99,6 +99,8 @@ pub(crate) struct Member {
     saved_ballot: Ballot,
     /// Whether a restart would find it a newcomer.
     saved_as_newcomer: bool,
+    /// What had committed when it last looked whether that was saved.
+    commit_to_save: u64,
     is_fetching: bool,
     /// The state machine holds the entries up to here durably.
     released: u64,
@@ -157,6 +159,7 @@ impl Member {
             surveyors: BTreeMap::new(),
             sleep: Sleep::default(),
             gate: Gate::default(),
+            commit_to_save: 0,
             is_fetching: false,
             released: 0,
             everyone_has: 0,
@@ -257,6 +260,10 @@ impl Member {
 
     pub fn tick(&mut self, context: &mut Context) {
         self.clogged = self.clogged.map(|ticks| ticks + 1);
+        // All groups do this on the same tick, and so share one fsync.
+        if context.ticks.is_multiple_of(ELECTION_TICKS / 2) {
+            self.save_commit(context);
+        }
         if self.doze(context) {
             return;
         }
@@ -289,6 +296,17 @@ impl Member {
             self.stand(context);
         }
         self.truncate(context);
+    }
+
+    /// After a crash, a log that has forgotten that its last entries committed would give them up to the other
+    /// side of a [fork] without a word. So a commit that no later entry has taken along is saved by itself, unless
+    /// the disk is full.
+    fn save_commit(&mut self, context: &Context) {
+        let log = &self.raft.raft_log;
+        let overdue = std::mem::replace(&mut self.commit_to_save, log.committed);
+        if log.store.record().commit < overdue && context.health.full.is_none() {
+            self.raft.mut_store().amend();
+        }
     }
 
     fn truncate(&mut self, context: &Context) {

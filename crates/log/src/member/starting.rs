@@ -12,7 +12,7 @@ use crate::packet::Note;
 use crate::roll_call::OPEN_TICKS;
 
 /// The most terms that a member skips when it goes on without the voters that could know better.
-const SKIPPED_TERMS: u64 = 256;
+const SKIPPED_TERMS: u64 = 1 << 24;
 
 impl Member {
     fn other_voters(&self, me: MemberId) -> impl Iterator<Item = MemberId> {
@@ -34,8 +34,15 @@ impl Member {
             let is_awaited = |peer| context.roll_call.awaits(peer);
             let awaits_any = self.other_voters(context.me).any(is_awaited);
             self.is_calling_roll = awaits_any;
+            if !awaits_any && self.doubt.is_none() {
+                self.skip_terms(context);
+            }
         }
         if self.doubt.is_some() {
+            if context.lineage.own_mark().is_none() {
+                // Peers know a run by its batches, so there must be one before the doubt can end.
+                self.raft.mut_store().amend();
+            }
             self.survey(true, context);
         } else if !self.is_calling_roll {
             self.enter(context);
@@ -75,8 +82,15 @@ impl Member {
         if self.doubt.is_some() {
             return;
         }
+        self.skip_terms(context);
+        self.enter(context);
+        self.is_eager = self.is_first_in_line(context);
+    }
+
+    /// For a member that goes on without some of its voters.
+    fn skip_terms(&mut self, context: &mut Context) {
         let has_answered = |peer: &MemberId| context.lineage.has_checked_with(*peer);
-        let answered = self.other_voters(me).filter(has_answered).count();
+        let answered = self.other_voters(context.me).filter(has_answered).count();
         let voters = self.raft.store().record().membership.voters.len();
         if answered + 1 < voters && answered <= voters / 2 && self.raft.term > 0 {
             // Should the disk be old after all, the next term may have been used with the silent voters.
@@ -84,8 +98,6 @@ impl Member {
             // disturbed, since those who answered are no majority.
             self.raise_term(self.raft.term + context.rng.random_range(1..=SKIPPED_TERMS));
         }
-        self.enter(context);
-        self.is_eager = self.is_first_in_line(context);
     }
 
     /// Says what a held member waits for, or lets it go.

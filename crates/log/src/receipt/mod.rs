@@ -16,7 +16,8 @@
 //! A process may also start on an *earlier* copy, which knows nothing of the receipt, and make promises
 //! once its doubt is settled. So every process *revokes* whatever the catalog's voters hold for its
 //! node. It does not wait for that. But the entry by which a leader vouches for it names the process, and
-//! whoever stores that entry revokes too. The blind spot that is left is a holder outside all its groups.
+//! whoever stores that entry revokes too. A holder outside all its groups may hear of neither, but then
+//! [the peers](crate::lineage) that settled its doubt refuse any disk that has not been through that process.
 //!
 //! The receipt is spent once half of the holders have answered, since the rest are then no majority.
 //! Waiting for them is the price: see `journal/receipts.md`. The `model` checks every order of events.
@@ -233,10 +234,6 @@ impl Receipts {
             _ => {}
         }
         self.advance(false)
-    }
-
-    pub fn process(&self) -> u64 {
-        self.process
     }
 
     /// Honours no other process of `node`'s for a number from before this one started.

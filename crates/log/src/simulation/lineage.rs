@@ -31,6 +31,10 @@ impl World {
         self.steward().suspect(node);
     }
 
+    fn cut(&mut self, one: usize, other: usize, until: Duration) {
+        (self.cut_until[one][other], self.cut_until[other][one]) = (until, until);
+    }
+
     #[track_caller]
     fn expect_retirement(&mut self, node: usize) {
         let is_retired = |world: &Self| world.nodes[node].me != member(node);
@@ -130,21 +134,18 @@ fn a_receipt_is_void_once_its_holder_has_stored_the_entry_that_vouches_for_an_ea
     on_all_cores(0..50, |seed| {
         let mut world = World::new(seed, Weather { has_steward: true, ..Weather::fair() });
         world.run_for(2 * SECOND).unwrap();
-        let cut = |world: &mut World, other: usize, until| {
-            (world.cut_until[1][other], world.cut_until[other][1]) = (until, until);
-        };
-        cut(&mut world, 0, FOR_EVER);
+        world.cut(1, 0, FOR_EVER);
         world.input(1, Input::LeaveReceipt((0..3).map(member).collect(), oneshot::channel().0));
         assert!(world.run_until(2 * SECOND, |it| it.nodes[1].disk.receipt.is_some()).unwrap());
-        cut(&mut world, 0, Duration::ZERO);
-        cut(&mut world, 2, FOR_EVER);
+        world.cut(1, 0, Duration::ZERO);
+        world.cut(1, 2, FOR_EVER);
         world.reboot(1, ms(1));
         // This is the disk as it was just before the receipt was saved.
         let receipt = world.nodes[1].disk.receipt.take();
         world.run_for(3 * SECOND).unwrap();
         assert_eq!(world.status(1, THREE).unwrap().doubt, None);
 
-        cut(&mut world, 2, Duration::ZERO);
+        world.cut(1, 2, Duration::ZERO);
         world.reboot(1, ms(1));
         world.nodes[1].disk.receipt = receipt;
         world.run_for(SECOND).unwrap();
@@ -153,25 +154,43 @@ fn a_receipt_is_void_once_its_holder_has_stored_the_entry_that_vouches_for_an_ea
     });
 }
 
-/// A known issue. Such a holder is one of the catalog's voters, for a node that is not.
-#[test]
-#[should_panic(expected = "the receipt was honoured")]
-fn a_receipt_is_void_even_if_its_holder_shares_no_group_with_the_earlier_copy_that_ran() {
-    let mut world = World::new(0, Weather { has_steward: true, ..Weather::fair() });
-    world.run_for(2 * SECOND).unwrap();
+/// Node 2 stops with a receipt that only node 4 holds, as one of the catalog's voters does for a node that is not. An
+/// earlier copy then saves entries with node 1, and the stopped disk is put back while node 1 is down.
+fn put_the_stopped_disk_back(world: &mut World, settle_the_doubt: impl Fn(&mut World)) {
     world.input(1, Input::LeaveReceipt(vec![member(3)], oneshot::channel().0));
     assert!(world.run_until(2 * SECOND, |it| it.nodes[1].disk.receipt.is_some()).unwrap());
-    // It hears nothing of the groups that it does share.
-    world.cut_until.iter_mut().for_each(|from| from[3] = FOR_EVER);
+    // Only the group of three is to know of the earlier copy.
+    for outsider in 3..NODES {
+        (0..NODES).for_each(|node| world.cut(node, outsider, FOR_EVER));
+    }
     world.reboot(1, ms(1));
-    let receipt = world.nodes[1].disk.receipt.take();
-    world.run_for(3 * SECOND).unwrap();
-    assert_eq!(world.status(1, THREE).unwrap().doubt, None);
+    world.nodes[1].back_up();
+    world.nodes[1].disk.receipt = None;
+    settle_the_doubt(world);
+    let is_sure = |it: &World| it.status(1, THREE).is_some_and(|status| status.doubt.is_none());
+    assert!(world.run_until(5 * SECOND, is_sure).unwrap(), "{}", world.statuses());
+    world.crash(2, 3 * SECOND);
+    world.run_for(2 * SECOND).unwrap();
 
-    world.reboot(1, ms(1));
-    world.nodes[1].disk.receipt = receipt;
-    world.cut_until[1][3] = Duration::ZERO;
+    world.crash(0, FOR_EVER);
+    world.reboot(1, SECOND);
+    world.nodes[1].go_back();
+    world.steward().suspect(1);
+    (2..4).for_each(|node| world.cut(1, node, Duration::ZERO));
     world.run_for(SECOND).unwrap();
-    let reboots = world.nodes[1].disk.reboots;
-    assert_eq!(reboots.doubted, reboots.count, "the receipt was honoured");
+    world.expect_retirement(1);
+}
+
+#[test]
+fn a_disk_with_a_receipt_is_refused_by_a_follower_that_only_stored_the_word_for_an_earlier_copy() {
+    tell(|world| put_the_stopped_disk_back(world, |world| world.cut(1, 2, FOR_EVER)));
+}
+
+#[test]
+fn a_disk_with_a_receipt_is_refused_by_a_voter_that_an_earlier_copy_surveyed() {
+    tell(|world| {
+        put_the_stopped_disk_back(world, |world| {
+            [0, 2].into_iter().for_each(|it| world.reboot(it, ms(1)))
+        });
+    });
 }

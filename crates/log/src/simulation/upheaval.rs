@@ -255,13 +255,17 @@ impl World {
         self.may_have_voters(group, |voters| voters.iter().any(is_lost))
     }
 
-    /// With all that real nodes know, only a group that has no majority without an emptied disk does.
+    /// With all that real nodes know, only a group that has no majority without an emptied disk does. A disk from
+    /// before its node joined is given away only by its marks, so it is excused only where those are blanked.
     fn may_need_an_operator(&self, group: PartitionId) -> bool {
-        if !(self.weather.peers_remember && self.weather.tells_of_losses) {
+        if !self.weather.peers_remember {
             return self.counts_on_the_lost(group);
         }
         let is_emptied = |voter: &&MemberId| self.nodes[node_of(**voter)].me != **voter;
-        self.may_have_voters(group, |all| 2 * all.iter().filter(is_emptied).count() >= all.len())
+        self.may_have_voters(group, |all| match all.iter().filter(is_emptied).count() {
+            emptied if self.weather.tells_of_losses => 2 * emptied >= all.len(),
+            emptied => emptied > 0,
+        })
     }
 
     fn may_have_voters(&self, group: PartitionId, are_such: impl Fn(&[MemberId]) -> bool) -> bool {

@@ -211,19 +211,13 @@ async fn fork(options: Options, rivals: usize) -> (Cluster, Group, LogPosition, 
     copy(&cluster.dir(100), &cluster.dir(1));
     fs::write(mark, old_mark).unwrap();
     let (old, ignorant) = (cluster.start(1).await, cluster.start(3).await);
-    until(&old, |status| status.leading).await;
-    // Two runs skip to the same term once in some hundred times, and one more election tells them apart.
-    cluster.stop(1);
-    let old = cluster.start(1).await;
     let rival = write(&old, until(&old, |status| status.leading).await.term, rivals, 10).await;
     until(&ignorant, |status| status.committed >= rival.index).await;
     cluster.stop(1);
     (cluster, ignorant, common, saved)
 }
 
-/// A known issue. A log knows no terms from before its first entry, so there is nothing to compare.
 #[tokio::test]
-#[should_panic(expected = "it is about to give up its entries")]
 async fn a_fork_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it() {
     let options = Options { tail_entries: 4, ..Options::default() };
     let (mut cluster, ignorant, _, saved) = fork(options, 100).await;
@@ -234,6 +228,41 @@ async fn a_fork_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it(
     let holder = cluster.start_at(2, saved).await;
     let status = until(&holder, |it| it.is_forked || it.needs_checkpoint.is_some()).await;
     assert!(status.is_forked, "it is about to give up its entries");
+}
+
+#[tokio::test]
+async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted_since() {
+    let options = Options { tail_entries: 4, ..Options::default() };
+    let (mut cluster, ignorant, common, saved) = fork(options, 100).await;
+    let old = cluster.start(1).await;
+    let term = until(&old, |status| status.leading).await.term;
+    let checkpoint = write(&old, term, 10, 10).await;
+    until(&ignorant, |status| status.committed >= checkpoint.index).await;
+    for group in [&old, &ignorant] {
+        group.release(checkpoint.index);
+        until(group, |status| status.first_index.0 > saved.index.0 + 10).await;
+    }
+    let newcomer = cluster.start_at(4, checkpoint).await;
+    let roster =
+        Roster { revision: 1, voters: [1, 2, 3].map(member).into(), learners: vec![member(4)] };
+    poll(|| {
+        old.steer(term, roster.clone());
+        let status = newcomer.status().borrow().clone();
+        status.doubt.is_none() && status.committed > checkpoint.index
+    })
+    .await;
+
+    cluster.stop(4);
+    cluster.start_at(4, checkpoint).await;
+    assert_eq!(cluster.logs[&4].conflicts_with(GROUP, common).await, Ok(false));
+    assert_eq!(cluster.logs[&4].conflicts_with(GROUP, saved).await, Ok(true));
+}
+
+#[tokio::test]
+async fn a_follower_saves_that_its_last_entry_has_committed_although_no_other_follows() {
+    let (cluster, groups, term) = Cluster::of_three(Options::default()).await;
+    let last = write(&groups[0], term, 1, 10).await;
+    poll(|| cluster.logs[&2].last_committed_as_voter(GROUP, member(2)) == Ok(Some(last))).await;
 }
 
 #[tokio::test]
