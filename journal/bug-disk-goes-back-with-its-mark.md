@@ -13,15 +13,28 @@ sent a packet or has been called for 1.8 s (`log/src/roll_call.rs`). Two bad dis
 
 **Tests.** `log/src/simulation/lineage.rs`, the unit tests of `lineage.rs`, the fault `resume`, and in `tests/test_old_disks.py` the tests of a disk that goes back with its
 mark, of two bad disks, and of a disk from before it had its replicas. The older upheavals of the simulation run with the marks blanked, or the rules of doubt would hardly be
-reached. In the new ones an operator helps only a group that has no majority without the emptied disk. The nodes' simulation has no such fault yet.
+reached. In the new ones an operator helps only a group that has no majority without the emptied disk. A disk from before its node joined gets that help only with the marks blanked, since nothing else gives it away. The nodes' simulation has `the_promises_hold_when_one_disk_after_another_goes_back_in_time`.
 
 **The cost.** A packet is about 35 bytes longer, and a batch about 30 bytes plus 40 for each peer with news. No write waits for anything more. A start takes one more round trip, or 1.8 s
 while a voter is down. An old disk is now nearly always rebuilt, where after a power cut it used to catch up. So a group of two voters needs an operator then.
 
 **What no rule can mend.** Take voters A, B and C, and a copy of A that is made after C last heard from it. In one run A restarts honestly while B is down. In another, A and B
 first save a write, and A returns as the copy. A and C hold and hear the same in both, so they either go on in both or wait in both. To wait would stop every cluster in which one node restarts while
-another is down. Likewise, if A and B both go back to such copies, or one does and the other is emptied, all three disks are as an honest power cut leaves them. A pinned stamp is no
-help, since stamps go on from the last ceiling that any disk has. If a survey goes on without an emptied voter, `status` warns of that, which is no fix. Both cases are in `tests/test_known_issues_disks.py`. If B returns in the first, [the loss is reported](bug-proof-of-a-loss-was-outvoted.md).
+another is down. Likewise, if A and B both go back to such copies, or one does and the other is emptied, all three disks are as an honest power cut leaves them. If a survey goes on without an emptied voter, `status` warns of that, which is no fix. Both cases are in `tests/test_known_issues_disks.py`. If B returns in the first, [the loss is reported](bug-proof-of-a-loss-was-outvoted.md).
 
 **Review.** An independent review tried to have a sound disk accused. It killed, stopped and rebooted any number of one, two and three nodes at random under load, and started an old copy of a disk beside its running original. Only the copy was ever accused.
 It read the paths of a power cut between a write and its fsync, and of a forced recovery. Only one kind of upheaval had run with the marks as they are shipped, so it added one with clogged members, and one in which nobody tells of lost disks.
+
+A second independent review read the proof. It holds if a node has nothing but its disk, its mark and its peers' packets, and if a sound majority must go on while the third node is away. The clock is no help, since the honest node may have been
+down for just as long. But the proof went too far for pinned snapshots, since a client's stamp does not go back with the disks.
+
+## A snapshot from the lost time
+
+**The fix.** After an outage, stamps jump from the last ceiling on the disks to the clocks. No honest history has a stamp in between, so the new leader notes that gap in the catalog, and a pin in it is refused with `72000` and a hint
+that writes may be lost. `test_a_snapshot_from_a_time_that_two_bad_disks_have_forgotten_is_refused` shows it, and that an earlier pin still has its answer.
+
+**The cost.** One change of the catalog after it has had no leader for 3 s. A stamp that a client has computed, and that falls in such a gap, is refused too.
+
+**What is left.** A pin below that ceiling, which is up to 1.5 s past the copies, may have been issued in the honest history too, with the same disks. After over five minutes stamps do not jump, so that wrong clocks
+cannot end snapshots, and the same stamps are issued again. And if only a partition's disks go back, the catalog has no gap. In each case the disks, the clocks and the pin are those of an honest power cut, through which
+a pinned snapshot is promised to keep its answer. To end all snapshots at every power cut would break that promise, and was not built.

@@ -10,3 +10,13 @@
 
 **The cost.** There is one more small file, outside the data directory. If that is lost too, or cannot be written, nothing tells the start from a first one, and
 `tests/test_known_issues_disks.py` shows that.
+
+**Review.** An independent review ran what follows when the list is lost too, and the old members call later. A rival went on for ever, and said that it was healthy. A founder on a disk from before the others joined
+was retired, and the rows that it had saved alone were then deleted with that disk.
+
+The first start cannot be mended. The process has the same arguments, files and silence as at a true first start, which must found a cluster. What follows can. A rival that has no tables and no other nodes is now given up
+at the first call, and the node joins the caller (`node/src/rival.rs`). Any other keeps its rows, and `status` has the problem `other_cluster`. It goes on serving, since it may just as well be a new cluster at an address that an
+old one has not given up. A former disk on which the node was a sole voter is kept, even if it never ran again, since nothing on it says whether it did.
+
+The tests are `test_a_founder_that_has_founded_an_empty_rival_gives_it_up_when_its_cluster_calls`, `test_a_founder_that_has_saved_rows_in_a_rival_keeps_them_and_says_so_when_its_cluster_calls` and
+`test_what_a_founder_has_saved_alone_on_an_early_disk_is_kept_when_it_is_found_out`.

@@ -18,3 +18,5 @@ Retiring the disk on seeing a higher version of the catalog was considered and d
 
 **Review.** An independent review killed and rebooted clusters of one and two nodes under load, rebooted the lone survivor of a forced recovery, and killed a founder just as a second node joined.
 Each came back with every row. It found that the fix had caused [a new bug](bug-lone-node-gave-way-to-a-rehearsal.md), and added the test of stamps.
+
+A second independent review found that such a founder, once retired, waited for ever unless it had a `join` list, since its old catalog names nobody to apply to. It now also applies to its noted peers, and to members that had called it. The first test above checks that it joins.

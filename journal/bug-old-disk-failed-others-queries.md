@@ -6,6 +6,8 @@
 
 **The fix.** To a [query](../crates/node/src/cluster.rs), a replica that could not start is unavailable, whatever the reason.
 
-**The test.** There is none: the moment is too short to meet reliably.
+**The test.** The moment is too short to meet reliably, so `whatever_kept_a_replica_from_starting_sends_a_query_to_another` checks only the change of the error.
 
 **The cost.** None.
+
+**Review.** An independent review read the fix, and kept a replica from starting by putting a file in its folder's place. Queries through another node were answered, but so they were before the fix, since that error is of another kind.

@@ -14,3 +14,6 @@ replica. A plan lists the replicas that may have entries which it leaves out, an
 `an_earlier_disk_is_deleted_only_where_the_cluster_has_gone_on_from_it_without_a_loss`.
 
 **Cost.** A kept folder takes room until an operator deletes it. Setting replicas aside needs room for a copy of the log.
+
+**Review.** An independent review read every path that deletes a replica or a former disk, and ran the two that could still take an only copy. One was [a founder's early disk](bug-emptied-founder-founded-a-rival.md) that had saved rows alone.
+The other was [the holder of lost writes](bug-proof-of-a-loss-was-outvoted.md), once it had been replaced. Both are now kept.

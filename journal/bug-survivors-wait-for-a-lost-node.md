@@ -11,3 +11,9 @@
 **Still open.** Without a replacement the survivors wait. One of them could be a copy from before a write that it saved with the lost node, and the other cannot tell if it did not hear from it in that time, so no safe rule ends the
 wait in every timing. Long after the loss it could be avoided, by demoting the silent voter. That was not built: a group of two stops if either fails, even if the third comes back.
 `test_two_sound_survivors_of_a_lost_node_come_back_from_a_power_cut` is expected to fail in both timings.
+
+**Review.** An independent review read the fix, and looked for a safe end to the wait long after the loss. Any such rule only moves the wait. Say that A and B have not heard from C for a long time, and take two runs.
+In the first, B fails, C returns, and A and C save a write. C then fails again, and A and B come back from a power cut, with A on a copy from before all this. In the second, A and B just lose power. They hold and hear the same in
+both, so if they go on in the second, the write of the first is lost. The only way out is to forbid that write, as demoting C does. Then a cluster stops when B fails and C is back, with two sound nodes up, which today needs no operator.
+One of the two must wait, and the present choice is the one that an operator can end without giving anything up, by starting a replacement.
+`test_the_survivors_of_a_lost_node_refuse_until_the_command_that_they_name_and_then_have_every_row` holds the wait to that.

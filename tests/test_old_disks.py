@@ -3,6 +3,7 @@
 import re
 import shutil
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
@@ -217,6 +218,61 @@ def test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone(up, 
             assert_refuses(founder)
     wait_until(lambda: "has gone back in time" in founder.log(), "it has been found out", 30)
     assert eventually(lambda: readings.read(others[0])) == sorted(grid(10))
+    wait_until(lambda: "joined as node 1" in founder.log(), "it has started afresh")
+
+
+def grow_from_one_node(up):
+    """Returns the cluster, and what puts the founder's early disk back."""
+    cluster = up(nodes=1)
+    founder = cluster.node(1)
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(5))
+    restore = back_up(founder)
+    cluster.add_node()
+    cluster.add_node()
+    trefoil("status", "--wait", "--url", founder.url)
+    wait_until(lambda: len(cluster.replicas()) == 3 * len({r.partition for r in cluster.replicas()}), "all have grown")
+    write_in_turn(cluster, range(5, 10))
+    return cluster, restore
+
+
+@contextmanager
+def alone_without_its_list_of_peers(cluster, damage):
+    founder, *others = cluster.nodes
+    founder.kill()
+    with others[0].paused(), others[1].paused():
+        damage()
+        (founder.dir / "peers").unlink()
+        reboot([founder])
+        yield founder
+
+
+def test_a_founder_that_has_founded_an_empty_rival_gives_it_up_when_its_cluster_calls(up):
+    cluster, _ = grow_from_one_node(up)
+    with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
+        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
+    wait_until(lambda: "joined as node 1" in founder.log(), "it has joined the others", 30)
+    assert_all_there(cluster, grid(10))
+
+
+def test_a_founder_that_has_saved_rows_in_a_rival_keeps_them_and_says_so_when_its_cluster_calls(up):
+    cluster, _ = grow_from_one_node(up)
+    with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
+        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
+        founder.sql(readings.create())
+        eventually(lambda: readings.copy(founder, grid(range(20, 21))))
+    wait_until(lambda: "other_cluster" in [it.kind for it in problems(founder)], "it names the other cluster", 30)
+    assert eventually(lambda: readings.read(founder)) == sorted(grid(range(20, 21)))
+
+
+def test_what_a_founder_has_saved_alone_on_an_early_disk_is_kept_when_it_is_found_out(up):
+    cluster, restore = grow_from_one_node(up)
+    with alone_without_its_list_of_peers(cluster, restore) as founder:
+        eventually(lambda: readings.copy(founder, grid(range(20, 21))))
+    wait_until(lambda: "joined as node 1" in founder.log(), "it has started afresh")
+    assert_all_there(cluster, grid(10))
+    wait_until(lambda: "kept_disk" in [it.kind for it in problems(founder)], "it names the disk that it keeps", 30)
+    assert list(founder.data.glob("former-*/replicas/*"))
 
 
 def test_a_lone_node_comes_back_from_a_reboot_by_itself(up):
@@ -272,16 +328,41 @@ def test_two_bad_disks_in_one_power_cut_wait_for_an_operator_who_ends_the_earlie
         readings.read(survivor, snapshot=str(pin))
 
 
-def lose_a_write_unnoticed(cluster):
+@pytest.mark.parametrize("mishap", [wipe, back_up], ids=["empty", "old"])
+def test_a_snapshot_from_a_time_that_two_bad_disks_have_forgotten_is_refused(cluster, mishap):
+    *forgetful, survivor = cluster.nodes
+    stamp = lambda: eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+    cluster.sql(readings.create())
+    write_in_turn(cluster, range(5))
+    remembered = stamp()
+    survivor.kill()
+    damages = [mishap(forgetful[0]), back_up(forgetful[1])]
+    copied = stamp()
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    forgotten = wait_until(lambda: (now := stamp()) > copied + 4_000_000 and now, "no copy's ceiling is this high")
+    cluster.kill(forgetful)
+    for damage in damages:
+        damage()
+    reboot(cluster.nodes)
+    assert eventually(lambda: readings.read(survivor, snapshot=str(remembered))) == sorted(grid(5))
+    with pytest.raises(psycopg.errors.SnapshotTooOld):
+        eventually(lambda: readings.read(survivor, snapshot=str(forgotten)))
+
+
+def lose_a_write_unnoticed(cluster, forks_the_catalog=True):
     """Node 1 goes back, with its mark, to after node 3 last heard from it. Node 2, which knows, is down."""
     forgetful, holder, ignorant = cluster.nodes
     cluster.sql(readings.create(shards=1))
     write_in_turn(cluster, range(5))
+    if not forks_the_catalog:
+        # A young cluster keeps changing its catalog for a moment. If it does so for longer, that forks too.
+        time.sleep(4)
     ignorant.kill()
     restore = back_up(forgetful, with_mark=True)
     for second in range(5, 10):
         eventually(lambda: readings.copy(holder, grid(range(second, second + 1))))
-    eventually(lambda: holder.sql("CHECKPOINT"))
+    if forks_the_catalog:
+        eventually(lambda: holder.sql("CHECKPOINT"))
     cluster.kill([forgetful, holder])
     restore()
     forgetful.start()
@@ -302,6 +383,23 @@ def test_the_only_holder_of_lost_writes_keeps_them_and_nothing_is_served_until_a
     cluster.kill([forgetful, ignorant])
     trefoil("recover", "--lost", "1,3", "--url", holder.url)
     assert eventually(lambda: readings.read(holder)) == sorted(grid(10))
+
+
+def test_the_only_holder_of_lost_writes_keeps_them_although_it_has_been_replaced(up):
+    cluster = up(grace="2s")
+    _, holder, ignorant = cluster.nodes
+    lose_a_write_unnoticed(cluster, forks_the_catalog=False)
+    [folder] = (holder.data / "replicas").iterdir()
+    cluster.add_node()
+    eventually(lambda: ignorant.value("SELECT trefoil_snapshot()"))
+    trefoil("drain", 2, "--url", ignorant.url)
+
+    holder.start()
+    kinds = lambda: {it.kind for it in problems(ignorant)}
+    wait_until(lambda: not folder.exists() or kinds() & {"lost_writes", "forked"}, "its node has decided")
+    assert folder.exists()
+    shutil.rmtree(folder)
+    wait_until(lambda: "lost_writes" not in kinds(), "the problem has gone")
 
 
 def test_a_power_cut_that_takes_a_disk_back_to_before_it_had_its_replicas_needs_no_operator(up):
@@ -336,6 +434,16 @@ def test_a_replacement_at_a_new_address_ends_the_wait_for_a_lost_node(cluster):
     replacement = cluster.node(3)
     replacement.start("--config", replacement.dir / "config.toml", "--base-port", replacement.port + 4)
     assert eventually(lambda: readings.read(cluster.node(1))) == sorted(grid(5))
+
+
+def test_the_survivors_of_a_lost_node_refuse_until_the_command_that_they_name_and_then_have_every_row(up):
+    cluster = up(grace="2s")
+    lose_one_and_reboot_the_rest(cluster, after=4)
+    survivor = cluster.node(1)
+    wait_until(lambda: any("recover --lost" in it.message for it in problems(survivor)), "it names the command")
+    assert_refuses(survivor)
+    trefoil("recover", "--lost", "3", "--url", survivor.url)
+    assert eventually(lambda: readings.read(survivor)) == sorted(grid(5))
 
 
 def test_when_every_disk_is_emptied_a_new_cluster_is_founded(cluster):

@@ -76,6 +76,8 @@ pub enum Change {
     AlterTable(TableId, TableChanges),
     /// Changes the time that later stamps stand for.
     SetTime(TimeSetting),
+    /// Notes that no stamp was issued between this ceiling and the change's own, since nobody led.
+    SkipStamps(Stamp),
     /// Brings a dropped table back from the trash.
     RestoreTable {
         /// The table.
@@ -159,6 +161,7 @@ impl Catalog {
             Change::AlterTable(table, changes) => {
                 self.if_it_fits(|catalog| catalog.alter_table(stamp, *table, changes))?;
             }
+            Change::SkipStamps(ceiling) => self.time.note_skipped(*ceiling, stamp),
             Change::SetTime(setting) => self.set_time(stamp, *setting),
             Change::RestoreTable { table, name } => {
                 self.if_it_fits(|catalog| catalog.restore_table(stamp, *table, name))?;

@@ -70,7 +70,8 @@ impl Cluster for ClusterHandle {
         let fresh = self.catalog.stamp().await?;
         let catalog = self.catalog();
         pinned.map_or(Ok(()), |pinned| catalog.check_pin_is_of_this_epoch(pinned, fresh))?;
-        Ok(Snapshot { stamp: stamp_to_read_at(pinned, fresh)?, catalog })
+        let stamp = stamp_to_read_at(pinned, fresh)?;
+        catalog.time.check_not_skipped(stamp).map(|()| Snapshot { stamp, catalog })
     }
 
     async fn snapshot_to_write(&self) -> Result<Snapshot> {
@@ -110,12 +111,7 @@ impl Cluster for ClusterHandle {
     }
 
     async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View> {
-        // Why a replica could not start is its node's affair. To a query it is only missing.
-        let missing = |error: Error| match error.kind.is_local_to_a_replica() {
-            true => error,
-            false => ErrorKind::Unavailable.error(error.message),
-        };
-        let replica = self.host.counted_replica(partition).await.map_err(missing)?;
+        let replica = self.host.counted_replica(partition).await.map_err(as_missing)?;
         self.host.show_added_columns(&replica).await;
         self.host.workshop.leisure.note_query();
         match threshold {
@@ -270,6 +266,14 @@ impl Cluster for ClusterHandle {
     }
 }
 
+/// Why a replica could not start is its node's affair. To a query it is only missing.
+fn as_missing(error: Error) -> Error {
+    match error.kind.is_local_to_a_replica() {
+        true => error,
+        false => ErrorKind::Unavailable.error(error.message),
+    }
+}
+
 /// A write of so many rows, which adds itself to the metrics when it ends.
 async fn counted(rows: usize, write: impl Future<Output = Result<()>>) -> Result<()> {
     let (began, outcome) = (std::time::Instant::now(), write.await);
@@ -303,6 +307,13 @@ fn stamp_to_read_at(pinned: Option<Stamp>, fresh: Stamp) -> Result<Stamp> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn whatever_kept_a_replica_from_starting_sends_a_query_to_another() {
+        for kind in [ErrorKind::StaleDisk, ErrorKind::Internal, ErrorKind::Corrupt, ErrorKind::Io] {
+            assert!(as_missing(kind.error("why")).kind.is_local_to_a_replica(), "{kind:?}");
+        }
+    }
 
     #[test]
     fn a_pinned_stamp_must_be_issued_and_is_good_for_ten_minutes() {

@@ -1,8 +1,8 @@
 //! What a node's earlier disks held, in folders named `former-*`, and when that may be deleted.
 //!
 //! A disk that is [retired](crate::renew) may hold the only copy of some rows. It is deleted only where the
-//! cluster is known to have all that it held: in the same cluster, with no forced recovery since, and
-//! once a majority of each group has replaced its replica. Any other folder is *kept*: `status` names it
+//! cluster is known to have all that it held: in the same cluster, with no forced recovery since, if it
+//! was no sole voter, and once a majority of each group has replaced its replica. Any other folder is *kept*: `status` names it
 //! until an operator takes it away.
 
 use std::collections::HashSet;
@@ -48,7 +48,16 @@ impl Origin {
             return Some("the cluster was recovered without it");
         }
         let is_ahead = |then: &Catalog| then.epoch != now.epoch || then.version > now.version;
-        self.catalog.as_ref().is_some_and(is_ahead).then_some("it is ahead of the cluster")
+        if self.catalog.as_ref().is_some_and(is_ahead) {
+            return Some("it is ahead of the cluster");
+        }
+        // A copy from before the others joined may have run, and saved writes that no peer has seen.
+        let was_alone = |then: &Catalog| {
+            let is_own = |member: MemberId| self.identity.is_some_and(|it| it.member == member);
+            let is_sole = |it: &Arc<Partition>| it.replicas.iter().all(|one| is_own(one.member));
+            then.voters.iter().copied().all(is_own) || then.partitions().any(is_sole)
+        };
+        self.catalog.as_ref().is_some_and(was_alone).then_some("it could save writes by itself")
     }
 }
 
@@ -218,8 +227,10 @@ mod tests {
         };
         let addresses = Addresses::default();
         let node = Applicant { node: None, disk: 7, addresses, zone: None, expected_nodes: 1 };
-        let first = after(&Catalog::default(), Change::Join(node));
-        let identity = Identity { cluster: ClusterId(1), member: first.voters[0] };
+        let alone = after(&Catalog::default(), Change::Join(node));
+        let identity = Identity { cluster: ClusterId(1), member: alone.voters[0] };
+        let mut first = alone.clone();
+        first.voters.push(MemberId { node: trefoil_model::NodeId(2), incarnation: 0 });
         let (later, recovered) = (after(&first, Change::Expire), after(&first, Change::Recover));
         let written_off = after(&recovered, Change::Repair(vec![Step::WriteOff(identity.member)]));
 
@@ -230,6 +241,7 @@ mod tests {
             ("it missed a recovery", Some(&first), &recovered, true),
             ("it heard that it was written off", Some(&written_off), &written_off, true),
             ("its catalog is damaged, after a recovery", None, &recovered, true),
+            ("it is from before the others joined", Some(&alone), &later, true),
             ("the cluster went back", Some(&later), &first, true),
         ] {
             let origin = Origin { identity: Some(identity), catalog: then.cloned() };

@@ -32,6 +32,7 @@ mod reinstate;
 mod renew;
 mod replica;
 mod report;
+mod rival;
 mod room;
 #[cfg(all(test, target_os = "linux"))]
 mod simulation;
@@ -106,6 +107,7 @@ pub struct Node {
     engine: Arc<Engine>,
     log: Arc<Log>,
     disk: Arc<Disk>,
+    door: Arc<Door>,
     vitals: Vitals,
     threads: Threads,
 }
@@ -124,7 +126,7 @@ impl Node {
         let disk = Arc::new(Disk::open(&config.data_dir)?);
         let assembly = assemble(config.clone(), peers, disk.clone(), &threads, cores, &vitals);
         match threads.control.block_on(assembly) {
-            Ok((engine, log)) => Ok(Self { engine, log, disk, vitals, threads }),
+            Ok((engine, log, door)) => Ok(Self { engine, log, disk, door, vitals, threads }),
             Err(error) => {
                 drop(threads);
                 Err(renew::retire_if_at_fault(&disk, bad_sector::look_into(&config, &disk, error)))
@@ -149,7 +151,11 @@ impl Node {
 
     /// Resolves if the node cannot go on.
     pub async fn failed(&self) -> Error {
-        renew::retire_if_at_fault(&self.disk, self.vitals.failed().await)
+        let error = renew::retire_if_at_fault(&self.disk, self.vitals.failed().await);
+        if let Err(error) = renew::add_seeds(&self.disk, self.door.callers()) {
+            tracing::warn!("cannot note who has called this node: {error}");
+        }
+        error
     }
 
     /// Hands every lead to another node, if they will take them, so that stopping stalls nobody. Then
@@ -172,7 +178,7 @@ async fn assemble(
     threads: &Threads,
     cores: usize,
     vitals: &Vitals,
-) -> Result<(Arc<Engine>, Arc<Log>)> {
+) -> Result<(Arc<Engine>, Arc<Log>, Arc<Door>)> {
     upgrade::recall(&disk)?;
     let renewed = renew::renew_if_retired(&config, &disk).await?;
     // A disk that already has an id may be known to the cluster, however little else is on it.
@@ -241,6 +247,10 @@ async fn assemble(
         worker_command: WorkerCommand::this_program(&["worker"])?,
         workers: cluster.reporter.workers.clone(),
     };
+    if config.join.len() <= 1 {
+        let notices = cluster.reporter.notices.clone();
+        vitals.spawn("the disk", rival::listen(door.clone(), catalog.clone(), disk, notices));
+    }
     let leaders = cluster.leaders.clone();
     let engine = {
         let _on_query_threads = threads.queries.enter();
@@ -256,7 +266,7 @@ async fn assemble(
         }
     }
     tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
-    Ok((engine, log))
+    Ok((engine, log, door))
 }
 
 /// What a node stands on, once it has a name. The simulation brings its own.

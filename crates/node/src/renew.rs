@@ -21,6 +21,7 @@ use trefoil_catalog::FORMER_DISKS;
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
+use crate::acquaintances::Acquaintances;
 use crate::catalog::client::Past;
 use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, exists};
@@ -88,6 +89,19 @@ pub(crate) fn saved_peers(disk: &Disk) -> Vec<String> {
     nodes.iter().take(MOST_PEERS).map(|entry| entry.addresses.peer.clone()).collect()
 }
 
+/// Retires a sound disk, so that the node's next process joins the cluster of `peer`.
+pub(crate) fn retire_to_join(disk: &Disk, why: String, peer: String) -> Result<()> {
+    disk.save(FILE, &Retirement { why, next_disk_id: rand::random(), peers: vec![peer] })
+}
+
+/// Gives a retired disk more nodes to apply to. One from before the others joined knows of none.
+pub(crate) fn add_seeds(disk: &Disk, seeds: Vec<String>) -> Result<()> {
+    let retirement = disk.load::<Retirement>(FILE)?.filter(|_| !seeds.is_empty());
+    let Some(mut retirement) = retirement else { return Ok(()) };
+    retirement.peers.extend(seeds);
+    disk.save(FILE, &retirement)
+}
+
 /// If the disk is retired, gets the node a new name and an empty disk, and says that it did.
 pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<bool> {
     let Some(Retirement { why, next_disk_id, peers }) = disk.load(FILE)? else { return Ok(false) };
@@ -95,6 +109,9 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
         "this disk can neither vote nor answer ({why}), so the node asks to start afresh; \
          if it holds the best copy that is left, stop it and see `trefoil recover --help`"
     );
+    let (identity, files) = (disk.load::<join::Identity>("identity"), join::peers_files(config)?);
+    let noted = identity.ok().flatten().and_then(|it| Acquaintances::latest(&files, it.cluster));
+    let peers = [peers, noted.map(|noted| noted.addresses).unwrap_or_default()].concat();
     let peers = if recovery::may_be_rehearsal(config, disk).await { Vec::new() } else { peers };
     let seeds = || [&config.join[..], &peers].concat();
     let applicant = join::applicant(config, next_disk_id);

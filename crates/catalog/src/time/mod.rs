@@ -21,7 +21,7 @@ mod tests;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Stamp, Table, TimeRange};
+use trefoil_model::{ErrorKind, Result, Stamp, Table, TimeRange};
 
 use crate::Catalog;
 
@@ -46,6 +46,8 @@ pub struct Timekeeping {
     /// Each offset, with the stamp from which it holds, oldest first. Before the first it was zero.
     offsets: Vec<(Stamp, i64)>,
     outage: Option<Outage>,
+    /// The recent pairs of stamps between which none was issued.
+    skipped: Vec<(Stamp, Stamp)>,
     /// Whether the time rests on more than the clock of the node that founded the cluster.
     is_corroborated: bool,
 }
@@ -214,6 +216,24 @@ impl Timekeeping {
     fn setting(&self) -> TimeSetting {
         let Self { outage, is_corroborated, .. } = *self;
         TimeSetting { offset: self.offset(), outage, is_corroborated }
+    }
+
+    pub(crate) fn note_skipped(&mut self, after: Stamp, before: Stamp) {
+        self.skipped.retain(|&(_, end)| end > before.horizon());
+        self.skipped.push((after, before));
+    }
+
+    /// Fails if a snapshot is from a time when the cluster, as its disks tell it, was not running. If it was pinned
+    /// then, they have forgotten that time, and the snapshot would be answered without its writes.
+    pub fn check_not_skipped(&self, snapshot: Stamp) -> Result<()> {
+        if !self.skipped.iter().any(|&(after, before)| after < snapshot && snapshot < before) {
+            return Ok(());
+        }
+        let unknown =
+            format!("snapshot {snapshot} is from a time when the cluster was not serving");
+        Err(ErrorKind::SnapshotTooOld.error(unknown).with_hint(
+            "If trefoil_snapshot() returned it, disks have gone back in time, and saved writes may be lost.",
+        ))
     }
 
     /// Notes that stamps jump ahead, and keeps the time from jumping with them. The next leader then

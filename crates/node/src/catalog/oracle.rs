@@ -313,6 +313,10 @@ impl Reign {
         };
         // After an outage, no client may be given a stamp that stands for the time before it.
         reign.keep_time().await?;
+        let (time, ceiling) = (reign.timekeeper.running(), voter.state.borrow().ceiling);
+        if StampIssuer::time_behind(time) > ceiling {
+            reign.change(Change::SkipStamps(ceiling), time).await?;
+        }
         Ok(reign)
     }
 

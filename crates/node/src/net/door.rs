@@ -39,8 +39,10 @@ pub(crate) struct Door {
     disk: u128,
     /// Whether this node is about to found a cluster.
     pub is_founding: AtomicBool,
-    /// The addresses of members who came for this node before it had a cluster.
+    /// The addresses of members who came for this node before it had a cluster, or that its catalog lacks.
     callers: Mutex<BTreeSet<String>>,
+    /// The last call from a member of another cluster.
+    foreign_calls: watch::Sender<Option<Ends>>,
     lanes: watch::Sender<Option<Arc<Lanes>>>,
 }
 
@@ -72,8 +74,19 @@ impl Door {
         Ok(door)
     }
 
+    fn note_caller(&self, address: &str) {
+        let mut callers = self.callers.lock();
+        if callers.len() < MAX_CALLERS {
+            callers.insert(address.into());
+        }
+    }
+
     pub fn callers(&self) -> Vec<String> {
         self.callers.lock().iter().cloned().collect()
+    }
+
+    pub fn foreign_calls(&self) -> watch::Receiver<Option<Ends>> {
+        self.foreign_calls.subscribe()
     }
 
     pub fn belong_to(&self, cluster: ClusterId) {
@@ -146,21 +159,24 @@ impl Door {
         };
         if self.cluster.get().is_none() {
             let Some(Ends { address, .. }) = &ends else { return Ok(()) };
-            let mut callers = self.callers.lock();
-            if callers.len() < MAX_CALLERS {
-                callers.insert(address.clone());
-            }
+            self.note_caller(address);
         }
         let mut ready = self.lanes.subscribe();
         let lanes = ready.wait_for(Option::is_some).await.map_err(io::Error::other)?.clone();
         let lanes = lanes.expect("it was waited for");
         if self.cluster.get() != Some(&cluster) {
+            if ends.is_some() {
+                self.foreign_calls.send_replace(ends);
+            }
             return Err(io::Error::other("it belongs to another cluster"));
         }
-        if let Some(Ends { from, to, epoch, .. }) = ends {
+        if let Some(Ends { from, to, epoch, ref address }) = ends {
             if (to, epoch) != (lanes.peers.me, lanes.peers.epoch()) {
                 // It is looking for whoever had this address before, or one of us missed a recovery.
                 return Ok(());
+            }
+            if lanes.peers.address_of(from.node).is_none() {
+                self.note_caller(address);
             }
             lanes.peers.heard_from(from.node);
         }

@@ -155,6 +155,8 @@ pub(crate) struct Host {
     pub(super) catalog: Arc<CatalogClient>,
     inquiry: Arc<Inquiry>,
     vitals: Vitals,
+    /// The replicas that no longer belong here and are not removed, each with why.
+    pub(super) kept: Mutex<BTreeMap<PartitionId, Problem>>,
     slots: watch::Sender<HashMap<PartitionId, Slot>>,
 }
 
@@ -167,9 +169,9 @@ impl Host {
         handlers: &mut Handlers,
         vitals: &Vitals,
     ) -> Arc<Self> {
-        let slots = watch::Sender::default();
+        let (kept, slots) = Default::default();
         let host =
-            Arc::new(Self { workshop, log, catalog, inquiry, vitals: vitals.clone(), slots });
+            Arc::new(Self { workshop, log, catalog, inquiry, vitals: vitals.clone(), kept, slots });
         lead::serve(&host, handlers);
         quorum::serve(&host, handlers);
         roster::serve(&host, handlers);
@@ -177,6 +179,7 @@ impl Host {
         upkeep::serve(&host, handlers);
         lend::serve(&host, handlers);
         damage::serve(&host, handlers);
+        super::departure::serve(&host, handlers);
         strain::serve(&host, handlers);
         super::scrub::serve(&host, handlers);
         vitals.spawn("reading the delay", delay::keep_reading(host.clone()));
@@ -258,7 +261,7 @@ impl Host {
         replica.is_some_and(|replica| replica.progress.borrow().setback.is_some())
     }
 
-    /// One problem for each kind of conflict that keeps replicas here from being served.
+    /// One problem for each kind of conflict that keeps replicas here from being served, and for each that is kept.
     pub fn conflicts(&self) -> Vec<Problem> {
         let mut kinds = std::collections::BTreeMap::<_, (Problem, Vec<_>)>::new();
         for replica in self.running() {
@@ -280,7 +283,7 @@ impl Host {
             );
             Problem { message, ..problem }
         };
-        kinds.into_values().map(describe).collect()
+        kinds.into_values().map(describe).chain(self.kept.lock().values().cloned()).collect()
     }
 
     /// How many replicas could not be started.
@@ -631,7 +634,11 @@ impl Host {
             let Some(removals) = removals else { return (id, Ok(())) };
             let dir = self.workshop.disk.replicas().join(id.to_string());
             let removal = async {
-                let _turn = removals.acquire().await;
+                let turn = removals.acquire().await;
+                if self.has_forked(id).await? {
+                    drop(turn);
+                    self.keep_until_taken(id).await;
+                }
                 #[cfg(all(test, target_os = "linux"))]
                 crate::simulation::note_removal(id);
                 self.log.remove(id).await?;

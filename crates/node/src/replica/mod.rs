@@ -19,7 +19,7 @@
 //! - [backup] sends its files to a backup, or takes them from one;
 //! - [holding] says how far it has got, for a forced recovery;
 //! - [status] adds up all replicas for the metrics;
-//! - [host] starts and removes replicas as the catalog says.
+//! - [host] starts and removes replicas as the catalog says, unless a [departure] shows lost writes.
 
 mod apply;
 mod arrears;
@@ -29,6 +29,7 @@ mod cardinality;
 pub(crate) mod damage;
 mod delay;
 pub(crate) mod delete;
+mod departure;
 mod eviction;
 pub(crate) mod holding;
 pub(crate) mod host;

@@ -74,6 +74,8 @@ pub(super) struct Condition {
     pub may_be_written_off: bool,
     /// The error that its calls on files may get, and how likely that is.
     pub failing_calls: Option<(i32, f64)>,
+    /// Its disk has gone back in time. It starts afresh once a peer has given that away.
+    pub has_gone_back: bool,
     is_syncing: bool,
 }
 
@@ -169,7 +171,10 @@ impl Machine {
                     Err(error) => error,
                 };
                 let was_put_back = std::mem::take(&mut self.condition.lock().may_be_written_off);
-                if was_put_back && error.message.contains("written this disk off") {
+                let is_found_out = error.message.contains("has gone back in time")
+                    && std::mem::take(&mut self.condition.lock().has_gone_back);
+                if is_found_out || was_put_back && error.message.contains("written this disk off") {
+                    world().checker.count_if(is_found_out, "old disks found out");
                     return drop(world().spawn(async move {
                         self.crash(&world().checker);
                         self.wipe();

@@ -16,7 +16,7 @@
 //! | the write-ahead log's files | [`trefoil_log::SimulatedDisk`] |
 //!
 //! So it cannot show a race between two threads, a fault of the connections' own code, or a crash in
-//! the middle of a flush. Old disks that nobody knows of are left to the log's own simulation, and those
+//! the middle of a flush. Old disks in the midst of other faults are left to the log's own simulation, and those
 //! that an operator restores are in `recoveries`.
 //!
 //! ```sh

@@ -11,12 +11,15 @@ use trefoil_query::{Cluster, find_problems};
 
 use super::clients::Clients;
 use super::machine::Machine;
+use super::recoveries::copy_dir;
 use super::weather::{any, ms, up_to};
 use super::world::World;
 use super::{endure_all, seeds_to_run};
 
 /// Set in a process whose seed is to be such a storm.
 const WANTED: &str = "TREFOIL_SIMULATED_REPLACING";
+/// Its value if the operator is to put old copies of disks back.
+const OLD_DISKS: &str = "old disks";
 const ACTIONS: usize = 6;
 /// How long the cluster may take to be safe again, or to take a write, in the worst weather.
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -36,6 +39,8 @@ enum Action {
     RestartContainer,
     /// So that the next action may come in the middle of moves.
     Drain,
+    /// Puts an earlier copy of a disk back, with its mark or after a reboot, and tells nobody.
+    RollBack,
 }
 
 pub fn is_wanted() -> bool {
@@ -48,7 +53,10 @@ impl World {
         for _ in 0..ACTIONS {
             self.within_timeout("the cluster to say that it is safe", || self.says_it_is_safe())
                 .await;
-            let action = any(&[ReplaceDisk, ReplaceDisk, MisplaceDisk, RestartContainer, Drain]);
+            let action = match std::env::var(WANTED).is_ok_and(|kind| kind == OLD_DISKS) {
+                true => RollBack,
+                false => any(&[ReplaceDisk, ReplaceDisk, MisplaceDisk, RestartContainer, Drain]),
+            };
             let victim = self.any_machine();
             tracing::info!("the operator turns to node {}: {action:?}", victim.id);
             match action {
@@ -61,6 +69,7 @@ impl World {
                 MisplaceDisk => self.misplace_disk(victim).await,
                 RestartContainer => self.restart_container(victim, clients).await,
                 Drain => self.drain_or_undrain(victim).await,
+                RollBack => self.roll_back(victim).await,
             }
         }
         self.within_timeout("the cluster to say that it is safe", || self.says_it_is_safe()).await;
@@ -117,6 +126,19 @@ impl World {
         self.checker.count_if(is_back, "real disks taken back");
     }
 
+    async fn roll_back(&'static self, victim: &'static Machine) {
+        copy_dir(&victim.dir, &victim.dir.with_extension("real"));
+        let log = victim.log_disk.lock().copy();
+        sleep(up_to(ms(any(&[200, 3000])))).await;
+        victim.crash(&self.checker);
+        victim.put_disk_back(log.into());
+        victim.condition.lock().has_gone_back = true;
+        rand::random::<bool>().then(|| victim.reboot());
+        victim.start(false);
+        // The cluster would say that it is safe before it has heard from the old disk.
+        sleep(ms(3000)).await;
+    }
+
     async fn restart_container(&'static self, victim: &'static Machine, clients: Clients) {
         let others = Vec::from_iter(self.machines.iter().filter(|other| other.id != victim.id));
         let down = any(&others);
@@ -137,6 +159,14 @@ impl World {
         self.checker.count_if(outcome == Some(Ok(())), "drains begun or called off");
         sleep(up_to(ms(2000))).await;
     }
+}
+
+#[test]
+fn the_promises_hold_when_one_disk_after_another_goes_back_in_time() {
+    let seeds = if std::env::var_os("TREFOIL_SEEDS").is_some() { seeds_to_run() } else { 0..12 };
+    let outcomes = endure_all(seeds, |command| _ = command.env(WANTED, OLD_DISKS));
+    let tallies = outcomes.into_iter().map(Result::unwrap);
+    assert!(tallies.filter(|tally| tally.contains_key("old disks found out")).count() > 0);
 }
 
 #[test]

@@ -1,0 +1,79 @@
+//! Keeping a replica that was replaced while it was away, if it has writes that its group has lost.
+//!
+//! Members notice a fork when they compare what they have committed. One that has been removed in its absence is
+//! told nothing more, and its node would just delete it. So the node first asks the partition's new replicas.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, LogPosition, PartitionId, Result, Severity};
+
+use super::host::Host;
+use crate::net::call::{Call, Handlers};
+use crate::threads::blocking;
+
+/// How often a node looks whether an operator has taken a kept replica away.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Asks a member whether this committed entry is from another history than its own.
+#[derive(Serialize, Deserialize)]
+struct Conflicts(PartitionId, LogPosition);
+
+impl Call for Conflicts {
+    type Reply = Result<bool>;
+    const NAME: &'static str = "conflicts";
+}
+
+pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    handlers.serve(host, |host, Conflicts(id, last)| async move {
+        host.log.conflicts_with(id, last).await
+    });
+}
+
+impl Host {
+    /// Whether a replica that no longer belongs here has committed entries that its partition lacks. Fails until
+    /// a majority has said. One that stored its own demotion has been following a leader, and need not ask.
+    pub(super) async fn has_forked(&self, id: PartitionId) -> Result<bool> {
+        let (peers, log, catalog) =
+            (&self.workshop.peers, self.log.clone(), self.catalog.copy.get());
+        let me = peers.me;
+        let look = move || -> Result<_> {
+            let Some(partition) = catalog.partitions().find(|it| it.id == id) else {
+                return Ok(None);
+            };
+            Ok(log.last_committed_as_voter(id, me)?.map(|last| (partition.clone(), last)))
+        };
+        let Some((partition, last)) = blocking(look).await? else { return Ok(false) };
+        let nodes = partition.replicas.iter().filter(|it| it.member != me).map(|it| it.member.node);
+        let call = Conflicts(id, last);
+        let replies = join_all(nodes.map(|node| peers.call(node, &call))).await;
+        let asked = replies.len();
+        let answers = Vec::from_iter(replies.into_iter().flatten().flatten());
+        if answers.contains(&true) || 2 * answers.len() >= asked {
+            return Ok(answers.contains(&true));
+        }
+        Err(ErrorKind::Unavailable
+            .error("too few of its successors say that they have its entries"))
+    }
+
+    /// Names such a replica in `status`, and returns once an operator has taken its folder away.
+    pub(super) async fn keep_until_taken(&self, id: PartitionId) {
+        let dir = self.workshop.disk.replicas().join(id.to_string());
+        let message = format!(
+            "node {} keeps {}, since partition {id} has gone on without saved writes that this replica \
+             has; copy the data directory to read them, and delete the folder to end this",
+            self.workshop.peers.me.node,
+            dir.display()
+        );
+        tracing::error!("{message}");
+        self.kept.lock().insert(id, Severity::Unhealthy.problem("lost_writes", message));
+        let is_gone =
+            |dir: std::path::PathBuf| blocking(move || matches!(dir.try_exists(), Ok(false)));
+        while !is_gone(dir.clone()).await {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        self.kept.lock().remove(&id);
+    }
+}
