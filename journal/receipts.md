@@ -47,7 +47,7 @@ a copy that runs without ever reaching the holders. The model states that as its
 | two holders | 384,341 | 21,217 |
 
 Each has one clean stop, two more starts, one copy that can be swapped in and out, one restart of a holder, and any crashes. With revocations, a search of two stops had not
-ended after ten minutes, so that is covered only by 3,000 random walks. The log's simulation covers many stops at random: its 2,000 seeds left 11,002 receipts,
+ended after ten minutes, so that is **not** covered. Nor did 3,000 random walks help: they missed rules that were broken on purpose, and were not kept. The log's simulation covers many stops at random: its 2,000 seeds left 11,002 receipts,
 and put back 238 old disks that had one.
 
     cargo test --release -p trefoil-log receipt -- --nocapture

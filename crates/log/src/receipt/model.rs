@@ -12,9 +12,6 @@
 use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, RandomState};
 
-use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
-use rand::{Rng, SeedableRng};
 use trefoil_model::NodeId;
 
 use super::*;
@@ -231,7 +228,8 @@ impl State {
     }
 }
 
-fn first_state(holders: u32, stops: u8, sabotage: Option<Sabotage>) -> State {
+/// How many states there are, and in how many a receipt has settled a doubt; or one that is unsafe.
+fn search(holders: u32, sabotage: Option<Sabotage>) -> Result<(usize, usize), Box<State>> {
     let mut first = State {
         process: None,
         disk: Disk::default(),
@@ -241,21 +239,16 @@ fn first_state(holders: u32, stops: u8, sabotage: Option<Sabotage>) -> State {
             .map(|holder| Receipts::new(1000 * u64::from(holder), None))
             .collect(),
         sent: BTreeSet::new(),
-        starts_left: 2 + stops,
-        stops_left: stops,
+        starts_left: 3,
+        stops_left: 1,
         copies_left: 1,
         holder_restarts_left: 1,
         sabotage,
     };
     first.start();
-    first
-}
-
-/// How many states there are, and in how many a receipt has settled a doubt; or one that is unsafe.
-fn search(holders: u32, sabotage: Option<Sabotage>) -> Result<(usize, usize), Box<State>> {
     // Only the states' hashes are kept. Among a million, two agree once in 40 million searches.
     let (hasher, mut seen, mut proofs) = (RandomState::new(), HashSet::new(), 0);
-    let mut stack = vec![first_state(holders, 1, sabotage)];
+    let mut stack = vec![first];
     while let Some(state) = stack.pop() {
         match state.trusted_disk() {
             Some(disk) if disk.is_old => return Err(state.into()),
@@ -274,36 +267,6 @@ fn no_order_of_events_has_an_old_disk_trusted() {
         println!("{holders} holders: {states} states, {proofs} with a proof");
         assert!(proofs > 0, "no receipt was ever honoured");
     }
-}
-
-/// Two stops have too many states to visit them all. Says in how many walks a receipt of the second has settled a doubt.
-fn walk(sabotage: Option<Sabotage>) -> Result<usize, Box<State>> {
-    let (rng, mut proofs) = (&mut SmallRng::seed_from_u64(0), 0);
-    for _ in 0..3000 {
-        let (mut state, mut has_proof) = (first_state(1, 2, sabotage), false);
-        for _ in 0..60 {
-            // A crash is possible at every step, and would end most walks before they got anywhere.
-            let is_crash = |next: &State| next.process.is_none() && state.disk.receipt.is_none();
-            let crashes = rng.random_bool(0.1);
-            let mut next = state.successors();
-            next.retain(|next| *next != state && (crashes || !is_crash(next)));
-            state = next.into_iter().choose(rng).unwrap_or(state);
-            match state.trusted_disk() {
-                Some(disk) if disk.is_old => return Err(state.into()),
-                Some(_) => has_proof |= state.disk.is_doubted && state.stops_left == 0,
-                None => {}
-            }
-        }
-        proofs += usize::from(has_proof);
-    }
-    Ok(proofs)
-}
-
-#[test]
-fn no_random_walk_through_two_stops_has_an_old_disk_trusted() {
-    assert!(walk(None).unwrap() > 0, "no second receipt was ever honoured");
-    let broken = [Sabotage::PromisesUnrevoked, Sabotage::MarkSkipsSpending, Sabotage::StubsOnDisk];
-    assert!(broken.into_iter().any(|sabotage| walk(Some(sabotage)).is_err()), "walks too short");
 }
 
 #[test]
