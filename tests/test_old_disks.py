@@ -213,8 +213,9 @@ def test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone(up, 
     else:
         with others[0].paused(), others[1].paused():
             start()
-            awaited = f"waiting to hear from 127.0.0.1:{others[0].peer_port}"
-            wait_until(lambda: any(awaited in it.message for it in problems(founder)), "it says whom it waits for", 30)
+            # The nodes share a list of peers, which leaves out the one that wrote it last.
+            awaited = f"waiting to hear from 127.0.0.1:({others[0].peer_port}|{others[1].peer_port})"
+            wait_until(lambda: any(re.search(awaited, it.message) for it in problems(founder)), "it says whom it waits for", 30)
             assert_refuses(founder)
     wait_until(lambda: "has gone back in time" in founder.log(), "it has been found out", 30)
     assert eventually(lambda: readings.read(others[0])) == sorted(grid(10))
