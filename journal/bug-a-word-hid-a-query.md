@@ -11,3 +11,7 @@ or a string that has such a word, the string that the word is compared with, and
 **The tests.** `test_no_word_hides_a_query_from_the_admins` and `a_query_loses_only_what_may_be_a_secret`.
 
 **The cost.** None. A user can still have its strings left out by those rules, and only the first 4 KiB of any query are kept.
+
+**Review.** An independent review put secrets into fourteen kinds of query, and found that the fix had let three through which the coarse rule hid. They build a statement in pieces, as
+`format('BACKUP TO %L WITH (aws_secret_access_key = %L)', ...)` does. All strings are now left out after one that names a store's setting, or leaves room for a password.
+`test_a_query_that_builds_a_statement_is_listed_without_its_secret` shows it. A secret that comes before any sign of it, as in an earlier `WITH`, is shown, as it always was.

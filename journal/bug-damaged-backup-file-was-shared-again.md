@@ -23,3 +23,6 @@ owner may charge for that.
 
 **What was rejected.** A store's ETag and a file's time say what was written, and not what can be read now. Reading only a sample leaves most backups unchecked.
 Checking before the snapshot would put the snapshot off for hours, and holding every partition beforehand would wake all the dormant ones.
+
+**Review.** An independent review flipped, cut, lengthened, zeroed, exchanged or deleted a random file of the place, lists included, before each of about fifty backups. Every backup that was taken gave the table's rows.
+With `--keep 2` and a damaged list in the older backup, the prune failed and said so. It also damaged a shared file and then, while the next backup ran, dropped the table, purged it, made it again, truncated it or deleted from it. Each backup had the rows of its snapshot.

@@ -12,3 +12,5 @@ entry 2 of term 4, which the real log does not have, so the node refused the fil
 **The test.** The old test failed in 1 run of 40. The four tests passed 160 runs of 160 afterwards, at a load of up to 270.
 
 **The cost.** None.
+
+**Review.** An independent review read the change, and ran the tests. They are as strict as before. Only the set-up is repeated, on a condition that is known before the node under test sees the files, and ten failures of it fail the test.

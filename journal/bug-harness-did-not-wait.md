@@ -8,3 +8,6 @@ could save a write whose client was still connected. That cause is reasoned: the
 **The fix.** The [harness](../tests/harness/cluster.py) waits until every thread has stopped, and until the new node has joined. No assertion has changed.
 
 **The cost.** None.
+
+**Review.** An independent review read the change and every use of `add_node()`, and ran the test of the frozen node. No assertion or limit is eased. A node that is still running is not the frozen one that the tests mean, and the thaw is sent even if the wait fails.
+Tests that add two nodes now always have them join in turn. The harness already started them in turn, and none of those tests is about a race between joins.

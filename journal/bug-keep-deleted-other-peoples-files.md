@@ -24,3 +24,6 @@ disk, and a place named like one of the node's small files, such as `recovery`, 
 All of those are now refused. One case is kept, with a warning: a cluster of one node may have a place of another name beside that node's files. Its disk is never replaced as a matter of course, and the
 shipped service can write nowhere else. From reading, neither a retired disk, a recovery nor a prune touches the other's files there. The tests are
 `test_a_place_inside_the_data_directory_of_a_clusters_node_is_refused_untouched` and the one after it.
+
+**Review of that.** An independent review held the list of a node's files against every name that the code saves, and found none missing. It kept a place in a lone node's folder while two nodes joined, and the node
+lost its log and started afresh. The place was unchanged and could be restored, and new backups there were refused once the cluster had grown.

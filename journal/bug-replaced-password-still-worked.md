@@ -26,3 +26,11 @@ majority.
 **Still open.** A node that missed the change and reaches no majority lets `trefoil` recover it with the old password. No check on that node can help: it sees just what it
 would if the others had been destroyed before any change, and then it must let that password in. Asking for the node's key as well would end it, but no client could then recover a cluster from
 another host. `tests/test_known_issues_logins.py` shows it.
+
+**Review of that.** An independent review found that such a recovery could take the whole cluster. The other nodes gave way to it if they had been down, or met it while one of them was restarting, and
+the rows that they had saved meanwhile were set aside. The recovered node cannot know better, but they can. An [epoch](../crates/catalog/src/epoch.rs) now names the password that its recovery was ordered with, by an id
+that is no secret, and the catalog keeps the ids of the last hundred that `trefoil` has had. A node that finds one among the other stays apart. `test_no_node_gives_way_to_a_recovery_by_a_password_that_it_has_replaced` shows it.
+A recovery on a restored node is exempt, since its operator holds the disks. The cost is that an honest operator who recovers with an old password must empty the disks of lost nodes that return, and two of them can serve apart until then.
+
+What is left cannot be fixed while a password is all that a recovery takes. The lone node has the same disk and gets the same messages in two histories. In one, the others were destroyed and no password was changed, and it must recover. In the
+other they changed it. Waiting for every node before a new password counts would close the gap, but nobody could then shut a thief out while a node is down. With five nodes, one that had missed the change learnt it from a single survivor, and refused the old password.

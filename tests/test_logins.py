@@ -7,6 +7,7 @@ import hmac
 import http.client
 import os
 import select
+import signal
 import socket
 import ssl
 import struct
@@ -204,6 +205,39 @@ def test_a_login_at_a_node_that_missed_a_new_password_ends_when_the_node_hears_o
         assert refusal.value.sqlstate == "28000"
 
 
+def test_no_node_gives_way_to_a_recovery_by_a_password_that_it_has_replaced(up):
+    cluster = up(secure=True)
+    first, second, away = cluster.nodes
+    cluster.sql("CREATE USER boss PASSWORD 'secret' IN ROLE admin")
+    trefoil("status", "--wait", "--url", cluster.url)
+    stolen = away.url
+    away.kill(signal.SIGTERM)
+    with eventually(lambda: first.connect(user="boss", password="secret")) as boss:
+        eventually(lambda: boss.execute("ALTER USER trefoil PASSWORD 'replaced'"))
+        eventually(lambda: boss.execute(TABLE.format("IF NOT EXISTS afterwards")))
+        eventually(lambda: boss.execute("INSERT INTO afterwards VALUES ('2026-01-01', 'a', 1)"))
+    for node in first, second:
+        wait_until(lambda: b"afterwards" in (node.data / "catalog").read_bytes(), f"{node} has saved the change")
+    cluster.kill([first, second])
+
+    away.start()
+    eventually(lambda: away.sql("SELECT 1"))
+    trefoil("recover", "--lost", "1,2", "--url", stolen)
+    eventually(lambda: away.sql("SELECT trefoil_snapshot()"))
+
+    # Each comes back alone, and so has no majority that has been serving.
+    for node in first, second:
+        node.start()
+        has_retired = lambda: "can neither vote nor answer" in node.log()
+        wait_until(lambda: (node.data / "apart").exists() or has_retired(), f"{node} has met node 3")
+        assert not has_retired()
+        node.kill()
+    first.start()
+    second.start()
+    cluster.password = "replaced"
+    assert eventually(lambda: first.value("SELECT count(*) FROM afterwards")) == 1
+
+
 def test_a_login_that_is_drawn_out_does_not_outlast_its_password(shared_secure_cluster):
     cluster = shared_secure_cluster
     cluster.sql("CREATE USER slow PASSWORD 'stolen'")
@@ -333,6 +367,21 @@ def test_no_word_hides_a_query_from_the_admins(shared_secure_cluster, sign):
     node.sql(f"SELECT {sign} 4711 AS {name}")
     listed = f"SELECT sql FROM system.queries WHERE sql LIKE '%' || 4711 || ' AS {name}'"
     wait_until(lambda: node.sql(listed), "the query is listed whole")
+
+
+@pytest.mark.parametrize(
+    "built",
+    [
+        "format('BACKUP TO %L WITH (aws_secret_access_key = %L)', 's3://bucket', 'hunter2')",
+        "'ALTER ' || 'USER ada PASSWORD ' || quote_literal('hunter2')",
+        "format('%s PASSWORD %L', 'ada', 'hunter2')",
+    ],
+)
+def test_a_query_that_builds_a_statement_is_listed_without_its_secret(shared_secure_cluster, built):
+    node, name = shared_secure_cluster.node(1), f"built_{os.urandom(4).hex()}"
+    node.sql(f"SELECT {built} AS {name}")
+    listed = lambda: [row.sql for row in node.sql("SELECT sql FROM system.queries") if row.sql.endswith(name)]
+    assert "hunter2" not in str(wait_until(listed, "the query is listed"))
 
 
 def test_a_page_without_tls_cannot_post_to_a_node_that_has_it(shared_secure_cluster):

@@ -53,8 +53,9 @@ impl ReadStamps {
 /// An epoch, as the random ids of the recoveries that led to it. A new cluster has had none.
 ///
 /// A count would not do: two recoveries that were made from the same copy would have the same one.
+/// Beside them are the ids of the first user's passwords, for those recoveries that rested on nothing else.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Epoch(Vec<u64>);
+pub struct Epoch(Vec<u64>, Vec<u64>);
 
 impl Epoch {
     /// How many recoveries led to it.
@@ -87,7 +88,18 @@ impl Epoch {
 
     /// The epoch that a recovery with this random id begins.
     pub fn next(&self, id: u64) -> Self {
-        Self([&self.0[..], &[id]].concat())
+        Self([&self.0[..], &[id]].concat(), self.1.clone())
+    }
+
+    /// Notes which of the first user's passwords the last recovery was ordered with.
+    pub fn note_password(&mut self, password_id: u64) {
+        self.1.push(password_id);
+    }
+
+    /// Whether a recovery that led here from the epoch of `catalog` was ordered with a password which that
+    /// catalog has replaced. A thief can do so on a node that has missed the change.
+    pub fn rests_on_replaced_password(&self, catalog: &Catalog) -> bool {
+        self.1.iter().skip(catalog.epoch.1.len()).any(|&id| catalog.users.has_replaced(id))
     }
 }
 

@@ -8,6 +8,8 @@ use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Result, Role, Secret, 
 
 /// Every node holds all users, and saves them with each change to the catalog.
 const MAX_USERS: usize = 10_000;
+/// So many of the first user's replaced passwords are known for what they are.
+const REPLACED_KEPT: usize = 100;
 /// As in PostgreSQL.
 pub const MAX_USER_NAME_BYTES: usize = 63;
 
@@ -15,6 +17,8 @@ pub const MAX_USER_NAME_BYTES: usize = 63;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
     by_name: BTreeMap<String, Arc<User>>,
+    /// The ids of the first user's earlier passwords, which a node that has been away may still take.
+    replaced: Vec<u64>,
 }
 
 /// The cluster's random keys. With them, nothing that a stranger sees or makes depends on a password alone.
@@ -83,7 +87,7 @@ pub enum UserEdit {
 impl Default for Users {
     fn default() -> Self {
         let first = User { roles: [Role::Admin].into(), ..User::new(UserId::default()) };
-        Self { by_name: [(FIRST_USER.into(), first.into())].into() }
+        Self { by_name: [(FIRST_USER.into(), first.into())].into(), replaced: Vec::new() }
     }
 }
 
@@ -133,6 +137,16 @@ impl Users {
         })
     }
 
+    /// The id of the first user's password.
+    pub fn first_password_id(&self) -> u64 {
+        self.by_name[FIRST_USER].password_id
+    }
+
+    /// Whether this is the id of a password that the first user has had, and has no more.
+    pub fn has_replaced(&self, password_id: u64) -> bool {
+        self.replaced.contains(&password_id)
+    }
+
     /// Every user, in the order of their names.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Arc<User>)> {
         self.by_name.iter().map(|(name, user)| (name.as_str(), user))
@@ -167,6 +181,10 @@ impl Users {
             }
         }
         users.check_first_user(self)?;
+        if users.first_password_id() != self.first_password_id() {
+            users.replaced.insert(0, self.first_password_id());
+            users.replaced.truncate(REPLACED_KEPT);
+        }
         Ok(users)
     }
 

@@ -338,7 +338,12 @@ impl Discovery {
         (other, address): (&Introduction, &str),
         catalog: &Catalog,
     ) -> Result<()> {
-        let message = describe_rival(other, &catalog.epoch);
+        let mut message = describe_rival(other, &catalog.epoch);
+        let is_usurper = other.epoch.rests_on_replaced_password(catalog);
+        if is_usurper {
+            message +=
+                "; that node was recovered with a password that had been replaced on this side";
+        }
         if !self.stays_apart_from(&other.epoch) {
             let voters = catalog.voters.iter().filter_map(|it| self.peers.address_of(it.node));
             let mut side: Vec<_> = self.ask(voters).map(|(_, answer)| answer).collect().await;
@@ -348,7 +353,7 @@ impl Discovery {
                 catalog.voters.iter().filter(|&&voter| side.iter().any(|it| it.member == voter));
             let has_served =
                 voting.count() > catalog.voters.len() / 2 && side.iter().any(|it| it.has_served);
-            if !has_served {
+            if !has_served && !is_usurper {
                 let running = side.into_iter().map(|it| (it.member, it.address)).collect();
                 match is_rehearsal(&self.peers, catalog, (other.member, address), running).await {
                     Some(true) => {}

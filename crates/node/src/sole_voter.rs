@@ -171,7 +171,8 @@ impl Inquiry {
         };
         let catalog = self.client.copy.get();
         let own = &catalog.epoch;
-        let is_apart = self.refused.as_ref().is_some_and(|it| epoch == *it || epoch.follows(it));
+        let is_apart = self.refused.as_ref().is_some_and(|it| epoch == *it || epoch.follows(it))
+            || epoch.rests_on_replaced_password(&catalog);
         if epoch == *own {
             self.log.check_against(peer, heard).await?;
         } else if epoch.follows(own) && !is_apart && !self.client.is_suspended() {

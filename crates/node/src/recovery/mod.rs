@@ -252,11 +252,13 @@ impl Recovery {
     ) -> Result<Vec<String>> {
         let Parts { client, discovery, .. } = &self.parts;
         let mut search = waiting::Search::new(client.copy.get());
+        let is_restored = matches!(*self.stage.borrow(), Stage::Suspended(own) if own.is_restored);
+        let password_id = (!is_restored).then(|| search.catalog.users.first_password_id());
         // The first rounds may only tell of more nodes, or of their new addresses.
         for _ in 0..1 + usize::from(self.is_confined(&search)) {
             self.gather(&mut search).await?;
         }
-        let losses = Losses { nodes: lost.to_vec(), partitions: emptied.to_vec() };
+        let losses = Losses { nodes: lost.to_vec(), partitions: emptied.to_vec(), password_id };
         let party = self.gather(&mut search).await?.without(losses, &search.catalog)?;
         let is_enough = party.check_is_enough_for(&search.catalog);
         let has_leader =

@@ -23,6 +23,8 @@ pub(super) struct Party {
 pub(super) struct Losses {
     pub nodes: Vec<NodeId>,
     pub partitions: Vec<PartitionId>,
+    /// The id of the first user's password, unless the operator has also shown that it holds the disks.
+    pub password_id: Option<u64>,
 }
 
 impl Losses {

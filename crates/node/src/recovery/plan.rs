@@ -119,6 +119,7 @@ impl Plan {
             partitions.insert(partition.id, refound(partition, holders, all, term));
         }
         catalog.begin_epoch(id, ceiling, clocks[clocks.len() / 2]);
+        losses.password_id.into_iter().for_each(|id| catalog.epoch.note_password(id));
 
         let mut summary = vec![format!("the catalog carries on in {}", catalog.epoch)];
         summary.extend(written_off.iter().map(|node| format!("node {node}'s disk is written off")));

@@ -51,7 +51,7 @@ pub(crate) fn without_secrets(sql: &str) -> Cow<'_, str> {
             Token::Text(_) if follows_sign || is_about_users => shown += HIDDEN,
             Token::Text(_) => {
                 shown += &redact(written);
-                is_about_users = words(written).zip(words(written).skip(1)).any(names_a_user);
+                is_about_users = awaits_a_secret(written);
             }
             Token::Word(_) | Token::Quoted(_) | Token::Number(_)
                 if follows_sign && is_about_users =>
@@ -138,6 +138,17 @@ fn first_sign(sql: &str) -> Option<usize> {
     None
 }
 
+/// Whether a string may be part of a statement whose secret is in another string.
+fn awaits_a_secret(text: &str) -> bool {
+    let leaves_room = |end: usize| {
+        let rest = text[end..].trim_end_matches(['\'', '$']);
+        rest.contains('%') || rest.ends_with([' ', '='])
+    };
+    words(text).zip(words(text).skip(1)).any(names_a_user)
+        || words(text).any(names_a_store_setting)
+        || first_sign(text).is_some_and(leaves_room)
+}
+
 fn words(text: &str) -> impl Iterator<Item = &str> {
     let parts = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     parts.filter(|word| !word.is_empty())
@@ -199,6 +210,10 @@ mod tests {
             (
                 "SELECT f('ALTER USER a %L', 'hunter2') FROM t",
                 "SELECT f('ALTER USER [hidden], [hidden]) FROM t",
+            ),
+            (
+                "SELECT x || ' PASSWORD ' || 'hunter2'",
+                "SELECT x || ' PASSWORD [hidden] || [hidden]",
             ),
             ("SELECT 1 ALTER USER a PASSWORD hunter2", "SELECT 1 ALTER USER a PASSWORD [hidden]"),
             ("SELECT 1 ALTER USER a PASSWROD 'hunter2'", "SELECT 1 ALTER USER a PASSWROD [hidden]"),
