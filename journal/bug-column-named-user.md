@@ -9,3 +9,5 @@
 **Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
 
 **Cost.** Nothing.
+
+**Review.** An independent review tried fourteen such words in thirteen places. `user` held. The other functions without brackets, such as `t.current_date` and `t.localtime`, failed in the same way, and are now quoted too.

@@ -9,3 +9,6 @@
 **Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
 
 **Cost.** Nothing.
+
+**Review.** An independent review passed a decimal through about a hundred functions, aggregates, windows, arrays and kinds of subquery, and compared its rounding with PostgreSQL's. All held but a column that `USING` or `NATURAL JOIN` makes
+of a decimal and a double, which rounded as its left side would. It now has the type that the two have in common, and the same test shows it.

@@ -9,3 +9,5 @@
 **Tests.** `test_minutes_begin_on_the_zones_clocks_where_its_offset_has_seconds` in `tests/test_values.py`.
 
 **Cost.** In a named zone, a panel by `date_trunc('minute')` takes the path of hours and days. It was not timed.
+
+**Review.** An independent review grouped and filtered stored rows by seconds, minutes, hours and days in six zones, across changes of offset in 1937, 1972 and 2026, with the zone of the connection and one as an argument. All agreed with PostgreSQL.

@@ -9,3 +9,5 @@
 **Tests.** `test_a_timestamptz_parameter_is_on_the_connections_clocks` in `tests/test_values.py`.
 
 **Cost.** Flight SQL now describes such a parameter, and a column that is one, with the call's zone.
+
+**Review.** An independent review used such a parameter in 44 ways, sent as text and in binary, in two zones, and changed the zone between preparing a statement and running it. All that were answered agreed with PostgreSQL.

@@ -30,3 +30,20 @@ def test_a_parameter_within_pg_typeof_takes_its_type_from_its_use(shared_cluster
     with shared_cluster.connect() as connection:
         answer = psycopg.RawCursor(connection).execute("SELECT pg_typeof(CASE WHEN $1 THEN $2::text END)::text", ["t", "a"])
         assert answer.fetchall() == [("text",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text does not learn that it is to be a name")
+@pytest.mark.parametrize(
+    "use", ["x = ANY('{{{}}}')", "x = lag(x, 1, '{}') OVER ()", "x = (SELECT x WHERE false UNION SELECT '{}')", "x = $1"]
+)
+def test_a_long_text_is_cut_wherever_it_meets_a_name(shared_cluster, postgres, use):
+    query = f"SELECT {use.format('x' * 64)} FROM (SELECT repeat('x', 70)::name x) q".encode()
+    with shared_cluster.connect() as ours, postgres.connect() as theirs:
+        own, expected = (it.pgconn.exec_params(query, [b"x" * 64] * ("$" in use)).get_value(0, 0) for it in (ours, theirs))
+    assert own == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parser knows only its own types before a literal")
+def test_a_literal_after_the_name_of_a_rare_type_is_answered_or_refused_as_unsupported(shared_cluster):
+    with shared_cluster.connect() as connection:
+        assert connection.pgconn.exec_(b"SELECT (name 'a')").error_field(ord("C")) in (None, b"0A000")

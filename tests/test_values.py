@@ -475,6 +475,13 @@ QUERIES = [
     "SELECT '-Infinity'::numeric ^ 9007199254740993, '1.00000000000000000001'::numeric ^ 'Infinity', 'Infinity'::numeric ^ '1e-400'",
     "SELECT date '5874897-01-01' > now(), date '5874897-01-01' < timestamp 'infinity', date '300000-01-01' = localtimestamp",
     "SELECT to_char(1e308::float8, '99V99'), to_char(12, '99V99')",
+    "SELECT t.current_date, t.localtime, t.current_catalog FROM (SELECT 1 AS current_date, 2 AS localtime, 3 AS current_catalog) t",
+    "SELECT x::int, a.x::int FROM (VALUES (2.5)) a(x) JOIN (VALUES (2.5::float8)) b(x) USING (x)",
+    "SELECT (x / 2)::int, a.x / 2, (a.x::float8 / 2)::int FROM (VALUES (5)) a(x) JOIN (VALUES (5.0)) b(x) USING (x)",
+    f"SELECT length(coalesce(x::name, '{'z' * 70}')), length(greatest(x::name, '{'z' * 70}')), length(coalesce(x, '{'z' * 70}')) "
+    "FROM (VALUES (NULL::text)) v(x)",
+    "SELECT (y / 2)::int, (z / 2)::int FROM (SELECT x y, a.x::float8 z FROM (VALUES (5)) a(x) JOIN (VALUES (5.0)) b(x) USING (x)) q",
+    f"SELECT CASE pg_typeof(1) WHEN 'int4' THEN 1 END, CASE repeat('x', 70)::name WHEN '{'x' * 64}' THEN 1 END",
     'SELECT t.user, t . USER + 1, user::text FROM (SELECT 1 AS "user") t WHERE t.user = 1',
 ]
 
@@ -485,7 +492,7 @@ def test_the_answer_is_postgres_own(both, query):
     assert ours == theirs
 
 
-@pytest.mark.parametrize("value", [r"'abc' LIKE 'b\'", "'a' LIKE 'a%' ESCAPE '%'", "to_char(2147483647, '99999999V99')", "'a'::\"char\""])
+@pytest.mark.parametrize("value", [r"'abc' LIKE 'b\'", "'a' LIKE 'a%' ESCAPE '%'", "to_char(2147483647, '99999999V99')", "'a'::\"char\"", "true::name", "pg_typeof(1) = ANY('{int4}')"])
 def test_what_postgres_answers_and_we_cannot_is_refused_as_unsupported(both, value):
     ours, theirs = (outcome(connection, f"SELECT {value}") for connection in both)
     assert ours == "0A000" and isinstance(theirs, list)

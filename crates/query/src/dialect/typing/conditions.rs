@@ -218,6 +218,9 @@ impl Typer<'_> {
         mut array: Typed,
     ) -> Result<Expr> {
         value.check_is_text()?;
+        if value.label == Some(super::Label::Regtype) {
+            return Err(refusal("ANY or ALL with a regtype", "Use IN, or cast it to text."));
+        }
         let element = match array.ty {
             Type::Array(element) => *element,
             Type::Unknown => Type::Unknown,
@@ -346,10 +349,12 @@ impl Typer<'_> {
         names: Names,
     ) -> Result<Typed> {
         let (bind, hazards) = (|syntax| self.bind(syntax, names), self.hazards.get());
-        let operand = operand.map(|it| self.unified("CASE", vec![bind(it)?])).transpose()?;
+        let operand = operand.map(bind).transpose()?;
+        let label = operand.as_ref().and_then(|it| it.label);
+        let operand = operand.map(|it| self.unified("CASE", vec![it])).transpose()?;
         let test = |branch: &ast::CaseWhen| match &operand {
             Some(operand) => self.compare(
-                self.copy(&operand[0])?,
+                Typed { label, ..self.copy(&operand[0])? },
                 Operator::Eq,
                 self.bind(&branch.condition, names)?,
             ),

@@ -63,6 +63,9 @@ impl Typer<'_> {
     /// A value as one of these types.
     pub(super) fn cast_to_label(&self, value: Typed, label: Label) -> Result<Typed> {
         let text = match (label, value.literal()) {
+            (Label::Name, _) if value.ty == Type::Bool => {
+                return Err(refusal("a cast from boolean to name", "Cast it to text."));
+            }
             (Label::Name, _) => self.call("as_name", vec![self.cast(value, Type::Text)?])?,
             (Label::Char, _) if value.ty.fits(Type::Text) => self.call("as_char", vec![value])?,
             (Label::Char, _) => {

@@ -136,6 +136,11 @@ impl<'a> Typer<'a> {
     /// The values, converted to the type that they have in common. `what` names their place.
     fn unified(&self, what: &str, values: Vec<Typed>) -> Result<Vec<Typed>> {
         values.iter().try_for_each(Typed::check_is_text)?;
+        let mut labels = values.iter().filter(|it| it.ty != Type::Unknown).map(|it| it.label);
+        let label = labels.next().flatten().filter(|&it| it == Label::Name);
+        let label = label.filter(|_| labels.all(|it| it == label));
+        let values = values.into_iter().map(|value| self.beside(value, label));
+        let values = values.collect::<Result<Vec<_>>>()?;
         let ty = trefoil_scalar::common_type(what, values.iter().map(|value| value.ty));
         let ty = ty.map_err(into_datafusion)?;
         values.into_iter().map(|value| self.cast(value, ty)).collect()

@@ -3,10 +3,13 @@
 use arrow::datatypes::DataType;
 use datafusion::common::{Column, JoinType, Result, TableReference};
 use datafusion::logical_expr::planner::ContextProvider;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, TableSource, lit};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, TableSource, cast, lit,
+};
 use datafusion::sql::sqlparser::ast;
 use std::sync::Arc;
 use trefoil_model::ErrorKind;
+use trefoil_scalar::Type;
 
 use super::decorrelate::correlation;
 use super::expression::{binary, call, function_name, positional};
@@ -311,7 +314,7 @@ impl Binder<'_> {
     /// The value of a column that `USING` makes of two, and the condition that they are equal.
     fn merge(&mut self, [left, right]: [Result<Expr>; 2], kind: JoinType) -> Result<(Expr, Expr)> {
         let (left, right) = (left?, right?);
-        let ty = self.common_type(&[&left, &right])?;
+        let ty = self.common_sql_type(&[&left, &right])?;
         let [a, b] = [&left, &right].map(|side| self.embed(side.clone()));
         let condition = self.scalar(binary(a.clone(), ast::BinaryOperator::Eq, b.clone()))?;
         let value = match kind {
@@ -319,7 +322,13 @@ impl Binder<'_> {
             JoinType::Right => right,
             _ => left,
         };
-        Ok((self.convert(value, &ty)?, condition))
+        // A decimal is held as a double too, and rounds otherwise. So it must be an expression of its own.
+        let changes = self.is_decimal(&value) != (ty.element().unwrap_or(ty) == Type::Decimal);
+        let arrow = self.typer.arrow(ty);
+        let value = self.convert(value, &arrow)?;
+        let value = if changes { cast(value, arrow) } else { value };
+        self.note_type(&value, ty);
+        Ok((value, condition))
     }
 
     /// A join whose condition may have subqueries.

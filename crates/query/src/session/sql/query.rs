@@ -64,6 +64,19 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
     }
 }
 
+/// The functions that are called without brackets.
+const NILADIC: [&str; 9] = [
+    "user",
+    "current_user",
+    "session_user",
+    "current_catalog",
+    "current_date",
+    "current_time",
+    "current_timestamp",
+    "localtime",
+    "localtimestamp",
+];
+
 /// The same query, with each literal that the parser would misread in a form that it knows. It takes
 /// the rest of `0b11`, and of a string that is continued, for an alias, and has other escapes.
 fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
@@ -76,9 +89,8 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
             // After a dot these are names like any other, and the parser would take them for keywords.
             Token::Symbol(b'.')
                 if let Token::Word(word) = lexer.peek()?
-                    && let Some(name) = ["user", "current_user", "session_user"]
-                        .into_iter()
-                        .find(|it| word.eq_ignore_ascii_case(it)) =>
+                    && let Some(name) =
+                        NILADIC.into_iter().find(|it| word.eq_ignore_ascii_case(it)) =>
             {
                 lexer.next()?;
                 format!(".\"{name}\"")
