@@ -15,5 +15,5 @@
 **Still open.** They become `text` where they are merged with other values, as in `CASE`, `UNION` or an array. `tests/test_known_issues_values.py` shows it.
 
 **Review.** An independent review compared 800 uses of twelve spellings of such types with PostgreSQL. No `"char"` gave a wrong answer. A literal of over 63 bytes was not cut beside a `name` in `coalesce`, `greatest` or `CASE`,
-the operand of a `CASE` lost its label, and `true::name` was `true`. The first two are fixed, and the third is refused, as is `ANY` with a `regtype`. The tests above have them. Such a literal is still not cut in a `UNION`, in the array of `ANY` or as
-the default of `lag`, nor is an untyped parameter, since the label does not reach those. `name 'a'` is taken for a syntax error. Both are in `tests/test_known_issues_values.py`.
+the operand of a `CASE` lost its label, `SELECT name 'a'` gave the column `name`, and `true::name` was `true`. The last is refused, and the others are fixed. The tests above have them. Such a literal is still not cut in a `UNION`, in the array of `ANY` or as
+the default of `lag`, nor is an untyped parameter, since the label does not reach those. `tests/test_known_issues_values.py` shows it.

@@ -142,6 +142,29 @@ def test_a_stage_that_is_lost_in_the_middle_of_an_answer_that_cannot_be_repeated
     assert raised.value.sqlstate == "57P03"
 
 
+def half_closed(node):
+    """The connections that their clients have closed, and the node has not."""
+    ports = [f":{port:04X}" for port in (node.port, node.http_port, node.flight_port)]
+    lines = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return [it for it in lines if it[1][-5:] in ports and it[3] == "08"]  # CLOSE_WAIT
+
+
+def test_no_write_by_http_gets_ahead_of_the_news_that_its_client_has_hung_up(up):
+    cluster = up(nodes=1)
+    node, kept = cluster.node(1), "INSERT INTO r VALUES ('2026-01-01', 'kept', 1)"
+    cluster.sql(f"{TABLE}; {kept}")
+    # A write that is begun by mistake is mostly dropped before it gets anywhere, so there are many.
+    for _ in range(30):
+        with node.paused():
+            for _ in range(30):
+                connection = http.client.HTTPConnection("127.0.0.1", node.http_port)
+                connection.request("POST", "/api/v2/write?precision=s", "r,k=line v=1 1767225600")
+                connection.close()
+        wait_until(lambda: not half_closed(node), "the node has dealt with every connection")
+    wait_until(lambda: [node.sql(kept)], "the node takes writes")
+    assert cluster.sql("SELECT k FROM r") == [("kept",)]
+
+
 def test_a_frozen_node_begins_no_write_whose_client_has_hung_up(cluster):
     node = cluster.node(3)
     cluster.sql(TABLE)
@@ -175,12 +198,7 @@ def test_a_frozen_node_begins_no_write_whose_client_has_hung_up(cluster):
         for connection in web + calls:
             connection.close()
 
-    def open_connections():
-        ports = [f":{port:04X}" for port in (node.port, node.http_port, node.flight_port)]
-        lines = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-        return [it for it in lines if it[1][-5:] in ports and it[3] == "08"]  # CLOSE_WAIT
-
-    wait_until(lambda: not open_connections(), "the node has dealt with every connection")
+    wait_until(lambda: not half_closed(node), "the node has dealt with every connection")
     # A write that had been begun would be ahead of this one.
     wait_until(lambda: [node.sql(insert("kept"))], "the node takes writes")
     assert cluster.sql("SELECT k FROM r") == [("kept",)]

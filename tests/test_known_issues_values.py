@@ -41,9 +41,3 @@ def test_a_long_text_is_cut_wherever_it_meets_a_name(shared_cluster, postgres, u
     with shared_cluster.connect() as ours, postgres.connect() as theirs:
         own, expected = (it.pgconn.exec_params(query, [b"x" * 64] * ("$" in use)).get_value(0, 0) for it in (ours, theirs))
     assert own == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parser knows only its own types before a literal")
-def test_a_literal_after_the_name_of_a_rare_type_is_answered_or_refused_as_unsupported(shared_cluster):
-    with shared_cluster.connect() as connection:
-        assert connection.pgconn.exec_(b"SELECT (name 'a')").error_field(ord("C")) in (None, b"0A000")

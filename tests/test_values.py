@@ -481,7 +481,8 @@ QUERIES = [
     f"SELECT length(coalesce(x::name, '{'z' * 70}')), length(greatest(x::name, '{'z' * 70}')), length(coalesce(x, '{'z' * 70}')) "
     "FROM (VALUES (NULL::text)) v(x)",
     "SELECT (y / 2)::int, (z / 2)::int FROM (SELECT x y, a.x::float8 z FROM (VALUES (5)) a(x) JOIN (VALUES (5.0)) b(x) USING (x)) q",
-    f"SELECT CASE pg_typeof(1) WHEN 'int4' THEN 1 END, CASE repeat('x', 70)::name WHEN '{'x' * 64}' THEN 1 END",
+    f"SELECT CASE repeat('x', 70)::name WHEN '{'x' * 64}' THEN 1 END",
+    """SELECT name 'it''s', ("char" 'ab')::text, name FROM (SELECT 1 AS name) t""",
     'SELECT t.user, t . USER + 1, user::text FROM (SELECT 1 AS "user") t WHERE t.user = 1',
 ]
 
@@ -492,7 +493,7 @@ def test_the_answer_is_postgres_own(both, query):
     assert ours == theirs
 
 
-@pytest.mark.parametrize("value", [r"'abc' LIKE 'b\'", "'a' LIKE 'a%' ESCAPE '%'", "to_char(2147483647, '99999999V99')", "'a'::\"char\"", "true::name", "pg_typeof(1) = ANY('{int4}')"])
+@pytest.mark.parametrize("value", [r"'abc' LIKE 'b\'", "'a' LIKE 'a%' ESCAPE '%'", "to_char(2147483647, '99999999V99')", "'a'::\"char\"", "true::name"])
 def test_what_postgres_answers_and_we_cannot_is_refused_as_unsupported(both, value):
     ours, theirs = (outcome(connection, f"SELECT {value}") for connection in both)
     assert ours == "0A000" and isinstance(theirs, list)

@@ -1,6 +1,7 @@
 //! The connections of HTTP and Flight SQL, each after its TLS handshake, in the form that their servers take.
 
 use std::io::{self, IoSlice};
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -53,6 +54,22 @@ impl Unframed {
     }
 }
 
+/// The socket of an HTTP request, which is open for as long as the request's handler runs.
+#[derive(Clone, Copy)]
+pub(crate) struct Descriptor(pub RawFd);
+
+/// Asks the kernel whether the client has closed its end, however much of what it sent is unread.
+pub(crate) fn is_closed(socket: RawFd) -> bool {
+    let ask = || {
+        let (mut poll, mut events) = (mio::Poll::new()?, mio::Events::with_capacity(1));
+        let socket = &mut mio::unix::SourceFd(&socket);
+        poll.registry().register(socket, mio::Token(0), mio::Interest::READABLE)?;
+        poll.poll(&mut events, Some(Duration::ZERO))?;
+        io::Result::Ok(events.iter().any(mio::event::Event::is_read_closed))
+    };
+    ask().unwrap_or(false)
+}
+
 pub(crate) struct Connection {
     stream: Stream,
     pub origin: Origin,
@@ -61,6 +78,10 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
+    pub fn descriptor(&self) -> Descriptor {
+        Descriptor(self.stream.socket().as_raw_fd())
+    }
+
     fn reset_if_unframed(&self, resets: bool) -> io::Result<()> {
         if self.unframed.0.load(Relaxed) { self.stream.reset_on_close(resets) } else { Ok(()) }
     }

@@ -3,25 +3,22 @@
 use std::io::Read;
 
 use axum::body::Body;
-use axum::http::HeaderMap;
 use axum::http::header::CONTENT_ENCODING;
+use axum::http::request::Parts;
 use flate2::read::MultiGzDecoder;
 use futures::TryStreamExt;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_query::session::{Reservation, off_the_reactor};
 
+use crate::accept::{Descriptor, is_closed};
 use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large, unless_silent};
 
 /// How much is inflated at a time, before memory is reserved for more.
 const INFLATE_BYTES: usize = 256 << 10;
 
 /// The whole body, inflated if it came with gzip. `memory` grows to cover it.
-pub(super) async fn read(
-    headers: &HeaderMap,
-    body: Body,
-    memory: &mut Reservation,
-) -> Result<Vec<u8>> {
-    let is_gzip = match headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
+pub(super) async fn read(head: &Parts, body: Body, memory: &mut Reservation) -> Result<Vec<u8>> {
+    let is_gzip = match head.headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
         None | Some(b"identity") => false,
         Some(b"gzip") => true,
         Some(_) => return Err(ErrorKind::Unsupported.error("the only content encoding is gzip")),
@@ -41,9 +38,11 @@ pub(super) async fn read(
             memory.grow_to(sent.len()).await?;
         }
     }
-    // The server looks for the end of the connection between turns, and then drops the request. A
-    // client that has hung up may have sent the same write elsewhere, and corrected it since.
-    tokio::task::yield_now().await;
+    // A client that has hung up may have sent the same write elsewhere, and corrected it since. The server
+    // drops its request too, but may poll this several times before it looks.
+    if head.extensions.get().is_some_and(|&Descriptor(socket)| is_closed(socket)) {
+        return Err(ErrorKind::Protocol.error("the client has hung up"));
+    }
     if !is_gzip {
         return Ok(sent);
     }

@@ -41,6 +41,7 @@ pub(crate) async fn serve(shared: Shared, listener: Listener) -> Result<()> {
     while let Some(connection) = connections.next().await {
         let service = Extension(connection.origin.clone()).layer(routes.clone());
         let service = Extension(connection.unframed.clone()).layer(service);
+        let service = Extension(connection.descriptor()).layer(service);
         let service = TowerToHyperService::new(service);
         tokio::spawn(server.serve_connection(TokioIo::new(connection), service));
     }

@@ -48,7 +48,7 @@ pub(super) async fn run(
     request: Request,
 ) -> Result<Response, Failure> {
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
-    let body = body::read(&head.headers, body, &mut memory).await?;
+    let body = body::read(&head, body, &mut memory).await?;
     let mut session = shared.session(client);
     let mut format =
         if names(&head.headers, ACCEPT, "text/csv") { Format::Csv } else { Format::Json };

@@ -30,7 +30,7 @@ pub(super) async fn write(
     let invalid = |_| ErrorKind::InvalidParameter.error("the precision must be ns, us, ms or s");
     let Query(Options { precision }) = options.map_err(invalid)?;
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
-    let text = body::read(&head.headers, body, &mut memory).await?;
+    let text = body::read(&head, body, &mut memory).await?;
 
     let mut session = shared.session(client);
     let outcome = supervise(session.write_points(&text, precision), session.time_out()).await;

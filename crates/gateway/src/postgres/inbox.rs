@@ -100,19 +100,10 @@ impl Inbox {
             }
         }
         // No more is read ahead, so the end of the connection may lie behind what is unread.
-        while !self.is_closed().unwrap_or(false) {
+        while !crate::accept::is_closed(self.descriptor) {
             tokio::time::sleep(CLOSE_CHECK).await;
         }
         hung_up()
-    }
-
-    /// Asks the kernel whether the client has closed its end.
-    fn is_closed(&self) -> std::io::Result<bool> {
-        let (mut poll, mut events) = (mio::Poll::new()?, mio::Events::with_capacity(1));
-        let socket = &mut mio::unix::SourceFd(&self.descriptor);
-        poll.registry().register(socket, mio::Token(0), mio::Interest::READABLE)?;
-        poll.poll(&mut events, Some(Duration::ZERO))?;
-        Ok(events.iter().any(mio::event::Event::is_read_closed))
     }
 
     async fn discard_unwanted(&mut self) -> Result<()> {

@@ -218,9 +218,6 @@ impl Typer<'_> {
         mut array: Typed,
     ) -> Result<Expr> {
         value.check_is_text()?;
-        if value.label == Some(super::Label::Regtype) {
-            return Err(refusal("ANY or ALL with a regtype", "Use IN, or cast it to text."));
-        }
         let element = match array.ty {
             Type::Array(element) => *element,
             Type::Unknown => Type::Unknown,

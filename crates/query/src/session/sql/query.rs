@@ -95,6 +95,17 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
                 lexer.next()?;
                 format!(".\"{name}\"")
             }
+            // It does not know these types before a literal, and would take that for a column's alias.
+            Token::Word(_) | Token::Quoted(_)
+                if let ty = lexer.since(start)
+                    && ["name", "bpchar", "\"char\""]
+                        .iter()
+                        .any(|it| ty.eq_ignore_ascii_case(it))
+                    && let Token::Text(value) = lexer.peek()? =>
+            {
+                lexer.next()?;
+                format!(" CAST('{}' AS {ty})", value.replace('\'', "''"))
+            }
             Token::Text(value) => {
                 let quoted = format!("'{}'", value.replace('\'', "''"));
                 match lexer.since(start) {
