@@ -339,7 +339,13 @@ impl Morsel {
     /// Reads blocks until there are rows for a batch, or no more.
     fn fill(&mut self, rows: &mut RowSet) -> Result<()> {
         let Scan { version, sieve, blank, .. } = &*self.scan;
-        while rows.len() < BATCH_ROWS && rows.bytes() < BATCH_BYTES {
+        loop {
+            // Rows that were replaced or deleted leave their text behind, and a batch of none would end the scan.
+            if rows.len() == 0 {
+                rows.clear();
+            } else if rows.len() >= BATCH_ROWS || rows.bytes() >= BATCH_BYTES {
+                break;
+            }
             if let Some((at, reader, narrower)) = &mut self.reading
                 && reader.read(&version.segments[*at], narrower.as_ref().unwrap_or(sieve), rows)?
             {
