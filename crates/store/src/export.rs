@@ -81,6 +81,11 @@ impl View {
         self.last_write() == Life::ALWAYS
     }
 
+    /// The last stamp of a write of which it holds only some [parts](crate::Replica::apply_part).
+    pub fn unfinished_write(&self) -> Option<Stamp> {
+        self.0.unfinished().map(|stamps| stamps.end)
+    }
+
     /// The content of all the rows at `stamp`. It reads no file if nothing has been written since.
     pub fn content_at(&self, stamp: Stamp) -> Result<Content> {
         if stamp >= self.last_write() {
@@ -178,7 +183,7 @@ pub fn as_checkpoint(
     (position, stamp): (LogPosition, Stamp),
     rewrite: impl FnOnce(&Version, &Path) -> Result<()>,
 ) -> Result<std::path::PathBuf> {
-    let (mut dir, mut version) = (dir.to_owned(), Arc::new(load(dir)?));
+    let (mut dir, version) = (dir.to_owned(), Arc::new(load(dir)?));
     if version.content() != content {
         return Err(ErrorKind::Corrupt.error(format!("{} holds other rows", dir.display())));
     }
@@ -187,16 +192,24 @@ pub fn as_checkpoint(
         dir.push("rewritten");
         let _ = fs::remove_dir_all(&dir);
         rewrite(&*version.awake()?, &dir)?;
-        version = Arc::new(load(&dir)?);
     }
+    claim(&dir, owner, (position, stamp), &Writers::default()).map(|()| dir)
+}
+
+/// Makes the export in `dir` a checkpoint of `owner`'s replica, at a position and a stamp.
+pub fn claim(
+    dir: &Path,
+    owner: crate::Owner,
+    (position, stamp): (LogPosition, Stamp),
+    writers: &Writers,
+) -> Result<()> {
+    let version = load(dir)?;
     let flushed = Progress { position, stamp, ..version.flushed };
-    let manifest =
-        Manifest::of(&Version { owner, flushed, ..Version::clone(&version) }, &Writers::default());
+    let manifest = Manifest::of(&Version { owner, flushed, ..version }, writers);
     // A crash must leave one manifest or the other, since this is then done again.
     let (draft, path) = (dir.join("manifest.next"), dir.join(MANIFEST));
     fs::write(&draft, seal(&manifest))
         .and_then(|()| fs::File::open(&draft)?.sync_all())
         .and_then(|()| fs::rename(&draft, &path))
-        .map_err(failed(&path))?;
-    Ok(dir)
+        .map_err(failed(&path))
 }

@@ -5,6 +5,7 @@
 //! that a replica keeps in memory of each file, so opening one need read nothing else.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -30,6 +31,7 @@ pub struct Manifest {
     pub progress: Progress,
     pub writers: Writers,
     donors_horizon: Stamp,
+    midway: Vec<Range<Stamp>>,
     /// Its number, its series, its length, and the memory that they take.
     series_file: Option<(u64, usize, u64, u64)>,
     segments: Vec<(Entry, Marks)>,
@@ -97,7 +99,9 @@ impl Manifest {
                 tombstones.entry(it.until).or_insert((Arc::clone(it), Vec::new())).1.push(at);
             }
         }
+        let midway = version.midway.iter().filter(|it| it.start <= version.flushed.stamp);
         Self {
+            midway: midway.cloned().collect(),
             tombstones: tombstones.into_values().collect(),
             table: Arc::clone(&version.table),
             owner: version.owner,
@@ -146,6 +150,7 @@ impl Manifest {
         let mut version = Version::empty(Arc::clone(&self.table));
         (version.applied, version.flushed) = (self.progress, self.progress);
         (version.owner, version.donors_horizon) = (self.owner, self.donors_horizon);
+        version.midway = Arc::new(self.midway.clone());
         if let Some((number, series, bytes, memory)) = self.series_file {
             let file = find(Kind::Series, number)?;
             let file = Arc::new(SeriesFile { file, series, bytes, memory });

@@ -35,6 +35,9 @@ use crate::version::{SeriesFile, Version};
 use crate::writers::Writers;
 use crate::{Options, View, Write};
 
+/// The folder in which a replica is put together without an unfinished write.
+const TAKING_BACK: &str = "taking-back";
+
 /// One copy of a partition, in one layout. All methods may be called concurrently.
 pub struct Replica {
     directory: Directory,
@@ -263,20 +266,44 @@ impl Replica {
     ///
     /// An entry that has been applied already changes nothing, and neither does a failure.
     pub fn apply(&self, position: LogPosition, write: Option<&Write>) -> Result<()> {
-        self.apply_rows(position, write, true)
+        self.apply_rows(position, write, None)
     }
 
-    /// Applies a part of the next entry's write. Its last part is left to [`apply`](Self::apply).
+    /// Applies a part of the next entry's write. Its last part, whose stamp is `last`, is left to
+    /// [`apply`](Self::apply).
     ///
     /// Each part has a stamp of its own, and is a write like any other to flushes, merges and peers that copy
     /// the replica. But the position stays before the entry, so the log keeps it, and brings it again after
     /// a crash. The stamps are consecutive, so no snapshot lies between them, and a reader of a later one waits
     /// for the last.
-    pub fn apply_part(&self, position: LogPosition, part: &Write) -> Result<()> {
-        self.apply_rows(position, Some(part), false)
+    pub fn apply_part(&self, position: LogPosition, part: &Write, last: Stamp) -> Result<()> {
+        self.apply_rows(position, Some(part), Some(last))
     }
 
-    fn apply_rows(&self, position: LogPosition, write: Option<&Write>, ends: bool) -> Result<()> {
+    /// Takes back the parts that it holds of an [unfinished](View::unfinished_write) write, which a forced recovery
+    /// has lost. Earlier snapshots are lost with it. Nothing may be applied meanwhile.
+    pub fn take_back_unfinished_write(&self) -> Result<()> {
+        let (view, dir) = (self.view(), self.dir().join(TAKING_BACK));
+        let Some(stamps) = view.0.unfinished() else { return Ok(()) };
+        let before = Stamp(stamps.start.0 - 1);
+        let _ = fs::remove_dir_all(&dir);
+        let (content, writers) = (view.content_at(before)?, self.applier.lock().writers.clone());
+        let take_back = || {
+            self.export(&view, (before, Arc::clone(&view.0.table)), content, &dir)?;
+            export::claim(&dir, self.options.owner, (view.position(), before), &writers)?;
+            self.install(&dir).map(drop)
+        };
+        let outcome = take_back();
+        let _ = fs::remove_dir_all(&dir);
+        outcome
+    }
+
+    fn apply_rows(
+        &self,
+        position: LogPosition,
+        write: Option<&Write>,
+        ends_at: Option<Stamp>,
+    ) -> Result<()> {
         self.directory.check_healthy()?;
         let mut applier = self.applier.lock();
         let mut version = self.version();
@@ -307,7 +334,9 @@ impl Replica {
             }
             change.commit(version, write.stamp);
         }
-        if ends {
+        if let Some(last) = ends_at {
+            version.note_part(last);
+        } else {
             version.applied.position = position;
             write.inspect(|write| applier.writers.record(write.id));
         }

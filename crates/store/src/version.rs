@@ -1,5 +1,6 @@
 //! Everything that a replica holds at one moment.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
@@ -87,6 +88,8 @@ pub struct Version {
     /// The horizon of the peers that it was [salvaged](crate::salvage) from, which may be ahead of
     /// its own until it has caught up.
     pub donors_horizon: Stamp,
+    /// The stamps at which it holds only some parts of a write, for each such write since the horizon.
+    pub midway: Arc<Vec<Range<Stamp>>>,
     pub changes: Arc<Changes>,
     pub alarm: Arc<Alarm>,
     /// Shared by all versions of a replica. See [`Self::time_of`].
@@ -108,6 +111,7 @@ impl Version {
             applied: Progress::default(),
             flushed: Progress::default(),
             donors_horizon: Life::ALWAYS,
+            midway: Arc::default(),
             changes: Arc::default(),
             alarm: Arc::default(),
             time_offset: Arc::default(),
@@ -154,8 +158,27 @@ impl Version {
         self.applied.stamp.horizon().max(self.donors_horizon)
     }
 
-    /// Refuses a stamp below the horizon.
+    /// The stamps of the first and the last part of a write that it has begun and not finished.
+    pub fn unfinished(&self) -> Option<&Range<Stamp>> {
+        self.midway.last().filter(|stamps| stamps.contains(&self.applied.stamp))
+    }
+
+    /// Notes that a part has been applied, of a write whose last part has this stamp.
+    pub fn note_part(&mut self, last: Stamp) {
+        if self.unfinished().is_none() {
+            let (horizon, midway) = (self.horizon(), Arc::make_mut(&mut self.midway));
+            midway.retain(|stamps| stamps.end > horizon);
+            midway.push(self.applied.stamp..last);
+        }
+    }
+
+    /// Refuses a stamp below the horizon, or between the parts of a write.
     pub fn check_readable(&self, stamp: Stamp) -> Result<()> {
+        if self.midway.iter().any(|stamps| stamps.contains(&stamp)) {
+            return Err(ErrorKind::InvalidParameter
+                .error(format!("snapshot {stamp} was not issued, and lies within a write"))
+                .with_hint("Use a stamp from SELECT trefoil_snapshot()."));
+        }
         let horizon = self.horizon();
         if stamp >= horizon {
             return Ok(());

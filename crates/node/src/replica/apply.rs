@@ -32,6 +32,8 @@ const MARKS_KEPT_FOR: Duration = Duration::from_secs(60);
 enum Obstacle {
     Installation(Installation),
     LargeWrite,
+    /// It stands where a write did, of which the store has some parts. A forced recovery has lost the rest.
+    LostWrite,
     /// It would wake a store whose series take so many bytes.
     Dormant(u64),
 }
@@ -105,6 +107,7 @@ impl Replica {
                 }
                 match outcome {
                     Ok(Some(Obstacle::Installation(it))) => self.install_backup(it, workshop).await,
+                    Ok(Some(Obstacle::LostWrite)) => self.take_back_lost_write(workshop).await,
                     outcome => outcome.map(drop),
                 }
             } else {
@@ -151,6 +154,11 @@ impl Replica {
         for entry in entries.into_iter().take_while(|entry| entry.position.index <= last) {
             let at_entry = |error: Error| error.context(format!("entry {}", entry.position.index));
             let (position, command) = (entry.position, decode(&entry).map_err(at_entry)?);
+            if let Some(last) = self.store.view().unfinished_write()
+                && !matches!(command, Some(Command::Write { stamp, .. }) if stamp == last)
+            {
+                return Ok(Some(Obstacle::LostWrite));
+            }
             if let Some(Command::Install { stamp, content }) = command
                 && self.store.view().is_unwritten()
             {
@@ -210,11 +218,19 @@ impl Replica {
             } else if stamp == last {
                 self.store.apply(at, Some(&Write { id, stamp, rows: part.decode()? }))?;
             } else if stamp > reached {
-                self.store.apply_part(at, &Write { id, stamp, rows: part.decode()? })?;
+                self.store.apply_part(at, &Write { id, stamp, rows: part.decode()? }, last)?;
                 bytes += part.decoded_bytes();
             }
         }
         Ok(true)
+    }
+
+    async fn take_back_lost_write(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+        let (_applying, replica) = (self.applying.lock().await, self.clone());
+        workshop.installs.run(move || replica.store.take_back_unfinished_write()).await?;
+        tracing::warn!("partition {} took back part of a write that its log has lost", self.id);
+        self.flushes.send_replace(());
+        Ok(())
     }
 
     /// Applies an entry that has no rows. Returns its stamp, if it has one.

@@ -1,7 +1,7 @@
 //! Writes that are applied a part at a time, and that leave out columns.
 
 use rand::prelude::*;
-use trefoil_model::{Filter, Stamp};
+use trefoil_model::{ErrorKind, Filter, Stamp};
 use trefoil_store::{Replica, Write};
 
 use crate::aggregates::{aggregate, rows};
@@ -30,7 +30,7 @@ fn apply(replica: &Replica, index: usize, parts: &[Write], until: Stamp) {
         let part = &Write { id: last.id, ..part.clone() };
         match part.stamp == last.stamp {
             true => replica.apply(position(index), Some(part)).unwrap(),
-            false => replica.apply_part(position(index), part).unwrap(),
+            false => replica.apply_part(position(index), part, last.stamp).unwrap(),
         }
     }
 }
@@ -94,5 +94,67 @@ fn a_write_in_parts_is_applied_whole_and_once_whatever_happens_between_them() {
         (1..).zip(&mut again).for_each(|(nth, part)| part.stamp = Stamp(model.stamp().0 + nth));
         apply(&replica, entries.len() + 1, &again, Stamp(i64::MAX));
         assert_eq!(replica.stats().digest, digest);
+    }
+}
+
+#[test]
+fn no_snapshot_has_some_parts_of_a_write_even_if_the_rest_is_lost() {
+    for seed in seeds(0..24) {
+        println!("seed {seed}");
+        let mut random = Random::new(seed);
+        let table = random.table();
+        let (mut model, columns) = (Model::new(&table), Vec::from_iter(0..table.columns.len()));
+        let (home, options) = (tempfile::tempdir().unwrap(), random.options());
+        let reopen = || open(home.path(), &table, 0, &options).unwrap();
+        let (mut replica, all, earlier) = (reopen(), Filter::default(), seed as usize % 3);
+        let mut entries = Vec::new();
+        for _ in 0..=earlier {
+            let first = model.log.len();
+            for _ in 0..4 {
+                let rows = part(&mut random, &model);
+                model.write(1, &rows);
+            }
+            entries.push(model.log[first..].to_vec());
+        }
+        let lost = &entries[earlier];
+        for (index, parts) in (1..).zip(&entries) {
+            for part in parts.iter().filter(|part| part.stamp < model.stamp()) {
+                apply(&replica, index, parts, part.stamp);
+                if random.rng.random() {
+                    replica.flush().unwrap();
+                    replica.merge().unwrap();
+                }
+            }
+        }
+        if random.rng.random() {
+            replica.flush().unwrap();
+            drop(replica);
+            replica = reopen();
+        }
+        for part in entries.iter().flat_map(|parts| &parts[..3]) {
+            let refusal = scan(&table, &replica.view(), part.stamp, &all, &columns).unwrap_err();
+            assert_eq!(refusal.kind, ErrorKind::InvalidParameter);
+        }
+        assert_eq!(replica.view().unfinished_write(), Some(model.stamp()));
+
+        replica.take_back_unfinished_write().unwrap();
+        drop(replica);
+        let (replica, before) = (reopen(), Stamp(lost[0].stamp.0 - 1));
+        assert_eq!(replica.view().unfinished_write(), None);
+        assert_eq!(replica.applied().index, position(earlier).index);
+        let found = |stamp| scan(&table, &replica.view(), stamp, &all, &columns).unwrap();
+        assert_eq!(found(model.stamp()), model.expected(before, &all, &columns));
+
+        // The lost write may be sent again, and a retry of an earlier one is still ignored.
+        let mut stamp = model.stamp();
+        for (index, parts) in (earlier + 1..).zip([lost, &entries[0]]) {
+            let mut again = parts.clone();
+            for part in &mut again {
+                stamp.0 += 1;
+                part.stamp = stamp;
+            }
+            apply(&replica, index, &again, stamp);
+            assert_eq!(found(stamp), model.expected(model.stamp(), &all, &columns));
+        }
     }
 }
