@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
 use trefoil_model::{
     Attempt, EncodedRows, ErrorKind, Gathered, MAX_ENCODED_BYTES, PART_BYTES, Parts, Result, Rows,
@@ -18,9 +19,9 @@ use trefoil_model::{
 use trefoil_resources::Share;
 
 use crate::catalog::client::CatalogClient;
-use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
+use crate::net::leaders::{Electorate, Leaders, Unconfirmed, log_is_overloaded};
 use crate::replica::delete::LogDelete;
-use crate::replica::lead::{AwaitApplying, Save};
+use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Save};
 use crate::replica::repeats::may_be_repeats;
 use crate::threads::blocking;
 
@@ -29,6 +30,10 @@ const WRITES_AT_ONCE: usize = 256;
 const ENCODE_IN_PLACE_BELOW: usize = 32 << 10;
 /// How long before a window ends, at most, the next one is opened.
 const OPEN_AHEAD: Duration = Duration::from_secs(600);
+/// For how long a large write is sent again to a leader whose log is overloaded, and after what pauses.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(20);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Writer {
     catalog: Arc<CatalogClient>,
@@ -134,7 +139,7 @@ impl Writer {
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let save = Save { partition: partition.id, id, rows, may_be_repeats };
-        let outcome = self.leaders.ask(&electorate, &save).await;
+        let outcome = self.send(&electorate, &save).await;
         self.ledger.lock().settle(own);
         drop(save);
         if outcome.is_ok() && is_long {
@@ -142,6 +147,23 @@ impl Writer {
             }
         }
         outcome.map(|()| count)
+    }
+
+    /// The writes of one large statement can fill a small node's log for a moment, and must not refuse one another.
+    async fn send(&self, electorate: &Electorate, save: &Save) -> Result<(), Unconfirmed> {
+        let (began, mut pause, mut maybe_done) = (Instant::now(), FIRST_PAUSE, false);
+        loop {
+            let Err(failure) = self.leaders.ask(electorate, save).await else { return Ok(()) };
+            maybe_done |= failure.maybe_done;
+            if failure.error != log_is_overloaded()
+                || save.rows.size() < LARGE_WRITE
+                || began.elapsed() > OVERLOAD_PATIENCE
+            {
+                return Err(Unconfirmed { maybe_done, ..failure });
+            }
+            tokio::time::sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
     }
 
     /// Has a partition log a deletion, given the content that its rows had at a stamp.

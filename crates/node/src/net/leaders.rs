@@ -61,9 +61,13 @@ impl Rebuff {
             Failure::NotLeader => Self::NotLeader(group.status().borrow().leader),
             Failure::Unknown => Self::Deposed,
             Failure::DiskFull => Self::Refused(ErrorKind::DiskFull.error(failure.to_string())),
-            Failure::Overloaded => Self::Refused(ErrorKind::Overloaded.error(failure.to_string())),
+            Failure::Overloaded => Self::Refused(log_is_overloaded()),
         }
     }
+}
+
+pub(crate) fn log_is_overloaded() -> Error {
+    ErrorKind::Overloaded.error(Failure::Overloaded.to_string())
 }
 
 /// The term in which this node leads a group, if it does.

@@ -39,7 +39,7 @@ const QUEUE: usize = 1024;
 const UNAPPLIED_BYTES: usize = 8 << 20;
 /// Writes of this size and more have an allowance of their own, and a smaller one. So the small ones
 /// pass those that wait, and have little to wait for once they are in the log.
-const LARGE_WRITE: usize = 256 << 10;
+pub(crate) const LARGE_WRITE: usize = 256 << 10;
 const UNAPPLIED_LARGE_BYTES: usize = 2 << 20;
 /// A write counts as at least this share of its decoded size, however well it is compressed.
 const DECODED_SHARE: usize = 16;
