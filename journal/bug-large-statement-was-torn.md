@@ -21,4 +21,6 @@ visible, and a way to drop them when their leader is lost.
 **The cost.** While a replica applies a write, its fresh queries wait, and after some seconds fail with `57P03`. That takes gigabytes of text or of replaced rows. The writer is kept waiting while the
 leader is at work, so that its own next query does not fail. A statement of over 128 MiB when compressed, or 8 GiB of text, is refused. Only Arrow with large dictionaries is known to get there, and
 an upload of over 64 MiB is cut sooner instead. A load of over 16 MiB for several partitions is encoded twice.
-A number that `trefoil_snapshot()` never gave may lie between two parts, and is then answered with some of them.
+
+**Review.** An independent review found [two ways to see some of the parts](bug-part-of-a-write-was-seen.md), which are mended. It overwrote a partition in a loop, with writes of six parts, while it killed nodes, damaged their files,
+verified, took backups, and read fresh and stale snapshots. That found [an older bug in scans](bug-scan-ended-at-hidden-text.md). It read the paths of salvage, of resent writes and of the overdraft. No simulation has writes in parts.

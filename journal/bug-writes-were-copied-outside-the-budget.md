@@ -17,3 +17,6 @@ A lower limit on entries would refuse an ordinary `COPY` of 64 MiB. The log woul
 `test_the_largest_writes_fit_the_smallest_node` is expected to fail.
 
 **The cost.** A node of under 1.6 GiB refuses rows that it used to take, and one of under 2.5 GiB takes fewer connections unless it is told otherwise. Large loads that come at once wait longer for one another, and are sooner refused with `53000`.
+
+**Review.** An independent review sent `COPY`s of 57 MB to three nodes of 512 MiB and of 2 GiB, one and four at a time. The small ones [refused many](bug-large-load-overloaded-the-log.md), as they had before.
+The test that is expected to fail reached 580 to 600 MiB, and now goes on if a busy host has one of its uploads refused.

@@ -1,8 +1,10 @@
 """Ways in which a node still passes its --memory. Each test is expected to fail until that is mended."""
 
 import base64
+import contextlib
 import os
 
+import adbc_driver_manager
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -23,6 +25,8 @@ def test_the_largest_writes_fit_the_smallest_node(up):
     notes = pa.DictionaryArray.from_arrays(rows % 170, [base64.b64encode(os.urandom(70_000)).decode() for _ in range(170)])
     for second in range(8):
         times = pa.array(np.full(len(rows), 1_780_272_000 + second), pa.timestamp("s", "UTC"))
-        flight.ingest(node, "t", pa.table({"time": times, "k": rows, "note": notes}))
+        # A busy host may have it refused, which takes the memory all the same.
+        with contextlib.suppress(adbc_driver_manager.Error):
+            flight.ingest(node, "t", pa.table({"time": times, "k": rows, "note": notes}))
         if (peak := eventually(lambda: node.value("SELECT peak_memory_bytes FROM system.nodes"))) > 512 * MIB:
             raise OverBudget(f"{peak // MIB} MiB")

@@ -1,9 +1,11 @@
 """Writes that are small on the wire and large in a replica are saved whole, or refused whole."""
 
+import base64
 import contextlib
 import http.client
 import os
 import re
+import shutil
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +15,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
-from harness import PATIENCE, eventually, flight, wait_until
+from harness import PATIENCE, eventually, flight, trefoil, wait_until
 from harness.command import spawn
 from harness.container import MIB
 from harness.fsync import Fsyncs
@@ -120,6 +122,78 @@ def test_a_write_is_whole_after_a_crash_that_had_flushed_some_of_it(unstarted, t
     cluster.verify()
 
 
+def test_a_recovery_from_a_store_that_has_part_of_a_write_and_a_log_that_lacks_it_has_none_of_it(unstarted, tmp_path):
+    """A replica is in that state once it has copied a peer in the middle of a write."""
+    fsyncs, rows = Fsyncs(tmp_path), 6000
+    cluster = unstarted(nodes=1, memory="512MiB").start(env=fsyncs.env)
+    node, earlier = cluster.node(1), tmp_path / "earlier"
+    cluster.sql(f"{NOTES}; INSERT INTO t VALUES ('2026-06-01Z', 0, 'old'); CHECKPOINT")
+    with node.paused():
+        shutil.copytree(node.data, earlier, ignore=shutil.ignore_patterns("replicas"))
+    data = pa.table({"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "note": repeated("x" * 100_000, rows)})
+    with fsyncs.killing("*/replicas/*/manifest*", skip=2, times=1):
+        with contextlib.suppress(adbc_driver_manager.Error):
+            flight.ingest(node, "t", data)
+        wait_until(lambda: not node.is_running(), "it dies in its third flush")
+    shutil.move(node.data / "replicas", earlier)
+    shutil.rmtree(node.data)
+    shutil.move(earlier, node.data)
+    trefoil("recover", "--trust-disk", node.dir / "config.toml")
+    node.start()
+    query = "SELECT count(*), min(left(note, 3)) FROM t"
+    assert tuple(eventually(lambda: node.sql(query))[0]) == (1, "old")
+    eventually(lambda: node.sql("INSERT INTO t VALUES ('2026-06-01Z', 1, 'new')"))
+    assert after_a_restart(cluster, query) == (2, "new")
+    cluster.verify()
+
+
+def test_no_number_that_is_pinned_as_a_snapshot_shows_part_of_a_write(up):
+    node = up(1).node(1)
+    node.sql(WIDE)
+    without = node.value("SELECT trefoil_snapshot()")
+    BACKFILLS["upload"](node)
+    whole = eventually(lambda: node.value("SELECT trefoil_snapshot()"))
+
+    def count(stamp):
+        try:
+            return eventually(lambda: node.value("SELECT count(*) FROM t", snapshot=stamp))
+        except psycopg.errors.InvalidParameterValue:
+            return None
+
+    while whole - without > 1:
+        middle = (without + whole) // 2
+        without, whole = (without, middle) if count(middle) == ROWS else (middle, whole)
+    assert {count(whole - back) for back in range(1, 40)} <= {0, None}
+
+
+@pytest.mark.parametrize("flushed", [False, True])
+@pytest.mark.parametrize("change", ["replace", "delete"])
+def test_a_scan_goes_on_after_megabytes_of_text_that_it_must_not_see(up, change, flushed):
+    node, rows, gone = up(1).node(1), 500, 400
+    node.sql(NOTES)
+
+    def upload(count, letter):
+        data = {"time": times(np.arange(count)), "k": np.zeros(count, "int32"), "note": repeated(letter * 30_000, count)}
+        flight.ingest(node, "t", pa.table(data))
+
+    upload(rows, "a")
+    if flushed:
+        node.sql("CHECKPOINT")
+    if change == "replace":
+        upload(gone, "b")
+    else:
+        node.sql(f"DELETE FROM t WHERE time < '2026-06-01 00:00:00.{gone:06}Z'")
+    expected = ["a"] * (rows - gone) + ["b"] * gone * (change == "replace")
+    assert sorted(letter for [letter] in node.sql("SELECT left(note, 1) FROM t")) == expected
+
+
+def test_the_writes_of_one_large_copy_do_not_overload_the_log_for_one_another(small):
+    rows = 100_000
+    small.sql(f"{NOTES} WITH (shards = 16)")
+    copy(small.node(1), "t", "".join(f"2026-06-01 00:00:00.{n:06}\t{n % 1000}\t{base64.b64encode(os.urandom(420)).decode()}\n" for n in range(rows)))
+    assert eventually(lambda: small.value("SELECT count(*) FROM t")) == rows
+
+
 def test_a_long_text_for_all_rows_is_not_logged_for_each(small):
     rows = 2000
     small.sql(NOTES)
@@ -162,12 +236,12 @@ def test_the_longest_rows_fit_the_smallest_node(small):
     insert = lambda k, text: eventually(lambda: small.sql(f"INSERT INTO t VALUES ('2026-06-01', {k}, %s)", [text]))
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="row 1: it has over 25 MiB of text"):
         insert(0, os.urandom(31 * MIB).hex())
-    text = os.urandom(25 * MIB // 2).hex()
-    for k in range(8):
-        insert(k, text)
-    eventually(lambda: small.sql("CHECKPOINT"))
+    for k in range(24):
+        insert(k, os.urandom(25 * MIB // 2).hex())
+        if k % 8 == 7:
+            eventually(lambda: small.sql("CHECKPOINT"))
     assert eventually(lambda: small.value("SELECT peak_memory_bytes FROM system.nodes")) <= 512 * MIB
-    assert eventually(lambda: small.value("SELECT count(*) FROM t")) == 8
+    assert eventually(lambda: small.value("SELECT count(*) FROM t")) == 24
 
 
 def test_an_upload_of_one_row_at_a_time_is_saved_within_a_nodes_memory(small):
