@@ -12,8 +12,12 @@ so it bounded neither a replay nor the sum over a node's replicas. It has been t
 rewrites its most marked segment, again and again. From a sixteenth on, a replica that has just made marks applies nothing more until there is room. That is in the applying loop, so it holds for followers and
 for a replay too. Replicas that replace nothing never wait.
 
-**The tests.** `test_overwriting_a_wide_table_stays_within_the_budget`, with one column and with all. It now sends small statements, and three versions in place of twelve, since a large load has a peak of its own
-(470 MiB without replacing anything) and twelve took minutes. Also `a_rows_numbers_are_found_again_whichever_are_null`.
+**The tests.** `test_overwriting_a_wide_table_stays_within_the_budget`, and `test_small_overwrites_of_a_wide_table_are_all_saved_within_the_budget` with one column and with all.
+Also `a_rows_numbers_are_found_again_whichever_are_null`.
 
 **The cost.** The form of marks in a manifest has changed. On the smallest node, a large segment of a full table of 254 values may be rewritten for every 8,000 corrections. One write's marks are made in one step, so they
 can pass the limit by the size of the rows that it replaces.
+
+**Review.** An independent review found that the first test had been eased, to small statements and three versions in place of twelve, and put it back as it was. With this fix alone it failed once in two runs, at 528 MiB.
+Since a write also leaves out its columns of nulls, it peaks at about 340 MiB.
+The review also replaced and deleted rows of 200 values seven times on three small nodes, with kills, and read every earlier snapshot again after each round. All were right.

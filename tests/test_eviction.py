@@ -1,20 +1,23 @@
 """The series of old partitions, and the marks on replaced rows, do not add up beyond a node's --memory."""
 
+import contextlib
 import itertools
+import time
 
 import psycopg
 import pytest
 
-from harness import eventually
+from harness import eventually, wait_until
 from harness.container import MEMORY, MIB
+from harness.fsync import Fsyncs
 
 KEY = "time timestamptz, k int, PRIMARY KEY (time, k)"
 DAYS, SERIES = 10, 30_000
 
 
-def restart(node):
+def restart(node, *arguments, env=None):
     node.kill()
-    node.start("--config", node.dir / "config.toml", "--memory", MEMORY)
+    node.start("--config", node.dir / "config.toml", "--memory", MEMORY, *arguments, env=env)
 
 
 def with_many_series(up, days=DAYS, series=SERIES):
@@ -61,6 +64,24 @@ def test_late_rows_and_deletions_for_all_of_them_at_once_are_replayed_a_few_at_a
     check_peak(cluster, 600 * MIB)
 
 
+def test_a_replica_that_is_evicted_in_the_middle_of_a_large_write_lets_another_apply_its_own(up, tmp_path):
+    cluster, fsyncs, rows, series = up(1, memory="8GiB"), Fsyncs(tmp_path), 1_000_000, 28_000
+    cluster.sql("CREATE TABLE t (time timestamptz, k text, v float8, PRIMARY KEY (time, k)) WITH (shards = 1)")
+    for day in 1, 2:
+        cluster.sql(f"INSERT INTO t SELECT '2026-06-0{day}', lpad(g::text, 2000) FROM generate_series(1, {series}) g")
+    cluster.sql("CHECKPOINT")
+    # There is room for the series of one day, and one turn at large writes.
+    restart(cluster.node(1), "--buffer", "1MiB", env=fsyncs.env)
+    with fsyncs.hanging("*.segment") as calls:
+        for day in 1, 2:
+            select = f"SELECT timestamptz '2026-06-0{day}' + g * interval '1 ms', '', random() FROM generate_series(1, {rows}) g"
+            eventually(lambda: cluster.sql(f"INSERT INTO t {select}"))
+            wait_until(calls, "the first day's flush hangs")
+        # The first has a second to catch up before it is evicted.
+        time.sleep(3)
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 2 * (series + rows)
+
+
 def test_a_scan_of_many_partitions_with_many_series_stays_within_the_budget(up):
     cluster = with_many_series(up)
     restart(cluster.node(1))
@@ -81,16 +102,27 @@ def test_a_partition_cannot_outgrow_the_room_for_series_by_resting_in_between(up
             restart(cluster.node(1))
 
 
+def test_overwriting_a_wide_table_stays_within_the_budget(up):
+    cluster = up(1, memory=MEMORY)
+    cluster.sql(f"CREATE TABLE t ({KEY}, {', '.join(f'v{n} float8' for n in range(254))})")
+    for version in range(12):
+        rows = f"SELECT timestamptz '2026-06-01' + g * interval '1 ms', 0, {version} FROM generate_series(1, 160000) g"
+        # It may be held back, and refused half way.
+        with contextlib.suppress(psycopg.OperationalError):
+            cluster.sql(f"INSERT INTO t (time, k, v253) {rows}")
+        check_peak(cluster)
+
+
 @pytest.mark.parametrize("filled, rows, versions, days", [(1, 160_000, 3, 1), (254, 4000, 2, 40)], ids=["one column", "all columns on many days"])
-def test_overwriting_a_wide_table_stays_within_the_budget(up, filled, rows, versions, days):
+def test_small_overwrites_of_a_wide_table_are_all_saved_within_the_budget(up, filled, rows, versions, days):
     cluster = up(1, memory=MEMORY)
     columns = [f"v{n}" for n in range(254)]
     cluster.sql(f"CREATE TABLE t ({KEY}, {', '.join(f'{name} float8' for name in columns)})")
     for version in range(versions):
         # Each statement is small, so that the peak is that of the replaced rows and not of one load.
         for day, first in itertools.product(range(days), range(0, rows, 4000)):
-            time = f"timestamptz '2026-06-01' - interval '{day} days' + g * interval '1 ms'"
-            select = f"SELECT {time}, 0{f', {version}' * filled} FROM generate_series({first + 1}, {first + 4000}) g"
+            at = f"timestamptz '2026-06-01' - interval '{day} days' + g * interval '1 ms'"
+            select = f"SELECT {at}, 0{f', {version}' * filled} FROM generate_series({first + 1}, {first + 4000}) g"
             eventually(lambda: cluster.sql(f"INSERT INTO t (time, k, {', '.join(columns[-filled:])}) {select}"))
         check_peak(cluster)
     totals = eventually(lambda: cluster.sql("SELECT count(*), sum(v253), min(v253) FROM t"))

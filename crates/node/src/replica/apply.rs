@@ -92,9 +92,12 @@ impl Replica {
                 let mut waking = None;
                 let mut outcome = self.apply_next(last, turn.is_some(), false).await;
                 if let Ok(Some(Obstacle::Dormant(bytes))) = outcome {
+                    // It may have been evicted in the middle of a write, by a replica that now waits for the turn.
+                    turn = None;
+                    self.unfinished.lock().take();
                     let Workshop { eviction, flushes, .. } = workshop;
                     waking = Some(eviction.make_room_for_series(bytes, flushes).await);
-                    outcome = self.apply_next(last, turn.is_some(), true).await;
+                    outcome = self.apply_next(last, false, true).await;
                 }
                 if let Ok(Some(Obstacle::LargeWrite)) = outcome {
                     drop(turn.take());
