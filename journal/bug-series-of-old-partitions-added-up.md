@@ -23,3 +23,9 @@ A scan knows the price only of the partitions that it has planned. Idle cursors 
 **What is open.** A scan that begins while a replica is awake takes no loan, and keeps the series after the replica has let go. Idle cursors can add those up until the node is near its budget and refuses more, and the next late row
 then passes it (`test_idle_cursors_do_not_keep_the_series_of_partitions_that_were_being_written`, which is expected to fail). A share of a third of the budget for such scans was tried. It lowered one peak only from 520 to about 505 MiB,
 and let idle cursors shut out scans of fresh rows, so it was left out. A smaller share would hold up ordinary scans. The mend is probably to have a stalled scan let go of its dictionary, and borrow it again when it goes on.
+
+**Review.** An independent review ran overwrites, deletions and a self-join over six days whose series did not fit, on three nodes of 512 MiB, and killed one every 12 s. Every count and sum was right, and the replicas agreed.
+It also ran joins and unions of old partitions beside idle cursors. It only read how a query takes its views again. It found two things, and both are mended.
+
+- Eviction [deadlocked with a large write](bug-eviction-deadlocked-with-a-large-write.md).
+- Once an idle cursor held the first share, other scans waited 2 s for *each* old partition before they borrowed from the second. They now wait once (`a_share_that_is_stuck_is_waited_for_once_and_not_for_each_partition`).

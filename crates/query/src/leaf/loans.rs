@@ -9,11 +9,13 @@
 //! share to borrow from, and in the end a refusal.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use trefoil_model::{ErrorKind, PartitionId, Result};
 use trefoil_resources::Budget;
 use trefoil_store::View;
@@ -30,6 +32,8 @@ pub(super) struct Loans {
     overdraft: Arc<Semaphore>,
     current: Mutex<HashMap<PartitionId, Weak<Permit>>>,
     repaid: Notify,
+    /// Whether the usual share was waited for in vain, and has had nothing back since.
+    is_stuck: AtomicBool,
 }
 
 /// Room for one replica's series. One that is not dormant needs none.
@@ -39,7 +43,7 @@ pub(super) struct Loan(#[expect(dead_code, reason = "it is only held")] Option<A
 struct Permit {
     loans: Arc<Loans>,
     partition: PartitionId,
-    _room: OwnedSemaphorePermit,
+    room: OwnedSemaphorePermit,
 }
 
 impl Drop for Permit {
@@ -47,6 +51,9 @@ impl Drop for Permit {
         let mut current = self.loans.current.lock();
         if current.get(&self.partition).is_some_and(|it| it.strong_count() == 0) {
             current.remove(&self.partition);
+        }
+        if Arc::ptr_eq(self.room.semaphore(), &self.loans.usual) {
+            self.loans.is_stuck.store(false, Relaxed);
         }
         self.loans.repaid.notify_waiters();
     }
@@ -56,8 +63,8 @@ impl Loans {
     pub fn new() -> Arc<Self> {
         let capacity = ((Budget::current().total() / SHARE) >> 10).min(1 << 28) as u32;
         let [usual, overdraft] = [(); 2].map(|()| Arc::new(Semaphore::new(capacity as usize)));
-        let (current, repaid) = Default::default();
-        Arc::new(Self { capacity, usual, overdraft, current, repaid })
+        let (current, repaid, is_stuck) = Default::default();
+        Arc::new(Self { capacity, usual, overdraft, current, repaid, is_stuck })
     }
 
     /// The bytes that one scan may borrow before it begins to read.
@@ -80,9 +87,17 @@ impl Loans {
         if let Some(loan) = self.try_take(partition, view) {
             return Ok(loan);
         }
-        let size = self.size(view);
+        self.wait_for(partition, self.size(view)).await
+    }
+
+    async fn wait_for(self: &Arc<Self>, partition: PartitionId, size: u32) -> Result<Loan> {
         let overdraw = async {
-            self.stalled_for(OVERDRAW_AFTER).await;
+            // A scan of a year must not wait as long again for each day.
+            while !self.is_stuck.load(Relaxed) {
+                if timeout(OVERDRAW_AFTER, self.repaid.notified()).await.is_err() {
+                    self.is_stuck.store(true, Relaxed);
+                }
+            }
             self.overdraft.clone().acquire_many_owned(size).await
         };
         let room = tokio::select! {
@@ -101,11 +116,12 @@ impl Loans {
 
     /// Ends once no loan has for so long.
     async fn stalled_for(&self, time: Duration) {
-        while tokio::time::timeout(time, self.repaid.notified()).await.is_ok() {}
+        while timeout(time, self.repaid.notified()).await.is_ok() {}
     }
 
+    /// Never nothing, since such loans would pass those who wait, and look to them like progress.
     fn size(&self, view: &View) -> u32 {
-        (view.series_bytes() >> 10).min(self.capacity.into()) as u32
+        (view.series_bytes() >> 10).max(1).min(self.capacity.into()) as u32
     }
 
     fn shared(&self, partition: PartitionId) -> Option<Loan> {
@@ -113,8 +129,28 @@ impl Loans {
     }
 
     fn lend(self: &Arc<Self>, partition: PartitionId, room: OwnedSemaphorePermit) -> Loan {
-        let permit = Arc::new(Permit { loans: self.clone(), partition, _room: room });
+        let permit = Arc::new(Permit { loans: self.clone(), partition, room });
         self.current.lock().insert(partition, Arc::downgrade(&permit));
         Loan(Some(permit))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_share_that_is_stuck_is_waited_for_once_and_not_for_each_partition() {
+        let loans = Loans::new();
+        let take = |partition| loans.wait_for(PartitionId(partition), loans.capacity);
+        let idle = take(1).await.unwrap();
+        drop(take(2).await.unwrap());
+        assert!(take(3).now_or_never().is_some());
+
+        drop(idle);
+        let _busy = take(4).await.unwrap();
+        assert!(take(5).now_or_never().is_none(), "the second share is not for everyday use");
     }
 }
