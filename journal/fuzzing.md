@@ -51,8 +51,10 @@ It ran for 58 minutes on a crowded host, over seeds 1000 to 1405, on three build
 | 1101, 1118 | probably [replaced rows](bug-replaced-rows-of-wide-tables.md) | both loads were run again and lived, though 1118 took 620 MiB |
 | 1314 | an upload with twenty tags of 393,216 values | it took about 510 MiB once large writes were kept in parts |
 
-The two targets for Arrow's messages ran for 45 minutes each, with seed 29 and about 360 million tries. `fuzz_arrow_streams` found nothing. The other found two panics in Arrow's cast of a parameter's list, which are **not mended**.
-One is a null behind a dictionary in a list whose type forbids nulls. On a real node it fails only its statement (`test_a_list_with_nulls_that_its_type_forbids_is_answered_or_refused`, which is expected to fail).
+Seed 1406 was still running when that ended. An independent review ran it again: its 22 GB of tags, sent as dictionaries and views, are slow and do not hang. They were saved and read back in 195 s.
+
+The two targets for Arrow's messages ran for 45 minutes each, with seed 29 and about 360 million tries. `fuzz_arrow_streams` found nothing. The other found two panics in Arrow's cast of a parameter's list, which were [mended later](bug-malformed-lists-panicked-as-parameters.md).
+One is a null behind a dictionary in a list whose type forbids nulls. On a real node it failed only its statement.
 The other is an index out of bounds in a malformed list, probably of a fixed size, at try 105,402. It was not reproduced on a node. So no fuzzer of the two kinds has yet had a whole hour without a finding.
 
 ## What it does not show

@@ -10,6 +10,7 @@ import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, as_completed, wait
 
+import adbc_driver_manager
 import numpy as np
 import psycopg
 import pyarrow as pa
@@ -316,3 +317,24 @@ def test_a_dropped_users_connection_is_closed(small):
     with small.connect(user="gone", password="a secret of some length") as connection:
         small.sql("DROP USER gone")
         assert select.select([connection], [], [], 45)[0]
+
+
+def list_of_three(values, nullable):
+    type = pa.large_list(pa.field("item", values.type, nullable=nullable))
+    return pa.Array.from_buffers(type, 1, [None, pa.array([0, 3]).buffers()[1]], children=[values])
+
+
+def test_a_list_with_nulls_that_its_type_forbids_is_refused_as_a_parameter(up):
+    nulls = pa.DictionaryArray.from_arrays(pa.array([0, 0, 0], pa.int8()), pa.nulls(1))
+    with flight.connect(up(1).node(1)) as connection:
+
+        def has_x(parameter):
+            with connection.cursor() as cursor:
+                cursor.execute("SELECT 'x' = ANY ($1)", pa.record_batch({"a": parameter}))
+                return cursor.fetchall()
+
+        with pytest.raises(adbc_driver_manager.Error, match="has nulls that its type forbids"):
+            has_x(list_of_three(nulls, nullable=False))
+        for texts in pa.array(list("xyz")), pa.array(list("xyz")).dictionary_encode():
+            assert has_x(list_of_three(texts, nullable=False)) == [(True,)]
+        assert has_x(pa.array([["x", None]], pa.list_(pa.string(), 2))) == [(True,)]

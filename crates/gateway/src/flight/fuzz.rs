@@ -96,3 +96,12 @@ fn fuzz_arrow_arrays_that_are_larger_than_their_bytes() {
         Ok(())
     });
 }
+
+#[test]
+fn a_parameter_that_is_a_list_of_the_fixed_size_0_is_refused() {
+    let ty = DataType::new_fixed_size_list(DataType::Null, 0, true);
+    let data = arrow::array::ArrayData::builder(ty).len(1).add_child_data(NullArray::new(0).into());
+    let list = arrow::array::make_array(data.build().unwrap());
+    let batch = RecordBatch::try_from_iter([("a", list)]).unwrap();
+    assert!(super::statement::values(&batch, 0).is_err());
+}

@@ -7,7 +7,7 @@
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use arrow_flight::FlightData;
 use bytes::Bytes;
@@ -211,6 +211,19 @@ fn count_values(array: &ArrayRef) -> usize {
     array.len() + below
 }
 
+/// Whether Arrow would panic as it made a value of this list or cast it: its items are declared to have no nulls
+/// and may have some behind a dictionary, or it is of the fixed size 0.
+fn is_unusable(array: &ArrayRef) -> bool {
+    let (item, values) = match array.data_type() {
+        DataType::List(item) => (item, array.as_list::<i32>().values()),
+        DataType::LargeList(item) => (item, array.as_list::<i64>().values()),
+        DataType::FixedSizeList(_, ..=0) => return true,
+        DataType::FixedSizeList(item, _) => (item, array.as_fixed_size_list().values()),
+        _ => return false,
+    };
+    (!item.is_nullable() && values.is_nullable()) || is_unusable(values)
+}
+
 /// Refuses a row of parameters that is small only as it was sent.
 fn check_size(batch: &RecordBatch, row: usize) -> Result<()> {
     let (mut values, mut bytes) = (0, 0usize);
@@ -231,12 +244,17 @@ fn check_size(batch: &RecordBatch, row: usize) -> Result<()> {
 
 pub(super) fn values(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
     check_size(batch, row)?;
-    let value = |(at, array)| {
+    let value = |(at, array): (usize, &ArrayRef)| {
+        if array.data_type().is_nested() && array.is_valid(row) && is_unusable(&array.slice(row, 1))
+        {
+            let fault = "has nulls that its type forbids, or a list of the fixed size 0";
+            return Err(ErrorKind::Unsupported.error(format!("parameter ${} {fault}", at + 1)));
+        }
         let unsupported = |_| {
             ErrorKind::Unsupported
                 .error(format!("parameter ${} is of a type that SQL lacks", at + 1))
         };
         ScalarValue::try_from_array(array, row).map_err(unsupported)
     };
-    batch.columns().iter().map(|array| &**array).enumerate().map(value).collect()
+    batch.columns().iter().enumerate().map(value).collect()
 }
