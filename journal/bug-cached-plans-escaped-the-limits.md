@@ -18,3 +18,5 @@ A time-out was seen only when the answer was polled.
 **The second fix.** The last steps were bounded only by the bytes that they make, and a slow call makes no more than an addition does. Each call of a function, cast or sum of times now counts as 256 bytes for each row,
 and a run that would pass the bound goes to a worker, which can be killed. The steps are still not interrupted, but they make at most about 260,000 calls on the clients' threads and a million on the bulk threads, which is 0.2 and
 0.8 s at the slowest rate seen above. To interrupt them would have made every kind of step asynchronous. `test_a_cached_plan_leaves_many_slow_calls_to_a_worker` shows it. It replaces a test that compared times, and so could fail on a busy host.
+
+**Review of the second fix.** An independent review ran the test that compared times twice, unchanged, and it passed. The new one fails if such a query is ever answered from its cached plan, which is what let it overrun.
