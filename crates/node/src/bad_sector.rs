@@ -5,6 +5,7 @@
 //! Even then nothing is deleted before it has been rebuilt.
 //!
 //! Nodes that are in this state must not vouch for one another. Each says that it is, long before it asks.
+//! Nor may the nodes of another epoch, which know nothing of what the disk has saved in its own.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -15,14 +16,14 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::why_needed;
+use trefoil_catalog::{Epoch, why_needed};
 use trefoil_log::Log;
-use trefoil_model::{Error, ErrorKind, MemberId, Result, Severity};
+use trefoil_model::{Error, ErrorKind, Result, Severity};
 
 use crate::catalog::client::CatalogClient;
-use crate::catalog::copy::HOSTED;
+use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::Disk;
-use crate::join::{Identity, call_seed};
+use crate::join::{Identity, call_seed, which_cluster};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::report::{Notices, Report};
@@ -35,11 +36,18 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// What a node cannot start without, besides its log, and need not read to start afresh.
-const SMALL_FILES: [&str; 4] = ["catalog", HOSTED, "voter", "disk"];
+const SMALL_FILES: [&str; 5] = ["identity", "catalog", HOSTED, "voter", "disk"];
 
-/// Asks any node whether its cluster can do without a member's disk. An error says why not.
+/// Asks any node whether its cluster can do without a disk that is in an epoch. An error says why not.
 #[derive(Serialize, Deserialize)]
-struct MayGo(MemberId);
+struct MayGo(Name, Epoch);
+
+/// Either file that names a disk may be the one with the bad sector.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Name {
+    Identity(Identity),
+    DiskId(u128),
+}
 
 impl Call for MayGo {
     type Reply = Result<()>;
@@ -47,11 +55,22 @@ impl Call for MayGo {
 }
 
 pub(crate) fn serve(client: Arc<CatalogClient>, peers: Arc<Peers>, handlers: &mut Handlers) {
-    handlers.serve(&Arc::new((client, peers)), |parts, MayGo(member)| async move {
+    handlers.serve(&Arc::new((client, peers)), |parts, MayGo(name, epoch)| async move {
         let (client, peers) = &*parts;
         // A stamp comes with the latest catalog.
         client.stamp().await?;
         let catalog = client.copy.get();
+        if catalog.epoch != epoch {
+            let message = format!("a peer is in {}, and this disk in {epoch}", catalog.epoch);
+            return Err(ErrorKind::Unavailable.error(message));
+        }
+        let member = match name {
+            Name::Identity(it) => Some(it.member).filter(|&member| catalog.is_current(member)),
+            Name::DiskId(id) => catalog.node_with_disk(id).map(|entry| entry.member),
+        };
+        let stranger =
+            || ErrorKind::Unavailable.error("a peer's cluster has no place for this disk");
+        let member = member.ok_or_else(stranger)?;
         let ask = async |&node| Some((node, peers.call(node, &Report).await.ok()?));
         let others = catalog.nodes.keys().filter(|&&node| node != member.node);
         let reports = join_all(others.map(ask)).await;
@@ -67,16 +86,22 @@ pub(crate) fn serve(client: Arc<CatalogClient>, peers: Arc<Peers>, handlers: &mu
 /// blocks until the sector can be read, which gives `Restart`, or until the disk may go, which gives `StaleDisk`.
 pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Error {
     let verdict = || {
-        let identity = Identity::load(disk).ok()??;
-        // A copy that is being restored has no running cluster that could do without it.
-        if recovery::is_restored(disk) != Ok(false) || seeds(config, disk).is_empty() {
+        let name = match Identity::load(disk) {
+            Ok(identity) => Name::Identity(identity?),
+            Err(_) => Name::DiskId(disk.load("disk").ok()??),
+        };
+        // A disk that waits for a recovery has no running cluster that could do without it.
+        if recovery::is_suspended(disk) != Ok(false) || seeds(config, disk).is_empty() {
             return None;
         }
         let mut files = Vec::from(SMALL_FILES.map(|name| disk.root().join(name)));
         files.extend(renew::entries_named(&disk.log(), "").into_iter().chain([disk.log()]));
         let file = files.into_iter().find(|file| read_error(file).is_some())?;
+        // A node that has joined since the last recovery has no plan of it, and its peers then refuse.
+        let saved = CatalogCopy::load(disk).map(|copy| copy.get().epoch.clone());
+        let question = MayGo(name, saved.or_else(|_| recovery::last_epoch(disk)).ok()?);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
-        let passed = runtime.block_on(wait_out(config, disk, identity, file));
+        let passed = runtime.block_on(wait_out(config, disk, &question, file));
         Some(passed.err().unwrap_or_else(|| ErrorKind::Restart.error("the disk reads again")))
     };
     (error.kind == ErrorKind::Io).then(verdict).flatten().unwrap_or(error)
@@ -86,10 +111,11 @@ pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Erro
 pub(crate) async fn keep_watching(
     config: Config,
     disk: Arc<Disk>,
-    identity: Identity,
+    (identity, epoch): (Identity, Epoch),
     log: Arc<Log>,
     notices: Arc<Notices>,
 ) -> Result<()> {
+    let question = MayGo(Name::Identity(identity), epoch);
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let Some(file) = log.take_unreadable() else { continue };
@@ -99,7 +125,7 @@ pub(crate) async fn keep_watching(
             file.display()
         );
         notices.post(PROBLEM, Severity::Warning.problem(PROBLEM, message));
-        wait_out(&config, &disk, identity, file).await?;
+        wait_out(&config, &disk, &question, file).await?;
         notices.withdraw(PROBLEM);
     }
 }
@@ -108,7 +134,7 @@ pub(crate) async fn keep_watching(
 async fn wait_out(
     config: &Config,
     disk: &Arc<Disk>,
-    Identity { cluster, member }: Identity,
+    question: &MayGo,
     file: PathBuf,
 ) -> Result<()> {
     let (began, mut may_go, mut turn, mut said) = (Instant::now(), false, 0, None);
@@ -125,7 +151,7 @@ async fn wait_out(
         if began.elapsed() > PATIENCE && !seeds.is_empty() {
             let seed = &seeds[turn % seeds.len()];
             turn += 1;
-            match call_seed(seed, cluster, config.tls.as_ref(), &MayGo(member)).await.flatten() {
+            match ask(config, seed, question).await {
                 Ok(()) => {
                     may_go = true;
                     continue;
@@ -141,6 +167,17 @@ async fn wait_out(
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
+}
+
+async fn ask(config: &Config, seed: &str, question: &MayGo) -> Result<()> {
+    let tls = config.tls.as_ref();
+    let cluster = match question.0 {
+        Name::Identity(identity) => Some(identity.cluster),
+        // No other cluster knows that id.
+        Name::DiskId(_) => which_cluster(seed, None, tls).await?.cluster,
+    };
+    let cluster = cluster.ok_or_else(|| ErrorKind::Unavailable.error("a peer has no cluster"))?;
+    call_seed(seed, cluster, tls, question).await?
 }
 
 fn seeds(config: &Config, disk: &Disk) -> Vec<String> {

@@ -233,8 +233,9 @@ async fn assemble(
     let (cluster, handlers) =
         take_part(&config, &applicant, footing, known_peers, threads, cores, vitals).await?;
     let notices = cluster.reporter.notices.clone();
+    let name = (identity, cluster.catalog.copy.get().epoch.clone());
     let watching =
-        bad_sector::keep_watching(config.clone(), disk.clone(), identity, log.clone(), notices);
+        bad_sector::keep_watching(config.clone(), disk.clone(), name, log.clone(), notices);
     vitals.spawn("the disk", watching);
     let (catalog, late_engine) = (cluster.catalog.clone(), cluster.engine.clone());
     let options = EngineOptions {

@@ -28,7 +28,7 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
-use trefoil_catalog::{Applicant, Catalog};
+use trefoil_catalog::{Applicant, Catalog, Epoch};
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result};
 
@@ -91,6 +91,11 @@ pub(crate) fn is_restored(disk: &Disk) -> Result<bool> {
 /// Whether the disk is waiting for a recovery, however damaged it may be.
 pub(crate) fn is_suspended(disk: &Disk) -> Result<bool> {
     crate::disk::exists(&disk.root().join(SUSPENSION))
+}
+
+/// The epoch that began with the last recovery in which the disk took part, or the first.
+pub(crate) fn last_epoch(disk: &Disk) -> Result<Epoch> {
+    Ok(disk.load::<Plan>(PLAN)?.map(|plan| plan.catalog.epoch.clone()).unwrap_or_default())
 }
 
 /// Whether the disk may be a copy in a rehearsal, which must keep away from the nodes in its catalog.
