@@ -16,4 +16,7 @@ An error on shared storage may strike all nodes while each still votes. So a run
 
 **An attempt that failed.** At first a yes was acted on at once. Two nodes had the error, so the question waited for a majority, and was answered just because the error had passed. The file is now read once more after a yes.
 
-**Still open.** A node that can never read `identity` does not know which member to ask about, and still exits. Finding that out from its peers was not tried. The test is in `tests/test_known_issues_io.py`.
+**Still open.** A node that can read neither `identity` nor `disk` cannot name its disk, and still exits. Its address would name a member, but nothing would show that the disk is that member's, or of that epoch. The test is in `tests/test_known_issues_io.py`.
+
+**Review.** An independent review tried bad sectors in other small files, in all of the log and in the replicas, and in the logs of three nodes of five at once. Those held. It read the rule for moves, small clusters and nodes that fail in turn.
+It found that [nodes of an earlier epoch could vouch](bug-old-epoch-vouches-for-a-disk.md) for a disk. It also mended a bad sector in `identity` alone: the node now asks by the id in `disk`.

@@ -17,3 +17,6 @@ again. A purge may have forgotten its list of removed groups by then, so there t
 **The cost.** One more fsync of the folder for each file of the log, which is each 32 MiB by default. A node whose disk has failed for good stops 30 s later, and counts as slow until then.
 
 **Not done.** Holding a spare descriptor does not help, since any thread can take it as it is given back. Patching raft-engine would have meant keeping a copy of it for one line.
+
+**Review.** An independent review cut a single node's power 14 times, with torn blocks, while rules made calls of its log fail again and again: half-done writes of batches, of purges and of the mark, truncations, and openings of the folder,
+with `EIO`, `ENOSPC` and `EDQUOT`. No saved row was lost, and the log was never taken for damaged.

@@ -11,3 +11,7 @@ waited a second, the replica applies what that query needs although its buffer i
 
 **The cost.** Writes are refused sooner in such a state. A bulk load no longer runs a few MiB ahead of buffers that are all full. The buffers may exceed their share by half, or 256 MiB at most, and by the entries being applied at that
 moment. If the writes that were under way are larger than that, the query still fails, since memory comes first.
+
+**Review.** An independent review tried writes of several parts on a node of 512 MiB whose flushes hung. Up to 58 MB were answered in full, and at 65 MB the query failed. So did one of a second partition that waited for its turn at large writes.
+A write is saved before its flush is known to hang, and its rows can be neither held nor written out, so only more memory or a scan of the log would answer. That is a known issue, with a test in `tests/test_known_issues_io.py`.
+The review also found that [a turn could last for good](bug-stuck-replica-keeps-its-turn.md).

@@ -15,6 +15,7 @@ from harness.fsync import Power
 from harness.readings import LAYOUTS, grid
 from harness.waiting import PATIENCE
 from test_failing_calls import CHURNING, filled, forget_panics, fsyncs, pytestmark, revive, rows_served
+from test_recovery import recover
 
 
 def incarnation(cluster, number):
@@ -118,7 +119,7 @@ def test_a_node_whose_log_fails_to_sync_as_it_starts_exits_and_says_why(unstarte
     forget_panics(cluster)
 
 
-@pytest.mark.parametrize("file", ["log/*.raftlog", "catalog"])
+@pytest.mark.parametrize("file", ["log/*.raftlog", "catalog", "identity"])
 def test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator(unstarted, fsyncs, file):
     cluster = unstarted().start(fsyncs.env)
     rows, node = filled(cluster), cluster.node(3)
@@ -159,6 +160,24 @@ def test_logs_that_cannot_be_read_are_kept_while_the_cluster_needs_them(unstarte
     for node in cluster.nodes:
         assert eventually(lambda: readings.read(node)) == rows
     assert [incarnation(cluster, node.number) for node in victims] == [0, 0]
+
+
+@pytest.mark.parametrize("file", ["log/*.raftlog", "catalog"])
+def test_nodes_that_missed_a_recovery_do_not_vouch_for_its_survivor(unstarted, fsyncs, file):
+    cluster = unstarted().start(fsyncs.env)
+    _, (survivor, *lost) = filled(cluster), cluster.nodes
+    cluster.kill(lost)
+    recover(survivor, *lost)
+    eventually(lambda: readings.copy(survivor, grid(range(25, 26))))
+    survivor.kill()
+    with fsyncs.failing(f"{survivor.data}/{file}", "read"):
+        # The other two are a sound majority of their own epoch, while the survivor cannot start.
+        revive(cluster, fsyncs)
+        has_answer = lambda: "a peer is in epoch 0" in survivor.log() or "cannot go on" in survivor.log()
+        wait_until(has_answer, "it has asked whether it may go")
+        assert "cannot go on" not in survivor.log()
+        cluster.kill(lost)
+    assert eventually(lambda: readings.read(survivor)) == sorted(grid(26))
 
 
 def test_running_nodes_that_all_fail_to_read_their_logs_do_not_vouch_for_one_another(unstarted, fsyncs):
@@ -233,6 +252,32 @@ def test_queries_go_on_while_no_flush_of_a_partition_ends(unstarted, fsyncs, nod
         assert cluster.value("SELECT count(*) FROM readings") == len(saved)
     wait_until(lambda: not is_refused(next(starts)), "writes are taken again")
     assert readings.read(cluster) == sorted(saved)
+
+
+def one_partition(cluster, table):
+    """Makes a table, and gives a function that writes so many rows of a thousand bytes to its one partition."""
+    cluster.sql(f"CREATE TABLE {table} (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")
+    insert = f"INSERT INTO {table} SELECT timestamptz '{readings.START}', i, repeat('x', 1000) || i"
+    write = lambda rows: eventually(lambda: cluster.sql(f"{insert} FROM generate_series(1, {rows}) AS g(i)"))
+    write(1)
+    cluster.settle()
+    return write
+
+
+def test_writes_to_a_replica_that_cannot_flush_do_not_prolong_its_turn_at_large_writes(unstarted, fsyncs):
+    """A node of this size has one turn."""
+    cluster = unstarted(buffer="16KiB", memory="1GiB").start(fsyncs.env)
+    write_stuck, write_other = one_partition(cluster, "stuck"), one_partition(cluster, "other")
+    reported = lambda table: [it for it in cluster.replicas(table) if it.node == 3 and it.applied_index]
+    on_third = lambda table: wait_until(lambda: reported(table), "the third node reports its replica")[0]
+    with fsyncs.hanging(f"{cluster.folder_of(on_third('stuck'))}/*.segment") as hung:
+        write_stuck(6000)
+        wait_until(hung, "its flush hangs")
+        before = max(it.applied_index or 0 for it in cluster.replicas("other"))
+        write_other(6000)
+        has_moved = lambda: write_stuck(1) or on_third("other").applied_index > before
+        wait_until(has_moved, "the third node has applied the other table's write")
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM other")) == 6000
 
 
 def test_a_leader_whose_flush_hangs_holds_up_no_writes(unstarted, fsyncs):

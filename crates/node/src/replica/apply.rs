@@ -46,7 +46,7 @@ impl Replica {
         let mut backoff = Backoff::default();
         let mut delay = Delay::default();
         let mut salvager = Salvager::default();
-        let mut turn = None;
+        let (mut turn, mut turn_ends) = (None, tokio::time::Instant::now());
         let (mut overdue, mut overdraft) = (self.overdue.subscribe(), workshop.buffers.overdraft());
         loop {
             let now = status.borrow_and_update().clone();
@@ -105,6 +105,8 @@ impl Replica {
                     outcome = self.apply_next(last, true, waking.is_some()).await;
                 }
                 drop(waking);
+                // Not from each wake-up, since queries and new entries may never cease to come.
+                turn_ends = tokio::time::Instant::now() + LONGEST_TURN;
                 if self.store.marks_made() > marks {
                     workshop.make_room_for_marks().await;
                 }
@@ -118,7 +120,7 @@ impl Replica {
                     changed = status.changed() => changed.map_err(|_| why_stopped(&self.group)),
                     _ = flushes.changed() => Ok(()),
                     _ = overdue.changed() => Ok(()),
-                    () = tokio::time::sleep(LONGEST_TURN), if turn.is_some() => {
+                    () = tokio::time::sleep_until(turn_ends), if turn.is_some() => {
                         turn = None;
                         self.unfinished.lock().take();
                         Ok(())
