@@ -60,3 +60,25 @@ def test_a_rolling_restart_fails_no_long_answer_on_another_node(up, how):
 def test_a_rolling_restart_fails_no_query_in_stages_on_another_node(up, order):
     rows = fetch_through_restarts(up(nodes=4), f"SELECT a.k, b.v FROM t a JOIN t b USING (time, k) {order}", "on")
     assert len(rows) == ROWS and ((rows if order else sorted(rows)) == answer()) is True
+
+
+def test_noting_the_rows_that_are_sent_makes_no_copies_of_a_long_text_that_many_share(up):
+    cluster = up(nodes=1, threads=2, memory="1GiB")
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")
+    cluster.sql("INSERT INTO t VALUES ('2026-01-01', 0, 'short'), ('2026-01-01', 1, repeat('y', 6000000))")
+    cluster.sql("INSERT INTO t SELECT '2026-01-02', n, '' FROM generate_series(1, 200) AS g(n)")
+    # A short row comes first, which says nothing of the size of the next.
+    query = """
+        SELECT a.k, b.v FROM t b JOIN t a ON b.k = (a.k > 1)::int
+        WHERE a.time = '2026-01-02' AND b.time = '2026-01-01' ORDER BY a.k"""
+    with cluster.connect() as connection, connection.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:
+        assert [len(line) > 6_000_000 for line in copy] == [False] + [True] * 199
+
+
+def test_a_join_holds_many_different_tags_in_little_more_memory_than_they_take(up):
+    cluster = up(nodes=1, threads=2, memory="1GiB")
+    cluster.sql("CREATE TABLE t (time timestamptz, s text, PRIMARY KEY (time, s)) WITH (shards = 1)")
+    for first in range(0, 300_000, 100_000):
+        series = f"generate_series({first}, {first + 99_999}) AS g(n)"
+        eventually(lambda: cluster.sql(f"INSERT INTO t SELECT '2026-01-01', repeat(md5(n::text), 3) FROM {series}"))
+    assert cluster.value("SELECT count(s || n) FROM t, generate_series(1, 2) AS g(n)") == 600_000

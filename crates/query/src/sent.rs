@@ -19,6 +19,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use trefoil_exact::Digest;
 use trefoil_model::{ErrorKind, Result};
 
+use crate::bounded::expanded_bytes;
 use crate::failure::{from_arrow, from_datafusion};
 
 /// An answer of up to this size is kept as it is, so that a panel pays for no hashes.
@@ -26,7 +27,8 @@ const UNHASHED_BYTES: usize = 256 << 10;
 /// The notes that are gathered before they are written to the file.
 const UNWRITTEN_BYTES: usize = 256 << 10;
 const NOTE_BYTES: usize = size_of::<u128>();
-/// Rows are copied to be hashed, about so many bytes at a time.
+/// Rows are copied to be hashed: at most so many at a time, and so many bytes unless one has more.
+const STEP_ROWS: usize = 256;
 const STEP_BYTES: usize = 1 << 20;
 /// The bit of a note that is set once a later run has come to its row.
 const MET: u128 = 1;
@@ -180,12 +182,17 @@ fn hashes(batch: &RecordBatch) -> Result<Vec<u128>> {
     let fields = batch.columns().iter().map(|column| SortField::new(column.data_type().clone()));
     let converter = RowConverter::new(fields.collect()).map_err(from_arrow)?;
     // Many rows may share one long value in the batch, but each gets its own copy here.
-    let (mut hashes, mut step) = (Vec::with_capacity(rows), 1);
+    let bytes = |part: &RecordBatch| {
+        part.columns().iter().map(expanded_bytes).fold(0, usize::saturating_add)
+    };
+    let mut hashes = Vec::with_capacity(rows);
     while hashes.len() < rows {
-        let part = batch.slice(hashes.len(), step.min(rows - hashes.len()));
+        let mut part = batch.slice(hashes.len(), STEP_ROWS.min(rows - hashes.len()));
+        while part.num_rows() > 1 && bytes(&part) > STEP_BYTES {
+            part = part.slice(0, part.num_rows() / 2);
+        }
         let encoded = converter.convert_columns(part.columns()).map_err(from_arrow)?;
         hashes.extend(encoded.iter().map(|row| Digest::of(row.data()).0 & !MET));
-        step = (STEP_BYTES * step / encoded.size()).clamp(1, 256);
     }
     Ok(hashes)
 }

@@ -401,7 +401,8 @@ fn array_of<'a>(
     ty: ColumnType,
 ) -> Result<ArrayRef, ArrowError> {
     if ty == ColumnType::Text {
-        return Ok(Arc::new(StringViewArray::from_iter_values(values.map(Tag::to_string))));
+        // In one buffer: once a batch has been sent, each of its buffers counts as large as the whole message.
+        return Ok(Arc::new(StringViewArray::from_iter_values(values.map(Tag::to_string)).gc()));
     }
     let integers = values.map(|value| match value {
         Tag::Integer(integer) => Some(*integer),
