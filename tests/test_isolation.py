@@ -125,10 +125,10 @@ def test_a_stage_that_is_lost_in_the_middle_of_an_answer_that_cannot_be_repeated
     cluster.sql("""
         INSERT INTO r SELECT to_timestamp(1790000000 + n / 1000), (n % 1000)::text, n
         FROM generate_series(1, 300000) AS g(n)""")
-    # A replica that lags makes the table seem small, and the plan may then give node 2 hardly any work.
     cluster.settle()
-    # Far more than the buffers on its way can hold.
-    sql = "SELECT a.time, a.k, b.k, b.v, random() FROM r a JOIN r b USING (time)"
+    # Far more than the buffers on its way can hold. A full join is always shuffled, so every node has a part of
+    # the answer. An inner one whose table seems small is joined where its rows are read, which may not be node 2.
+    sql = "SELECT a.time, a.k, b.k, b.v, random() FROM r a FULL JOIN r b USING (time)"
     with cluster.node(1).connect() as connection, pytest.raises(psycopg.Error) as raised:
         connection.execute("SET trefoil.distribute = on")
         with connection.cursor().copy(f"COPY ({sql}) TO STDOUT") as copy:
