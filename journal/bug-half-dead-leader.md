@@ -25,3 +25,6 @@ successor while its second copy is under way.
 
 **The cost.** Two small calls every half second for each request that is held up, and as often an echo to each node that holds one up, on a
 connection of its own. Over a single bad link, each large write takes about half a second longer.
+
+**Review.** An independent review tried to have sound links taken for choked: large writes over links with 100 ms and 300 ms of delay, and over TLS with all three
+nodes on one core. No node gave up its leads for that, and no write failed.

@@ -15,3 +15,6 @@ disk once no group names it any more.
 
 **The cost.** One more round of calls before a disk is taken back. A machine that has been replaced at its own address runs on until its replicas
 have been rebuilt.
+
+**Review.** An independent review ran two machines as one node, and switched their address back and forth between them while clients wrote and read through both.
+The place changed hands only when the address did. A disk that some group still named was taken back, any other started afresh, and no read lacked a saved write.

@@ -22,3 +22,12 @@ for queries. An answer that goes on computes its first part twice.
 
 **What is left.** A query that calls `random()` would give other rows. A snapshot can be read for only ten minutes, and the notes must fit in memory
 when they are needed. Such an answer still fails. `test_a_rolling_restart_fails_no_long_answer_that_cannot_be_repeated` shows the first case.
+
+**Review.** An independent review killed each holder in turn under open cursors, and compared their answers with undisturbed ones. It tried `LIMIT` and
+`OFFSET` without an order, ties in `ORDER BY`, `DISTINCT ON` and windows, sums and statistics of floats, `array_agg`, `string_agg`, duplicate rows, `now()`,
+`TABLESAMPLE` and joins, each in stages and without. It also tried a prepared statement, HTTP, Flight SQL, `INSERT ... SELECT` and killed workers, and
+meanwhile `DELETE`, `TRUNCATE`, `DROP TABLE`, a new column, a shorter retention and `PURGE TRASH`. Each answer was whole and right, or else `57P03`: with `random()`,
+and once its partition had been purged. It did not try stale reads or a forced recovery.
+
+It found that [the hashing could fail a query](bug-hashing-copied-shared-texts.md). It also found why the test of a lost stage once ran for minutes. A join of a table that
+seems small is done where the rows are read, so the node that the test kills may have no part in the answer. The test now uses a full join, which is always shuffled.
